@@ -43,8 +43,21 @@ The simulator's checker used to stop judging parcels on all servers after one ro
 
 ## What is still open
 
-A session can survive a restore, if it carried nothing in the lost time. The checks begin again only after a validity window of 700 ms. So a client that is served again sooner than that can read old contents, or take pages that a stopped client holds.
-After a longer gap, the check of the marks runs beside the client's work, and can lose that race if the other servers are much further away. To close this, every take and every read would have to wait for another server.
-The test in `testing/known-issues/restored_machines.py` winds the memory back under a running node. A real restore would have to be nearly as quick.
+A session can survive a restore, if it carried nothing in the lost time. [Such a client now misses none of its own writes, and asks the other servers first if it has been away for 700 ms.](bug-session-survived-a-restore.md)
+What is left is a restore that takes less than that from the snapshot to the next reply, and that undoes only what *another* client did. The surviving client can then take pages that the other holds, or see old parcels.
+That lasts until the other client's next renewal, or until anybody opens a session. The test in `testing/known-issues/restored_machines.py` winds the memory back under a running node.
 
-While everybody who knows of the lost time is silent, no check can help. The server must lend within a second, since it may only have paused.
+**No check can close this.** Compare two runs in which client B has an idle session with server S.
+
+1. Client A takes a batch from S. S is restored to the moment before, and is running again after a time *t*.
+2. S pauses for the time *t*, and A does nothing.
+
+The memory of S is the same in both, with its node's clocks, counts and connections. B has seen the same too. In the second run, promise 4 makes B take that batch. So only a word from A or from a third machine can stop B in the first.
+
+| What could carry that word | Why it does not close the gap |
+|---|---|
+| B reads the age marks after every take and every read. | A's mark must be there before A uses its pages, so A waits too. If the other servers are silent, or the pool has only one, promises 4 and 5 make both go on without them. While one is slow, its round trips come on top of every take, which made returns late in the attempt above. |
+| The node's clock, which its replies carry. | A clock that falls behind, or a node that has not run, shows only that time has passed, as in a pause. Each pause of over *t* would then cost a check, and a shorter restore would still pass. That only moves the 700 ms. |
+| The node's connection with A, which the restore breaks. | The node learns that only from A's next packet, and A may be paused or dead. |
+
+While everybody who knows of the lost time is silent, the same two runs look alike for any *t*. The server must lend within a second, since it may only have paused.

@@ -35,7 +35,19 @@ Seed 1001833 of `delays` then showed a near client that waited for the claim of 
 
 **The cost.** For up to 1.5 s after a distant waiter's last step, near clients leave the ring's last batch alone until it is overdue. A far client's first refusal as `Empty` can come four round trips later. The format is unchanged.
 
+## A crowd of distant callers
+
+**How it showed.** With eight such callers and 200 free pages, the simulator had waits of up to 12 s. A test with real processes showed it too.
+
+**The cause.** Near clients gave all that they had as one batch. A distant caller took that batch for the sake of one page, and kept it out of the ring for about seven of its round trips. So the callers were served one at a time, and not in turn.
+
+**The fix.** While a distant waiter runs, a near client that refills the first lane cuts its batch in two. The second part, the *crumb*, has a sixteenth of the pages, and is the batch that is left for the waiter. The other pages keep moving, so all the callers are served side by side.
+
+**The test.** `far_callers_that_keep_asking` with eight callers, and the planted bug `no-crumb-for-distant-waiters`.
+
+**The cost.** In a shortage, a distant client gets a sixteenth as many pages with each take, and a near client's give may claim two slots.
+
 ## What is still open
 
-Distant callers do not take turns among themselves, and each keeps a batch out of the ring for about seven of its round trips. With eight of them and 200 free pages, the simulator had waits of up to 12 s.
-`crowd-of-distant-callers-starves`, in `testing/known-issues`, shows it.
+Each distant caller keeps a slot of the first lane claimed for three of its round trips. If that lane has fewer slots than there are such callers, givers lap it, and the callers keep meeting each other's claims.
+By default a lane has over 256 slots. With 32 seats and all pages in one batch it has seven, and one of eight callers then waited for over 5 s in three runs of four. `crowd_of_distant_callers_at_a_tiny_ring`, in `testing/known-issues`, shows it.

@@ -124,6 +124,7 @@ Neither had `not_serving`. We replayed the faults before run 5's `not_serving` i
 The next outage begins 2 s after that server is back, so nearly every grab then depends on it. With round trips of 40 ms to that server, no grab was refused in the next outage. With 200 ms, up to 87% were.
 A seat then moves only 8,192 pages in a second, and a client does not reuse its returns while an earlier flush still waits for them.
 That is a way to the symptom, but run 5 kept no record of its nodes' round trips. **So its cause is not shown,** and neither is that of the other runs' `not_serving`, of the timeout or of the abort.
+[That way has since been closed.](../bug-backlog-of-a-slow-server.md)
 
 ### A fault of the judge
 

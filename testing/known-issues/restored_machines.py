@@ -3,11 +3,10 @@
 process is stopped, all three are wound back, and the process goes on."""
 
 import ctypes, os, signal
-from ctypes import c_size_t
 from pathlib import Path
 from time import sleep
 
-from harness import PRECIOUS, Client, Pool, call, expected_to_fail, must, patiently, require, write
+from harness import Client, Page, Pool, expected_to_fail, require
 
 def expect_running(pool, server):
     """A real restore also takes the node's registers back. So a node that has ended, because it was
@@ -53,17 +52,20 @@ def small_pool(servers):
     """Its regions can be copied or searched in a moment."""
     return Pool("--pages", 1024, "--seats", 16, servers=servers, size="16MiB")
 
-@expected_to_fail(r"the holder wrote .* and reads")
-def instant_restore_gives_old_contents():
-    """A holder overwrites its page, and the machine is restored to before that. This takes far less than
-    a validity window, and breaks no connection. The holder may get an error, but not the old bytes."""
+@expected_to_fail(r"two clients hold")
+def instant_restore_gives_a_page_two_holders():
+    """One client takes most of the pool, and a server's machine is restored to before that. This takes far
+    less than a validity window, and breaks no connection. Another client must not get the same pages."""
     pool = small_pool(2)
     sleep(1.5)
-    page = Client().hold_on(1)
+    first, second = Client(), Client()
+    sleep(1)
     saved = save_machine(pool, 1)
-    must(patiently(write, page))
+    held = {(page.server, page.index) for page in first.hold(1700)}
     restore_machine(pool, 1, saved)
-    into = ctypes.create_string_buffer(len(PRECIOUS))
-    status = call("read", page, c_size_t(0), into, c_size_t(len(into)))
-    require(status != "OK" or into.raw == PRECIOUS, f"the holder wrote {PRECIOUS} and reads {into.raw}")
+    got = second.grab_up_to(pages := (Page * 2048)(), 0.1)
+    if second.grab_exact(more := (Page * 400)(), 0.2) == "OK":
+        pages, got = pages[:got] + more[:], got + len(more)
+    both = held & {(page.server, page.index) for page in pages[:got]}
+    require(not both, f"two clients hold {len(both)} pages")
     expect_running(pool, 1)

@@ -25,3 +25,9 @@ def dead_freer_of_a_damaged_parcel():
     """A repair has discarded a parcel's first leaf, and a client dies while it frees the rest. Those pages
     must come back. This seed runs the script `die_in_the_free_of_a_damaged_parcel`."""
     require_seed("groups", 2000000001)
+
+@expected_to_fail(r"starved: client \d+ got no page in 5 s")
+def crowd_of_distant_callers_at_a_tiny_ring():
+    """Sixteen callers that are 300 ms away share a ring whose lanes have seven slots. Each must get every
+    page within 5 s. This seed runs the script `crowd_at_a_tiny_ring`."""
+    require_seed("turns", 2000000000)

@@ -110,6 +110,26 @@ fn a_server_that_has_forgotten_a_frozen_holder_is_refused_for_what_another_remem
     eventually(|| is_poisoned(pool, 1).then_some(()));
 }
 
+/// No time passes and no connection breaks. The holder may get an error, but not the old bytes.
+#[test]
+fn a_holder_never_reads_what_a_restore_has_put_in_place_of_its_last_write() {
+    let cluster = cluster(&spec(1));
+    let (pool, layout) = (cluster.pool(), Layout::new(spec(1).geometry(), 0));
+    let (mut holder, written) = (Holder::new(pool, "holder", 2), vec![7; 2 * PAGE_SIZE]);
+    let (first, end) = (layout.write_serials(0), layout.write_serials(16));
+    let saved = tamper(pool, 0, |work| work.read(first, (end - first) as usize));
+    let mut read = vec![0; written.len()];
+    for _ in 0..100 {
+        eventually(|| holder.client.write_pages(&mut holder.pages, &written).ok());
+    }
+    eventually(|| holder.client.read_pages(&holder.pages, &mut read).ok());
+    assert!(read == written && !is_poisoned(pool, 0));
+
+    tamper(pool, 0, |work| work.write(first, &saved));
+    assert!(holder.client.read_pages(&holder.pages, &mut read).is_err());
+    eventually(|| is_poisoned(pool, 0).then_some(()));
+}
+
 /// Only the serials go back here, since a renewal between a snapshot and its restore would show that too.
 #[test]
 fn a_holder_that_has_been_away_notices_that_its_last_write_is_undone() {

@@ -84,9 +84,6 @@ pub const RETRY_GAP_MAX: Duration = Duration::from_secs(2);
 /// is half of what promise 4 needs to be returned for each waiter.
 pub const RATION: usize = 128;
 
-/// While a distant waiter runs, a lone batch is given in two, and the second has one of so many pages.
-pub const CRUMBS_PER_BATCH: usize = 16;
-
 /// About how many clients sweep a ring from which many are taking. More would find the same batches.
 pub const SWEEPERS: usize = 32;
 

@@ -19,7 +19,6 @@ use std::time::Duration;
 use keelring_verbs::WorkList;
 
 use super::seat::Seat;
-use crate::base::tuning::CRUMBS_PER_BATCH;
 use crate::layout::{ClientInfo, Layout, LeaseWord, MOVES_MAX, SeatState};
 use crate::ledger::{Draft, Ledger};
 use crate::ring::{Claims, SlotRef, WantedSlots};
@@ -32,6 +31,9 @@ const PAGES_WHEN_TIGHT: usize = 4096;
 /// Between these round trips, a seat that gives everything back draws its tickets a transaction ahead.
 /// Nearer seats gain little, and a sweep would close the slots of further ones before they came.
 const DRAWS_AHEAD: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(110);
+
+/// A [crumb](crate::ring::Waiting::wants_crumb) has one of so many pages of the batch that it is cut from.
+const CRUMBS_PER_BATCH: usize = 16;
 
 /// The ledger's record of one commit, and how many pages that moves each way.
 pub(super) struct Commit {

@@ -237,6 +237,8 @@ impl Seat {
         assert_eq!(record.log_tail, self.lease.word().log_tail, "another record was committed");
         self.leaving.drain(..if is_to_ring { given } else { 0 });
         self.commits += 1;
+        // Until the driver knows better, no renewal may take back what the commit has published.
+        self.has_spare |= !self.arrived.is_empty();
         let held = self.ledger.held();
         let unneeded = self.ledger.commit(&conn.layout, record);
         self.client_info =

@@ -5,8 +5,9 @@
 //! words. The holder reads those words with each list of page READs, with the next CAS of its lease
 //! word, and after every few lists of WRITEs, which would otherwise overwrite the evidence.
 //!
-//! A word has one list at a time, and counts only while its newest list is known to have completed. So
-//! no serial that is torn, or that lands out of turn, can pass for a rollback.
+//! A word has one list at a time. If its newest list has completed, the word must have that serial. If
+//! not, the word may be torn, and shows a rollback only by having a whole serial from before the last
+//! completed list. Serials are scrambled, so that a torn word does not pass for one.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -24,6 +25,14 @@ const OUTSTANDING: u64 = 1;
 const COMPLETED: u64 = 2;
 const STEP: u64 = 4;
 
+/// A word has its serial times the first of these. The second undoes that.
+const SCRAMBLE: u64 = 0x9e37_79b9_7f4a_7c15;
+const UNSCRAMBLE: u64 = 0xf1de_83e1_9937_733d;
+const _: () = assert!(SCRAMBLE.wrapping_mul(UNSCRAMBLE) == 1);
+
+/// A word that may be torn is taken for an old serial only this far back. A torn word gets there once in 2^40 times.
+const LAG_MAX: u64 = 1 << 24;
+
 /// The serials of one lease. Any thread may draw one.
 pub(crate) struct WriteSerials {
     address: u64,
@@ -33,14 +42,30 @@ pub(crate) struct WriteSerials {
     /// Whether a worker's check has found a WRITE undone.
     was_undone: AtomicBool,
     serials: [AtomicU64; PLACES],
+    /// What each place's list writes.
+    words: [AtomicU64; PLACES],
+    /// The serial of each place's last completed list, or zero.
+    completed: [AtomicU64; PLACES],
+    /// The place of the list that completed last. No list is drawn there, so some word is never torn.
+    newest: AtomicUsize,
 }
 
 impl WriteSerials {
     /// The words still have what their earlier holders wrote, so the serials start far from those.
     pub fn new(address: u64, start: u64) -> Arc<WriteSerials> {
         let serials = std::array::from_fn(|_| AtomicU64::new(start.wrapping_mul(STEP)));
-        let (next, checked, was_undone) = Default::default();
-        Arc::new(WriteSerials { address, next, checked, was_undone, serials })
+        let (next, checked, was_undone, words, completed) = Default::default();
+        let newest = AtomicUsize::new(PLACES);
+        Arc::new(WriteSerials {
+            address,
+            next,
+            checked,
+            was_undone,
+            serials,
+            words,
+            completed,
+            newest,
+        })
     }
 
     /// A serial for a list that is about to be posted, unless every word has an outstanding list. The
@@ -49,9 +74,11 @@ impl WriteSerials {
         let advance = |last: u64| {
             (last & OUTSTANDING == 0).then(|| (last & !COMPLETED).wrapping_add(STEP + OUTSTANDING))
         };
-        let mut places = (0..PLACES).map(|_| self.next.fetch_add(1, Relaxed) % PLACES);
+        let places = (0..PLACES).map(|_| self.next.fetch_add(1, Relaxed) % PLACES);
+        let mut places = places.filter(|&at| at != self.newest.load(Relaxed));
         let place =
             places.find(|&at| self.serials[at].fetch_update(SeqCst, SeqCst, advance).is_ok())?;
+        self.words[place].store(self.serials[place].load(SeqCst).wrapping_mul(SCRAMBLE), SeqCst);
         Some(WriteSerial { serials: self.clone(), place, outcome: 0 })
     }
 
@@ -84,7 +111,7 @@ impl WriteSerials {
 
     /// What to expect of a READ of the words that is posted after this call, if anything.
     pub(super) fn expect(&self) -> Option<[u64; PLACES]> {
-        let serials = self.serials.each_ref().map(|serial| serial.load(SeqCst));
+        let serials = self.completed.each_ref().map(|serial| serial.load(SeqCst));
         serials.iter().any(|serial| serial & COMPLETED != 0).then_some(serials)
     }
 
@@ -92,10 +119,14 @@ impl WriteSerials {
     pub(super) fn is_any_undone(&self, expected: [u64; PLACES], found: &[u8]) -> bool {
         let found = found.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word));
         (self.serials.iter().zip(expected).zip(found)).any(|((serial, expected), found)| {
-            let is_settled = expected & COMPLETED != 0 && serial.load(SeqCst) == expected;
             // A later serial shows that it is this process which was restored, and not the server.
-            let lead = found.wrapping_sub(expected & !COMPLETED | OUTSTANDING);
-            is_settled && lead > u32::MAX.into()
+            let lead =
+                found.wrapping_mul(UNSCRAMBLE).wrapping_sub(expected & !COMPLETED | OUTSTANDING);
+            let is_undone = match serial.load(SeqCst) == expected {
+                true => lead > u32::MAX.into(),
+                false => (1..LAG_MAX).contains(&lead.wrapping_neg()),
+            };
+            expected & COMPLETED != 0 && is_undone
         })
     }
 }
@@ -134,7 +165,7 @@ impl WriteSerial {
 
     /// What it writes there. The word does not change while the serial exists.
     pub fn word(&self) -> &AtomicU64 {
-        &self.serials.serials[self.place]
+        &self.serials.words[self.place]
     }
 
     pub(crate) fn complete(mut self) {
@@ -144,7 +175,13 @@ impl WriteSerial {
 
 impl Drop for WriteSerial {
     fn drop(&mut self) {
-        self.word().store(self.word().load(Relaxed) - OUTSTANDING + self.outcome, SeqCst);
+        let (all, place) = (&self.serials, self.place);
+        let serial = all.serials[place].load(Relaxed) - OUTSTANDING + self.outcome;
+        if self.outcome == COMPLETED {
+            all.completed[place].store(serial, SeqCst);
+            all.newest.store(place, Relaxed);
+        }
+        all.serials[place].store(serial, SeqCst);
     }
 }
 
@@ -155,6 +192,33 @@ mod tests {
     fn land(serial: &WriteSerial, words: &mut [u8]) {
         let bytes = serial.word().load(SeqCst).to_ne_bytes();
         words[serial.address() as usize..][..8].copy_from_slice(&bytes);
+    }
+
+    /// While the machine is down, more lists hang than there are words, and then they all fail.
+    #[test]
+    fn lists_that_fail_leave_the_evidence_of_those_before_them() {
+        for earlier in [0, 2 * PLACES] {
+            let (serials, mut words) = (WriteSerials::new(0, 7), [0; 8 * PLACES]);
+            let write = |words: &mut [u8]| {
+                let serial = serials.draw().unwrap();
+                land(&serial, words);
+                serial.complete();
+            };
+            (0..earlier).for_each(|_| write(&mut words));
+            // This list lands before the snapshot, but its thread is the last to hear of its list.
+            let slow = (earlier > 0).then(|| serials.draw().unwrap());
+            slow.iter().for_each(|slow| land(slow, &mut words));
+            let snapshot = words;
+            write(&mut words);
+            slow.into_iter().for_each(WriteSerial::complete);
+            for hung in Vec::from_iter(std::iter::from_fn(|| serials.draw())) {
+                let (at, bytes) = (hung.address() as usize, hung.word().load(SeqCst).to_ne_bytes());
+                words[at..][..at / 8 % 9].copy_from_slice(&bytes[..at / 8 % 9]);
+            }
+            let expected = serials.expect().unwrap();
+            assert!(serials.is_any_undone(expected, &snapshot));
+            assert!(!serials.is_any_undone(expected, &words), "torn words show no rollback");
+        }
     }
 
     #[test]
@@ -182,7 +246,7 @@ mod tests {
         // Later lists land before the READ runs.
         let expected = serials.expect().unwrap();
         let later = Vec::from_iter(std::iter::from_fn(|| serials.draw()));
-        assert_eq!(later.len(), PLACES - 1);
+        assert_eq!(later.len(), PLACES - 2);
         later.iter().for_each(|serial| land(serial, &mut words));
         later.into_iter().step_by(2).for_each(WriteSerial::complete);
         assert!(!serials.is_any_undone(expected, &words));

@@ -16,7 +16,7 @@ use keelring_verbs::{Replies, WorkList};
 
 use super::serials::WriteSerials;
 use crate::base::timing::{
-    PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, WRITE_AGE_MAX,
+    PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX,
 };
 use crate::layout::{AgeMark, HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord};
 use crate::{Branch, Connection, Fault, Instant};
@@ -164,9 +164,11 @@ impl Lease {
             work.fence();
             read
         });
-        // So may an old session, and the sequence number shows nothing of the WRITEs since the last CAS.
+        // So may an old session that has carried nothing for a while.
+        let was_away = holder.is_some() || posted_at > self.renewed_at + VALIDITY_WINDOW;
+        // And the sequence number shows nothing of the WRITEs since the last CAS.
         let expected = self.serials.as_ref().and_then(|serials| serials.expect());
-        let serials = expected.filter(|_| expected != self.covered).map(|expected| {
+        let serials = expected.filter(|_| was_away || expected != self.covered).map(|expected| {
             let read = work.read(conn.layout.write_serials(self.seat), 8 * Layout::WRITE_SERIALS);
             work.fence();
             (expected, read)

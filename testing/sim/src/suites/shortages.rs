@@ -19,6 +19,7 @@ use crate::actors::shipper::Shipper;
 use crate::base::executor::{extend, ms, us};
 use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
+use crate::checker::client_view::Refusal;
 use crate::run::faults::slow_link;
 use crate::world::World;
 use crate::world::failpoints::Failpoint;
@@ -28,7 +29,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 20 * ROUNDS;
+pub(super) const COUNT: u64 = 22 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -87,6 +88,12 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
                 backlog_for_a_slow_server(pool, round >= 4).await;
             })
         }
+        20 => World::run(unchecked(pool(256, 256, 256)), traced, async move |world| {
+            near_caller_behind_a_distant_one(world, ms([15, 20, 30, 40][round / 2])).await;
+        }),
+        21 => World::run(unchecked(pool(256, 256, 256)), traced, async move |world| {
+            pages_in_a_distant_reserve(world, ms([100, 150, 200, 300][round / 2])).await;
+        }),
         _ => {
             let scenario = far(ms([1, 2, 5, 20][round / 2]), pool(4_096, 64, 16));
             World::run(scenario, traced, flush_behind_a_claim)
@@ -467,6 +474,56 @@ async fn backlog_for_a_slow_server(pool: &[Rc<World>], flushes: bool) {
         world.fail("hung", "a flush does not end".into());
     };
     select(pin!(join(flush, grabs)), pin!(too_late)).await;
+}
+
+/// Pages come back one at a time, and a distant client wants them all. A near caller must get its turns.
+async fn near_caller_behind_a_distant_one(world: &Rc<World>, round_trip: Duration) {
+    let holder = Client::start(world, Policy::PLAIN);
+    let pages = grab_all(&holder).await;
+    let [far, near] = [(); 2].map(|()| Client::start(world, Policy::default()));
+    slow_link(&far.process, round_trip, ms(60_000));
+    world.sleep(ms(3_000)).await;
+    let hoard = async {
+        loop {
+            _ = far.grab(256, ms(100)).await;
+            world.sleep(ms(1)).await;
+        }
+    };
+    let trickle = async {
+        for page in pages {
+            world.sleep(ms(400)).await;
+            holder.give_back(&[page]);
+        }
+    };
+    let take_turns = async {
+        world.sleep(ms(1_000)).await;
+        for _ in 0..5 {
+            ask(&near, ms(1_500)).await;
+        }
+    };
+    select(pin!(join(hoard, trickle)), pin!(take_turns)).await;
+}
+
+/// A distant client fetches the only batch for the sake of one page. The pool is not empty while the
+/// others lie in its reserve.
+async fn pages_in_a_distant_reserve(world: &Rc<World>, round_trip: Duration) {
+    let holder = Client::start(world, Policy::PLAIN);
+    let pages = grab_all(&holder).await;
+    let [far, near] = [(); 2].map(|()| Client::start(world, Policy::default()));
+    slow_link(&far.process, round_trip, ms(60_000));
+    holder.give_back(&pages[..200]);
+    world.sleep(ms(4_000) + world.rng.up_to(ms(500))).await;
+    ask(&far, ms(5_000)).await;
+    let until = world.now() + ms(1_000);
+    while world.now() < until {
+        let outcome = near.grab(1, ms(100)).await;
+        if outcome.is_ok() {
+            return;
+        } else if outcome == Err(Refusal::Empty) && far.cache.levels(world.id()).reserved > 1 {
+            world.fail("false_empty", format!("{} has pages that nobody uses", far.process));
+        }
+        world.sleep(ms(1)).await;
+    }
 }
 
 /// A waiter that is too far away to be waited for has drawn the ticket of the only batch. A near client

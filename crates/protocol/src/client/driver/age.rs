@@ -165,7 +165,7 @@ impl<'a> AgeCheck<'a> {
             loop {
                 until_next_lapse(self.conn, unheard.into_iter().map(hear)).await?;
                 let is_in_use = self.conn.is_age_checked.get();
-                unheard = if is_in_use { self.peers() } else { self.admit().await? };
+                unheard = if is_in_use { self.peers() } else { self.admit(ready(Ok(()))).await? };
             }
         };
         try_join(deliver(self.conn, self.pool), checking).await.map(|(_, never)| never)
@@ -191,7 +191,7 @@ impl<'a> AgeCheck<'a> {
             Some(witness) => witness.round_trips.get().shortest(),
             None => ROUND_TRIPS_TO_ASK * record.round_trip.get().unwrap_or_default(),
         };
-        let slack = conn.round_trips.get().usual() + needed.min(SLACK_MAX);
+        let slack = conn.round_trips.get().shortest() + needed.min(SLACK_MAX);
         let time_out = conn.runtime.sleep_until(conn.now() + SILENT_AFTER + slack).map(|()| None);
         select(pin!(self.ask(other, false)), time_out).await.factor_first().0
     }

@@ -2,6 +2,7 @@
 //! keeps the lease in between.
 
 use std::cell::Cell;
+use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -119,20 +120,15 @@ impl<'a> Service<'a> {
     }
 
     async fn serve(&mut self, age_check: &AgeCheck<'_>) -> Result<(), Fault> {
-        let conn = self.conn;
         loop {
             if !self.parcel_queue.is_idle() && !self.must_give_first() {
                 self.move_parts().await?;
-            }
-            if !conn.is_age_checked.get() {
-                // The session has lapsed, and may have slept through a restore.
-                self.seat.keep_during(conn, age_check.passed()).await?;
             }
             self.hand_over();
             if self.refiller.cache().is_closing() || self.is_drained() {
                 return Ok(());
             }
-            self.step().await?;
+            self.step(age_check).await?;
         }
     }
 
@@ -164,7 +160,7 @@ impl<'a> Service<'a> {
     }
 
     /// Does the next thing that needs doing, or waits for one.
-    async fn step(&mut self) -> Result<(), Fault> {
+    async fn step(&mut self, age_check: &AgeCheck<'_>) -> Result<(), Fault> {
         let conn = self.conn;
         let plan = self.plan();
         let is_search = plan.takes > 0 || plan.polls;
@@ -203,7 +199,13 @@ impl<'a> Service<'a> {
                 let wake_at = renew_at.min(give_at);
                 self.refiller.expect_reply(self.server, wake_at);
                 let work = select(self.refiller.work(self.server), self.parcel_queue.work());
-                select(work, conn.runtime.sleep_until(wake_at)).await;
+                let checked = pin!(async {
+                    if conn.is_age_checked.get() {
+                        return pending().await;
+                    }
+                    age_check.passed().await
+                });
+                select(select(work, checked), conn.runtime.sleep_until(wake_at)).await;
             }
             Ok(())
         }
@@ -250,6 +252,10 @@ impl<'a> Service<'a> {
         if self.must_give_first() {
             plan.takes = 0;
         }
+        if !self.conn.is_age_checked.get() {
+            (plan.takes, plan.polls) = (0, false);
+        }
+        plan.has_spare |= !self.seat.arrived.is_empty();
         self.seat.has_spare = plan.has_spare;
         plan
     }
@@ -307,9 +313,7 @@ impl<'a> Service<'a> {
             );
         }
         // The commit has won, so workers need not wait for the last round trip.
-        if conn.is_age_checked.get() {
-            self.hand_over();
-        }
+        self.hand_over();
         if is_outrun(conn) {
             // A renewal would be due after the finish, and keep waiting grabs for one more round trip.
             self.seat.finish_later(conn).await?;
@@ -321,7 +325,9 @@ impl<'a> Service<'a> {
     /// Passes on to the workers what the seat has achieved: its lease, its takes and its gives.
     fn hand_over(&mut self) {
         let (renewed_at, seat) = (self.seat.renewed_at(), &mut *self.seat);
-        if self.announcer.announced.get() != renewed_at {
+        // A session that has lapsed may have slept through a restore. Until we know, it only gives.
+        let is_trusted = self.conn.is_age_checked.get();
+        if is_trusted && self.announcer.announced.get() != renewed_at {
             self.refiller.trim_to_limit(self.server, &mut seat.leaving);
             self.announcer.announce(renewed_at);
         }
@@ -330,7 +336,9 @@ impl<'a> Service<'a> {
             self.refiller
                 .delivered(self.server, if seat.is_finished() { 0 } else { self.collected });
         }
-        self.refiller.refill(self.server, &mut seat.arrived, &mut seat.leaving);
+        if is_trusted {
+            self.refiller.refill(self.server, &mut seat.arrived, &mut seat.leaving);
+        }
     }
 }
 
