@@ -26,6 +26,12 @@ def dead_freer_of_a_damaged_parcel():
     must come back. This seed runs the script `die_in_the_free_of_a_damaged_parcel`."""
     require_seed("groups", 2000000001)
 
+@expected_to_fail(r"double_hold: .* uses a restored server")
+def distant_witnesses_are_cut_off():
+    """A client meets a restored server just as its sessions with the distant other servers break. It must not
+    use that server. This seed runs the script `hear_distant_witnesses`."""
+    require_seed("restores", 2000000000)
+
 @expected_to_fail(r"starved: client \d+ got no page in 5 s")
 def crowd_of_distant_callers_at_a_tiny_ring():
     """Sixteen callers that are 300 ms away share a ring whose lanes have seven slots. Each must get every
