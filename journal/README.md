@@ -285,6 +285,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
 - [A restored server answered from its old state](bug-restored-server-answered.md)
+- [A renewal hid the pages of a take](bug-renewal-hid-a-take.md)
 - [A session survived a restore](bug-session-survived-a-restore.md)
 - [Grabs were refused beside the backlog of a slow server](bug-backlog-of-a-slow-server.md)
 - [A retired key opened a session, and kept a channel](bug-retired-key-opened-a-session.md)

@@ -47,6 +47,11 @@ Seed 1001833 of `delays` then showed a near client that waited for the claim of 
 
 **The cost.** In a shortage, a distant client gets a sixteenth as many pages with each take, and a near client's give may claim two slots.
 
+## A near caller behind a distant one
+
+An independent tester of the ring and the leases found that a near caller got no page for 30 s, beside one hungry client that was 20 ms away. That came from the fix above: the distant client was ahead of every near one for as long as it kept asking.
+A near client that has been on the list for 225 ms now goes by the list's order again. The test is `near_caller_behind_a_distant_one`, with the planted bug `distant-waiter-is-always-ahead`.
+
 ## What is still open
 
 Each distant caller keeps a slot of the first lane claimed for three of its round trips. If that lane has fewer slots than there are such callers, givers lap it, and the callers keep meeting each other's claims.

@@ -15,13 +15,23 @@
 2. A session that has carried nothing for 700 ms is checked like a new one. The call that wakes it is repeated after that check.
 3. A seal is finished together with a renewal.
 
-A holder can still miss a restore if 32 of its lists of WRITEs leave between the restore and the moment at which it sees the reply to any of the checks among them. None of those channels may have carried anything in the lost time.
+Our first version also held a lapsed session's gives back, and the simulator found late returns. Such a session now gives, but takes and hands out nothing.
+
+A holder can still miss a restore if 31 of its lists of WRITEs land between the restore and the moment at which it sees the reply to any of the checks among them. A list that finds all 32 words in use has no serial.
 [What is left of the whole class](bug-restored-server-answered.md#what-is-still-open) concerns what other clients did.
 
 **Tests.** `undo_a_write_at_once`, `wake_far_from_the_witnesses` and `undo_only_a_finish` in the suite `restores`, with the planted bugs `serials-*` and `age-*`.
 `a_holder_never_reads_what_a_restore_has_put_in_place_of_its_last_write` tries the real channels.
 
-**Cost.** None of this was measured.
+## Writes that hung wiped the evidence out
+
+An independent tester of the ring and the leases found that a holder with 48 writing threads and 12 channels read old contents after a restore of any length. A word counted only while its newest list had completed, and the lists that hung during the restore took all 32.
+A word now also counts if it has a whole serial from before its last completed list. Serials are scrambled, so that a torn word does not pass for one, and the word of the newest completed list is never drawn.
+The test is `lists_that_fail_leave_the_evidence_of_those_before_them`.
+
+## The cost
+
+None of this was measured.
 
 | Path | What it got |
 |---|---|

@@ -89,7 +89,13 @@ async fn remove_a_mark(pool: &[Rc<World>]) {
     runner.suffer(0, Kind::Crash, ms(0));
     remove(pool).await;
     start_wardens(&pool[..1]);
-    expect_keep_time(pool, left_at).await;
+    // A removal takes a lease longer if its operator is killed, and nobody watches the group meanwhile.
+    let watched_at = world.now();
+    world.executor.sleep_until(left_at + KEEP - ms(500)).await;
+    if sealed_pages(world) != 1 {
+        world.fail("parcel_gone", "an entry has ended before its group's keep time".into());
+    }
+    expect_all_back(&pool[..1], watched_at + KEEP + RECLAIM - world.now()).await;
 }
 
 /// The same, but server 1 loses its memory, or is removed by force. Nobody can know that there was no mark.
