@@ -31,3 +31,9 @@ def distant_witnesses_are_cut_off():
     """A client meets a restored server just as its sessions with the distant other servers break. It must not
     use that server. This seed runs the script `hear_distant_witnesses`."""
     require_seed("restores", 2000000000)
+
+@expected_to_fail(r"starved: client \d+ got no page in 5 s")
+def crowd_of_distant_callers_at_a_tiny_ring():
+    """Sixteen callers that are 300 ms away share a ring whose lanes have seven slots. Each must get every
+    page within 5 s. This seed runs the script `crowd_at_a_tiny_ring`."""
+    require_seed("turns", 2000000000)
