@@ -184,12 +184,17 @@ impl Shipper {
     pub async fn list(&self, Joined(member, attendance): &Joined) {
         let began = self.world().now();
         match self.0[0].parcels.list(member).await {
-            Ok(Listing { parcels, loss }) => self.log(|log, pool| {
-                if let Some(ParcelError::PartlyLost { server }) = loss {
-                    log.partly_lost(pool, attendance, server)?;
+            Ok(Listing { parcels, loss }) => {
+                if let Some(ParcelError::Corrupt { server }) = loss {
+                    self.0[server].found_corruption();
                 }
-                log.listed(pool, attendance, began, &parcels)
-            }),
+                self.log(|log, pool| {
+                    if let Some(ParcelError::PartlyLost { server }) = loss {
+                        log.partly_lost(pool, attendance, server)?;
+                    }
+                    log.listed(pool, attendance, began, (&parcels, loss.is_some()))
+                });
+            }
             Err(failure) => self.note(attendance, failure),
         }
     }

@@ -4,7 +4,7 @@
 //! marked entry pass its time on, and then take the mark away. They may come too late for a server that
 //! has been away. So that server's own watchers look at a group's other entries before they end one.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
@@ -30,8 +30,8 @@ const PASSES_MAX: usize = 64;
 /// For how long a watcher waits for the other servers. It begins to look so long before an entry's end.
 pub(super) const LOOK_TIME: Duration = PAUSE;
 
-/// In this time a member that has waited for a server can pause, find its entry there, and renew that.
-const COMEBACK: Duration = PAUSE.saturating_add(SCAN_PERIOD.saturating_mul(2));
+/// A watcher's count is this far behind the clocks in ordinary running.
+const UNCOUNTED_MAX: Duration = SCAN_PERIOD.saturating_mul(2);
 
 /// A watcher writes its count into a word so often, so a word can show this much more time than is left.
 const LAG_MAX: Duration = PAUSE.saturating_add(RENEWAL);
@@ -126,24 +126,25 @@ async fn pass_one_on(
     let seen = seen.iter().find(|it| is_same(&it.entry));
     let ends_at = seen.map(|it| it.ends_at);
     let counted = || ends_at.unwrap_or(read_at + ours.time_left()) - conn.now();
-    // Clocks also show the time that nobody has counted. But a member may be running, and may have waited
-    // for both servers. So that time counts only while the others were up, and leaves room to come back.
+    // Clocks also show the time that nobody has counted, and that is not passed on either. But a member may
+    // have spent it waiting for both servers. So the mark stays, and the other entries then end only when
+    // their own servers have answered for a whole keep time.
     let dated = at.deadline(ours.heartbeat).map(|it| it.saturating_sub(uptime_min(conn)));
     let by_clocks = dated.into_iter().chain(seen.map(|it| it.deadline - conn.now())).min();
-    let uncounted = counted().saturating_sub(by_clocks.unwrap_or(Duration::MAX).max(COMEBACK));
-    let uncounted = found.iter().map(|it| uptime_min(&it.conn)).fold(uncounted, Duration::min);
+    let uncounted = counted().saturating_sub(by_clocks.unwrap_or(Duration::MAX));
+    let is_last = missing.is_empty() && uncounted <= UNCOUNTED_MAX;
+    let uncounted = if is_last { Duration::ZERO } else { uncounted };
     let time = || counted().saturating_sub(uncounted);
-    // While an entry is missing, the mark stays and these steps are repeated. They then spare
+    // While the mark stays, these steps are repeated. They then spare
     // an entry that has only been aged sooner, or two entries would renew each other for ever.
     // That cannot go on for long in an entry's last moments, so it gets the rest of its time then.
-    let slack = |word: GroupWord| match missing.is_empty() || word.time_left() <= LAG_MAX + RENEWAL
-    {
+    let slack = |word: GroupWord| match is_last || word.time_left() <= LAG_MAX + RENEWAL {
         true => Duration::ZERO,
         false => conn.layout.geometry.lease,
     };
     // Before the mark goes, an entry that may be behind although its word is not gets a new heartbeat.
     // A join dates its mark before it returns, and gives two scans more than the keep time.
-    let is_last_look = missing.is_empty() && at.deadline(ours.heartbeat).is_some();
+    let is_last_look = is_last && at.deadline(ours.heartbeat).is_some();
     let may_lag =
         |word: GroupWord| is_last_look && word.time_left() + 2 * RENEWAL < time() + LAG_MAX;
     let raised = |word: GroupWord| match word.time_left() + slack(word) < time() {
@@ -151,16 +152,16 @@ async fn pass_one_on(
         false if may_lag(word) => word.becoming(GroupState::Live, word.time_left()),
         false => word,
     };
+    let given = time();
     let raises = found.iter().map(|it| change(&it.conn, it.namesake.entry, raised));
-    if join_all(raises).await.iter().all(|it| *it == Ok(true)) && missing.is_empty() {
+    if join_all(raises).await.iter().all(|it| *it == Ok(true)) && is_last {
         // After a stall, a mark may be that of a later join.
         let stall = || conn.now() - (read_at + PAUSE);
-        let passed = || ours.time_left().saturating_sub(stall());
-        // So may any mark that has more time than we have passed on.
-        let unmarked = |word: GroupWord| word.unmarked(passed().saturating_sub(uncounted));
+        // So may any mark that has more time than we have passed on, which is less than our word shows.
+        let unmarked = |word: GroupWord| word.unmarked(given.saturating_sub(stall()));
         join_all(found.iter().map(|it| change(&it.conn, it.namesake.entry, unmarked))).await;
         let own = |word: GroupWord| match word.heartbeat == ours.heartbeat {
-            true => word.unmarked(passed()),
+            true => word.unmarked(ours.time_left().saturating_sub(stall())),
             false => unmarked(word),
         };
         change(conn, at.entry, own).await?;
@@ -176,12 +177,35 @@ fn uptime_min(conn: &Connection) -> Duration {
     conn.session.server_hello().uptime + (conn.now() - conn.opened_at) / 101 * 100
 }
 
-/// The entries that a watcher may end in this session, each with the heartbeat for which that holds.
-pub(super) type Cleared = RefCell<BTreeSet<(u16, u16)>>;
+/// What a watcher may end in this session.
+pub(super) struct Cleared {
+    /// The entries, each with the heartbeat for which that holds.
+    pub entries: RefCell<BTreeSet<(u16, u16)>>,
+    /// Since when the watcher has seen its server answer.
+    since: Cell<Instant>,
+    was_held_up: Cell<bool>,
+}
+
+impl Cleared {
+    pub fn new(conn: &Connection) -> Cleared {
+        let (entries, was_held_up) = Default::default();
+        Cleared { entries, since: Cell::new(conn.opened_at), was_held_up }
+    }
+
+    /// Hears of the time between two scans. A session can outlast a pause of its server if the watcher is
+    /// paused too, so we then start over. A watcher whose scans are always slow must still end groups.
+    pub fn scanned(&self, conn: &Connection, elapsed: Duration) {
+        let is_held_up = elapsed.min(conn.now() - conn.opened_at) > conn.layout.geometry.lease;
+        if !self.was_held_up.replace(is_held_up) && is_held_up {
+            self.entries.borrow_mut().clear();
+            self.since.set(conn.now());
+        }
+    }
+}
 
 /// Clears those of some entries, whose time is nearly up, that cannot be behind their groups.
 ///
-/// An entry is cleared if our session has lasted for its keep time. A join that missed it while its server
+/// An entry is cleared if its server has answered us for its keep time. A join that missed it while the server
 /// was away has then had all its time. Otherwise every other server must answer, and have no
 /// marked entry of the group. Nor may a mark that still matters have been lost with a server's memory.
 pub(super) async fn clear_for_ending(
@@ -191,13 +215,13 @@ pub(super) async fn clear_for_ending(
     cleared: &Cleared,
 ) -> Result<(), Fault> {
     let clear = |at: &Namesake| {
-        cleared.borrow_mut().insert((at.entry.number, at.entry.word.heartbeat));
+        cleared.entries.borrow_mut().insert((at.entry.number, at.entry.word.heartbeat));
     };
     let others = |at: &Namesake| at.record.tokens().filter(|(server, _)| *server != conn.server);
     let keep_time = |at: &Namesake| at.facts().keep.max(conn.layout.geometry.lease);
     let is_safe = |at: &mut Namesake| {
         let keep = keep_time(at);
-        conn.now() - conn.opened_at >= with_drift(keep) || others(at).next().is_none()
+        conn.now() - cleared.since.get() >= with_drift(keep) || others(at).next().is_none()
     };
     let mut doubtful = read_records(conn, &entries).await?;
     doubtful.extract_if(.., is_safe).for_each(|at| clear(&at));

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use keelring_protocol::base::timing::{LEASE, PAUSE};
+use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::Handle;
 use keelring_protocol::client::parcels::{Manifest, ParcelRef};
 use keelring_protocol::layout::{Part, Slot, SlotState};
@@ -24,7 +25,7 @@ use crate::world::injection::{Injection, Kind};
 use crate::{Outcome, fabric};
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::doubts::SEEDS.end..super::doubts::SEEDS.end + 38;
+pub(super) const SEEDS: Range<u64> = super::doubts::SEEDS.end..super::doubts::SEEDS.end + 52;
 
 /// The seeds that show bugs which are still open. The known issues' tests run these.
 pub(super) const OPEN: Range<u64> = 2_000_000_000..2_000_000_002;
@@ -35,7 +36,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         24..26 => (2, 64, 2, 3, 24),
         26..29 => (2, 40_960, 256, 16, 256),
         29 => (1, 12_288, 256, 64, 16_384),
-        35 | 101 => (3, 64, 2, 16, 24),
+        35 | 42..51 | 101 => (3, 64, 2, 16, 24),
         _ => (2, 64, 2, 16, 24),
     };
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, pages, batch, 1, seats) };
@@ -50,6 +51,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         34 => restart_under_a_mark(pool, true).await,
         35 => pass_on_an_older_mark(pool).await,
         36..38 => wait_for_both_servers(pool, case == 37).await,
+        38..42 => take_over_unlinked_entries(pool, ms(1_850 + 100 * (case - 38))).await,
+        42..50 => pass_on_a_mark_that_lags(pool, ms(1_700 + 100 * (case - 42))).await,
+        50 => pass_on_a_spent_mark(pool).await,
+        51 => pause_the_wardens_too(pool).await,
         100 => restart_under_a_mark(pool, false).await,
         _ => die_in_the_free_of_a_damaged_parcel(pool).await,
     })
@@ -286,7 +291,83 @@ async fn wait_for_both_servers(pool: &[Rc<World>], is_restarted: bool) {
         world.inject(pause, &facet.process);
     }
     world.executor.sleep_until(back_at).await;
-    runner.suffer(0, Kind::Pause, if is_restarted { keep / 2 } else { PAUSE });
+    runner.suffer(0, Kind::Pause, keep / 2);
+    world.sleep(keep).await;
+    runner.expect(&member, vec![parcel]).await;
+}
+
+/// A joiner dies before it has linked its new entries. A later joiner takes them over, seals a parcel and dies.
+/// The keep time must count from that later join.
+async fn take_over_unlinked_entries(pool: &[Rc<World>], wait: Duration) {
+    let (world, runners) = (&pool[0], join_all([(); 2].map(|()| Runner::start(pool, ms(0)))).await);
+    let (first, crash) = (runners[0].clone(), Injection { kind: Kind::Crash, span: ms(0) });
+    start_wardens(pool);
+    // The wardens watch a server's entries only once they have heard that it has any.
+    runners[1].join("other", HOUR).await;
+    world.sleep(LEASE).await;
+    runners[0].client().process.spawn(async move { _ = first.join("job", LEASE).await });
+    world.failpoints.spring(Failpoint::at_step("group.link", 0, crash)).await;
+    world.sleep(wait).await;
+    runners[1].seal(&*runners[1].join("job", LEASE).await, 0, 1).await;
+    runners[1].suffer(0, Kind::Crash, ms(0));
+    world.sleep(LEASE - ms(100)).await;
+    expect_sealed(pool, 1);
+}
+
+/// One join reaches only server 0, and another only server 1, before the first one's word has been aged.
+/// Server 2 then comes back, and must get the time of the second join.
+async fn pass_on_a_mark_that_lags(pool: &[Rc<World>], gap: Duration) {
+    let (world, keep) = (&pool[0], ms(8_000));
+    let runners = join_all([(); 2].map(|()| Runner::start(pool, ms(0)))).await;
+    runners[0].seal(&*runners[0].join("job", keep).await, 2, 1).await;
+    fleet::start_warden(world);
+    fleet::start_warden(&pool[2]);
+    for (runner, server) in [(0, 1), (0, 2), (1, 0), (1, 2)] {
+        runners[runner].suffer(server, Kind::CutBoth, HOUR);
+    }
+    world.sleep(LEASE).await;
+    pool[2].node.restart(world.now(), gap + ms(110));
+    for (runner, wait) in runners.iter().zip([ms(100), gap]) {
+        world.sleep(wait).await;
+        runner.join("job", keep).await;
+        runner.suffer(0, Kind::Crash, ms(0));
+    }
+    world.sleep(keep).await;
+    expect_sealed(pool, 1);
+}
+
+/// A join misses server 1, and server 2 is down for good. Server 0 gets its first watcher when the keep time
+/// is nearly over. That watcher looks again and again, and must not put off the end on server 1 each time.
+async fn pass_on_a_spent_mark(pool: &[Rc<World>]) {
+    let (world, runner, keep) = (&pool[0], Runner::start(pool, ms(0)).await, ms(20_000));
+    runner.seal(&*runner.join("job", keep).await, 1, 1).await;
+    fleet::start_warden(&pool[1]);
+    runner.suffer(1, Kind::CutBoth, HOUR);
+    pool[2].node.restart(world.now(), HOUR);
+    world.sleep(LEASE).await;
+    runner.join("job", keep).await;
+    runner.suffer(0, Kind::Crash, ms(0));
+    world.sleep(keep - 2 * LEASE).await;
+    fleet::start_warden(world);
+    expect_all_back(&pool[1..2], 2 * LEASE + RECLAIM).await;
+}
+
+/// The same as [`wait_for_both_servers`], but the wardens are paused with their servers, and keep their sessions.
+async fn pause_the_wardens_too(pool: &[Rc<World>]) {
+    let (world, runner, keep) = (&pool[0], Runner::start(pool, ms(0)).await, ms(20_000));
+    start_wardens(pool);
+    let parcel = runner.seal(&*runner.join("job", keep).await, 1, 1).await;
+    runner.suffer(1, Kind::CutBoth, keep);
+    world.sleep(keep - LEASE).await;
+    let member = runner.join("job", keep).await;
+    let span = 2 * keep;
+    for world in pool {
+        let processes = world.processes.borrow().clone();
+        processes.iter().for_each(|at| world.inject(Injection { kind: Kind::Pause, span }, at));
+        world.inject(Injection { kind: Kind::ServerPause, span }, &processes[0]);
+    }
+    world.sleep(span).await;
+    runner.suffer(0, Kind::Pause, keep / 2);
     world.sleep(keep).await;
     runner.expect(&member, vec![parcel]).await;
 }
