@@ -15,10 +15,16 @@ def require_seed(suite, seed):
     require(not done.returncode, " ".join(verdict))
 
 @expected_to_fail(r"late_reclaim: 1 groups and 1 pages")
-def restart_gives_a_group_its_keep_time_again():
-    """A join misses a server, and the server that it reached restarts before anybody has watched it. The
-    group's pages must still be back 5 s after its keep time. This seed runs the script `restart_under_a_mark`."""
+def mark_without_a_date_gives_a_group_its_keep_time_again():
+    """A joiner misses a server, and dies between its mark and the date, on a server that nobody watches. The
+    group's pages must still be back 5 s after its keep time. This seed runs the script `die_before_the_date`."""
     require_seed("groups", 2000000000)
+
+@expected_to_fail(r"late_reclaim: 1 pages are sealed")
+def short_lived_clients_end_a_group_late():
+    """No warden runs, and four clients at a time live for 1.6 s each. A group's pages must still be back 5 s
+    after its keep time of 200 s. This seed runs the script `watch_briefly`."""
+    require_seed("groups", 2000000002)
 
 @expected_to_fail(r"late_reclaim: 1 pages are sealed")
 def dead_freer_of_a_damaged_parcel():

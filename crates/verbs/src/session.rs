@@ -90,6 +90,9 @@ pub struct ServerHello {
     pub place: u64,
     /// How long ago the node started.
     pub uptime: Duration,
+    /// For how long the node's machine had run when the node started. With the uptime, that gives a clock
+    /// which goes on while the node restarts.
+    pub started_at: Duration,
     /// Whether the node ends sessions that stop acking, and sessions that a newer session replaces.
     pub keep_alive: bool,
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use keelring::{Busy, Client, Error, Options, Page, Pool};
 use keelring_harness::{Process, free_address};
 use keelring_lab::Cluster;
-use keelring_protocol::layout::{FORMAT_WORD, Layout, SETTINGS_WORD, SettingsWord};
+use keelring_protocol::layout::{CaughtUpWord, FORMAT_WORD, Layout, SETTINGS_WORD, SettingsWord};
 
 use crate::fixture::{
     Holder, PAGES, TIMEOUT, cluster, command, eventually, fails, json, scrape, spec, start,
@@ -552,8 +552,8 @@ fn a_warden_catches_restarted_nodes_up_once_it_can_prove_that_they_are_members()
     let _warden = keelring::Warden::start(&pool, Options::default()).unwrap();
     let address = Layout::new(keelring::admin::geometry(&pool, 0).unwrap(), 0).caught_up();
     let has_caught_up = |cluster: &Cluster, server| {
-        read_word(cluster, server, address)
-            == keelring::admin::greet(&pool, server).unwrap().incarnation
+        CaughtUpWord(read_word(cluster, server, address))
+            .is_for(keelring::admin::greet(&pool, server).unwrap().incarnation)
     };
     (0..2).for_each(|server| cluster.kill(server));
     cluster.restart(1).unwrap();

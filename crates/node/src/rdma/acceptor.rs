@@ -200,7 +200,7 @@ impl RdmaAcceptor {
             if let Some(due) = replaced_due {
                 self.kept_out.during(self.revoker.until_clear(due)).await;
             }
-            let server_hello = ServerHello { uptime: self.started.elapsed(), ..self.server_hello };
+            let server_hello = crate::region::with_clocks(self.server_hello, self.started);
             handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
             stream.write_all(self.responder.offer.as_bytes()).await?;
             self.converse(&mut stream, &session, answers_to_send).await

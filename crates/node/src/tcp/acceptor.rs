@@ -111,7 +111,7 @@ impl Acceptor {
         let Some(session) = session else {
             return handshake::answer(&mut stream, Verdict::Stale).await;
         };
-        let server_hello = ServerHello { uptime: self.started.elapsed(), ..self.server_hello };
+        let server_hello = crate::region::with_clocks(self.server_hello, self.started);
         handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
         let socket = stream.into_std()?;
         let channel = |socket, session, credential| {

@@ -229,8 +229,16 @@ mod tests {
 
     impl Session for Dying {
         fn server_hello(&self) -> ServerHello {
-            let (incarnation, boot, place, uptime, keep_alive) = Default::default();
-            ServerHello { region_len: u64::MAX, incarnation, boot, place, uptime, keep_alive }
+            let (incarnation, boot, place, uptime, started_at, keep_alive) = Default::default();
+            ServerHello {
+                region_len: u64::MAX,
+                incarnation,
+                boot,
+                place,
+                uptime,
+                started_at,
+                keep_alive,
+            }
         }
 
         fn post(&self, _: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {

@@ -64,6 +64,31 @@ impl RelayWord {
     }
 }
 
+/// Which start of the node has caught up, and when: the node's uptime in seconds in bits 63..36, and the
+/// end of its incarnation in 35..0. A format writes the word afresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CaughtUpWord(pub u64);
+
+impl CaughtUpWord {
+    const START_BITS: u32 = 36;
+
+    /// The word for this start of the node. The uptime is rounded up.
+    pub fn new(incarnation: u64, uptime: Duration) -> CaughtUpWord {
+        let seconds = (uptime.as_secs() + 1).min(u64::MAX >> Self::START_BITS);
+        CaughtUpWord((seconds << Self::START_BITS) | (incarnation % (1 << Self::START_BITS)))
+    }
+
+    /// Whether this start of the node has caught up.
+    pub fn is_for(self, incarnation: u64) -> bool {
+        (self.0 ^ incarnation).is_multiple_of(1 << Self::START_BITS)
+    }
+
+    /// The node's uptime by which it had caught up, and had its present format.
+    pub fn uptime(self) -> Duration {
+        Duration::from_secs(self.0 >> Self::START_BITS)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -275,7 +275,8 @@ pub(crate) async fn receive_verdict(
                 boot: word(6),
                 place: word(7),
                 uptime: Duration::from_micros(word(3)),
-                keep_alive: word(4) != 0,
+                started_at: Duration::from_micros(word(4) >> 1),
+ keep_alive: word(4) & 1 != 0,
             };
             Ok((server_hello, KeepAliveToken(word(5))))
         }
@@ -424,7 +425,8 @@ pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), verdict: Verdict) ->
             server_hello.region_len,
             server_hello.incarnation,
             server_hello.uptime.as_micros() as u64,
-            server_hello.keep_alive.into(),
+            ((server_hello.started_at.as_micros() as u64) << 1)
+                | u64::from(server_hello.keep_alive),
             token.0,
             server_hello.boot,
             server_hello.place,

@@ -2,14 +2,17 @@
 
 use std::rc::Rc;
 
+use keelring_protocol::admin::Operator;
 use keelring_protocol::base::timing::LINGER_MAX;
 use keelring_protocol::{Policy, run_warden};
 
 use crate::actors::client::Client;
+use crate::actors::operator;
 use crate::actors::shipper::Shipper;
 use crate::actors::worker::{Worker, work};
 use crate::base::executor::ms;
 use crate::fabric;
+use crate::machines::direct::{Direct, at_once};
 use crate::machines::process::Process;
 use crate::world::World;
 
@@ -17,11 +20,27 @@ use crate::world::World;
 pub(crate) fn start_warden(world: &Rc<World>) -> Rc<Process> {
     let process = world.new_process("warden");
     let server = fabric::server(world, &process);
+    // Only groups depend on a warden to catch a node up.
+    if world.servers > 1 && world.scenario.geometry.parcel_slots > 0 {
+        process.spawn(catch_up(world.clone()));
+    }
     let world = world.clone();
     let dial =
         move |other| world.pool().get(other).map(|at| fabric::server(at, &at.new_operator()));
     process.start(async move { match run_warden(&server, dial, Clone::clone, |_| {}).await {} });
     process
+}
+
+/// Catches a restarted node up, as a real warden does.
+async fn catch_up(world: Rc<World>) {
+    loop {
+        world.sleep(ms(500)).await;
+        if at_once(Direct(world.env.clone()).server().open()).is_ok_and(|it| !it.has_caught_up()) {
+            let server = world.index;
+            let command = async move |it: &Operator| it.catch_up(server, &it.file[server]).await;
+            _ = operator::start(&world.pool(), command).outcome().await;
+        }
+    }
 }
 
 /// Starts a client of the whole pool, with some refill policy and one to three workers.

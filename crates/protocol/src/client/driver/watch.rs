@@ -20,4 +20,10 @@ impl Watch {
     pub async fn run(&mut self, conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
         try_join(self.seats.run(conn), self.groups.run(conn, role)).await.map(|(never, _)| never)
     }
+
+    /// Leaves what we have counted to later watchers, as the last act of a client that closes.
+    pub async fn hand_over(&mut self, conn: &Connection) -> Result<(), Fault> {
+        let session_age = self.seats.hand_over(conn, self.groups.is_counting(conn)).await?;
+        self.groups.hand_over(conn, session_age).await
+    }
 }

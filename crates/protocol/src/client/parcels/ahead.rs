@@ -20,7 +20,7 @@ use super::survey::Found;
 use super::watcher::Role;
 use crate::base::timing::{PAUSE, RENEWAL, SCAN_PERIOD, with_drift};
 use crate::connection::CasOp;
-use crate::layout::{Deadline, GroupRecord, GroupState, GroupWord, Token};
+use crate::layout::{CaughtUpWord, Deadline, GroupRecord, GroupState, GroupWord};
 use crate::settings::Settings;
 use crate::{Connection, Fault, Instant, SERVERS_MAX, settings};
 
@@ -33,6 +33,9 @@ pub(super) const LOOK_TIME: Duration = PAUSE;
 /// A watcher's count is this far behind the clocks in ordinary running.
 const UNCOUNTED_MAX: Duration = SCAN_PERIOD.saturating_mul(2);
 
+/// A watcher that is paused for no longer than is promised has at most this long between two scans.
+const SCAN_GAP_MAX: Duration = PAUSE.saturating_add(SCAN_PERIOD.saturating_mul(2));
+
 /// A watcher writes its count into a word so often, so a word can show this much more time than is left.
 const LAG_MAX: Duration = PAUSE.saturating_add(RENEWAL);
 
@@ -41,16 +44,27 @@ pub(super) async fn mark(conn: &Connection, entry: Entry, time: Duration) -> Res
     let marked =
         |word: GroupWord| word.becoming(GroupState::Live, time.max(word.time_left())).marked(true);
     let was_live = change(conn, entry, marked).await?;
-    date_marks(conn, &[entry]).await.map(|()| was_live)
+    date_renewals(conn, &[entry]).await.map(|()| was_live)
 }
 
-/// Records by when some marked entries run out, after their renewal. Otherwise a watcher that comes late
+/// Records by when some marked entries run out, after our renewal. Otherwise a watcher that comes late
 /// could not tell how much of their time has gone by. A crash leaves that watcher to pass on all of it.
-pub(super) async fn date_marks(conn: &Connection, entries: &[Entry]) -> Result<(), Fault> {
+/// Heartbeats come round, so a date that is too early for our renewal is that of an old mark.
+pub(super) async fn date_renewals(conn: &Connection, entries: &[Entry]) -> Result<(), Fault> {
+    date_marks(conn, entries, UNCOUNTED_MAX).await
+}
+
+/// The same for entries that have no date, or one that is earlier than their word by more than `slack`.
+async fn date_marks(conn: &Connection, entries: &[Entry], slack: Duration) -> Result<(), Fault> {
     let Some(dialled_at) = conn.dialled_at.get() else { return Ok(()) };
     let mut marked = read_records(conn, entries).await?;
-    marked.retain(|at| at.entry.word.is_ahead && at.deadline(at.entry.word.heartbeat).is_none());
-    let uptime_max = conn.session.server_hello().uptime + with_drift(conn.now() - dialled_at);
+    let hello = conn.session.server_hello();
+    let uptime_max = hello.started_at + hello.uptime + with_drift(conn.now() - dialled_at);
+    marked.retain(|at| {
+        let word = at.entry.word;
+        let earliest = (uptime_max + word.time_left()).saturating_sub(slack);
+        word.is_ahead && at.deadline(word.heartbeat).is_none_or(|it| it < earliest)
+    });
     let dates = marked.iter().filter_map(|Namesake { entry, words, .. }| {
         let (heartbeat, uptime) = (entry.word.heartbeat, uptime_max + entry.word.time_left());
         let address = conn.layout.group_token(entry.number, SERVERS_MAX + 1);
@@ -129,7 +143,8 @@ async fn pass_one_on(
     // Clocks also show the time that nobody has counted, and that is not passed on either. But a member may
     // have spent it waiting for both servers. So the mark stays, and the other entries then end only when
     // their own servers have answered for a whole keep time.
-    let dated = at.deadline(ours.heartbeat).map(|it| it.saturating_sub(uptime_min(conn)));
+    let machine_uptime = conn.session.server_hello().started_at + uptime_min(conn);
+    let dated = at.deadline(ours.heartbeat).map(|it| it.saturating_sub(machine_uptime));
     let by_clocks = dated.into_iter().chain(seen.map(|it| it.deadline - conn.now())).min();
     let uncounted = counted().saturating_sub(by_clocks.unwrap_or(Duration::MAX));
     let is_last = missing.is_empty() && uncounted <= UNCOUNTED_MAX;
@@ -166,8 +181,9 @@ async fn pass_one_on(
         };
         change(conn, at.entry, own).await?;
     } else {
-        join_all(found.iter().map(async |it| date_marks(&it.conn, &[it.namesake.entry]).await))
-            .await;
+        let date =
+            async |it: &&Found| date_marks(&it.conn, &[it.namesake.entry], Duration::MAX).await;
+        join_all(found.iter().map(date)).await;
     }
     Ok(())
 }
@@ -177,28 +193,46 @@ fn uptime_min(conn: &Connection) -> Duration {
     conn.session.server_hello().uptime + (conn.now() - conn.opened_at) / 101 * 100
 }
 
+/// For how long a server is known to have let members in, under its present format. A pause counts too.
+fn service_min(conn: &Connection) -> Duration {
+    let word = conn.caught_up.get().filter(|_| conn.has_caught_up()).map(CaughtUpWord);
+    word.map_or(Duration::ZERO, |word| uptime_min(conn).saturating_sub(word.uptime()))
+}
+
 /// What a watcher may end in this session.
 pub(super) struct Cleared {
     /// The entries, each with the heartbeat for which that holds.
     pub entries: RefCell<BTreeSet<(u16, u16)>>,
-    /// Since when the watcher has seen its server answer.
+    /// Since when the watcher has seen that its server lets members in.
     since: Cell<Instant>,
+    /// Whether the watcher has seen an outage before then.
+    saw_outage: Cell<bool>,
     was_held_up: Cell<bool>,
 }
 
 impl Cleared {
-    pub fn new(conn: &Connection) -> Cleared {
+    pub fn new(conn: &Connection, saw_outage: bool) -> Cleared {
         let (entries, was_held_up) = Default::default();
-        Cleared { entries, since: Cell::new(conn.opened_at), was_held_up }
+        Cleared {
+            entries,
+            since: conn.opened_at.into(),
+            saw_outage: saw_outage.into(),
+            was_held_up,
+        }
     }
 
     /// Hears of the time between two scans. A session can outlast a pause of its server if the watcher is
-    /// paused too, so we then start over. A watcher whose scans are always slow must still end groups.
-    pub fn scanned(&self, conn: &Connection, elapsed: Duration) {
-        let is_held_up = elapsed.min(conn.now() - conn.opened_at) > conn.layout.geometry.lease;
-        if !self.was_held_up.replace(is_held_up) && is_held_up {
+    /// paused too, so we then start over. A watcher whose scans are always slow must still end groups, so
+    /// the next long gap is only cut short.
+    pub fn scanned(&self, conn: &Connection, elapsed: Duration, can_join: bool) {
+        let excess = elapsed.min(conn.now() - conn.opened_at).saturating_sub(SCAN_GAP_MAX);
+        let was_held_up = self.was_held_up.replace(!excess.is_zero());
+        if !can_join || !excess.is_zero() && !was_held_up {
             self.entries.borrow_mut().clear();
             self.since.set(conn.now());
+            self.saw_outage.set(true);
+        } else {
+            self.since.update(|since| since + excess);
         }
     }
 }
@@ -214,8 +248,12 @@ pub(super) async fn clear_for_ending(
     entries: Vec<Entry>,
     cleared: &Cleared,
 ) -> Result<(), Fault> {
+    // What we have read before an outage says nothing of the joins during it.
+    let since = cleared.since.get();
     let clear = |at: &Namesake| {
-        cleared.entries.borrow_mut().insert((at.entry.number, at.entry.word.heartbeat));
+        if cleared.since.get() == since {
+            cleared.entries.borrow_mut().insert((at.entry.number, at.entry.word.heartbeat));
+        }
     };
     let others = |at: &Namesake| at.record.tokens().filter(|(server, _)| *server != conn.server);
     let keep_time = |at: &Namesake| at.facts().keep.max(conn.layout.geometry.lease);
@@ -243,14 +281,23 @@ pub(super) async fn clear_for_ending(
     let (answered, peers): (Vec<_>, Vec<_>) = join_all(looks).await.into_iter().flatten().unzip();
     let marks = peers.iter().flat_map(|peer| &peer.marked).flat_map(GroupRecord::tokens);
     let marks = BTreeSet::from_iter(marks);
-    // A mark that went with a server's memory is older than that server's node, and a join that missed our
-    // server's restart is older than ours. A server that was removed by force is as good as silent.
-    let may_have_lost_a_mark = |at: &Namesake, (server, token): (usize, Token)| {
-        let mut peer = answered.iter().zip(&peers).filter(|it| *it.0 == server).map(|it| it.1);
-        let Some(Peer { format_id, uptime, .. }) = peer.next() else { return false };
-        let mut sound = format_id.iter().chain(settings.retired_formats(server));
-        !sound.any(|id| token.is_of_format(*id))
-            && uptime_min(conn).min(*uptime) < with_drift(keep_time(at))
+    // A mark that went with a server's memory is older than that server's format, and a join that missed
+    // our server is older than its return. Our record need not name the entry that had the mark.
+    let own_service = if cleared.saw_outage.get() { Duration::ZERO } else { service_min(conn) };
+    let may_have_lost_a_mark = |at: &Namesake, server: usize, peer: &Peer| {
+        let is_of = |id: &u64| at.record.0[server].is_some_and(|token| token.is_of_format(*id));
+        let is_unnamed =
+            at.record.0[server].is_none() || settings.retired_formats(server).iter().any(is_of);
+        let loss_age_min = match peer.format_id {
+            Some(id) if is_of(&id) => return false,
+            Some(_) => peer.service,
+            // Nothing tells for how long a server has been removed. If it may have had our entry, it is as
+            // good as silent. Otherwise groups must go on ending, since all later ones look the same.
+            None if !is_unnamed => Duration::ZERO,
+            None if settings.is_latest_format_retired(server) => return false,
+            None => Duration::MAX,
+        };
+        own_service.min(loss_age_min) < with_drift(keep_time(at))
     };
     // A group may have reached a silent server while ours was away.
     let is_silent = |server| server != conn.server && !answered.contains(&server);
@@ -260,17 +307,17 @@ pub(super) async fn clear_for_ending(
         !is_any_silent
             && others(at).all(|(server, _)| answered.contains(&server))
             && !at.record.tokens().any(|token| marks.contains(&token))
-            && !others(at).any(|token| may_have_lost_a_mark(at, token))
+            && !answered.iter().zip(&peers).any(|(&it, peer)| may_have_lost_a_mark(at, it, peer))
     };
     doubtful.iter().filter(is_level).for_each(clear);
     Ok(())
 }
 
-/// What a look at another server has shown. One that was removed has no format and no uptime.
+/// What a look at another server has shown. One that was removed has no format.
 #[derive(Default)]
 struct Peer {
     format_id: Option<u64>,
-    uptime: Duration,
+    service: Duration,
     /// The records of its marked entries.
     marked: Vec<GroupRecord>,
 }
@@ -288,7 +335,7 @@ async fn read_marks(role: Role<'_>, settings: &Settings, server: usize) -> Optio
     role.release(&peer);
     let marked = marked.ok().filter(|_| settings.admit(&peer).is_ok())?;
     let marked = marked.iter().map(|at| at.record).collect();
-    Some(Peer { format_id: Some(peer.layout.format_id), uptime: uptime_min(&peer), marked })
+    Some(Peer { format_id: Some(peer.layout.format_id), service: service_min(&peer), marked })
 }
 
 /// A group's live entry on another server.

@@ -40,7 +40,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
 }
 
 /// Changes the word of each of a server's entries.
-fn change_words(world: &World, change: impl Fn(GroupWord) -> Option<GroupWord>) {
+pub(super) fn change_words(world: &World, change: impl Fn(GroupWord) -> Option<GroupWord>) {
     let node = &world.node;
     for address in (0..node.layout.groups as u16).map(|at| node.layout.group_word(at)) {
         if let Some(word) = change(GroupWord::from_word(node.word(address))) {
@@ -57,7 +57,7 @@ fn stall(runner: &Runner, server: usize, step: &'static str, millis: u64) -> Fai
 
 /// A member gives its group an entry on server 2, perhaps in place of a lost one, and is about to link it.
 /// The group is closed, and the job's next run begins. The late link must not spoil the new group.
-async fn create_beside_a_late_link(pool: &[Rc<World>], has_lost: bool) {
+pub(super) async fn create_beside_a_late_link(pool: &[Rc<World>], has_lost: bool) {
     let (world, (first, second)) = (&pool[0], start_two(pool).await);
     start_wardens(pool);
     if !has_lost {
@@ -65,7 +65,8 @@ async fn create_beside_a_late_link(pool: &[Rc<World>], has_lost: bool) {
     }
     let _old = first.join("job", HOUR).await;
     change_words(&pool[2], |word| {
-        (word.state == GroupState::Live).then(|| word.becoming(GroupState::Ending, ms(0)))
+        let is_lost = has_lost && word.state == GroupState::Live;
+        is_lost.then(|| word.becoming(GroupState::Ending, ms(0)))
     });
     pool[2].failpoints.spring(stall(&first, 2, "group.link", 300)).await;
     join(end_on(&pool[0], "job"), end_on(&pool[1], "job")).await;

@@ -4,17 +4,19 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use futures_util::{StreamExt, stream};
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::Handle;
 use keelring_protocol::client::parcels::{Manifest, ParcelRef};
 use keelring_protocol::layout::{Part, Slot, SlotState};
-use keelring_protocol::{Runtime, admin};
+use keelring_protocol::{Policy, Runtime, admin};
 
+use super::identity::vouch_for;
 use super::{
     HOUR, RECLAIM, Runner, expect_all_back, format_with_draw, sealed_pages, start_wardens,
 };
+use crate::actors::client::Client;
 use crate::actors::fleet;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
@@ -25,10 +27,10 @@ use crate::world::injection::{Injection, Kind};
 use crate::{Outcome, fabric};
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::doubts::SEEDS.end..super::doubts::SEEDS.end + 52;
+pub(super) const SEEDS: Range<u64> = super::doubts::SEEDS.end..super::doubts::SEEDS.end + 57;
 
 /// The seeds that show bugs which are still open. The known issues' tests run these.
-pub(super) const OPEN: Range<u64> = 2_000_000_000..2_000_000_002;
+pub(super) const OPEN: Range<u64> = 2_000_000_000..2_000_000_003;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = if OPEN.contains(&seed) { 100 + seed - OPEN.start } else { seed - SEEDS.start };
@@ -55,7 +57,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         42..50 => pass_on_a_mark_that_lags(pool, ms(1_700 + 100 * (case - 42))).await,
         50 => pass_on_a_spent_mark(pool).await,
         51 => pause_the_wardens_too(pool).await,
-        100 => restart_under_a_mark(pool, false).await,
+        52 => restart_under_a_mark(pool, false).await,
+        53..55 => watch_briefly(pool, LEASE, ms(800), 2).await,
+        55..57 => watch_briefly(pool, ms(20_000), ms(2_500), 1).await,
+        102 => watch_briefly(pool, ms(200_000), ms(1_600), 4).await,
+        100 => die_before_the_date(pool).await,
         _ => die_in_the_free_of_a_damaged_parcel(pool).await,
     })
 }
@@ -225,7 +231,7 @@ async fn end_beside_a_silent_server(pool: &[Rc<World>], is_joined: bool) {
     }
     runner.suffer(0, Kind::Crash, ms(0));
     pool[1].node.restart(world.now(), HOUR);
-    world.sleep(keep).await;
+    join(vouch_for(pool, 0), world.sleep(keep)).await;
     expect_sealed(pool, 1);
     expect_all_back(&pool[..1], RECLAIM).await;
 }
@@ -246,9 +252,24 @@ async fn restart_under_a_mark(pool: &[Rc<World>], is_watched: bool) {
     world.sleep(ms(500)).await;
     world.node.restart(world.now(), ms(15_000));
     (!is_watched).then(|| fleet::start_warden(world));
-    world.sleep(keep - ms(500)).await;
+    join(vouch_for(pool, 1), world.sleep(keep - ms(500))).await;
     expect_sealed(pool, 2);
     expect_all_back(&pool[1..], back_at + keep + RECLAIM - world.now()).await;
+}
+
+/// A joiner misses server 1, and dies between its mark and the date. Server 0 gets its first watcher late.
+async fn die_before_the_date(pool: &[Rc<World>]) {
+    let (world, runner, keep) = (&pool[0], Runner::start(pool, ms(0)).await, ms(20_000));
+    runner.seal(&*runner.join("job", keep).await, 1, 1).await;
+    fleet::start_warden(&pool[1]);
+    runner.suffer(1, Kind::CutBoth, HOUR);
+    world.sleep(LEASE).await;
+    runner.client().process.clone().spawn(async move { _ = runner.join("job", keep).await });
+    let crash = Injection { kind: Kind::Crash, span: ms(0) };
+    world.failpoints.spring(Failpoint::at_step("group.link", 0, crash)).await;
+    world.sleep(keep / 2).await;
+    fleet::start_warden(world);
+    expect_all_back(&pool[1..], keep / 2 + RECLAIM).await;
 }
 
 /// One join reaches only server 0, and a much later join only server 1. Server 0 is watched first. Its
@@ -370,4 +391,27 @@ async fn pause_the_wardens_too(pool: &[Rc<World>]) {
     runner.suffer(0, Kind::Pause, keep / 2);
     world.sleep(keep).await;
     runner.expect(&member, vec![parcel]).await;
+}
+
+/// A job has ended, and no warden runs. So many clients run at a time, and each closes when its `life` is over.
+async fn watch_briefly(pool: &[Rc<World>], keep: Duration, life: Duration, at_once: u32) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    runner.seal(&*runner.join("job", keep).await, 0, 1).await;
+    runner.client().close();
+    let due = world.now() + keep + RECLAIM;
+    let come_and_go = (0..at_once).map(async |number| {
+        world.sleep(life * number / at_once).await;
+        while world.now() < due {
+            let clients = Client::start_on(pool, Policy::PLAIN);
+            world.sleep(life).await;
+            clients[0].close();
+        }
+    });
+    let checks = async {
+        world.sleep(keep).await;
+        expect_sealed(pool, 1);
+        world.sleep(RECLAIM).await;
+        expect_sealed(pool, 0);
+    };
+    join(join_all(come_and_go), checks).await;
 }

@@ -7,7 +7,7 @@ use futures_util::future::{join, join_all};
 use keelring_protocol::admin::Operator;
 use keelring_protocol::base::timing::LEASE;
 
-use super::identity::{KEEP, has_ended, replace, start_two, take_down, wipe};
+use super::identity::{KEEP, has_ended, replace, start_two, take_down, vouch_for, wipe};
 use super::{HOUR, RECLAIM, Runner, end_on, expect_all_back, sealed_pages, start_wardens};
 use crate::Outcome;
 use crate::actors::operator;
@@ -149,6 +149,7 @@ async fn mark_an_unknown_server(pool: &[Rc<World>]) {
     let joined_at = world.now();
     runner.suffer(0, Kind::Crash, ms(0));
     take_down(&pool[2], HOUR).await;
+    vouch_for(pool, 0).await;
     world.executor.sleep_until(joined_at + KEEP - ms(1_500)).await;
     if sealed_pages(world) != 1 {
         world.fail("parcel_gone", "an entry has ended before its group's keep time".into());
