@@ -254,11 +254,13 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A group's identity](bug-group-identity.md)
 - [A group's renewal waited behind paced lookups](bug-renewal-behind-paced-lookups.md)
 - [A join took over an old entry, and did not renew it](bug-inherited-entry-was-not-renewed.md)
+- [A keep time ran out on a node that refused every join](bug-keep-time-ran-before-the-catch-up.md)
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
 - [A list ended a live group](bug-list-ends-a-live-group.md)
 - [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
 - [A long queue at the node cost its last clients their leases](bug-slow-admission-evicts.md)
 - [A longer keep time was lost](bug-longer-keep-time-is-lost.md)
+- [A mark inherited the date of an old mark](bug-mark-inherited-an-old-date.md)
 - [A mark was lost with its server](bug-mark-lost-with-its-server.md)
 - [A mistaken command shut all clients out of a node behind a tunnel](bug-direct-client-renames-a-node.md)
 - [A new group counted on a closed group's entry](bug-new-group-took-a-closed-groups-entry.md)
@@ -298,6 +300,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A wipe split a founding in two](bug-wipe-splits-a-founding.md)
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
 - [An empty put failed during a node's restart](bug-empty-put-in-a-restart.md)
+- [An empty survivor left no tombstone](bug-empty-survivor-left-no-tombstone.md)
 - [An entry that was a little behind ended early](bug-entry-a-little-behind.md)
 - [An evicted client was told to try again](bug-evicted-client-joins.md)
 - [An idle client kept the last page](bug-idle-client-keeps-the-last-page.md)
@@ -345,6 +348,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [The wait list counted a waiter that never was](bug-waiter-that-never-was.md)
 - [Three kinds of Dask join broke with the fix of a join's index](bug-dask-key-level-and-its-namesake-column.md)
 - [Two additions gave two machines one number](bug-two-machines-got-one-number.md)
+- [Two removals at once erased a group's loss](bug-two-removals-erased-a-loss.md)
 - [Waiters that had stopped held returned pages back](bug-stopped-waiters-hold-pages.md)
 - [Watchers that lived for 1.5 s reclaimed nothing](bug-short-lived-watchers-reclaim-nothing.md)
 - [With `--batch 4096`, a commit could exceed a work list](bug-largest-batches-break-the-session.md)

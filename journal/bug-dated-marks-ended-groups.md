@@ -10,10 +10,22 @@
 **The fix** is in `parcels/ahead.rs`.
 
 - A watcher takes another mark away only if it has passed on that mark's time.
-- A clock shortens the time by no more than the receiving nodes' uptime, so time in which they were down does not count. A paused node's uptime runs on, so a clock also never shortens the time to below 2.9 s.
+- At first, a clock never shortened the time to below 2.9 s. The next section replaces that rule.
 
 **The tests** are `pass_on_an_older_mark` and `wait_for_both_servers` in `suites/groups/leftovers.rs`.
 
-**The cost.** If a marked entry's first watcher comes at the very end of the keep time, the group can end up to 2.9 s later on the other servers.
+## A member had only 2.9 s to come back
 
-**What is left.** Suppose that every server of such a group is paused or cut off for the whole keep time. Its member then has only 2.9 s to reach the server that it missed, before the usual rule for a member that was cut off applies. Its lists then report the loss.
+**How it showed.** A reviewer found three more losses by reading. In each, a join misses a server, and every server is then paused or cut off for the whole keep time.
+
+- The running member had only 2.9 s to reach the server that it had missed.
+- If the marked server was removed just then, the removal passed on only what the date had left, which was nothing.
+- A watcher that was paused together with its server kept its session. It took the pause for time in which the server had answered, and so looked for no mark.
+
+**The cause.** Clocks cannot tell whether a member was able to renew. Only a watcher's count can.
+
+**The fix.** A date still limits the time that is passed on, but the mark stays for as long as its entry has time that nobody has counted. While a mark stays, another entry ends only when its own server has let members in for a whole keep time. A watcher starts that span again after a gap of over 2.9 s between two scans. A removal passes on all the time in the leaving entry's word.
+
+**The tests** are `wait_for_both_servers`, `pass_on_a_mark_that_lags`, `pass_on_a_spent_mark` and `pause_the_wardens_too` in `suites/groups/leftovers.rs`, and `remove_a_spent_mark` and `pause_with_the_warden` in `suites/groups/outages.rs`.
+
+**The cost.** Behind a mark that had no watcher for a while, a group ends later by that while, unless its other servers have had a watcher for the keep time. A watcher whose scans are always that slow must still end groups. So of several such pauses in a row, each but the first counts for 2.9 s.

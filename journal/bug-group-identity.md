@@ -45,6 +45,6 @@ The checker is stricter in two ways. It excuses `GroupEnded` only if every serve
 
 ## What is left
 
-A group that has lost its memory on a majority, and had no parcel on the silent rest, leaves no tombstone there. If it expires before the job's next run reaches those servers, that run is a new group with a whole list, as after the loss of every server.
+A group that survives only as an empty entry leaves a tombstone [only if that server has heard of the loss](bug-empty-survivor-left-no-tombstone.md).
 
 A member that is cut off from one server for a whole keep time, while watchers reach that server, still loses its parcels there. Its lists say so.

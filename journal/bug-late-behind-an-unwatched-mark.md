@@ -4,17 +4,16 @@
 
 **The cause.** A mark had no age, so a watcher that came late passed on the whole keep time. So did a watcher whose server had been down.
 
-**The fix.** Whoever renews a marked entry records by when it runs out, on the clock of the node's uptime. A restart sets that clock back, so each watcher also notes on its own clock when it first saw the entry's heartbeat. A watcher passes on no more than either clock allows, within [two limits that protect parcels](bug-dated-marks-ended-groups.md).
+**The fix.** Whoever renews a marked entry records by when it runs out, on the clock of its machine's uptime. Each watcher also notes on its own clock when it first saw the entry's heartbeat. A watcher passes on no more than either clock allows, and [leaves the mark in place meanwhile](bug-dated-marks-ended-groups.md).
+
+At first the date was on the node's uptime, which a restart sets back. The simulator showed that as seed 9002037 of `hazards`, and an independent tester as seed 300003832 of `parcels`. A node now also tells a client when it started, on its machine's clock. A reboot can still only make a date seem later.
 
 **The tests.** The simulator's suite `groups` runs `leave_a_mark_unwatched` and `restart_under_a_mark`.
 
-**The cost.** A watcher keeps a few words for each marked entry.
+**The cost.** A watcher keeps a few words for each marked entry. The handshake has the new time in bits that were zero.
 
 ## What is still open
 
-Pages can still be up to a keep time late in two cases. The first has a test among the known issues.
-
-- **The marked entry's node restarts, and no watcher that saw the mark is back within a minute.** No clock then spans the outage. The node could tell its machine's uptime, which would change the handshake.
-- **The renewer dies between its mark and the date, and nobody watches that server.** This was seed 5000469 of `parcels` at commit 216e394, in which a restart was at first taken for the cause. The mark and the date are two words, so one CAS cannot change both. A date that is written first could attach itself to another member's later renewal. That would end a group early, so we kept the order that can only end it late.
+Pages can still be up to a keep time late if the renewer dies between its mark and the date, and nobody watches that server. The script `die_before_the_date` shows that, among the known issues. The mark and the date are two words, so one CAS cannot change both. A date that is written first could attach itself to another member's later renewal. That would end a group early, so we kept the order that can only end it late.
 
 [A group's identity](bug-group-identity.md) explains the design, and what it costs.

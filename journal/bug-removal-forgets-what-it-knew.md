@@ -20,4 +20,12 @@ A removal by force cannot read the server. Its tokens stay, so lists give an err
 
 **The cost.** A join that misses an entry takes one more round trip, and about five on a draining server. A removal can put a group's end off by about 2 s, or by the time for which the leaving server had no watcher. During an outage, a group whose other servers all drain cannot seal on a server that it has not reached before.
 
-**What was only read.** A member decides to grow its group from the state that it saw in its survey. One that stalls through a whole drain and removal, while it cannot reach the group's other servers, could still add an entry that those do not name. That hides a loss only if the new entry is lost too before any member links it.
+## A member that stalled through a whole removal
+
+**How it showed.** A reviewer found it by reading, and a script confirmed it. A member decides to grow its group from the state that it saw in its survey. One that had no seat on a server could stall through that server's drain and removal, and then link a new entry only there. The loss of that new entry went untold.
+
+**The fix.** While one of its group's entries is silent, a member links the older entries first. It goes on only if a removal of one of those servers would still see the link, by the same step as for a mark.
+
+**The test** is `extend_through_a_whole_removal` in `suites/groups/outages.rs`.
+
+**The cost.** A group that grows during an outage takes one more round trip.

@@ -16,4 +16,18 @@ A watcher in its first 3 s now ages a group's word after one second. That could 
 
 **The cost.** The format is now version 6, with 8 more bytes for each seat. A session's first scan takes one more round trip if there are other clients. A close takes two more, for at most 150 ms, unless every other seat was seen renewing.
 
-**What is still open.** A group has no tally. Its count is kept in its own word, and to age that more than once a second could starve a distant member. So clients that live for under a second end no group, even if their lives overlap.
+## Groups
+
+**How it showed.** Clients that lived for under a second ended no group, even if their lives overlapped. An independent tester of histories also found that clients of 1.6 to 4 s stretched a keep time by up to 90%.
+
+**The cause.** A watcher's count of a group went into the word only every second or two, and the rest went with the watcher.
+
+**The fix.** A client that closes reads its entries once more, and ages them by its count. Its session must have lasted for a second, with those that it has relieved. So that a distant member is not starved, the count must be at least half a second, unless the client wrote the word itself.
+
+**The test** is `watch_briefly` in `suites/groups/leftovers.rs`.
+
+**The cost.** A close takes up to four more round trips on a server that has a live group, within the same 150 ms.
+
+## What is still open
+
+A word does not say when it was aged. So a watcher loses the time between another's ageing and its own next scan, and each count is rounded down to 0.1 s. Where only brief clients watch, a long keep time is therefore still stretched in proportion.
