@@ -21,7 +21,7 @@ pub(crate) fn start_warden(world: &Rc<World>) -> Rc<Process> {
     let process = world.new_process("warden");
     let server = fabric::server(world, &process);
     // Only groups depend on a warden to catch a node up.
-    if world.servers > 1 && world.scenario.geometry.parcel_slots > 0 {
+    if world.scenario.geometry.parcel_slots > 0 {
         process.spawn(catch_up(world.clone()));
     }
     let world = world.clone();
