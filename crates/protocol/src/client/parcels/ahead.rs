@@ -4,7 +4,7 @@
 //! marked entry pass its time on, and then take the mark away. They may come too late for a server that
 //! has been away. So that server's own watchers look at a group's other entries before they end one.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
@@ -20,7 +20,7 @@ use super::survey::Found;
 use super::watcher::Role;
 use crate::base::timing::{PAUSE, RENEWAL, SCAN_PERIOD, with_drift};
 use crate::connection::CasOp;
-use crate::layout::{Deadline, GroupRecord, GroupState, GroupWord, Token};
+use crate::layout::{CaughtUpWord, Deadline, GroupRecord, GroupState, GroupWord};
 use crate::settings::Settings;
 use crate::{Connection, Fault, Instant, SERVERS_MAX, settings};
 
@@ -30,8 +30,11 @@ const PASSES_MAX: usize = 64;
 /// For how long a watcher waits for the other servers. It begins to look so long before an entry's end.
 pub(super) const LOOK_TIME: Duration = PAUSE;
 
-/// In this time a member that has waited for a server can pause, find its entry there, and renew that.
-const COMEBACK: Duration = PAUSE.saturating_add(SCAN_PERIOD.saturating_mul(2));
+/// A watcher's count is this far behind the clocks in ordinary running.
+const UNCOUNTED_MAX: Duration = SCAN_PERIOD.saturating_mul(2);
+
+/// A watcher that is paused for no longer than is promised has at most this long between two scans.
+const SCAN_GAP_MAX: Duration = PAUSE.saturating_add(SCAN_PERIOD.saturating_mul(2));
 
 /// A watcher writes its count into a word so often, so a word can show this much more time than is left.
 const LAG_MAX: Duration = PAUSE.saturating_add(RENEWAL);
@@ -41,16 +44,27 @@ pub(super) async fn mark(conn: &Connection, entry: Entry, time: Duration) -> Res
     let marked =
         |word: GroupWord| word.becoming(GroupState::Live, time.max(word.time_left())).marked(true);
     let was_live = change(conn, entry, marked).await?;
-    date_marks(conn, &[entry]).await.map(|()| was_live)
+    date_renewals(conn, &[entry]).await.map(|()| was_live)
 }
 
-/// Records by when some marked entries run out, after their renewal. Otherwise a watcher that comes late
+/// Records by when some marked entries run out, after our renewal. Otherwise a watcher that comes late
 /// could not tell how much of their time has gone by. A crash leaves that watcher to pass on all of it.
-pub(super) async fn date_marks(conn: &Connection, entries: &[Entry]) -> Result<(), Fault> {
+/// Heartbeats come round, so a date that is too early for our renewal is that of an old mark.
+pub(super) async fn date_renewals(conn: &Connection, entries: &[Entry]) -> Result<(), Fault> {
+    date_marks(conn, entries, UNCOUNTED_MAX).await
+}
+
+/// The same for entries that have no date, or one that is earlier than their word by more than `slack`.
+async fn date_marks(conn: &Connection, entries: &[Entry], slack: Duration) -> Result<(), Fault> {
     let Some(dialled_at) = conn.dialled_at.get() else { return Ok(()) };
     let mut marked = read_records(conn, entries).await?;
-    marked.retain(|at| at.entry.word.is_ahead && at.deadline(at.entry.word.heartbeat).is_none());
-    let uptime_max = conn.session.server_hello().uptime + with_drift(conn.now() - dialled_at);
+    let hello = conn.session.server_hello();
+    let uptime_max = hello.started_at + hello.uptime + with_drift(conn.now() - dialled_at);
+    marked.retain(|at| {
+        let word = at.entry.word;
+        let earliest = (uptime_max + word.time_left()).saturating_sub(slack);
+        word.is_ahead && at.deadline(word.heartbeat).is_none_or(|it| it < earliest)
+    });
     let dates = marked.iter().filter_map(|Namesake { entry, words, .. }| {
         let (heartbeat, uptime) = (entry.word.heartbeat, uptime_max + entry.word.time_left());
         let address = conn.layout.group_token(entry.number, SERVERS_MAX + 1);
@@ -126,24 +140,26 @@ async fn pass_one_on(
     let seen = seen.iter().find(|it| is_same(&it.entry));
     let ends_at = seen.map(|it| it.ends_at);
     let counted = || ends_at.unwrap_or(read_at + ours.time_left()) - conn.now();
-    // Clocks also show the time that nobody has counted. But a member may be running, and may have waited
-    // for both servers. So that time counts only while the others were up, and leaves room to come back.
-    let dated = at.deadline(ours.heartbeat).map(|it| it.saturating_sub(uptime_min(conn)));
+    // Clocks also show the time that nobody has counted, and that is not passed on either. But a member may
+    // have spent it waiting for both servers. So the mark stays, and the other entries then end only when
+    // their own servers have answered for a whole keep time.
+    let machine_uptime = conn.session.server_hello().started_at + uptime_min(conn);
+    let dated = at.deadline(ours.heartbeat).map(|it| it.saturating_sub(machine_uptime));
     let by_clocks = dated.into_iter().chain(seen.map(|it| it.deadline - conn.now())).min();
-    let uncounted = counted().saturating_sub(by_clocks.unwrap_or(Duration::MAX).max(COMEBACK));
-    let uncounted = found.iter().map(|it| uptime_min(&it.conn)).fold(uncounted, Duration::min);
+    let uncounted = counted().saturating_sub(by_clocks.unwrap_or(Duration::MAX));
+    let is_last = missing.is_empty() && uncounted <= UNCOUNTED_MAX;
+    let uncounted = if is_last { Duration::ZERO } else { uncounted };
     let time = || counted().saturating_sub(uncounted);
-    // While an entry is missing, the mark stays and these steps are repeated. They then spare
+    // While the mark stays, these steps are repeated. They then spare
     // an entry that has only been aged sooner, or two entries would renew each other for ever.
     // That cannot go on for long in an entry's last moments, so it gets the rest of its time then.
-    let slack = |word: GroupWord| match missing.is_empty() || word.time_left() <= LAG_MAX + RENEWAL
-    {
+    let slack = |word: GroupWord| match is_last || word.time_left() <= LAG_MAX + RENEWAL {
         true => Duration::ZERO,
         false => conn.layout.geometry.lease,
     };
     // Before the mark goes, an entry that may be behind although its word is not gets a new heartbeat.
     // A join dates its mark before it returns, and gives two scans more than the keep time.
-    let is_last_look = missing.is_empty() && at.deadline(ours.heartbeat).is_some();
+    let is_last_look = is_last && at.deadline(ours.heartbeat).is_some();
     let may_lag =
         |word: GroupWord| is_last_look && word.time_left() + 2 * RENEWAL < time() + LAG_MAX;
     let raised = |word: GroupWord| match word.time_left() + slack(word) < time() {
@@ -151,22 +167,23 @@ async fn pass_one_on(
         false if may_lag(word) => word.becoming(GroupState::Live, word.time_left()),
         false => word,
     };
+    let given = time();
     let raises = found.iter().map(|it| change(&it.conn, it.namesake.entry, raised));
-    if join_all(raises).await.iter().all(|it| *it == Ok(true)) && missing.is_empty() {
+    if join_all(raises).await.iter().all(|it| *it == Ok(true)) && is_last {
         // After a stall, a mark may be that of a later join.
         let stall = || conn.now() - (read_at + PAUSE);
-        let passed = || ours.time_left().saturating_sub(stall());
-        // So may any mark that has more time than we have passed on.
-        let unmarked = |word: GroupWord| word.unmarked(passed().saturating_sub(uncounted));
+        // So may any mark that has more time than we have passed on, which is less than our word shows.
+        let unmarked = |word: GroupWord| word.unmarked(given.saturating_sub(stall()));
         join_all(found.iter().map(|it| change(&it.conn, it.namesake.entry, unmarked))).await;
         let own = |word: GroupWord| match word.heartbeat == ours.heartbeat {
-            true => word.unmarked(passed()),
+            true => word.unmarked(ours.time_left().saturating_sub(stall())),
             false => unmarked(word),
         };
         change(conn, at.entry, own).await?;
     } else {
-        join_all(found.iter().map(async |it| date_marks(&it.conn, &[it.namesake.entry]).await))
-            .await;
+        let date =
+            async |it: &&Found| date_marks(&it.conn, &[it.namesake.entry], Duration::MAX).await;
+        join_all(found.iter().map(date)).await;
     }
     Ok(())
 }
@@ -176,12 +193,53 @@ fn uptime_min(conn: &Connection) -> Duration {
     conn.session.server_hello().uptime + (conn.now() - conn.opened_at) / 101 * 100
 }
 
-/// The entries that a watcher may end in this session, each with the heartbeat for which that holds.
-pub(super) type Cleared = RefCell<BTreeSet<(u16, u16)>>;
+/// For how long a server is known to have let members in, under its present format. A pause counts too.
+fn service_min(conn: &Connection) -> Duration {
+    let word = conn.caught_up.get().filter(|_| conn.has_caught_up()).map(CaughtUpWord);
+    word.map_or(Duration::ZERO, |word| uptime_min(conn).saturating_sub(word.uptime()))
+}
+
+/// What a watcher may end in this session.
+pub(super) struct Cleared {
+    /// The entries, each with the heartbeat for which that holds.
+    pub entries: RefCell<BTreeSet<(u16, u16)>>,
+    /// Since when the watcher has seen that its server lets members in.
+    since: Cell<Instant>,
+    /// Whether the watcher has seen an outage before then.
+    saw_outage: Cell<bool>,
+    was_held_up: Cell<bool>,
+}
+
+impl Cleared {
+    pub fn new(conn: &Connection, saw_outage: bool) -> Cleared {
+        let (entries, was_held_up) = Default::default();
+        Cleared {
+            entries,
+            since: conn.opened_at.into(),
+            saw_outage: saw_outage.into(),
+            was_held_up,
+        }
+    }
+
+    /// Hears of the time between two scans. A session can outlast a pause of its server if the watcher is
+    /// paused too, so we then start over. A watcher whose scans are always slow must still end groups, so
+    /// the next long gap is only cut short.
+    pub fn scanned(&self, conn: &Connection, elapsed: Duration, can_join: bool) {
+        let excess = elapsed.min(conn.now() - conn.opened_at).saturating_sub(SCAN_GAP_MAX);
+        let was_held_up = self.was_held_up.replace(!excess.is_zero());
+        if !can_join || !excess.is_zero() && !was_held_up {
+            self.entries.borrow_mut().clear();
+            self.since.set(conn.now());
+            self.saw_outage.set(true);
+        } else {
+            self.since.update(|since| since + excess);
+        }
+    }
+}
 
 /// Clears those of some entries, whose time is nearly up, that cannot be behind their groups.
 ///
-/// An entry is cleared if our session has lasted for its keep time. A join that missed it while its server
+/// An entry is cleared if its server has answered us for its keep time. A join that missed it while the server
 /// was away has then had all its time. Otherwise every other server must answer, and have no
 /// marked entry of the group. Nor may a mark that still matters have been lost with a server's memory.
 pub(super) async fn clear_for_ending(
@@ -190,14 +248,18 @@ pub(super) async fn clear_for_ending(
     entries: Vec<Entry>,
     cleared: &Cleared,
 ) -> Result<(), Fault> {
+    // What we have read before an outage says nothing of the joins during it.
+    let since = cleared.since.get();
     let clear = |at: &Namesake| {
-        cleared.borrow_mut().insert((at.entry.number, at.entry.word.heartbeat));
+        if cleared.since.get() == since {
+            cleared.entries.borrow_mut().insert((at.entry.number, at.entry.word.heartbeat));
+        }
     };
     let others = |at: &Namesake| at.record.tokens().filter(|(server, _)| *server != conn.server);
     let keep_time = |at: &Namesake| at.facts().keep.max(conn.layout.geometry.lease);
     let is_safe = |at: &mut Namesake| {
         let keep = keep_time(at);
-        conn.now() - conn.opened_at >= with_drift(keep) || others(at).next().is_none()
+        conn.now() - cleared.since.get() >= with_drift(keep) || others(at).next().is_none()
     };
     let mut doubtful = read_records(conn, &entries).await?;
     doubtful.extract_if(.., is_safe).for_each(|at| clear(&at));
@@ -219,14 +281,23 @@ pub(super) async fn clear_for_ending(
     let (answered, peers): (Vec<_>, Vec<_>) = join_all(looks).await.into_iter().flatten().unzip();
     let marks = peers.iter().flat_map(|peer| &peer.marked).flat_map(GroupRecord::tokens);
     let marks = BTreeSet::from_iter(marks);
-    // A mark that went with a server's memory is older than that server's node, and a join that missed our
-    // server's restart is older than ours. A server that was removed by force is as good as silent.
-    let may_have_lost_a_mark = |at: &Namesake, (server, token): (usize, Token)| {
-        let mut peer = answered.iter().zip(&peers).filter(|it| *it.0 == server).map(|it| it.1);
-        let Some(Peer { format_id, uptime, .. }) = peer.next() else { return false };
-        let mut sound = format_id.iter().chain(settings.retired_formats(server));
-        !sound.any(|id| token.is_of_format(*id))
-            && uptime_min(conn).min(*uptime) < with_drift(keep_time(at))
+    // A mark that went with a server's memory is older than that server's format, and a join that missed
+    // our server is older than its return. Our record need not name the entry that had the mark.
+    let own_service = if cleared.saw_outage.get() { Duration::ZERO } else { service_min(conn) };
+    let may_have_lost_a_mark = |at: &Namesake, server: usize, peer: &Peer| {
+        let is_of = |id: &u64| at.record.0[server].is_some_and(|token| token.is_of_format(*id));
+        let is_unnamed =
+            at.record.0[server].is_none() || settings.retired_formats(server).iter().any(is_of);
+        let loss_age_min = match peer.format_id {
+            Some(id) if is_of(&id) => return false,
+            Some(_) => peer.service,
+            // Nothing tells for how long a server has been removed. If it may have had our entry, it is as
+            // good as silent. Otherwise groups must go on ending, since all later ones look the same.
+            None if !is_unnamed => Duration::ZERO,
+            None if settings.is_latest_format_retired(server) => return false,
+            None => Duration::MAX,
+        };
+        own_service.min(loss_age_min) < with_drift(keep_time(at))
     };
     // A group may have reached a silent server while ours was away.
     let is_silent = |server| server != conn.server && !answered.contains(&server);
@@ -236,17 +307,17 @@ pub(super) async fn clear_for_ending(
         !is_any_silent
             && others(at).all(|(server, _)| answered.contains(&server))
             && !at.record.tokens().any(|token| marks.contains(&token))
-            && !others(at).any(|token| may_have_lost_a_mark(at, token))
+            && !answered.iter().zip(&peers).any(|(&it, peer)| may_have_lost_a_mark(at, it, peer))
     };
     doubtful.iter().filter(is_level).for_each(clear);
     Ok(())
 }
 
-/// What a look at another server has shown. One that was removed has no format and no uptime.
+/// What a look at another server has shown. One that was removed has no format.
 #[derive(Default)]
 struct Peer {
     format_id: Option<u64>,
-    uptime: Duration,
+    service: Duration,
     /// The records of its marked entries.
     marked: Vec<GroupRecord>,
 }
@@ -264,7 +335,7 @@ async fn read_marks(role: Role<'_>, settings: &Settings, server: usize) -> Optio
     role.release(&peer);
     let marked = marked.ok().filter(|_| settings.admit(&peer).is_ok())?;
     let marked = marked.iter().map(|at| at.record).collect();
-    Some(Peer { format_id: Some(peer.layout.format_id), uptime: uptime_min(&peer), marked })
+    Some(Peer { format_id: Some(peer.layout.format_id), service: service_min(&peer), marked })
 }
 
 /// A group's live entry on another server.
