@@ -440,6 +440,8 @@ async fn format_beside_a_removed_node(pool: &[Rc<World>]) {
     pool[0].sleep(PATIENCE).await;
     if client[2].is_served.get() {
         pool[0].fail("guessed", "a new client has a seat on a removed server".into());
+    } else if client[1].is_served.get() {
+        pool[0].fail("guessed", "a server counts as caught up, and lacks a removal".into());
     }
 }
 

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use keelring_protocol::Server;
 use keelring_protocol::admin::{Format, Operator};
+use keelring_protocol::settings::Limit;
 
 use super::successors::seal_on;
 use super::{
@@ -21,7 +22,8 @@ pub(super) async fn run(pool: &[Rc<World>], script: u64) {
         2 | 3 => miss_the_end_of_an_addition(pool, has_warden).await,
         4 => undrain_beside_a_hidden_removal(pool).await,
         5 => add_beside_an_unheard_of_server(pool).await,
-        _ => remove_a_restored_server(pool).await,
+        6 => remove_a_restored_server(pool).await,
+        _ => set_limits_beside_a_hidden_one(pool).await,
     }
 }
 
@@ -139,4 +141,20 @@ async fn remove_a_restored_server(pool: &[Rc<World>]) {
     until_done(pool, async |it: &Operator| it.drain(2).await).await;
     expect_failure(pool, async |it: &Operator| it.remove(2, false).await).await;
     until_done(pool, async |it: &Operator| it.remove(2, true).await).await;
+}
+
+/// Only server 2 has a limit, and is paused while others are set. They must not make it pass for unset.
+async fn set_limits_beside_a_hidden_one(pool: &[Rc<World>]) {
+    let set = |name| async move |it: &Operator| it.set_limit(name, Some(Limit::Pages(5))).await;
+    pool[..2].iter().for_each(|world| pause(world));
+    expect_failure(pool, set("lonely")).await;
+    pool[0].executor.sleep_until(pool[0].node.away.until()).await;
+    pause(&pool[2]);
+    for name in ["first", "second"] {
+        until_done(pool, set(name)).await;
+    }
+    pool[0].executor.sleep_until(pool[2].node.away.until()).await;
+    if read(pool).await.settings.limit_of("lonely").is_none() {
+        pool[2].fail("over_limit", "a limit is lost that one server has kept".into());
+    }
 }
