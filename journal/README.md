@@ -308,6 +308,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A wiped server voted for a new group](bug-wiped-server-voted-for-a-new-group.md)
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
 - [An addition gave a healthy server's number away](bug-addition-took-a-healthy-servers-number.md)
+- [An earlier limit beat a later one](bug-earlier-limit-beat-a-later-one.md)
 - [An empty put failed during a node's restart](bug-empty-put-in-a-restart.md)
 - [An empty survivor left no tombstone](bug-empty-survivor-left-no-tombstone.md)
 - [An entry that was a little behind ended early](bug-entry-a-little-behind.md)

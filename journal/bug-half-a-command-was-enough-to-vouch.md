@@ -1,6 +1,6 @@
 # Servers that had heard half of a command vouched for a region that was given up
 
-**How it showed.** [An independent reviewer](runs/later-review-of-commands.md#what-was-noticed-and-not-pursued) suspected two cases, and scripts in the simulator confirmed them.
+**How it showed.** [An independent reviewer](runs/later-review-of-commands.md#what-was-noticed-and-not-pursued) suspected two cases, and scripts in the simulator confirmed them. An independent tester of the operator's tools also showed the first on real processes.
 
 1. A format of a blank region was killed before it had told the other servers. Clients used the new region. The node was then started on its earlier region, and the others vouched for that.
 2. Three servers of four fell silent in the middle of an addition, and one of them was removed by force. The other two later vouched for it. They were a majority of the servers that they listed, but only half of the real ones.

@@ -552,6 +552,8 @@ async fn remove_beside_a_paused_majority(pool: &[Rc<World>]) {
 
 async fn format_beside_a_paused_majority(pool: &[Rc<World>]) {
     pool[1..3].iter().for_each(|world| pause(world));
+    // The other half could confirm a later limit without seeing this one.
+    expect_failure(pool, async |it: &Operator| it.set_limit("*", None).await).await;
     restart_blank(&pool[3], ms(0));
     expect_failure(pool, format(&pool[3], false)).await;
     // A server that is a witness leaves no region behind, and stays a witness.
