@@ -415,3 +415,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [core.md](runs/core.md) | An independent test of the core at b976c560 |
 | [later-review-of-parcels.md](runs/later-review-of-parcels.md) | A later review of groups and parcels |
 | [operators-tools.md](runs/operators-tools.md) | A test of the operator's tools at b976c560 |
+| [clients-and-connectors.md](runs/clients-and-connectors.md) | A test of the client libraries and the connectors |
