@@ -473,7 +473,7 @@ fn the_key_changes_without_breaking_a_session_and_the_old_one_stops_working() {
 fn a_key_is_not_retired_while_a_client_that_has_a_lease_is_away() {
     let cluster = cluster(&spec(1));
     let file = cluster.pool_file();
-    let holder = Holder::new(&Pool::load(&copy_of(&file, "forgotten")).unwrap(), "sleeper", 1);
+    let holder = Holder::new(&Pool::load(copy_of(&file, "forgotten")).unwrap(), "sleeper", 1);
     succeeds(&file, "key add");
     let status =
         || String::from_utf8(command(&file, "key status").output().unwrap().stdout).unwrap();
