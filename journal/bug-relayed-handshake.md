@@ -48,3 +48,13 @@ Both ends must be on the node's machine, and belong to root or to the node's use
 **The tests.** `a_stranger_in_front_of_our_own_tunnel_gets_no_session_and_names_no_node` in `impostors.rs`, and a test in `owners.rs` for a client on another machine.
 
 **The cost.** The first message has six more bytes. A new node needs `--server N` if its first client comes through a tunnel from another machine, or belongs to another user.
+
+## A tunnel that is bound to a device
+
+**How it showed.** An independent tester of the last fix found that a node without `--server` refused its own user's tunnel, if that tunnel listened with `SO_BINDTODEVICE` on `lo`.
+
+**The cause.** The node named no device in its question, and the kernel then finds only sockets that are bound to none.
+
+**The fix.** The question names the loopback device, which finds both kinds. That costs nothing.
+
+**The test.** `a_tunnel_that_is_bound_to_the_loopback_device_is_found` in `owners.rs`.

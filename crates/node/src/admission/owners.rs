@@ -16,6 +16,8 @@ const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const NLM_F_REQUEST: u16 = 1;
 const IPPROTO_TCP: u8 = 6;
 const TCP_LISTEN: u8 = 10;
+/// The index of the device `lo`, in every network namespace.
+const LOOPBACK: u32 = 1;
 
 #[cfg(test)]
 thread_local! {
@@ -103,6 +105,8 @@ fn ask(diag: &OwnedFd, from: SocketAddr, to: SocketAddr) -> Option<Socket> {
     put(24, [from.port(), to.port()].map(u16::to_be_bytes).as_flattened());
     put(28, &octets(from.ip()));
     put(44, &octets(to.ip()));
+    // The kernel then finds a socket that is bound to this device, as well as one that is bound to none.
+    put(60, &LOOPBACK.to_ne_bytes());
     // This says that we have no cookie for the socket.
     put(64, &[u8::MAX; 8]);
     send(diag, &request, SendFlags::DONTWAIT).ok()?;
@@ -133,6 +137,7 @@ fn look_in_proc(from: SocketAddr, to: SocketAddr) -> Option<Socket> {
 #[cfg(test)]
 mod tests {
     use std::net::{TcpListener, TcpStream};
+    use std::os::fd::AsRawFd;
     use std::os::unix::fs::fchown;
 
     use super::*;
@@ -167,6 +172,22 @@ mod tests {
             assert!(!owners.has_accepted(local, ClientSocket { port, inode: inode + 1 }));
             assert!(!owners.has_accepted(local, ClientSocket::default()));
         }
+    }
+
+    #[test]
+    fn a_tunnel_that_is_bound_to_the_loopback_device_is_found() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (fd, device) = (listener.as_raw_fd(), c"lo".as_ptr().cast());
+        // SAFETY: the socket is open, and the name has the two bytes that the call reads.
+        if unsafe { libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_BINDTODEVICE, device, 2) } < 0 {
+            return eprintln!("skipped: this user cannot bind a socket to a device");
+        }
+        let local = listener.local_addr().unwrap();
+        let _stream = TcpStream::connect(local).unwrap();
+        let (_accepted, peer) = listener.accept().unwrap();
+        let node = TcpListener::bind("127.0.0.1:0").unwrap();
+        assert!(Owners::new(node.local_addr().unwrap()).is_ours(local, peer));
+        assert!(Owners(None).is_ours(local, peer));
     }
 
     #[test]
