@@ -34,7 +34,7 @@ A relay that the operator wants and a relay that a stranger runs send the same b
 **The cost.** The wire version is now 5, and the hello has four more bytes. A tunnel of another user needs `--relayed`. A node keeps one more file open, and asks the kernel once for each tunnelled handshake.
 A client that dials within a round trip of a node's start dials twice, now through a relay too. A pool file that was not written by `keelring init` or `keelring up` has no `machines`, and the number alone must then do.
 
-A proof is now good for one server only. Whoever listens at an address that a client has for that very server, and passes the handshake on to a `--relayed` node or into its tunnel, is a relay in every respect. It is on the path, against which only signed traffic would help.
+A proof is now good for one server only.
 
 ## A stranger in front of the operator's tunnel
 
@@ -58,3 +58,10 @@ Both ends must be on the node's machine, and belong to root or to the node's use
 **The fix.** The question names the loopback device, which finds both kinds. That costs nothing.
 
 **The test.** `a_tunnel_that_is_bound_to_the_loopback_device_is_found` in `owners.rs`.
+
+## What is still open
+
+Both cases break the first promise of [SECURITY.md](../SECURITY.md), and have tests in [`relays.py`](../testing/known-issues/relays.py).
+
+- **A stranger in the place of a relay.** Whoever listens at an address that a client has for a server can pass the handshake on to that server's `--relayed` node, or into its tunnel. The node gets the same bytes as from the operator's relay. Only signed traffic would help, and RDMA cannot sign verbs.
+- **A stranger between two tunnels.** An independent tester put a stranger behind the operator's tunnel to a dead server, and in front of the tunnel to a new node without `--server`. The first hop and the last are then both the operator's, and the node cannot see those between. It takes the dead server's name, so `server add` is refused until it is restarted. It has no pages yet. Demanding `--server` would close this, but would stop set-ups that work today.
