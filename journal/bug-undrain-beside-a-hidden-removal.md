@@ -9,3 +9,13 @@
 **The test.** `undrain_beside_a_hidden_removal` in [`halfway.rs`](../testing/sim/src/suites/foundings/halfway.rs), with the planted bug `undrain-beside-a-silent-server`.
 
 **The cost.** Calling a drain off in an outage needs `--force`.
+
+## A node on an empty disk
+
+**How it showed.** An independent tester of this fix restarted the server that alone had the removal on an empty disk. The drain was called off, and the new data was lost when that server got its own region back.
+
+**The cause.** Only a silent server counted as one that may know more.
+
+**The fix.** Every server that cannot be used now counts, for whatever reason. The cost is that `--force` is needed beside a blank server too.
+
+**The test.** The same script, with the planted bug `undrain-beside-a-blank-region`.

@@ -12,3 +12,17 @@ No new group then starts with that server while it and the silent servers togeth
 
 **The cost.** A format opens one more session with each other server, and reads its groups' records. The header has one more field.
 After such a format, a pool of three starts no job while another server is silent, until the marked server is formatted again. A pool of four is as available as before.
+
+## Reboots in turn, and forced replacements
+
+**How it showed.** An independent tester of this fix rebooted all servers but one in turn, or replaced one by force, under an idle group. The job's next run again got a new group while the last server was paused.
+
+**The cause.** The token of a format that was gone passed for an entry, an addition marked no server, and a creator allowed for only one marked server.
+
+**The fix.** A format or an addition marks its server if a living group has lost an entry, or loses one by that format, and has none on some other server. A creator counts every marked server together with the silent ones.
+
+**The test.** `dwindle` in `wiped.rs`, with the planted bugs `lost-token-passes-for-an-entry`, `added-server-votes-for-a-new-group` and `one-wiped-server-counts`.
+
+Four older scripts made a namesake by wiping two servers in turn. They now erase the mark, so that they still try the rules for a namesake.
+
+**The cost.** An addition reads the groups' records too. More servers get the mark, and a pool of four with two marked servers starts no job while a third is silent. A mark lasts until its server is formatted again when no such group lives.

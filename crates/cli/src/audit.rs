@@ -39,7 +39,8 @@ struct ServerAudit {
 
 pub fn run(args: Args) -> Result<()> {
     let (now, servers) = args.servers.load()?;
-    let findings = at_once(servers, |server| {
+    let strangers = args.servers.pool.strangers(&now)?;
+    let mut findings = at_once(servers, |server| {
         let mut finding = ServerAudit { server, ..ServerAudit::default() };
         if let Some(refusal) = now.refusal(server) {
             return ServerAudit { problem: Some(refusal.to_string()), ..finding };
@@ -50,6 +51,11 @@ pub fn run(args: Args) -> Result<()> {
         };
         ServerAudit { sound: finding.problem.is_none(), ..finding }
     });
+    for (server, problem) in strangers {
+        if args.servers.server.is_none_or(|chosen| chosen == server) {
+            findings.push(ServerAudit { server, problem: Some(problem), ..ServerAudit::default() });
+        }
+    }
     let failed = findings.iter().filter(|finding| !finding.sound).count();
     if args.json {
         say(serde_json::json!({ "sound": failed == 0, "servers": findings }));

@@ -127,7 +127,7 @@ fn whole_pool(file: &Pool, now: &Configuration) -> Report {
     if now.is_founded {
         report.compare_limits(file, now);
     }
-    for server in file.numbers().filter(|&server| !now.settings.has_heard_of(server)) {
+    for server in now.strangers(file) {
         report.fail(not_a_member(server, &file.servers[server]));
     }
     let mut known = (0..Pool::SERVERS_MAX).filter(|&server| now.settings.has_heard_of(server));

@@ -55,6 +55,13 @@ impl PoolFile {
         bail!("another process keeps {} locked; end it, and run this again", self.path.display())
     }
 
+    /// The number of each server that only the file has, and what to say of it.
+    pub fn strangers(&self, now: &Configuration) -> Result<Vec<(usize, String)>> {
+        let file = self.load()?;
+        let describe = |server| (server, not_a_member(server, &file.servers[server]));
+        Ok(now.strangers(&file).into_iter().map(describe).collect())
+    }
+
     /// The pool, with the servers that were added and removed since the file was written.
     pub fn current(&self) -> Result<Pool> {
         Ok(self.configuration()?.pool)
@@ -90,7 +97,7 @@ pub struct ChosenServers {
     pub pool: PoolFile,
     /// Only this server, counted from 0 [default: all]
     #[arg(long, value_name = "N")]
-    server: Option<usize>,
+    pub server: Option<usize>,
 }
 
 impl ChosenServers {

@@ -48,7 +48,7 @@ pub fn run(args: Args) -> Result<()> {
     if formatted.len() < pool.numbers().count() && now.missed.iter().any(is_silent) {
         warn_of_missed(&now);
     }
-    for server in file.numbers().filter(|&server| !now.settings.has_heard_of(server)) {
+    for server in now.strangers(&file) {
         eprintln!("warning: {}", not_a_member(server, &file.servers[server]));
     }
     Ok(())

@@ -7,7 +7,9 @@ use crate::output::{grouped, say, table};
 use crate::view::{ClientView, GroupView, PoolView, ServerView};
 
 #[derive(clap::Args)]
-#[command(after_help = "It fails if a server cannot be used.")]
+#[command(
+    after_help = "It fails if a server cannot be used, or if the pool has never had a server of the file."
+)]
 pub struct Args {
     #[command(flatten)]
     pool: PoolFile,
@@ -17,13 +19,16 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let view = PoolView::take(&args.pool.configuration()?);
+    let now = args.pool.configuration()?;
+    let (view, strangers) = (PoolView::take(&now), args.pool.strangers(&now)?);
     if args.json {
         say(serde_json::to_string(&view)?);
     } else {
         print(&view);
     }
     let (usable, all) = (view.usages().count(), view.servers.len());
+    strangers.iter().for_each(|(_, problem)| eprintln!("{problem}"));
+    let all = all + strangers.len();
     ensure!(usable == all, "{} of {all} servers cannot be used", all - usable);
     Ok(())
 }

@@ -210,6 +210,49 @@ fn a_founding_that_gives_a_healthy_servers_number_away_does_not_answer_for_that_
 }
 
 #[test]
+fn status_and_audit_report_a_server_that_the_founding_has_never_heard_of() {
+    let machines = Machines::new();
+    let file = machines.init("pool.toml", 1);
+    let [first, _added] = [0, 1].map(|at| machines.node(&file, at, &at.to_string()));
+    succeeds(&file, FORMAT);
+    let older = file.with_extension("older");
+    fs::copy(&file, &older).unwrap();
+    succeeds(&file, &format!("server add {} --pages 1024", machines.addresses[1]));
+    drop((first, _added));
+    let _blank = machines.node(&file, 0, "blank");
+    succeeds(&older, FORMAT);
+    for line in ["status", "audit"] {
+        fails(&file, line, "server 1 is in the pool file, but not in the pool");
+        succeeds(&older, line);
+    }
+}
+
+#[test]
+fn the_file_keeps_a_server_whose_number_an_earlier_machine_has_in_a_new_founding() {
+    let machines = Machines::new();
+    let (file, [_, earlier, healthy]) = (machines.init("pool.toml", 1), &machines.addresses);
+    let [first, second, _third] = [0, 1, 2].map(|at| machines.node(&file, at, &at.to_string()));
+    succeeds(&file, FORMAT);
+    succeeds(&file, &format!("server add {earlier} --pages 1024"));
+    let older = file.with_extension("older");
+    fs::copy(&file, &older).unwrap();
+    for line in ["drain 1", "remove 1", &format!("add {healthy} --pages 1024")] {
+        succeeds(&file, &format!("server {line}"));
+    }
+    drop((first, second));
+    let _blank = [0, 1].map(|at| machines.node(&file, at, &format!("blank{at}")));
+    succeeds(&older, FORMAT);
+
+    // The last command adds the earlier machine as a new one, which must not get the number either.
+    for line in ["drain 1", "remove 1", &format!("add {earlier} --pages 1024")] {
+        succeeds(&file, &format!("server {line}"));
+        assert_eq!(Pool::load(&file).unwrap().address(1), Some(&**healthy), "{line}");
+        fails(&file, "status", "server 1 is in the pool file, but not in the pool");
+    }
+    assert_eq!(Pool::load(&file).unwrap().address(2), Some(&**earlier));
+}
+
+#[test]
 fn a_client_whose_file_has_an_added_server_lists_after_that_server_was_replaced() {
     let machines = Machines::new();
     let (file, [_, second, third]) = (machines.init("pool.toml", 1), &machines.addresses);

@@ -33,6 +33,21 @@ pub struct Configuration {
 }
 
 impl Configuration {
+    /// The servers of a pool `file` that this founding has never had. They may be yet to be added, or
+    /// be healthy servers that a founding from an older file has left out.
+    #[doc(hidden)]
+    pub fn strangers(&self, file: &Pool) -> Vec<usize> {
+        let is_stranger = |&server: &usize| {
+            let is_unknown = |machine| {
+                self.settings.is_stranger(server, file.added.contains(&server).then_some(machine))
+            };
+            self.pool.address(server) != file.address(server)
+                && is_unknown(file.machine(server))
+                && is_unknown(keelring_protocol::settings::machine_at(&file.servers[server]))
+        };
+        file.numbers().filter(is_stranger).collect()
+    }
+
     /// Why the pool refuses a server's region, although that region is sound in itself. The calls
     /// that look at one server, such as [`audit`](super::audit), cannot see that.
     pub fn refusal(&self, server: usize) -> Option<Unusable> {
@@ -118,7 +133,7 @@ pub fn request_key_reload(pool: &Pool) -> Result<Configuration> {
 ///
 /// Fails as [`format()`] does, or with [`Invalid::Change`] if the pool is full, or if the node is
 /// new and any server of the pool cannot be used. Unless forced, a drain is not called off while a
-/// server is silent, because that server may alone know of an interrupted removal.
+/// server cannot be used, because that server may alone know of an interrupted removal.
 pub fn add_server(pool: &Pool, address: &str, format: &Format) -> Result<Configuration> {
     format.geometry.check().map_err(Invalid::Geometry)?;
     pool.with_servers(vec![address.into()]).check()?;

@@ -102,7 +102,7 @@ impl Operator<'_> {
             return Ok(Revival::TooEarly);
         }
 
-        let may_hide_groups = self.may_hide_groups(&known, server).await;
+        let may_hide_groups = self.may_hide_groups(&known, Some(server)).await;
         // The first session may have lapsed while a silent server was asked.
         let mut survey = RegionSurvey::of(&node).await?;
         survey.may_hide_groups = may_hide_groups;
@@ -128,19 +128,23 @@ impl Operator<'_> {
     }
 
     /// Whether a server that is about to be formatted may have had a group that another server lacks.
-    /// Those two could then make a majority that knows nothing of that group.
-    pub(super) async fn may_hide_groups(&self, known: &PoolSettings, server: usize) -> bool {
-        let members = Vec::from_iter(known.copies.keys().copied());
+    /// Those two could then make a majority that knows nothing of that group. `None` is a new server,
+    /// which may stand in for one that has lost a group.
+    pub(super) async fn may_hide_groups(
+        &self,
+        known: &PoolSettings,
+        server: Option<usize>,
+    ) -> bool {
+        let members = Vec::from_iter(known.copies.keys().copied().filter(|&at| Some(at) != server));
         let has_one = async |&other: &usize| match &known.copies[&other] {
             Ok(_) => {
                 let conn = (self.dial)(other, &known.addresses[other]).open().await?;
-                has_partial_group(&conn, server, &members).await
+                has_partial_group(&conn, &known.settings, server, &members).await
             }
             Err(Fault::Unusable(Unusable::Blank | Unusable::Unfinished)) => Ok(false),
             Err(fault) => Err(fault.clone()),
         };
-        let others = members.iter().filter(|&&other| other != server);
-        join_all(others.map(has_one)).await.iter().any(|answer| *answer != Ok(false))
+        join_all(members.iter().map(has_one)).await.iter().any(|answer| *answer != Ok(false))
     }
 }
 

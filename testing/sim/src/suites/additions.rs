@@ -27,7 +27,7 @@ pub(super) const COUNT: u64 = 3;
 const OLD: usize = 2;
 
 /// More connections than an addition makes to one server.
-const NEVER: u32 = 8;
+const NEVER: u32 = 9;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);

@@ -68,10 +68,10 @@ async fn miss_the_end_of_an_addition(pool: &[Rc<World>], has_warden: bool) {
     restart_blank(&pool[4], ms(0));
     let (address, shape, worlds) = (address(&pool[4]), lifecycle::shape(&pool[4]), pool.to_vec());
     let add = async move |it: &Operator| {
-        // Server 0 is read, stores the reservation, and then lists the new server.
+        // Server 0 is read, is asked for its groups, stores the reservation, and then lists the new server.
         let dials = Cell::new(0);
         let dial = |server, address: &str| {
-            if server == 0 && dials.replace(dials.get() + 1) == 2 {
+            if server == 0 && dials.replace(dials.get() + 1) == 3 {
                 worlds[1..3].iter().for_each(|world| pause(world));
                 silence(&worlds[3]);
             }
@@ -93,7 +93,7 @@ async fn miss_the_end_of_an_addition(pool: &[Rc<World>], has_warden: bool) {
 }
 
 /// A forced removal is killed when only server 0 has it. Server 2 must not lend while server 0 is
-/// paused, since its pages would be lost afterwards.
+/// paused or on an empty disk, since its pages would be lost afterwards.
 async fn undrain_beside_a_hidden_removal(pool: &[Rc<World>]) {
     until_done(pool, async |it: &Operator| it.drain(2).await).await;
     let unaware = memory(&pool[1]);
@@ -111,7 +111,14 @@ async fn undrain_beside_a_hidden_removal(pool: &[Rc<World>]) {
     if read(pool).await.settings.server_state(2) != super::ServerState::Draining {
         pool[2].fail("guessed", "a drain is called off beside a silent server".into());
     }
+    serve(&pool[0], vec![0; memory(&pool[0]).len()], 1);
+    pool[0].executor.sleep_until(pool[0].node.away.until()).await;
+    expect_failure(pool, add(false)).await;
+    if read(pool).await.settings.server_state(2) != super::ServerState::Draining {
+        pool[2].fail("guessed", "a drain is called off beside a blank region".into());
+    }
     // An operator who knows that server 0 is gone for good has a way out.
+    pause(&pool[0]);
     until_done(pool, add(true)).await;
 }
 

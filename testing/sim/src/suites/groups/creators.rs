@@ -8,7 +8,7 @@ use keelring_protocol::admin::Operator;
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::layout::{GroupState, GroupWord};
 
-use super::identity::{KEEP, start_two, take_down, wipe};
+use super::identity::{KEEP, start_two, take_down};
 use super::{HOUR, Runner, end_on, start_wardens};
 use crate::Outcome;
 use crate::actors::operator;
@@ -127,8 +127,7 @@ async fn outlast_a_namesakes_tombstone(pool: &[Rc<World>], grows_old: bool) {
     start_wardens(pool);
     first.seal(&*first.join("job", KEEP).await, 2, 1).await;
     second.suffer(2, Kind::CutBoth, 3 * KEEP);
-    wipe(pool, 0).await;
-    wipe(pool, 1).await;
+    super::identity::wipe_two_unmarked(pool).await;
     world.sleep(LEASE).await;
     let member = second.join("job", KEEP).await;
     world.sleep(KEEP + LEASE).await;

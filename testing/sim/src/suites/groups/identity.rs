@@ -94,6 +94,28 @@ pub(super) async fn wipe(pool: &[Rc<World>], server: usize) {
     .await;
 }
 
+/// Wipes servers 0 and 1 in turn, and erases the mark that keeps them from starting a second group of a
+/// name. The rules for such a namesake must hold by themselves.
+pub(super) async fn wipe_two_unmarked(pool: &[Rc<World>]) {
+    wipe(pool, 0).await;
+    restart_blank(&pool[1], ms(100));
+    let world = pool[1].clone();
+    let shape = admin::Format { force: false, ..lifecycle::shape(&world) };
+    operator::until_done(pool, async move |it: &Operator| {
+        let dial = |server, address: &str| {
+            if let Some(mut header) = world.node.header().into_iter().find(|it| it.may_hide_groups)
+            {
+                header.may_hide_groups = false;
+                let bytes = header.encode();
+                world.node.memory.borrow_mut()[..bytes.len()].copy_from_slice(&bytes);
+            }
+            (it.dial)(server, address)
+        };
+        Operator { dial: &dial, ..*it }.format(1, &shape, &[].into()).await
+    })
+    .await;
+}
+
 /// Removes a server in good order, and gives its number to a new one.
 pub(super) async fn replace(pool: &[Rc<World>], server: usize) {
     operator::insist(pool, async move |it: &Operator| it.drain(server).await).await;
@@ -384,8 +406,7 @@ async fn miss_a_namesake(pool: &[Rc<World>], meets_it: bool) {
     start_wardens(pool);
     first.seal(&*first.join("job", KEEP).await, 2, 1).await;
     second.suffer(2, Kind::CutBoth, if meets_it { KEEP - LEASE } else { 3 * KEEP });
-    wipe(pool, 0).await;
-    wipe(pool, 1).await;
+    wipe_two_unmarked(pool).await;
     world.sleep(ms(4_000)).await;
     let member = second.join("job", KEEP).await;
     let parcel = second.seal(&member, 0, 1).await;

@@ -174,8 +174,7 @@ async fn outlast_an_empty_survivor(pool: &[Rc<World>]) {
     start_wardens(pool);
     first.seal(&*first.join("job", KEEP).await, 0, 1).await;
     second.suffer(2, Kind::CutBoth, 2 * KEEP);
-    wipe(pool, 0).await;
-    wipe(pool, 1).await;
+    super::identity::wipe_two_unmarked(pool).await;
     world.sleep(LEASE).await;
     let member = second.join("job", KEEP).await;
     world.sleep(2 * KEEP).await;

@@ -74,8 +74,7 @@ async fn remove_a_namesakes_tombstone(pool: &[Rc<World>], is_closed: bool) {
     start_wardens(pool);
     first.seal(&*first.join("job", KEEP).await, 2, 1).await;
     second.suffer(2, Kind::CutBoth, HOUR);
-    wipe(pool, 0).await;
-    wipe(pool, 1).await;
+    super::identity::wipe_two_unmarked(pool).await;
     world.sleep(ms(4_000)).await;
     let parcel = second.seal(&*second.join("job", HOUR).await, 0, 1).await;
     if is_closed {

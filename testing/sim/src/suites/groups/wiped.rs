@@ -2,19 +2,30 @@
 
 use std::rc::Rc;
 
+use keelring_protocol::admin::Operator;
+
 use super::identity::{take_down, wipe};
 use super::{HOUR, Runner, outages};
 use crate::Outcome;
+use crate::actors::operator::until_done;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
+use crate::suites::operations;
 use crate::world::World;
 
-/// These seeds have pools of three, four and five servers in turn.
-pub(super) const SEEDS: std::ops::Range<u64> = outages::SEEDS.end..outages::SEEDS.end + 6;
+/// The first six of these seeds have pools of three, four and five servers in turn. In the others, a
+/// group dwindles to one server.
+pub(super) const SEEDS: std::ops::Range<u64> = outages::SEEDS.end..outages::SEEDS.end + 14;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
+    if seed >= SEEDS.start + 6 {
+        let servers = 3 + seed as usize % 2;
+        return World::run_pool(vec![scenario; servers], traced, async move |pool| {
+            dwindle(pool, seed % 4 >= 2).await
+        });
+    }
     World::run_pool(vec![scenario; 3 + seed as usize % 3], traced, restart_beside_a_wiped_server)
 }
 
@@ -39,6 +50,30 @@ async fn restart_beside_a_wiped_server(pool: &[Rc<World>]) {
         0 => drop(second.join("another job", HOUR).await),
         _ => second.expect_refusal("job", HOUR).await,
     }
+    world.sleep(ms(9_000)).await;
+    second.expect_loss(&*second.join("job", HOUR).await, &[parcel]).await;
+}
+
+/// An idle group is on every server. All but server 0 are wiped in turn, or are given up and replaced. The
+/// job then starts again while server 0 is silent.
+async fn dwindle(pool: &[Rc<World>], is_replaced: bool) {
+    let (world, first) = (&pool[0], Runner::start(pool, ms(0)).await);
+    let parcel = first.seal(&*first.join("job", HOUR).await, 0, 1).await;
+    first.client().close();
+    world.sleep(ms(6_000)).await;
+    for server in 1..pool.len() {
+        if is_replaced {
+            operations::switch_off(&pool[server]);
+            until_done(pool, async move |it: &Operator| it.drain(server).await).await;
+            until_done(pool, async move |it: &Operator| it.remove(server, true).await).await;
+            operations::add(pool, &pool[server]).await;
+        } else {
+            wipe(pool, server).await;
+        }
+    }
+    let second = Runner::start(pool, ms(0)).await;
+    take_down(world, ms(8_000)).await;
+    second.expect_refusal("job", HOUR).await;
     world.sleep(ms(9_000)).await;
     second.expect_loss(&*second.join("job", HOUR).await, &[parcel]).await;
 }
