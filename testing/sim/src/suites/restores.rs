@@ -297,13 +297,14 @@ async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
     pool[0].executor.sleep_until(wakes_at - ms(1)).await;
     restore(&pool[OLD], copy);
     witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
-    pool[0].executor.sleep_until(wakes_at).await;
     if lists {
+        // This call is the first to use the session again.
         if sleeper[0].parcels.free(&[parcel], sleeper[0].process.now() + HOUR).await.is_ok() {
             pool[0].fail("parcel_gone", "a restored server says that a parcel is gone".into());
         }
         return expect_list_to_fail(&sleeper, &member).await;
     }
+    pool[0].executor.sleep_until(wakes_at).await;
     let cache = &sleeper[0].cache;
     while pool[0].now() < wakes_at + ms(500) {
         if cache.is_valid(pool[OLD].id(), sleeper[0].process.now()) {
