@@ -256,6 +256,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A group's identity](bug-group-identity.md)
 - [A group's renewal waited behind paced lookups](bug-renewal-behind-paced-lookups.md)
 - [A join took over an old entry, and did not renew it](bug-inherited-entry-was-not-renewed.md)
+- [A keep time ran out on a node that refused every join](bug-keep-time-ran-before-the-catch-up.md)
 - [A key was retired while a client that needed it was away](bug-key-retired-while-a-client-was-away.md)
 - [A killed removal struck after the drain had been called off](bug-undrain-beside-a-hidden-removal.md)
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
@@ -263,6 +264,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
 - [A long queue at the node cost its last clients their leases](bug-slow-admission-evicts.md)
 - [A longer keep time was lost](bug-longer-keep-time-is-lost.md)
+- [A mark inherited the date of an old mark](bug-mark-inherited-an-old-date.md)
 - [A mark was lost with its server](bug-mark-lost-with-its-server.md)
 - [A mistaken command shut all clients out of a node behind a tunnel](bug-direct-client-renames-a-node.md)
 - [A new group counted on a closed group's entry](bug-new-group-took-a-closed-groups-entry.md)
@@ -280,19 +282,18 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A removal took the last entry of a group that had lost parcels](bug-removal-took-the-last-entry.md)
 - [A removal took the only witness of a loss](bug-removal-took-the-only-witness.md)
 - [A removed node that was only paused said that its successor's parcels were gone](bug-paused-node-denied-its-successors-parcels.md)
+- [A renewal hid the pages of a take](bug-renewal-hid-a-take.md)
 - [A repair hid lost parcels](bug-repair-hides-lost-parcels.md)
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
 - [A restored server answered from its old state](bug-restored-server-answered.md)
-- [A renewal hid the pages of a take](bug-renewal-hid-a-take.md)
-- [A session survived a restore](bug-session-survived-a-restore.md)
-- [Grabs were refused beside the backlog of a slow server](bug-backlog-of-a-slow-server.md)
 - [A retired key opened a session, and kept a channel](bug-retired-key-opened-a-session.md)
 - [A retired key's session lived on under another client's name](bug-borrowed-keyring-name.md)
 - [A seal took a close for a loss](bug-seal-took-a-close-for-a-loss.md)
 - [A searcher could free a live part whose stamp had come round](bug-searcher-trusts-an-old-stamp.md)
 - [A searcher waited for a free seat, or rested for too long](bug-searchers-waited.md)
+- [A session survived a restore](bug-session-survived-a-restore.md)
 - [A slow server ended groups](bug-slow-server-ends-groups.md)
 - [A slower server with all the free pages was not kept in reserve](bug-slower-server-not-in-reserve.md)
 - [A Spark driver whose group had ended did not join again](bug-spark-driver-does-not-rejoin.md)
@@ -308,6 +309,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
 - [An addition gave a healthy server's number away](bug-addition-took-a-healthy-servers-number.md)
 - [An empty put failed during a node's restart](bug-empty-put-in-a-restart.md)
+- [An empty survivor left no tombstone](bug-empty-survivor-left-no-tombstone.md)
 - [An entry that was a little behind ended early](bug-entry-a-little-behind.md)
 - [An evicted client was told to try again](bug-evicted-client-joins.md)
 - [An idle client kept the last page](bug-idle-client-keeps-the-last-page.md)
@@ -325,6 +327,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
 - [First messages from before a restart kept clients out of a busy node](bug-old-first-messages-fill-a-node.md)
 - [Flushes starved a waiting grab](bug-flushes-starve-a-waiting-grab.md)
+- [Grabs were refused beside the backlog of a slow server](bug-backlog-of-a-slow-server.md)
 - [Groups that were joined in an outage expired](bug-groups-joined-in-an-outage.md)
 - [Idle clients kept a part of each flood of pages](bug-idle-clients-kept-a-flood.md)
 - [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
@@ -358,6 +361,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [The wait list counted a waiter that never was](bug-waiter-that-never-was.md)
 - [Three kinds of Dask join broke with the fix of a join's index](bug-dask-key-level-and-its-namesake-column.md)
 - [Two additions gave two machines one number](bug-two-machines-got-one-number.md)
+- [Two removals at once erased a group's loss](bug-two-removals-erased-a-loss.md)
 - [Waiters that had stopped held returned pages back](bug-stopped-waiters-hold-pages.md)
 - [Watchers that lived for 1.5 s reclaimed nothing](bug-short-lived-watchers-reclaim-nothing.md)
 - [With `--batch 4096`, a commit could exceed a work list](bug-largest-batches-break-the-session.md)
@@ -396,6 +400,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [tuning/](runs/tuning/) | What the performance model showed when each tuning number was taken out |
 | [history-check-after-the-fixes.md](runs/history-check-after-the-fixes.md) | A check of commit a66b351 by its history |
 | [history-check-of-216e394.md](runs/history-check-of-216e394.md) | A check of commit 216e394 by its history |
+| [history-check-of-b976c56.md](runs/history-check-of-b976c56.md) | A check of commit b976c56 by its history |
 | [in-turn-with-5e5ad6e.md](runs/in-turn-with-5e5ad6e.md) | In turn with 5e5ad6e |
 | [main-job-final.md](runs/main-job-final.md) | The main job, final runs |
 | [review-of-engines.md](runs/review-of-engines.md) | A review of the fixes to engines and bindings, and of five changes to the simulator |
@@ -407,3 +412,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [second-review.md](runs/second-review.md) | A second review of groups, and of some late changes |
 | [later-review-of-commands.md](runs/later-review-of-commands.md) | A later review of the commands and of foundings |
 | [later-review-of-the-handshake.md](runs/later-review-of-the-handshake.md) | A later review of the handshake |
+| [core.md](runs/core.md) | An independent test of the core at b976c560 |
+| [later-review-of-parcels.md](runs/later-review-of-parcels.md) | A later review of groups and parcels |
+| [operators-tools.md](runs/operators-tools.md) | A test of the operator's tools at b976c560 |
+| [clients-and-connectors.md](runs/clients-and-connectors.md) | A test of the client libraries and the connectors |

@@ -3,14 +3,14 @@
 use std::rc::Rc;
 
 use super::identity::{take_down, wipe};
-use super::{HOUR, Runner, leftovers};
+use super::{HOUR, Runner, outages};
 use crate::Outcome;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::world::World;
 
 /// These seeds have pools of three, four and five servers in turn.
-pub(super) const SEEDS: std::ops::Range<u64> = leftovers::SEEDS.end..leftovers::SEEDS.end + 6;
+pub(super) const SEEDS: std::ops::Range<u64> = outages::SEEDS.end..outages::SEEDS.end + 6;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
