@@ -54,5 +54,10 @@ A near client that has been on the list for 225 ms now goes by the list's order 
 
 ## What is still open
 
-Each distant caller keeps a slot of the first lane claimed for three of its round trips. If that lane has fewer slots than there are such callers, givers lap it, and the callers keep meeting each other's claims.
+The crumbs cure the simulator's crowd, but `crowd-of-distant-callers-starves`, in `testing/known-issues`, still failed in its one run with real processes. That run had an unoptimised build on overloaded cores, and its cause is not known.
+
+Only clients within 14 ms yield to a distant waiter. So one caller 250 ms away can also starve behind a hungry client that is 20 to 30 ms away. An independent tester saw waits of up to 30 s.
+With the crumbs, two of five such runs had a wait of over 5 s, and the longest was 7 s. This has no test of its own yet.
+
+Each distant caller also keeps a slot of the first lane claimed for three of its round trips. If that lane has fewer slots than there are such callers, givers lap it, and the callers keep meeting each other's claims.
 By default a lane has over 256 slots. With 32 seats and all pages in one batch it has seven, and one of eight callers then waited for over 5 s in three runs of four. `crowd_of_distant_callers_at_a_tiny_ring`, in `testing/known-issues`, shows it.
