@@ -23,7 +23,7 @@ use crate::base::timing::{LEASE, SILENT_AFTER, TICK};
 use crate::client::parcels::Role;
 use crate::client::servers::KnownPool;
 use crate::layout::{AgeMark, Layout, SequenceWord};
-use crate::{Connection, Fault, SERVERS_MAX};
+use crate::{Connection, Fault, Instant, SERVERS_MAX};
 
 /// How many servers get each mark. One of them may be silent when the mark is needed.
 const WITNESSES: usize = 2;
@@ -154,7 +154,7 @@ impl<'a> AgeCheck<'a> {
     /// this begins with [`admit`](Self::admit).
     pub async fn run(&self, silent: Option<Vec<usize>>) -> Result<Infallible, Fault> {
         let hear = async |other| {
-            let marks = self.ask(other, true).await;
+            let marks = self.ask(other, None).await;
             compare(self.conn, &marks.unwrap_or_default()).await
         };
         let checking = async {
@@ -181,23 +181,24 @@ impl<'a> AgeCheck<'a> {
     /// so we first let our first attempt to reach it end, which tells us its distance.
     async fn ask_in_time(&self, other: usize) -> Option<Vec<AgeMark>> {
         let (conn, record) = (self.conn, &self.pool.servers[other]);
+        // An attempt that failed earlier says nothing, since our own network may have just come back.
+        let since = record.round_trip.get().map_or(Instant::default(), |_| conn.now());
         let measured = pin!(async {
             while record.round_trip.get().is_none() {
                 record.attempted[conn.server].notified().await;
             }
         });
         select(measured, pin!(conn.sleep(LEASE))).await;
-        let needed = match self.pool.session(other) {
-            Some(witness) => witness.round_trips.get().shortest(),
-            None => ROUND_TRIPS_TO_ASK * record.round_trip.get().unwrap_or_default(),
-        };
+        // A session that we still have may turn out to have ended.
+        let present = self.pool.session(other).map(|it| it.round_trips.get().shortest());
+        let needed = ROUND_TRIPS_TO_ASK * present.or(record.round_trip.get()).unwrap_or_default();
         let slack = conn.round_trips.get().shortest() + needed.min(SLACK_MAX);
         let time_out = conn.runtime.sleep_until(conn.now() + SILENT_AFTER + slack).map(|()| None);
-        select(pin!(self.ask(other, false)), time_out).await.factor_first().0
+        select(pin!(self.ask(other, Some(since))), time_out).await.factor_first().0
     }
 
-    /// Reads another server's marks. Unless we are patient, a failed attempt to reach it is enough.
-    async fn ask(&self, other: usize, is_patient: bool) -> Option<Vec<AgeMark>> {
+    /// Reads another server's marks. With `since`, this ends when an attempt that began so late has failed.
+    async fn ask(&self, other: usize, since: Option<Instant>) -> Option<Vec<AgeMark>> {
         let record = &self.pool.servers[other];
         loop {
             match self.pool.session(other) {
@@ -206,7 +207,7 @@ impl<'a> AgeCheck<'a> {
                         return Some(marks);
                     }
                 }
-                None if record.is_down.get() && !is_patient => return None,
+                None if since.is_some() && record.failed_at.get() >= since => return None,
                 None => {}
             }
             record.attempted[self.conn.server].notified().await;
