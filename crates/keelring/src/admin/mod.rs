@@ -124,7 +124,12 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
 ///
 /// Fails with the [errors of all these calls](self#errors). It is harmless to repeat.
 pub fn end_group(pool: &Pool, server: usize, name: &str) -> Result<bool> {
-    on_session(pool, server, async |conn| parcels::end_group(conn, name).await)
+    on_session(pool, server, async |conn| {
+        let outcome = parcels::end_group(conn, name).await;
+        let dial = |other| pool.address(other).map(|_| blocking::dial(pool, other));
+        keelring_protocol::tell_witnesses(conn, dial).await;
+        outcome
+    })
 }
 
 /// Frees the slots and ledger segments that a frozen client claimed after its seat had been freed,

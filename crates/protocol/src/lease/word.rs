@@ -230,6 +230,20 @@ impl Lease {
         Ok((replies, Ok(())))
     }
 
+    /// Has the other servers remember what a borrowed seat has done so far.
+    pub fn leave_mark(&self, conn: &Connection) {
+        let Some(sequence) = self.sequence else { return };
+        let (server, format_id, seat) = (conn.server, self.format_id, self.seat);
+        let mark = AgeMark { server, format_id, seat, sequence };
+        match conn.on_mark.get() {
+            Some(listener) => listener(mark),
+            None => {
+                conn.kept_mark.set(Some(mark));
+                conn.mark_kept.notify();
+            }
+        }
+    }
+
     /// Runs `work`, and renews the lease beside it whenever a renewal is a tick overdue. On a slow
     /// link, a few round trips in a row would otherwise outlast the keep-alive.
     pub async fn keep_during<T>(

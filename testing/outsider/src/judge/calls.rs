@@ -183,13 +183,13 @@ fn is_stocked(record: &Record, holds: &[Hold], client: Option<u16>, time: Time) 
     pages.saturating_sub(taken.len() << shape.follow_bits) as f64 > shape.pages_per_s / 3.0
 }
 
-/// When a server has the pages back of a holder that fell silent at `silent_at`. After an outage,
-/// watchers must see a seat stand still for a whole lease again, as for `late_reclaim`.
+/// When a server has the pages back of a holder that fell silent at `silent_at`. The clock stands
+/// still during that server's outages.
 fn reclaimed_by(record: &Record, server: usize, silent_at: Time) -> Time {
     let outages = record.faults.iter().filter(|fault| fault.harm == Harm::Outage { server });
     outages.fold(silent_at + RECLAIM, |by, outage| {
         let is_in_the_way = outage.began < by && outage.ended > silent_at;
-        if is_in_the_way { by.max(outage.ended + RECLAIM) } else { by }
+        if is_in_the_way { by + (outage.ended - outage.began.max(silent_at)) } else { by }
     })
 }
 
@@ -263,7 +263,8 @@ mod tests {
         };
         let faults = vec![outage(1, 1, 2), outage(0, 5, 8), outage(1, 13, 14)];
         let record = Record { faults, ..Record::blank() };
-        assert_eq!(reclaimed_by(&record, 0, 3 * SECOND), 8 * SECOND + RECLAIM);
+        assert_eq!(reclaimed_by(&record, 0, 3 * SECOND), 6 * SECOND + RECLAIM);
+        assert_eq!(reclaimed_by(&record, 0, 7 * SECOND), 8 * SECOND + RECLAIM);
         assert_eq!(reclaimed_by(&record, 1, 3 * SECOND), 3 * SECOND + RECLAIM);
     }
 

@@ -27,7 +27,7 @@ use crate::world::injection::{Injection, Kind};
 pub(super) const COUNT: u64 = 12;
 
 /// The seeds after 32 rounds of those scripts. They run further scripts.
-pub(super) const FURTHER: std::ops::Range<u64> = 32 * COUNT..32 * COUNT + 16;
+pub(super) const FURTHER: std::ops::Range<u64> = 32 * COUNT..32 * COUNT + 17;
 
 /// A failpoint that only waits for its step.
 const NOTHING: Injection = Injection { kind: Kind::Pause, span: ms(0) };
@@ -43,7 +43,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let unguarded = |scenario| Scenario { keep_alive: false, ..scenario };
     let distant = Scenario { latency: ms(10), jitter: ms(0), ..pool(0, 4) };
     let two = vec![Scenario { checked: false, ..pool(0, 4) }; 2];
-    if FURTHER.contains(&seed) {
+    if seed == FURTHER.end - 1 {
+        return ordeal(pool(0, 64), traced, finder_at_a_ring_that_shows_nothing);
+    } else if FURTHER.contains(&seed) {
         return match seed % 4 {
             0 => ordeal(pool(0, 4), traced, rollback_during_a_merge),
             1 => ordeal(pool(0, 64), traced, finder_behind_dead_waiters),
@@ -294,6 +296,17 @@ async fn finder_behind_dead_waiters(world: &Rc<World>) {
     let pages = world.scenario.geometry.pages as usize;
     if let Err(refusal) = client.grab_anywhere(pages..=pages, limit).await {
         world.fail("late_return", format!("{refusal:?}, although every page is in the ring"));
+    }
+}
+
+/// The counters show no batch, so only a finder can tell that the waiters ahead of it have stopped. It must
+/// drop them from the list, or they delay whoever comes next.
+async fn finder_at_a_ring_that_shows_nothing(world: &Rc<World>) {
+    skip_every_batch(world);
+    world.node.set_word(world.node.layout.wait_list(), 50);
+    let outcome = Client::start(world, Policy::PLAIN).grab(1, BEFORE_OVERDUE).await;
+    if outcome.is_err() || times_taken(world, Branch::WaitersSkipped) == 0 {
+        world.fail("late_return", format!("a finder gets {outcome:?}, and skips no dead waiter"));
     }
 }
 

@@ -29,7 +29,7 @@ const SCRIPTS: u64 = 6;
 const ON_NARROW_LINKS: u64 = SCRIPTS * RATES.len() as u64;
 
 /// The number of scripts.
-pub(super) const COUNT: u64 = ON_NARROW_LINKS + 3;
+pub(super) const COUNT: u64 = ON_NARROW_LINKS + 4;
 
 const PAGES: u32 = 1 << 20;
 
@@ -37,14 +37,15 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
     let geometry = Geometry::new(PAGES).with_parcel_slots(1 << 15).with_quarantine(QUARANTINE);
     // The checker takes time in proportion to the pool.
     let mut scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, 1, 1, 1, 1) };
-    if script > ON_NARROW_LINKS {
+    if matches!(script.checked_sub(ON_NARROW_LINKS), Some(1 | 2)) {
         (scenario.geometry.seats, scenario.keep_alive) = (64, false);
     }
     World::run(scenario, traced, async move |world| match script.checked_sub(ON_NARROW_LINKS) {
         None => on_a_narrow_link(world, RATES[(script / SCRIPTS) as usize], script % SCRIPTS).await,
         Some(0) => distant_warden(world).await,
         Some(1) => crashes_without_the_keep_alive(world, None).await,
-        Some(_) => crashes_without_the_keep_alive(world, Some("give.commit")).await,
+        Some(2) => crashes_without_the_keep_alive(world, Some("give.commit")).await,
+        Some(_) => start_on_a_narrow_link(world).await,
     })
 }
 
@@ -71,6 +72,18 @@ async fn on_a_narrow_link(world: &Rc<World>, kbit_per_s: u64, script: u64) {
     let is_kept = client.cache.counters().leases_lost.get() == 0;
     require(world, is_kept, format!("its own work has cost a lease at {kbit_per_s} kbit/s"));
     require(world, has_ended, format!("the work never ends at {kbit_per_s} kbit/s"));
+}
+
+/// A warden watches from the start. The client's first scan must not break its session, or cost its lease.
+async fn start_on_a_narrow_link(world: &Rc<World>) {
+    fleet::start_warden(world);
+    world.sleep(ms(2_000)).await;
+    let client = Client::start(world, Policy::PLAIN);
+    client.process.own_link.bytes_per_s.set(Some(125 * 125));
+    world.sleep(ms(30_000)).await;
+    let is_kept = client.is_served.get() && client.cache.counters().leases_lost.get() == 0;
+    let has_resumed = world.node.word(world.node.layout.absences()) != 0;
+    require(world, is_kept && !has_resumed, "a scan broke a session".into());
 }
 
 async fn many_lists(client: &Client) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use keelring_protocol::Policy;
 use keelring_protocol::base::timing::{LEASE, QUARANTINE};
-use keelring_protocol::layout::{Geometry, SeatState};
+use keelring_protocol::layout::{Geometry, LeaseWord, SeatState};
 
 use super::leases::{count_seats, inject, start_holder};
 use super::links::require;
@@ -18,10 +18,13 @@ use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
 use crate::run::{faults, lifecycle};
 use crate::world::World;
-use crate::world::injection::Kind;
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
 
-/// The number of scripts.
+/// The number of scripts that have consecutive seeds.
 pub(super) const COUNT: u64 = 10;
+
+const LONG_LEASE: Duration = Duration::from_secs(1_000);
 
 pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
     // The checker excuses more than these scripts do, so they make their own demands.
@@ -30,6 +33,9 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         scenario.geometry = Geometry::new(1 << 20).with_seats(64);
     }
     scenario.geometry.quarantine = QUARANTINE;
+    if script == 13 {
+        (scenario.geometry.lease, scenario.geometry.quarantine) = (LONG_LEASE, 2 * LONG_LEASE);
+    }
     World::run(scenario, traced, async move |world| match script {
         0 => every_seat_loses_a_reclaimer(world).await,
         1 => jobs_exit_without_a_close(world).await,
@@ -40,7 +46,11 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         6 => death_before_restarts(world, ms(0), ms(1_200)).await,
         7 => death_before_restarts(world, ms(300), ms(4_000)).await,
         8 => resets_among_brief_watchers(world).await,
-        _ => restarts_among_brief_watchers(world).await,
+        9 => restarts_among_brief_watchers(world).await,
+        10 => suspect_in_brief_sessions(world).await,
+        11 => death_before_restarts(world, ms(0), ms(800)).await,
+        12 => reclaimers_die_in_a_row(world).await,
+        _ => death_under_a_long_lease(world).await,
     })
 }
 
@@ -113,6 +123,39 @@ async fn death_before_restarts(world: &Rc<World>, round_trip: Duration, up: Dura
     inject(world, Kind::Crash, 0, &start_distant_holder(world, round_trip).await.process);
     faults::crash_loop(world, up, ms(100), ms(60_000));
     expect_recovery(world, LEASE + ms(5_000)).await;
+}
+
+/// A warden's sessions are too brief for it to raise a tally, but it comes to suspect a dead client, and dies.
+/// The next warden must need only the other half of the lease.
+async fn suspect_in_brief_sessions(world: &Rc<World>) {
+    let (client, warden) = (start_holder(world).await, fleet::start_warden(world));
+    inject(world, Kind::Crash, 0, &client.process);
+    let (node, seats) = (&world.node, world.node.layout.geometry.seats as u16);
+    let is_suspected = |at| LeaseWord::from_word(node.word(node.layout.lease_word(at))).suspected;
+    while !(0..seats).any(is_suspected) {
+        world.sleep(ms(800)).await;
+        node.restart(world.now(), ms(100));
+    }
+    inject(world, Kind::Crash, 0, &warden);
+    world.sleep(ms(200)).await;
+    fleet::start_warden(world);
+    expect_recovery(world, 3 * LEASE / 4).await;
+}
+
+/// Ten wardens watch, and eight of them die one after another as they reclaim a dead client's seat.
+async fn reclaimers_die_in_a_row(world: &Rc<World>) {
+    (0..10).for_each(|_| drop(fleet::start_warden(world)));
+    inject(world, Kind::Crash, 0, &start_holder(world).await.process);
+    let crash = Injection { kind: Kind::Crash, span: ms(0) };
+    (0..8).for_each(|_| world.failpoints.arm(Failpoint::at_step("give.commit", 0, crash)));
+    expect_recovery(world, LEASE + ms(5_000)).await;
+}
+
+/// A lease is so long that the allowance for the drift of clocks is over 5 s.
+async fn death_under_a_long_lease(world: &Rc<World>) {
+    fleet::start_warden(world);
+    inject(world, Kind::Crash, 0, &start_holder(world).await.process);
+    expect_recovery(world, LONG_LEASE + ms(5_000)).await;
 }
 
 /// Starts a holder that is 500 ms away, and has nobody to watch it.

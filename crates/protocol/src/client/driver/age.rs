@@ -23,7 +23,7 @@ use crate::base::timing::{LEASE, SILENT_AFTER, TICK};
 use crate::client::parcels::Role;
 use crate::client::servers::KnownPool;
 use crate::layout::{AgeMark, Layout, SequenceWord};
-use crate::{Connection, Fault, SERVERS_MAX};
+use crate::{Connection, Fault, SERVERS_MAX, Server};
 
 /// How many servers get each mark. One of them may be silent when the mark is needed.
 const WITNESSES: usize = 2;
@@ -247,7 +247,47 @@ pub(super) async fn check_as_warden(
             pause = (2 * pause).min(LEASE / 2);
         }
     };
-    loop {
-        until_next_lapse(conn, others(conn.server).filter(|&at| role.knows(at)).map(hear)).await?;
+    let checking = async {
+        loop {
+            let others = others(conn.server).filter(|&at| role.knows(at));
+            until_next_lapse(conn, others.map(hear)).await?;
+        }
+    };
+    let marking = async {
+        loop {
+            while conn.kept_mark.get().is_none() {
+                conn.mark_kept.notified().await;
+            }
+            let is_delivered = deliver_kept(conn, role).await;
+            conn.sleep(if is_delivered { TICK } else { LEASE / 2 }).await;
+        }
+    };
+    try_join(checking, marking).await.map(|(never, _): (_, Infallible)| never)
+}
+
+/// Tells the other servers of the parcels that [`end_group`](crate::client::parcels::end_group) has freed in
+/// this session, so that a restore cannot bring those back unnoticed. `dial` makes the way to another server.
+pub async fn tell_witnesses(conn: &Connection, dial: impl Fn(usize) -> Option<Server>) {
+    deliver_kept(conn, Role::Warden(&dial)).await;
+}
+
+/// Writes the session's kept mark to the first witnesses that answer. It stays kept if all of them fail.
+async fn deliver_kept(conn: &Connection, role: Role<'_>) -> bool {
+    let Some(mark) = conn.kept_mark.take() else { return true };
+    let (mut asked, mut told) = (0, 0);
+    for other in others(conn.server).filter(|&at| role.knows(at)) {
+        asked += 1;
+        if let Some(witness) = role.reach(other).await {
+            let mut work = WorkList::labelled("age.mark");
+            work.write(Layout::age_mark(mark.server, mark.seat), &mark.encode());
+            told += usize::from(witness.post(work).await.is_ok());
+            role.release(&witness);
+        }
+        if told == WITNESSES {
+            break;
+        }
     }
+    let has_failed = told == 0 && asked > 0;
+    conn.kept_mark.update(|newer| newer.or(has_failed.then_some(mark)));
+    !has_failed
 }

@@ -58,27 +58,31 @@ async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
         Ok(read_range(conn, number.into()..u32::from(number) + 1).await?[0])
     };
     let read_slots = async || {
-        let mut slots = conn.read_table("group.read").await?;
+        // An empty slot keeps its stamp, and so shows a part that has come and gone.
+        let mut slots = conn.read_slots("group.read", conn.layout.table()).await?;
         slots.retain(|at| at.word.stamp.group() == number);
         Ok::<_, Fault>(slots)
     };
+    // The count is read between two equal tables, so it belongs to the parts that they show.
+    let (earlier, slots) = (read_entry().await?, read_slots().await?);
     let entry = read_entry().await?;
     if entry.word.state != GroupState::Live {
         return Ok(true);
     }
-    let (slots, mut pages) = (read_slots().await?, 0);
-    if slots.iter().any(|at| at.word.state != SlotState::Full) {
+    let (mut used, mut pages) = (slots.clone(), 0);
+    used.retain(|at| at.word.state != SlotState::Empty);
+    if entry.count != earlier.count || used.iter().any(|at| at.word.state != SlotState::Full) {
         return Ok(false);
     }
     let _turn = conn.listers.take().await;
-    for slots in slots.chunks(READS_MAX) {
+    for slots in used.chunks(READS_MAX) {
         let parts = conn.read_parts("group.read", slots).await?;
         pages += parts.iter().flatten().map(|part| part.pages.len() as u64).sum::<u64>();
     }
     if read_slots().await? != slots || read_entry().await?.id() != entry.id() {
         return Ok(false);
     }
-    // A count changes only while a slot is claimed. So the CAS loses if a move has come between.
+    // The CAS loses if later moves have changed the count. Those that cancel out do no harm.
     let (address, from) = (conn.layout.group_pages(number), entry.count as u64);
     Ok(conn.cas_all(&[CasOp { step: "group.count", address, from, to: pages }]).await? == 1)
 }

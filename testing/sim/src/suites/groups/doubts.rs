@@ -96,6 +96,9 @@ async fn ask_a_node_that_is_behind(pool: &[Rc<World>], has_seat: bool) {
     {
         world.fail("parcel_gone", "a node that is behind says that a parcel is gone".into());
     }
+    if !has_seat && Manifest::load(&runner.0, parcel).await.is_ok() {
+        world.fail("corrupt", "a newcomer opens a parcel on a node that is behind".into());
+    }
     world.sleep(KEEP).await;
     runner.expect(&*runner.join("job", HOUR).await, vec![parcel]).await;
 }

@@ -222,7 +222,7 @@ async fn extend_during_a_close(pool: &[Rc<World>]) {
 
 /// A member is held up while it extends its group to server 2. The group is closed meanwhile, and the
 /// job's next run takes the new entry. The old member must not take that entry for its own.
-async fn link_after_a_close(pool: &[Rc<World>], is_paused: bool) {
+pub(super) async fn link_after_a_close(pool: &[Rc<World>], is_paused: bool) {
     let (world, (first, second)) = (&pool[0], start_two(pool).await);
     take_down(&pool[2], ms(1_000)).await;
     let old = first.join("job", HOUR).await;

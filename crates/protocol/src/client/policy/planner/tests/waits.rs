@@ -169,6 +169,15 @@ fn waiters_that_let_their_turn_pass_are_skipped_by_the_next_in_line_first() {
 }
 
 #[test]
+fn a_distant_waiter_is_not_skipped_while_it_must_be_taken_to_be_running() {
+    let mut client = listed(1, 700, 1);
+    let until = client.now + ms(600);
+    assert!(client.source(0).skips_at() < until);
+    client.see(0, |ring| ring.waiting.distant_until = until);
+    assert!(client.source(0).skips_at() >= until);
+}
+
+#[test]
 fn a_crowd_draws_lots_for_a_sweep_but_the_front_of_the_list_need_not() {
     let sweeps = |mut client: Client, taken: u64, clients: usize| {
         client.after(RENEWAL).see(0, |ring| (ring.taken, ring.clients) = (taken, clients));

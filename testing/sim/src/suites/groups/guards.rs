@@ -1,0 +1,119 @@
+//! Scripts that each need one rule, which another rule hides in most runs.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use keelring_protocol::Runtime;
+use keelring_protocol::base::timing::LEASE;
+
+use super::identity::{KEEP, link_after_a_close, start_two, take_down, wipe};
+use super::{HOUR, Runner, snapshot, start_wardens};
+use crate::Outcome;
+use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
+use crate::world::World;
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
+
+/// The seeds of these scripts.
+pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 24;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    scenario.geometry.parcel_slots = 24;
+    World::run_pool(vec![scenario; 3], traced, async move |pool| match seed - SEEDS.start {
+        case @ 0..2 => close_beside_a_namesake(pool, case == 1).await,
+        case @ 2..6 => link_a_dead_creators_entry(pool, case % 2 == 1).await,
+        6 => close_after_losses(pool).await,
+        case => recount_a_busy_group(pool, 20 + 5 * case).await,
+    })
+}
+
+/// A group survives only on server 2, and the job's next run makes a new one without that server. The newer
+/// group's close must free the name, but the older one's must leave the newer group alone.
+async fn close_beside_a_namesake(pool: &[Rc<World>], is_older_closed: bool) {
+    let (world, (first, second)) = (&pool[0], start_two(pool).await);
+    let old = first.join("job", HOUR).await;
+    first.seal(&old, 2, 1).await;
+    second.suffer(2, Kind::CutBoth, KEEP);
+    (0..2).for_each(|server| first.suffer(server, Kind::CutBoth, KEEP));
+    let old = is_older_closed.then_some(old);
+    wipe(pool, 0).await;
+    wipe(pool, 1).await;
+    world.sleep(LEASE).await;
+    let member = second.join("job", HOUR).await;
+    let parcels = [second.seal(&member, 0, 1).await];
+    world.sleep(2 * KEEP).await;
+    second.expect_loss(&member, &parcels).await;
+    if let Some(old) = old {
+        first.list(&old).await;
+        first.close(&old).await.expect("every server answers");
+        return second.expect_loss(&member, &parcels).await;
+    }
+    second.close(&member).await.expect("every server answers");
+    let next = second.join("job", HOUR).await;
+    second.expect(&next, vec![]).await;
+    let parcel = second.seal(&next, 2, 1).await;
+    second.close(&member).await.expect("every server answers");
+    second.expect(&next, vec![parcel]).await;
+}
+
+/// An entry that a dead creator left has no label, so a closed group and its successor both want it.
+async fn link_a_dead_creators_entry(pool: &[Rc<World>], is_paused: bool) {
+    let creator = Runner::start(pool, ms(0)).await;
+    let process = creator.client().process.clone();
+    process.spawn(async move { _ = creator.join("job", HOUR).await });
+    let crash = Injection { kind: Kind::Crash, span: ms(0) };
+    pool[0].failpoints.spring(Failpoint::at_step("group.link", 0, crash)).await;
+    pool[0].sleep(ms(10)).await;
+    for node in pool.iter().map(|world| &world.node) {
+        let records =
+            node.layout.group_record(0)..node.layout.group_record(node.layout.groups as u16);
+        records.step_by(8).for_each(|address| node.set_word(address, 0));
+    }
+    link_after_a_close(pool, is_paused).await;
+}
+
+/// More groups are closed while a server is down than the table has entries. Each leaves its tombstones,
+/// which must keep no job out.
+async fn close_after_losses(pool: &[Rc<World>]) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    start_wardens(pool);
+    for number in 0..2 * world.node.layout.groups {
+        let outcome = runner.client().parcels.join(&format!("job {number}"), LEASE).await;
+        let Ok(member) = outcome else {
+            return world.fail("hung", format!("job {number} gets {outcome:?}"));
+        };
+        take_down(&pool[2], ms(4_000)).await;
+        runner.close(&member).await.expect_err("a server is down");
+        drop(member);
+        world.sleep(ms(4_000)).await;
+    }
+}
+
+/// A distant member's seal is broken off, while a near one seals and frees a parcel with so many
+/// milliseconds between its moves. The count must be right once the group is quiet.
+async fn recount_a_busy_group(pool: &[Rc<World>], gap: u64) {
+    let (world, near) = (&pool[0], Runner::start(pool, ms(0)).await);
+    let far = Runner::start(pool, ms(20)).await;
+    let (member, distant) = (near.join("job", HOUR).await, far.join("job", HOUR).await);
+    let (pages, spare) = (far.grab(0, 3).await, near.grab(0, 48).await);
+    let fault = Injection { kind: Kind::Reset, span: ms(0) };
+    world
+        .failpoints
+        .arm(Failpoint::at_step("seal.finish", 0, fault).only_for(&far.client().process));
+    far.seal_pages(&distant, &pages).await;
+    world.sleep(ms(1_500)).await;
+    for page in spare.chunks(1) {
+        let parcel = near.seal_pages(&member, page).await;
+        world.sleep(ms(gap)).await;
+        let until = near.client().process.now() + KEEP;
+        near.client().parcels.free(&[parcel], until).await.expect("its server answers");
+        world.sleep(ms(gap)).await;
+    }
+    world.sleep(5 * KEEP).await;
+    let count = snapshot(world).sealed;
+    if count != 3 {
+        world.fail("corrupt", format!("a group of 3 pages counts {count}"));
+    }
+}
