@@ -237,6 +237,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A C++ page that was destroyed during a submitted transfer was never returned](bug-cpp-page-destroyed-in-a-transfer.md)
 - [A change that only one server had stored was confirmed](bug-one-copy-was-confirmed.md)
 - [A client kept a page for a store that it had refused](bug-refused-store-kept-a-page.md)
+- [A client's first scan cost its lease](bug-first-scan-cost-a-lease.md)
+- [A close left an earlier run's group to the next join](bug-close-left-an-earlier-run.md)
 - [A close missed a new entry](bug-close-misses-a-new-entry.md)
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
 - [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
@@ -277,6 +279,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A paused client looked like a caller that asks seldom](bug-pause-looked-like-a-seldom-caller.md)
 - [A quoted key, terminal escapes, and a lock that anybody could hold](bug-three-small-leaks.md)
 - [A reboot split a job into two groups](bug-reboot-splits-a-job.md)
+- [A recount missed two moves that cancel out](bug-recount-missed-two-moves.md)
 - [A removal discarded a mark, or the proof of a loss](bug-removal-forgets-what-it-knew.md)
 - [A removal hid lost parcels](bug-removal-hides-lost-parcels.md)
 - [A removal took the last entry of a group that had lost parcels](bug-removal-took-the-last-entry.md)
@@ -287,6 +290,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
+- [A restore brought back the parcels of an ended group](bug-restore-raised-an-ended-group.md)
 - [A restored server answered from its old state](bug-restored-server-answered.md)
 - [A retired key opened a session, and kept a channel](bug-retired-key-opened-a-session.md)
 - [A retired key's session lived on under another client's name](bug-borrowed-keyring-name.md)
@@ -332,6 +336,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Idle clients kept a part of each flood of pages](bug-idle-clients-kept-a-flood.md)
 - [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
 - [Many calls at once cost their client its lease](bug-calls-hold-renewals-back.md)
+- [Many deaths in a row make pages late](bug-many-deaths-in-a-row.md)
 - [Many small parcels came back late](bug-small-parcels-came-back-late.md)
 - [Old settings came back after a power cycle](bug-settings-that-outlived-a-power-cycle.md)
 - [On a full btrfs, written pages read as zeros](bug-full-btrfs-reads-as-zeros.md)

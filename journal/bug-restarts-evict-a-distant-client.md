@@ -22,3 +22,5 @@ A handshake takes three round trips, so it never finishes one. The region then h
 The node might see a connection that never shows the key, but with lives shorter than a round trip it does not even see that. Whatever reclaims the dead client at some time evicts the healthy one at the same time.
 
 Seeds 8, 9, 40, 41 and 86 of `leases` demand that such clients keep their leases. Seed 86 is the second run, and lasts for 30 s. Seeds 16 and 17 demand that the dead are reclaimed in the end.
+
+This delay is a known issue, and its test is `restarts-put-a-reclaim-off`.

@@ -13,4 +13,4 @@ Its transactions and those of its reclaims share that allowance. Below about 5 M
 **The cost.** A stall of over 200 ms looks like a narrow link, so the next one or two transactions are smaller, and seats are reclaimed one at a time until a long READ has been prompt. A watcher on a narrow link is late, because a lease lasts for 24 of its scans.
 
 **The limits.** A commit cannot be smaller than one batch and one bucket of the ledger's checkpoint. That bucket has up to 2 KiB on a server of 4 GiB, and up to 128 KiB from 256 GiB, which is a second at 1 Mbit/s.
-Nothing is known of a link before it has been used, so the first scan can cost one session. A link that narrows all at once must first carry what was already sent.
+[The first scan follows samples of the link](bug-first-scan-cost-a-lease.md). A link that narrows all at once must first carry what was already sent.

@@ -6,7 +6,7 @@ import ctypes, os, signal
 from pathlib import Path
 from time import sleep
 
-from harness import Client, Page, Pool, expected_to_fail, require
+from harness import PRECIOUS, Client, Group, Page, Pool, expected_to_fail, must, patiently, require, write
 
 def expect_running(pool, server):
     """A real restore also takes the node's registers back. So a node that has ended, because it was
@@ -68,4 +68,21 @@ def instant_restore_gives_a_page_two_holders():
         pages, got = pages[:got] + more[:], got + len(more)
     both = held & {(page.server, page.index) for page in pages[:got]}
     require(not both, f"two clients hold {len(both)} pages")
+    expect_running(pool, 1)
+
+@expected_to_fail(r"the list is OK, and has")
+def instant_restore_gives_an_old_list():
+    """One member seals a parcel, and its server's machine is at once restored to before that. Another member's
+    list may fail, but must not lack the parcel."""
+    pool = small_pool(2)
+    sleep(1.5)
+    writer, reader = (Group(Client(), "job", keep_s=600) for _ in range(2))
+    page = writer.client.hold_on(1)
+    must(patiently(write, page))
+    sleep(1)
+    saved = save_machine(pool, 1)
+    must(writer.seal((Page * 1)(page), len(PRECIOUS), b"sealed")[0])
+    restore_machine(pool, 1, saved)
+    status, keys = reader.list()
+    require(status != "OK" or keys == [b"sealed"], f"the list is OK, and has {keys}")
     expect_running(pool, 1)

@@ -43,3 +43,33 @@ def crowd_of_distant_callers_at_a_tiny_ring():
     """Sixteen callers that are 300 ms away share a ring whose lanes have seven slots. Each must get every
     page within 5 s. This seed runs the script `crowd_at_a_tiny_ring`."""
     require_seed("turns", 2000000000)
+
+@expected_to_fail(r"waited 9s in vain until every seat is reclaimed")
+def restarts_put_a_reclaim_off():
+    """A client dies, and its server's node then lives for 0.8 s at a time. The pages must be back 5 s after
+    the lease. This seed runs the script `death_before_restarts`."""
+    require_seed("leases", 2000000000)
+
+@expected_to_fail(r"waited 9s in vain until every seat is reclaimed")
+def many_reclaimers_die_in_a_row():
+    """Eight of ten wardens die as they reclaim one seat. Its pages must be back 5 s after the lease. This
+    seed runs the script `reclaimers_die_in_a_row`."""
+    require_seed("leases", 2000000001)
+
+@expected_to_fail(r"waited 1005s in vain until every seat is reclaimed")
+def long_lease_is_reclaimed_late():
+    """A client with a lease of 1,000 s dies. Its pages must be back 5 s after that. This seed runs the script
+    `death_under_a_long_lease`."""
+    require_seed("leases", 2000000002)
+
+@expected_to_fail(r"late_return: a return took")
+def dead_givers_block_the_ring():
+    """Three clients a second die as they commit a return. Another client's returns must still take under a
+    second. This seed runs the script `givers_die_in_mid_commit`."""
+    require_seed("leases", 2000000003)
+
+@expected_to_fail(r"late_reclaim: 1 groups and 1 pages")
+def group_ends_late_beside_a_silent_server():
+    """A server restarts late in a group's keep time, and another is then silent. The pages must be back 5 s
+    after the keep time and the outage. This seed runs the script `expire_beside_a_silent_server`."""
+    require_seed("groups", 2000000100)

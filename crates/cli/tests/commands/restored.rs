@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::time::Duration;
 
-use keelring::{Client, Error, Options, PAGE_SIZE, Pool};
+use keelring::{Client, Error, Options, PAGE_SIZE, ParcelRef, Pool};
 use keelring_conformance::{load, run};
 use keelring_node::local::{Scratch, free_address};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout};
@@ -14,6 +14,8 @@ use tempfile::TempDir;
 use crate::fixture::{
     Holder, KEELRING, PAGES, TIMEOUT, cluster, command, eventually, spec, start, tamper,
 };
+
+const KEEP: Duration = Duration::from_secs(600);
 
 /// Runs a script with System V segments of its own, and gives its output. `node FLAGS` starts a node
 /// there, prints its first line, and kills it. Gives nothing where namespaces are not allowed.
@@ -156,4 +158,44 @@ fn a_holder_that_has_been_away_notices_that_its_last_write_is_undone() {
     });
     let is_lost = |error| matches!(error, Error::LeaseLost { .. }).then_some(());
     eventually(|| is_lost(holder.client.read_pages(&holder.pages, &mut read).unwrap_err()));
+}
+
+/// A job seals a parcel that needs both servers, and exits. `change` then runs, and is undone on server 1.
+/// The job's next run may get an error, but no list of the old state.
+fn undo_a_change_to_a_group(change: impl FnOnce(&Pool, ParcelRef)) {
+    const PIECE: usize = 256 << 10;
+    let cluster = cluster(&spec(2));
+    let (pool, layout) = (cluster.pool(), Layout::new(spec(2).geometry(), 0));
+    let client = Client::connect(pool, Options::default()).unwrap();
+    let job = eventually(|| client.join_group("job", KEEP).ok());
+    let old = job.put(b"old", &vec![7; (PAGES as usize + 1) * PAGE_SIZE]).unwrap();
+    drop(job);
+    client.close().unwrap();
+    let save = |at| (at, tamper(pool, 1, |work| work.read(at, PIECE)));
+    let saved = Vec::from_iter((0..layout.page(0)).step_by(PIECE).map(save));
+    change(pool, old);
+    saved.iter().for_each(|(at, bytes)| drop(tamper(pool, 1, |work| work.write(*at, bytes))));
+    let next = Client::connect(pool, Options::default()).unwrap();
+    let listed = next.join_group("job", KEEP).and_then(|job| job.list());
+    assert!(listed.is_err(), "{listed:?}");
+    eventually(|| is_poisoned(pool, 1).then_some(()));
+}
+
+#[test]
+fn a_restored_server_gives_no_list_from_before_a_free_and_a_seal() {
+    undo_a_change_to_a_group(|pool, old| {
+        let client = Client::connect(pool, Options::default()).unwrap();
+        let job = eventually(|| client.join_group("job", KEEP).ok());
+        client.free_parcels(&[old]).unwrap();
+        job.put(b"new", b"precious").unwrap();
+        drop(job);
+        client.close().unwrap();
+    });
+}
+
+#[test]
+fn a_restored_server_does_not_bring_back_a_group_that_a_command_has_ended() {
+    undo_a_change_to_a_group(|pool, _| {
+        (0..2).for_each(|server| _ = keelring::admin::end_group(pool, server, "job").unwrap());
+    });
 }

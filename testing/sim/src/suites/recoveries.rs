@@ -50,7 +50,8 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         10 => suspect_in_brief_sessions(world).await,
         11 => death_before_restarts(world, ms(0), ms(800)).await,
         12 => reclaimers_die_in_a_row(world).await,
-        _ => death_under_a_long_lease(world).await,
+        13 => death_under_a_long_lease(world).await,
+        _ => givers_die_in_mid_commit(world).await,
     })
 }
 
@@ -149,6 +150,30 @@ async fn reclaimers_die_in_a_row(world: &Rc<World>) {
     let crash = Injection { kind: Kind::Crash, span: ms(0) };
     (0..8).for_each(|_| world.failpoints.arm(Failpoint::at_step("give.commit", 0, crash)));
     expect_recovery(world, LEASE + ms(5_000)).await;
+}
+
+/// One client after another dies as it commits a return. A healthy client's returns must still be prompt.
+async fn givers_die_in_mid_commit(world: &Rc<World>) {
+    fleet::start_warden(world);
+    let healthy = Client::start(world, Policy::PLAIN);
+    let mut held = healthy.grab_anywhere(100..=100, ms(1_000)).await.expect("the pool is free");
+    while let Some(page) = held.pop() {
+        let giver = Client::start(world, Policy::PLAIN);
+        if let Ok(pages) = giver.grab_anywhere(64..=64, ms(1_000)).await {
+            let crash = Injection { kind: Kind::Crash, span: ms(0) };
+            world
+                .failpoints
+                .arm(Failpoint::at_step("give.commit", 0, crash).only_for(&giver.process));
+            giver.give_back_anywhere(&pages);
+        }
+        world.sleep(ms(300)).await;
+        let began = world.now();
+        healthy.give_back_anywhere(&[page]);
+        healthy.flush().await;
+        if world.now() > began + ms(1_000) {
+            return world.fail("late_return", format!("a return took {:?}", world.now() - began));
+        }
+    }
 }
 
 /// A lease is so long that the allowance for the drift of clocks is over 5 s.

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use keelring_protocol::Runtime;
 use keelring_protocol::base::timing::LEASE;
 
-use super::identity::{KEEP, link_after_a_close, start_two, take_down, wipe};
-use super::{HOUR, Runner, snapshot, start_wardens};
+use super::identity::{KEEP, link_after_a_close, start_two, take_down, vouch_for, wipe};
+use super::{HOUR, RECLAIM, Runner, expect_all_back, snapshot, start_wardens};
 use crate::Outcome;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
@@ -18,10 +18,14 @@ use crate::world::injection::{Injection, Kind};
 /// The seeds of these scripts.
 pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 24;
 
+/// This seed shows a known issue.
+pub(super) const OPEN: u64 = 2_000_000_100;
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
     World::run_pool(vec![scenario; 3], traced, async move |pool| match seed - SEEDS.start {
+        _ if seed == OPEN => expire_beside_a_silent_server(pool).await,
         case @ 0..2 => close_beside_a_namesake(pool, case == 1).await,
         case @ 2..6 => link_a_dead_creators_entry(pool, case % 2 == 1).await,
         6 => close_after_losses(pool).await,
@@ -116,4 +120,18 @@ async fn recount_a_busy_group(pool: &[Rc<World>], gap: u64) {
     if count != 3 {
         world.fail("corrupt", format!("a group of 3 pages counts {count}"));
     }
+}
+
+/// Server 0 restarts late in a group's keep time, and server 1 is then silent. Nobody joins again, so the pages
+/// on server 0 are due 5 s after the keep time and the outage.
+async fn expire_beside_a_silent_server(pool: &[Rc<World>]) {
+    let (world, runner, keep) = (&pool[0], Runner::start(pool, ms(0)).await, 3 * KEEP);
+    start_wardens(pool);
+    runner.seal(&*runner.join("job", keep).await, 0, 1).await;
+    runner.suffer(0, Kind::Crash, ms(0));
+    world.sleep(keep - LEASE).await;
+    take_down(world, ms(1_000)).await;
+    take_down(&pool[1], HOUR).await;
+    vouch_for(pool, 0).await;
+    expect_all_back(&pool[..1], 2 * LEASE + RECLAIM).await;
 }
