@@ -36,6 +36,9 @@ pub(super) const DISTANT: Range<u64> = 20 * COUNT..20 * COUNT + 24;
 /// In these seeds a group is ended by a warden, a command or a client that is no member.
 pub(super) const ENDED: Range<u64> = DISTANT.end..DISTANT.end + 6;
 
+/// In these, a client has lost all its sessions.
+pub(super) const RECONNECTED: Range<u64> = ENDED.end..ENDED.end + 24;
+
 /// This seed shows a known issue.
 const OPEN: u64 = 2_000_000_000;
 
@@ -62,7 +65,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     scenario.geometry.parcel_slots = 24;
     let servers = if script == 2 { rng.within(3..=5) } else { rng.within(2..=4) };
     let mut scenarios = vec![scenario; servers];
-    if script == 0 && !DISTANT.contains(&seed) && !ENDED.contains(&seed) {
+    if script == 0
+        && !DISTANT.contains(&seed)
+        && !RECONNECTED.contains(&seed)
+        && !ENDED.contains(&seed)
+    {
         scenarios[OLD].geometry.seats = 1;
     }
     World::run_pool(scenarios, traced, async move |pool| {
@@ -72,6 +79,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             _ if DISTANT.contains(&seed) => {
                 hear_distant_witnesses(pool, seed % 2 == 1, false).await
             }
+            _ if RECONNECTED.contains(&seed) => lose_every_session(pool, seed % 2 == 1).await,
             _ if ENDED.contains(&seed) => raise_an_ended_group(pool, seed % 3).await,
             0 => lend_held_pages(pool, is_odd).await,
             1 => list_old_parcels(pool).await,
@@ -200,6 +208,38 @@ async fn hear_distant_witnesses(pool: &[Rc<World>], is_connected: bool, is_reset
     let is_decided = || is_poisoned(world) || client[OLD].is_served.get();
     lifecycle::expect(world, "the client has decided", ms(5_000), is_decided).await;
     if client[OLD].is_served.get() {
+        world.fail("double_hold", format!("{} uses a restored server", client[OLD].process));
+    }
+}
+
+/// A client is away for the lost time, and gets back to the restored server before it gets back to the witnesses.
+/// Either its attempts to reach them have been failing until just now, or it has slept through its sessions' end.
+async fn lose_every_session(pool: &[Rc<World>], is_asleep: bool) {
+    let (world, client, holder) = (&pool[OLD], start(pool).await, start(pool).await);
+    let distance = if is_asleep { ms(120) } else { ms(20) };
+    witnesses(&client).for_each(|facet| slow_link(&facet.process, distance, HOUR));
+    world.sleep(ms(3_000)).await;
+    let (span, is_served) = (ms(3_300), || client[OLD].is_served.get());
+    let back_at = world.now() + span;
+    match is_asleep {
+        true => suffer(&client[0], Kind::Pause, span),
+        false => suffer(&client[OLD], Kind::CutBoth, span),
+    }
+    world.sleep(ms(200)).await;
+    let copy = save(pool);
+    grab(&holder, 1).await;
+    world.sleep(ms(100)).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    if !is_asleep {
+        witnesses(pool).for_each(|at| at.node.restart(at.now(), back_at - at.now() - ms(1)));
+    }
+    world.executor.sleep_until(back_at - ms(1)).await;
+    restore(world, copy);
+    let opened_at = client[OLD].opened_at.get();
+    let is_used = || is_served() && client[OLD].opened_at.get() > opened_at;
+    let is_decided = || is_poisoned(world) || is_used();
+    lifecycle::expect(world, "the client has decided", ms(3_000), is_decided).await;
+    if is_used() {
         world.fail("double_hold", format!("{} uses a restored server", client[OLD].process));
     }
 }
