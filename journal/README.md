@@ -263,6 +263,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
 - [A long queue at the node cost its last clients their leases](bug-slow-admission-evicts.md)
 - [A longer keep time was lost](bug-longer-keep-time-is-lost.md)
+- [A lost entry hid a silent one](bug-lost-entry-hid-a-silent-one.md)
 - [A mark inherited the date of an old mark](bug-mark-inherited-an-old-date.md)
 - [A mark was lost with its server](bug-mark-lost-with-its-server.md)
 - [A mistaken command shut all clients out of a node behind a tunnel](bug-direct-client-renames-a-node.md)

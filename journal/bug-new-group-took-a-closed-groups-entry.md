@@ -10,8 +10,14 @@
 
 **The cost.** The format is version 6. The label uses four bytes that were zero, and takes no further verb.
 
-## The entry of a dead creator
+## Entries without a label
 
-An empty entry that a dead creator left has no label, so both groups could still want that one. A reviewer found that by reading, and `share_a_dead_creators_entry` in `suites/groups/outages.rs` confirmed it.
+**How it showed.** The same needless error came in two more ways, since a creator's entries have no label. A reviewer found by reading that both groups could want the entry of a dead creator. And an independent tester of parcels had a near client take a far creator's first entries, and close that group. The creator then linked its last entry to the closed ones.
 
-A creator that sees a closed group of its name now links the entries that it has taken over first. It names them elsewhere only once its next survey has shown that they are its own. That costs such a join one more survey. If it takes two such entries over, and the closed group wins only one of them, the needless error remains. Nothing is lost then.
+**The fix.** A creator first links only the entry that has been empty for longest. It links the others if that entry then lives and has its record. Otherwise it surveys again.
+
+**The tests** are `share_a_dead_creators_entry` and `overtake_a_far_creator` in `suites/groups/outages.rs`.
+
+**The cost.** A join that makes a new group takes two more round trips.
+
+**Its limit.** If the other group has taken a later entry but not that first one, the needless error remains. Nothing is lost then, and a close clears it.

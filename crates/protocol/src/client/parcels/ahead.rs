@@ -107,7 +107,7 @@ pub(super) async fn pass_time_on(
         let named = marked.iter().zip(read_names(conn, &entries).await?);
         let named = named.filter_map(|(at, name)| Some(Ok((at, name?))));
         let pass = async |(at, name): (&Namesake, String)| {
-            pass_one_on(conn, (&peers, &settings), (at, &name), &seen).await
+            pass_one_on(conn, (role, &peers, &settings), (at, &name), &seen).await
         };
         stream::iter(named).try_for_each_concurrent(PASSES_MAX, pass).await
     };
@@ -118,19 +118,20 @@ pub(super) async fn pass_time_on(
 
 async fn pass_one_on(
     conn: &Connection,
-    (peers, settings): (&[Rc<Connection>], &Settings),
+    (role, peers, settings): (Role<'_>, &[Rc<Connection>], &Settings),
     (at, name): (&Namesake, &str),
     seen: &[SeenMark],
 ) -> Result<(), Fault> {
     let lookups = join_all(peers.iter().map(|peer| find(peer, name, &at.record))).await;
-    let (mut missing, found) = (at.record, Vec::from_iter(lookups.iter().flatten().flatten()));
-    found.iter().for_each(|other| missing.absorb(&other.namesake.record));
-    for (server, _) in missing.tokens() {
+    let (mut record, found) = (at.record, Vec::from_iter(lookups.iter().flatten().flatten()));
+    found.iter().for_each(|other| record.absorb(&other.namesake.record));
+    // A lost entry may have been the only one to name another, so every server of the pool must answer.
+    let missing = Vec::from_iter((0..SERVERS_MAX).filter(|&server| {
         let has_answered =
             peers.iter().zip(&lookups).any(|(peer, it)| peer.server == server && it.is_ok());
         let is_done = server == conn.server || has_answered || is_removed(settings, server);
-        missing.0[server].take_if(|_| is_done);
-    }
+        !is_done && (record.0[server].is_some() || settings.lists(server) || role.knows(server))
+    }));
     let read_at = conn.now();
     let fresh = still_in(conn, GroupState::Live, &[at.entry.id()]).await?.pop();
     let Some(Entry { number, word: ours, .. }) = fresh else { return Ok(()) };

@@ -12,7 +12,7 @@ use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::layout::{GroupState, GroupWord};
 
 use super::creators::{change_words, create_beside_a_late_link};
-use super::identity::{KEEP, start_two, take_down, wipe};
+use super::identity::{KEEP, has_ended, replace, start_two, take_down, vouch_for, wipe};
 use super::{HOUR, RECLAIM, Runner, expect_all_back, sealed_pages, start_wardens};
 use crate::Outcome;
 use crate::actors::{fleet, operator};
@@ -26,7 +26,7 @@ use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::leftovers::SEEDS.end..super::leftovers::SEEDS.end + 26;
+pub(super) const SEEDS: Range<u64> = super::leftovers::SEEDS.end..super::leftovers::SEEDS.end + 41;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = seed - SEEDS.start;
@@ -37,7 +37,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         scenario.keep_alive &= !(10..12).contains(&case);
         scenario
     };
-    let mut servers = vec![server(16), server(if case == 9 { 3 } else { 16 })];
+    let mut servers = vec![server(16), server(if matches!(case, 9 | 39..) { 3 } else { 16 })];
     servers.extend((case >= 5).then(|| server(16)));
     World::run_pool(servers, traced, async move |pool| match case {
         0..2 => wait_for_a_node_to_catch_up(pool, case == 1).await,
@@ -48,11 +48,18 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         6 => lose_a_mark_unseen(pool, Loss::Removal, false).await,
         7 => lose_a_mark_unseen(pool, Loss::Format, false).await,
         8 => outlast_an_empty_survivor(pool).await,
-        9 => extend_through_a_whole_removal(pool).await,
+        9 => extend_through_a_whole_removal(pool, ms(3)).await,
         10..12 => pause_with_the_warden(pool, case == 11).await,
         12 => share_a_dead_creators_entry(pool).await,
         13 => meet_an_old_date(pool).await,
-        _ => remove_two_at_once(pool, case as usize - 14).await,
+        14..26 => remove_two_at_once(pool, case as usize - 14).await,
+        26..28 => rejoin_after_the_witness_is_lost(pool, case == 27).await,
+        28..37 => {
+            overtake_a_far_creator(pool, case as usize % 3, ms(60) * (case as u32 / 3 - 6)).await
+        }
+        37 => lose_a_mark_unseen(pool, Loss::Silence, false).await,
+        38 => replace_the_witness(pool).await,
+        _ => extend_through_a_whole_removal(pool, ms(8) * (case as u32 - 38)).await,
     })
 }
 
@@ -105,9 +112,11 @@ async fn remove_a_spent_mark(pool: &[Rc<World>]) {
     runner.expect(&member, vec![parcel]).await;
 }
 
-/// How a server's memory goes.
+/// How a mark gets out of sight.
 #[derive(Clone, Copy)]
 enum Loss {
+    /// The server keeps its memory, but stays down.
+    Silence,
     Reboot,
     /// A format with force, under a node that goes on running.
     Format,
@@ -145,6 +154,7 @@ async fn lose_a_mark_unseen(pool: &[Rc<World>], loss: Loss, is_named: bool) {
     world.sleep(2 * LEASE).await;
     let shape = lifecycle::shape(&pool[last]);
     match loss {
+        Loss::Silence => _ = join(take_down(&pool[last], HOUR), vouch_for(pool, 0)).await,
         Loss::Reboot => wipe(pool, last).await,
         Loss::Format => {
             let format = async move |it: &Operator| it.format(last, &shape, &[].into()).await;
@@ -184,7 +194,7 @@ async fn outlast_an_empty_survivor(pool: &[Rc<World>]) {
 
 /// A member without a seat on server 1 is cut off from server 0, and stalls as it first reaches server 2.
 /// Server 1 is drained and removed meanwhile. If the member can seal a parcel, its loss must show.
-async fn extend_through_a_whole_removal(pool: &[Rc<World>]) {
+async fn extend_through_a_whole_removal(pool: &[Rc<World>], wait: Duration) {
     let world = &pool[0];
     let holders = join_all((0..3).map(|_| Runner::start(pool, ms(0)))).await;
     let runner = Runner::start(pool, ms(0)).await;
@@ -192,12 +202,12 @@ async fn extend_through_a_whole_removal(pool: &[Rc<World>]) {
     world.sleep(LEASE).await;
     let member = runner.join("job", HOUR).await;
     runner.suffer(0, Kind::CutBoth, HOUR);
-    let stall = Injection { kind: Kind::Stall, span: ms(100) };
+    let stall = Injection { kind: Kind::Stall, span: wait + ms(10) };
     let stall = Failpoint::at_step("group.claim", 0, stall).only_for(&runner.0.0[2].process);
     pool[2].failpoints.spring(stall).await;
     operator::insist(pool, async |it: &Operator| it.drain(1).await).await;
     holders.iter().for_each(|holder| holder.client().close());
-    world.sleep(ms(50)).await;
+    world.sleep(wait).await;
     operator::insist(pool, async |it: &Operator| it.remove(1, false).await).await;
     let (pages, client) = (runner.grab(2, 1).await, runner.client());
     runner.0.0[2].offer(pages[0]);
@@ -297,4 +307,60 @@ async fn remove_two_at_once(pool: &[Rc<World>], lag: usize) {
     join_all(removals).await;
     let reader = Runner::start(pool, ms(0)).await;
     reader.expect_loss(&*reader.join("job", HOUR).await, &[]).await;
+}
+
+/// Leaves a group with a parcel on server 0, whose entry only server 1 names.
+async fn seal_with_one_witness(pool: &[Rc<World>], keep: Duration) -> Runner {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    runner.suffer(0, Kind::CutBoth, 2 * LEASE);
+    world.sleep(LEASE).await;
+    let member = runner.join("job", keep).await;
+    runner.suffer(2, Kind::CutBoth, 3 * LEASE);
+    world.sleep(2 * LEASE).await;
+    runner.seal(&member, 0, 1).await;
+    runner
+}
+
+/// That witness is replaced in good order, and server 0 then loses its memory. The loss must show.
+async fn replace_the_witness(pool: &[Rc<World>]) {
+    seal_with_one_witness(pool, HOUR).await.suffer(0, Kind::Crash, ms(0));
+    start_wardens(pool);
+    replace(pool, 1).await;
+    wipe(pool, 0).await;
+    let reader = Runner::start(pool, ms(0)).await;
+    reader.expect_loss(&*reader.join("job", HOUR).await, &[]).await;
+}
+
+/// That witness loses its memory. The job then restarts while server 0 is paused. The entry there must get the
+/// keep time, and a longer one must be refused.
+async fn rejoin_after_the_witness_is_lost(pool: &[Rc<World>], is_longer: bool) {
+    let (world, keep) = (&pool[0], 2 * KEEP);
+    let runner = seal_with_one_witness(pool, keep).await;
+    wipe(pool, 1).await;
+    start_wardens(pool);
+    world.sleep(KEEP).await;
+    pause(&runner, pool, 0, 2 * LEASE);
+    if is_longer {
+        return runner.expect_refusal("job", HOUR).await;
+    }
+    runner.join("job", keep).await;
+    expect_page_until(world, world.now() + keep).await;
+}
+
+/// A creator is far from one server. A near client takes its other entries for a group of its own, and closes
+/// that. Nothing is lost, so no list may say so.
+async fn overtake_a_far_creator(pool: &[Rc<World>], far: usize, wait: Duration) {
+    let (world, (creator, near)) = (&pool[0], start_two(pool).await);
+    near.join("other", HOUR).await;
+    slow_link(&creator.0.0[far].process, ms(50), HOUR);
+    world.sleep(ms(1_000)).await;
+    let overtake = async {
+        world.sleep(wait).await;
+        near.close(&*near.join("job", HOUR).await).await.expect("every server answers");
+    };
+    let (member, ()) = join(creator.join("job", HOUR), overtake).await;
+    if !has_ended(&creator.client().parcels.list(&member).await) {
+        creator.expect(&member, vec![]).await;
+    }
+    near.expect(&*near.join("job", HOUR).await, vec![]).await;
 }
