@@ -165,7 +165,7 @@ impl<'a> AgeCheck<'a> {
             loop {
                 until_next_lapse(self.conn, unheard.into_iter().map(hear)).await?;
                 let is_in_use = self.conn.is_age_checked.get();
-                unheard = if is_in_use { self.peers() } else { self.admit().await? };
+                unheard = if is_in_use { self.peers() } else { self.admit(ready(Ok(()))).await? };
             }
         };
         try_join(deliver(self.conn, self.pool), checking).await.map(|(_, never)| never)
