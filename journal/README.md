@@ -283,6 +283,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A removal took the last entry of a group that had lost parcels](bug-removal-took-the-last-entry.md)
 - [A removal took the only witness of a loss](bug-removal-took-the-only-witness.md)
 - [A removed node that was only paused said that its successor's parcels were gone](bug-paused-node-denied-its-successors-parcels.md)
+- [A renewal hid the pages of a take](bug-renewal-hid-a-take.md)
 - [A repair hid lost parcels](bug-repair-hides-lost-parcels.md)
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
@@ -293,6 +294,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A seal took a close for a loss](bug-seal-took-a-close-for-a-loss.md)
 - [A searcher could free a live part whose stamp had come round](bug-searcher-trusts-an-old-stamp.md)
 - [A searcher waited for a free seat, or rested for too long](bug-searchers-waited.md)
+- [A session survived a restore](bug-session-survived-a-restore.md)
 - [A slow server ended groups](bug-slow-server-ends-groups.md)
 - [A slower server with all the free pages was not kept in reserve](bug-slower-server-not-in-reserve.md)
 - [A Spark driver whose group had ended did not join again](bug-spark-driver-does-not-rejoin.md)
@@ -326,6 +328,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
 - [First messages from before a restart kept clients out of a busy node](bug-old-first-messages-fill-a-node.md)
 - [Flushes starved a waiting grab](bug-flushes-starve-a-waiting-grab.md)
+- [Grabs were refused beside the backlog of a slow server](bug-backlog-of-a-slow-server.md)
 - [Groups that were joined in an outage expired](bug-groups-joined-in-an-outage.md)
 - [Idle clients kept a part of each flood of pages](bug-idle-clients-kept-a-flood.md)
 - [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
@@ -409,3 +412,6 @@ These are records of runs, and the throwaway programs that made some of them.
 | [second-review.md](runs/second-review.md) | A second review of groups, and of some late changes |
 | [later-review-of-commands.md](runs/later-review-of-commands.md) | A later review of the commands and of foundings |
 | [later-review-of-the-handshake.md](runs/later-review-of-the-handshake.md) | A later review of the handshake |
+| [core.md](runs/core.md) | An independent test of the core at b976c560 |
+| [later-review-of-parcels.md](runs/later-review-of-parcels.md) | A later review of groups and parcels |
+| [operators-tools.md](runs/operators-tools.md) | A test of the operator's tools at b976c560 |

@@ -191,7 +191,7 @@ impl<'a> AgeCheck<'a> {
             Some(witness) => witness.round_trips.get().shortest(),
             None => ROUND_TRIPS_TO_ASK * record.round_trip.get().unwrap_or_default(),
         };
-        let slack = conn.round_trips.get().usual() + needed.min(SLACK_MAX);
+        let slack = conn.round_trips.get().shortest() + needed.min(SLACK_MAX);
         let time_out = conn.runtime.sleep_until(conn.now() + SILENT_AFTER + slack).map(|()| None);
         select(pin!(self.ask(other, false)), time_out).await.factor_first().0
     }

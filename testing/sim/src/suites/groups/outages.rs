@@ -26,7 +26,7 @@ use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 41;
+pub(super) const SEEDS: Range<u64> = super::leftovers::SEEDS.end..super::leftovers::SEEDS.end + 41;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = seed - SEEDS.start;
