@@ -22,7 +22,7 @@ A removal by force cannot read the server. Its tokens stay, so lists give an err
 
 ## A member that stalled through a whole removal
 
-**How it showed.** A reviewer found it by reading, and a script confirmed it. A member decides to grow its group from the state that it saw in its survey. One that had no seat on a server could stall through that server's drain and removal, and then link a new entry only there. The loss of that new entry went untold.
+**How it showed.** A reviewer found it by reading, and a script confirmed it. A member decides to grow its group from the state that it saw in its survey. One that had no seat on a server could stall until that server had been drained and its removal had read the groups, and then link a new entry only there. The loss of that new entry went untold.
 
 **The fix.** While one of its group's entries is silent, a member links the older entries first. It goes on only if a removal of one of those servers would still see the link, by the same step as for a mark.
 

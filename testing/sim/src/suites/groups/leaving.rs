@@ -57,7 +57,7 @@ async fn remove(pool: &[Rc<World>]) {
 }
 
 /// Removes server 1, and runs `meanwhile` after the operator has read the groups.
-async fn remove_with_a_pause(pool: &[Rc<World>], meanwhile: impl Future<Output = ()>) {
+pub(super) async fn remove_with_a_pause(pool: &[Rc<World>], meanwhile: impl Future<Output = ()>) {
     let removal = operator::start(pool, async |it: &Operator| it.remove(1, false).await);
     let pause = Injection { kind: Kind::Pause, span: ms(1_500) };
     let pause = Failpoint::at_step("settings.claim", 0, pause).only_for(&removal.facets[1]);

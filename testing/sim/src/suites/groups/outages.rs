@@ -13,6 +13,7 @@ use keelring_protocol::layout::{GroupState, GroupWord};
 
 use super::creators::{change_words, create_beside_a_late_link};
 use super::identity::{KEEP, has_ended, replace, start_two, take_down, vouch_for, wipe};
+use super::leaving::remove_with_a_pause;
 use super::{HOUR, RECLAIM, Runner, expect_all_back, sealed_pages, start_wardens};
 use crate::Outcome;
 use crate::actors::{fleet, operator};
@@ -193,7 +194,8 @@ async fn outlast_an_empty_survivor(pool: &[Rc<World>]) {
 }
 
 /// A member without a seat on server 1 is cut off from server 0, and stalls as it first reaches server 2.
-/// Server 1 is drained and removed meanwhile. If the member can seal a parcel, its loss must show.
+/// Server 1 is drained meanwhile, and its removal reads the groups.
+/// If the member can seal a parcel, its loss must show.
 async fn extend_through_a_whole_removal(pool: &[Rc<World>], wait: Duration) {
     let world = &pool[0];
     let holders = join_all((0..3).map(|_| Runner::start(pool, ms(0)))).await;
@@ -208,12 +210,15 @@ async fn extend_through_a_whole_removal(pool: &[Rc<World>], wait: Duration) {
     operator::insist(pool, async |it: &Operator| it.drain(1).await).await;
     holders.iter().for_each(|holder| holder.client().close());
     world.sleep(wait).await;
-    operator::insist(pool, async |it: &Operator| it.remove(1, false).await).await;
-    let (pages, client) = (runner.grab(2, 1).await, runner.client());
-    runner.0.0[2].offer(pages[0]);
-    let until = client.process.now() + LEASE;
-    let is_sealed = client.parcels.seal(&member, &[], (&pages, 1), until).await.is_ok();
-    runner.suffer(0, Kind::Crash, ms(0));
+    let mut is_sealed = false;
+    remove_with_a_pause(pool, async {
+        let (pages, client) = (runner.grab(2, 1).await, runner.client());
+        runner.0.0[2].offer(pages[0]);
+        let until = client.process.now() + LEASE;
+        is_sealed = client.parcels.seal(&member, &[], (&pages, 1), until).await.is_ok();
+        runner.suffer(0, Kind::Crash, ms(0));
+    })
+    .await;
     wipe(pool, 2).await;
     let reader = Runner::start(pool, ms(0)).await;
     world.sleep(LEASE).await;
@@ -337,14 +342,22 @@ async fn rejoin_after_the_witness_is_lost(pool: &[Rc<World>], is_longer: bool) {
     let (world, keep) = (&pool[0], 2 * KEEP);
     let runner = seal_with_one_witness(pool, keep).await;
     wipe(pool, 1).await;
-    start_wardens(pool);
     world.sleep(KEEP).await;
+    // A recent loss would make the watchers wait in any case.
+    runner.suffer(0, Kind::Crash, ms(0));
+    world.sleep(keep).await;
+    let runner = Runner::start(pool, ms(0)).await;
     pause(&runner, pool, 0, 2 * LEASE);
     if is_longer {
         return runner.expect_refusal("job", HOUR).await;
     }
     runner.join("job", keep).await;
-    expect_page_until(world, world.now() + keep).await;
+    let left_at = world.now();
+    runner.suffer(0, Kind::Crash, ms(0));
+    start_wardens(&pool[1..]);
+    world.sleep(2 * LEASE).await;
+    start_wardens(&pool[..1]);
+    expect_page_until(world, left_at + keep).await;
 }
 
 /// A creator is far from one server. A near client takes its other entries for a group of its own, and closes
