@@ -12,9 +12,17 @@ The script `silence_all_witnesses` demanded that a new client is served within 3
 
 **The cost.** Beside a silent or distant server, a new client joins the others only after that attempt, so `connect` takes a few more of their round trips. A client that resumes waits up to 850 ms for a distant server that has just fallen silent.
 
+## Two more ways
+
+An independent tester of that fix found two more ways, for a client that has lost all its sessions. After a cut of its own network, the client believed a failure from before the cut had healed, and did not wait at all.
+After a pause, it allowed a witness one round trip, because it had not noticed yet that this session had ended.
+
+Now only an attempt that began after the question counts as a failure, and every witness gets six round trips, within the same 600 ms. The seeds `RECONNECTED` test that, with the planted bugs `age-check-believes-an-old-failure` and `age-check-counts-on-a-session`.
+The cost is that a client which resumes now waits the 250 ms for a server that has long been silent too. `silence_all_witnesses` allowed only 50 ms there, which demanded the first of these bugs.
+
 ## What is still open
 
-A client may lose its sessions with all witnesses just as it meets the restored server, as it does in a long pause. From over about 150 ms away, it cannot open a new one within those 850 ms. It then uses the restored server until a witness answers.
+A client may lose its sessions with all witnesses just as it meets the restored server, as it does in a long pause. From over about 100 ms away, it cannot open a new one within those 850 ms. It then uses the restored server until a witness answers.
 We tried a wait of six round trips without that bound. Seed 114 of `parcels` then broke promise 5, because a distant witness that is paused looks just the same, and a healthy server's pages came back late.
 Seed 2000000000 of `restores` shows the case.
 

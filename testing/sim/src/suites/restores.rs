@@ -216,7 +216,7 @@ async fn hear_distant_witnesses(pool: &[Rc<World>], is_connected: bool, is_reset
 /// Either its attempts to reach them have been failing until just now, or it has slept through its sessions' end.
 async fn lose_every_session(pool: &[Rc<World>], is_asleep: bool) {
     let (world, client, holder) = (&pool[OLD], start(pool).await, start(pool).await);
-    let distance = if is_asleep { ms(120) } else { ms(20) };
+    let distance = if is_asleep { ms(90) } else { ms(20) };
     witnesses(&client).for_each(|facet| slow_link(&facet.process, distance, HOUR));
     world.sleep(ms(3_000)).await;
     let (span, is_served) = (ms(3_300), || client[OLD].is_served.get());
@@ -397,8 +397,8 @@ async fn leave_it_to_a_warden(pool: &[Rc<World>], are_witnesses_late: bool) {
 }
 
 /// Nobody can tell the restore from a pause, so the server must lend as soon as the newcomer has found the
-/// witnesses silent. It is refused as soon as a witness answers. A witness that is known to be down costs no
-/// wait at all, and one that has just fallen silent only a short one.
+/// witnesses silent. It is refused as soon as a witness answers. A client that resumes waits only briefly,
+/// whether the witnesses have been silent for long or have just fallen silent.
 async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
     if is_restored {
         forget_a_holder(pool).await;
@@ -419,7 +419,7 @@ async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
         lifecycle::expect(&pool[OLD], "the client has resumed", limit, is_served).await;
     };
     pool[0].sleep(ms(1_000)).await;
-    resume_within(ms(50)).await;
+    resume_within(ms(300)).await;
     pool[0].sleep(ms(4_000)).await;
     witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(3_000)));
     resume_within(ms(300)).await;

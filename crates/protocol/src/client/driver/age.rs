@@ -188,7 +188,15 @@ impl<'a> AgeCheck<'a> {
                 record.attempted[conn.server].notified().await;
             }
         });
-        select(measured, pin!(conn.sleep(LEASE))).await;
+        // Our own session must not lapse meanwhile, or the check would begin again.
+        let until = conn.now() + LEASE;
+        let in_use = pin!(async {
+            conn.sleep(SILENT_AFTER).await;
+            while conn.now() < until && conn.read_counters().await.is_ok() {
+                conn.sleep(SILENT_AFTER).await;
+            }
+        });
+        select(measured, in_use).await;
         // A session that we still have may turn out to have ended.
         let present = self.pool.session(other).map(|it| it.round_trips.get().shortest());
         let needed = ROUND_TRIPS_TO_ASK * present.or(record.round_trip.get()).unwrap_or_default();
