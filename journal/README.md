@@ -241,6 +241,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
 - [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
 - [A crowd read the whole ring as it ran dry](bug-crowd-read-the-whole-ring.md)
+- [A killed Dask worker lost and repeated rows of an input that was mixed at random](bug-dask-mixed-two-runs-of-its-input.md)
 - [A Dask outer join with a column of categories raised](bug-dask-unknown-categories.md)
 - [A distant creator lost claim after claim](bug-distant-creator-loses.md)
 - [A distant warden gave a large ledger back late](bug-distant-warden-reclaims-late.md)
@@ -322,6 +323,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Connections from port 0 took a node down](bug-connections-from-port-zero.md)
 - [Copies of a client's first message kept a node busy](bug-replayed-hello-stalls-a-node.md)
 - [Crashes of busy clients used up the ledger space](bug-crashes-fill-the-ledger-space.md)
+- [Dask joins of unlike keys changed labels, and confused large ids](bug-dask-join-changed-its-keys.md)
 - [Dask joins of unlike categories raised errors that pandas does not](bug-dask-join-of-unlike-categories.md)
 - [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
 - [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
@@ -352,6 +354,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Six faults that were seen once, or only read](bug-six-doubts.md)
 - [Spark aborted a wide join after all four servers were lost](bug-spark-wide-join-after-pool-loss.md)
 - [Strangers made a nearly full node end its sessions](bug-strangers-filled-a-busy-node.md)
+- [Spark's plug-in removed outputs while the scheduler might be adding them up](bug-spark-removed-outputs-beside-the-scheduler.md)
 - [The checkers excused more than the promises do](bug-checks-that-excused-too-much.md)
 - [The commands believed a restored server](bug-commands-believed-a-restored-server.md)
 - [The date of a mark could end a group too early](bug-dated-marks-ended-groups.md)

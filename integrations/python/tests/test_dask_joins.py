@@ -212,11 +212,12 @@ def test_unlike_categories_of_integers_join_beside_a_column_of_times(exchanges, 
 @pytest.mark.parametrize("how", HOWS)
 def test_unknown_categories_of_an_index_keep_their_labels(exchanges, how):
     def summed(side, name, is_ordered):
-        side = side[["key", name]].astype({"key": "category"})
+        # Dask cannot group partitions that have different ordered categories.
+        side = dd.from_pandas(side[["key", name]], 1).astype({"key": "category"})
         side["key"] = side.key.cat.as_ordered() if is_ordered else side.key
         return side.groupby("key", observed=True).sum()
 
-    sides = [summed(lazy(LEFT), "l", True), summed(lazy(RIGHT), "r", False)]
+    sides = [summed(LEFT, "l", True), summed(RIGHT, "r", False)]
     joined = merge(exchanges["pool"], *sides, how=how, **BY_INDEX).compute()
     wanted = LEFT.drop_duplicates("key").merge(RIGHT.drop_duplicates("key"), how, "key")
     assert sorted(joined.index) == sorted(wanted.key)
@@ -228,6 +229,75 @@ def test_large_ids_in_an_index_of_categories_are_not_rounded(exchanges):
     right = pd.DataFrame({"r": range(4)}, pd.Index(ids, "uint64", name="key"))
     joined = merge(exchanges["pool"], lazy(left), lazy(right), how="left", **BY_INDEX)
     assert sorted(joined.compute().index.tolist()) == ids
+
+
+def keyed(keys, side, kind):
+    """A side of the join `kind` that has only its keys and the numbers of its rows."""
+    frame = pd.DataFrame({"key": keys, side: range(len(keys))})
+    return indexed(frame, "key" if KINDS[kind]["lr".index(side)] == "key" else None)
+
+
+def matches(joined):
+    """Each row's key, and the number of its row on each side."""
+    keys = joined.key if "key" in joined.columns else joined.index
+    numbers = (joined[side].fillna(-1).astype(int).tolist() for side in "lr")
+    return sorted(zip(keys.tolist(), *numbers, strict=True))
+
+
+def expected_matches(keys, how):
+    """The left side lacks the last of these keys, and the right side the first."""
+    rows = [(key, at if key != keys[-1] else -1, at - 1) for at, key in enumerate(keys)]
+    return rows[how in ("inner", "right") : len(rows) - (how in ("inner", "left"))]
+
+
+THREE_KINDS = ["columns", "a column and its namesake index", "indexes"]
+
+
+@pytest.mark.parametrize("how", HOWS)
+@pytest.mark.parametrize("kind", THREE_KINDS)
+@pytest.mark.parametrize(
+    "dtypes",
+    ["int64 uint64", "uint64 Int64", "int64 Int64", "category uint64", "int64 category"],
+)
+def test_large_ids_of_unlike_dtypes_are_neither_confused_nor_rounded(exchanges, dtypes, kind, how):
+    ids, (ours, theirs) = [3, *range(2**60 + 1, 2**60 + 6)], dtypes.split()
+    left = keyed(pd.Series(ids[:-1], dtype=ours), "l", kind)
+    right = keyed(pd.Series(ids[1:], dtype=theirs), "r", kind)
+    joined = merge(exchanges["pool"], lazy(left), lazy(right), how=how, **KINDS[kind][2])
+    assert matches(joined.compute()) == expected_matches(ids, how)
+
+
+@pytest.mark.parametrize("how", HOWS)
+@pytest.mark.parametrize("keys", [range(6), pd.date_range("2020", periods=6)], ids=["ids", "times"])
+def test_unknown_categories_join_plain_keys_of_their_kind(exchanges, keys, how):
+    left, right = lazy(keyed(keys[:-1], "l", "columns")), lazy(keyed(keys[1:], "r", "columns"))
+    for sides in (
+        (left.astype({"key": "category"}), right),
+        (left, right.astype({"key": "category"})),
+    ):
+        joined = merge(exchanges["pool"], *sides, how=how, on="key")
+        assert matches(joined.compute()) == expected_matches(list(keys), how)
+
+
+@pytest.mark.parametrize("keys", [["1", "2"], [1.0, 1.5], np.array([1, 2**64 - 1], "uint64")])
+def test_keys_that_do_not_fit_the_other_sides_integers_are_refused(exchanges, keys):
+    plain = lazy(keyed(keys, "l", "columns"))
+    for left in plain.astype({"key": "category"}), *[plain] * (plain.key.dtype == "uint64"):
+        with pytest.raises(TypeError, match="astype"):
+            merge(exchanges["pool"], left, lazy(RIGHT), on="key").compute()
+
+
+@pytest.mark.parametrize("how", HOWS)
+@pytest.mark.parametrize("kind", THREE_KINDS)
+def test_ordered_categories_of_str_and_of_objects_keep_their_order(exchanges, kind, how):
+    def side(name, dtype):
+        grades = pd.Index(["low", "middle", "high"], dtype)
+        return lazy(keyed(pd.Categorical(grades, grades, ordered=True), name, kind))
+
+    sides = side("l", "str"), side("r", object)
+    joined = merge(exchanges["pool"], *sides, how=how, **KINDS[kind][2]).compute()
+    keys = joined.key if "key" in joined.columns else joined.index
+    assert sorted(keys[keys > "low"]) == ["high", "middle"]
 
 
 def as_times(unit, zone):

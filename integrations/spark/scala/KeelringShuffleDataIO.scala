@@ -60,7 +60,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
 
   /** With a shuffle service, files outlive executors. */
   private lazy val localFiles =
-    Option.unless(env.blockManager.externalShuffleServiceEnabled)(new LocalFiles(sc, tracker))
+    Option.unless(env.blockManager.externalShuffleServiceEnabled)(new LocalFiles(sc, tracker, tasks))
 
   override def supportsReliableStorage() = true
 
@@ -136,12 +136,11 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
         def lost = outputsInPool(shuffle).intersect(parcels).map(_.executorId)
         if (lost.isEmpty) context.reply(true)
         else probe(except = (lost ++ missed).toSet).foreach { others =>
-          synchronized {
+          tasks.betweenEvents {
             val more = others.collect { case (at, place) if outputsInPool(at).contains(place) => place.executorId }
             val all = if (lost.isEmpty) more else lost ++ missed ++ more
             all.distinct.foreach(tracker.removeOutputsOnExecutor)
-          }
-          context.reply(true)
+          }.onComplete(_ => context.reply(true))(ExecutionContext.parasitic)
         }(ExecutionContext.parasitic)
       case (Driver.Silent, executor: String, silent: Int) =>
         if ((silent & pool.answering) == 0) cutOff -= executor

@@ -1,5 +1,6 @@
 package org.apache.spark.scheduler
 
+import scala.concurrent.{ExecutionContext, Future, Promise}
 import scala.jdk.CollectionConverters._
 
 import org.apache.spark.SparkContext
@@ -18,4 +19,16 @@ private[spark] class KeelringTasks(sc: SparkContext) {
   } yield (shuffle, task)
 
   def isAlive(executor: String): Boolean = scheduler.isExecutorAlive(executor)
+
+  /**
+   * Runs `change` on the scheduler's thread. The scheduler sees that a stage is complete, and then adds up
+   * its outputs' sizes. An output removed in between counts as empty, and adaptive execution skips its rows.
+   * No event of Spark's carries code, so this cancels a tag that no job has, and acts on the answer.
+   */
+  def betweenEvents(change: => Unit): Future[Unit] = {
+    val answer = Promise[Seq[CancelledJobInfo]]()
+    val done = answer.future.map(_ => change)(ExecutionContext.parasitic)
+    sc.dagScheduler.eventProcessLoop.post(JobTagCancelled("keelring-no-such-job", None, Some(answer)))
+    done
+  }
 }

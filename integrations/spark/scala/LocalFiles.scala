@@ -8,7 +8,8 @@ import org.apache.spark.storage.{BlockManagerId, BlockUpdatedInfo, RDDBlockId, S
  * Spark is told that no map output dies with an executor, but an output that the pool did not take
  * does. This listener keeps such an output's executor from being released, and notices its death.
  */
-private class LocalFiles(sc: SparkContext, tracker: MapOutputTrackerMaster) extends SparkListener {
+private class LocalFiles(sc: SparkContext, tracker: MapOutputTrackerMaster, tasks: KeelringTasks)
+    extends SparkListener {
   // Dynamic allocation keeps an executor that has a cached block. So its monitor, and nobody else, is
   // told of an invented cached block for each shuffle. The monitor runs on this queue's thread.
   sc.listenerBus.addToManagementQueue(this)
@@ -32,5 +33,5 @@ private class LocalFiles(sc: SparkContext, tracker: MapOutputTrackerMaster) exte
 
   /** Spark would otherwise spend one of a stage's four attempts to find each dead executor. */
   override def onExecutorRemoved(event: SparkListenerExecutorRemoved): Unit =
-    tracker.removeOutputsOnExecutor(event.executorId)
+    tasks.betweenEvents(tracker.removeOutputsOnExecutor(event.executorId))
 }

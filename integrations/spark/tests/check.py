@@ -409,6 +409,36 @@ def wide():
     say("a join of 24 tables outlasted the loss of all four servers, and then their silence")
 
 
+def order():
+    """An output that goes while the scheduler adds up a stage's sizes would count as empty."""
+
+    def lose_while_the_scheduler_is_busy():
+        scheduler.suspend()
+        name = app.tracker.shuffleStatuses().apply(0).mapStatuses()[0].location().executorId()
+        removal = app.sc._jvm.org.apache.spark.scheduler.SparkListenerExecutorRemoved(0, name, "")
+        app.scala.listenerBus().post(removal)
+        app.scala.listenerBus().waitUntilEmpty(60_000)
+        counts.append(app.tracker.getNumAvailableOutputs(0))
+        for server in range(4):
+            pool.replace(server)
+        threading.Timer(10, count_and_resume).start()
+
+    def count_and_resume():
+        counts.append(app.tracker.getNumAvailableOutputs(0))
+        scheduler.resume()
+
+    counts = []
+    with Pool(64) as pool:
+        pool.start()
+        ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
+        with application("local[2]", ours | BRIEF) as app:
+            scheduler = app.scala.dagScheduler().eventProcessLoop().eventThread()
+            ends = Shuffle(app, 96).run_with(lose_while_the_scheduler_is_busy, "reduce")
+            assert "FetchFailed" in map(failure, ends)
+            assert counts == [MAPS, MAPS], f"outputs went behind the scheduler's back: {counts}"
+    say("lost outputs are removed only between the scheduler's own steps")
+
+
 def pause():
     """Nobody but the driver keeps the group while an application has no executors."""
     with Pool(16) as pool:
@@ -466,7 +496,8 @@ def run_apart(name):
 
 
 def main(names):
-    every = [queries, examples, servers, executors, fallback, room, stall, wide, pause, settings]
+    every = [queries, examples, servers, executors, fallback]
+    every += [room, stall, wide, order, pause, settings]
     scenarios = {each.__name__: each for each in every}
     if names[:1] == ["--here"]:
         return scenarios[names[1]]()

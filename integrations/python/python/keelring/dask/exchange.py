@@ -6,6 +6,7 @@ partition, and seals its blocks into one parcel. Each *reduce task* reads its bl
 Dask computes a task again when the worker that holds its result dies. The driver therefore collects
 each map task's result, a reference and some offsets, as soon as it exists, and has Dask forget the
 task. The reduce tasks then depend on no other task, and a dead worker takes no finished work along.
+That is safe only if the map tasks share no work. If they do, such a death repeats the whole stage.
 
 If the pool cannot take the rows, the driver frees what was stored, and `fallback` takes over.
 """
@@ -26,7 +27,7 @@ import pandas as pd
 from dask.dataframe.utils import make_meta
 
 import keelring
-from keelring.dask import fallback, joining, partitioning, tasks
+from keelring.dask import aligning, fallback, joining, partitioning, reruns, tasks
 
 Columns = Hashable | list[Hashable]
 
@@ -38,9 +39,16 @@ _HARMLESS = keelring.BusyError, keelring.LostError, keelring.UnusableError
 # How many groups are ended together. Each waits a few seconds if a server is silent.
 _ENDS_AT_ONCE = 64
 
+# How often a map stage is run before its call gives up. Spark allows a stage as many attempts.
+_ATTEMPTS = 4
+
 
 class FallbackWarning(RuntimeWarning):
     """The pool was full or absent, so Dask's own shuffle has taken its place."""
+
+
+class _MixedRuns(Exception):
+    """The map tasks may have seen different runs of their input."""
 
 
 # An exchange stays open until it is closed, because futures may still need its parcels after the
@@ -124,15 +132,14 @@ class Exchange:
         keys = {name: _as_list(given) for name, given in named.items() if given is not None}
         options: dict[str, Any] = dict(keys, how=how, suffixes=suffixes, indicator=indicator)
         options.update(left_index=left_index, right_index=right_index)
-        # pandas checks the arguments here, before any work is done.
+        # pandas checks the arguments here, before any work is done. The dtypes are checked below.
         metas = make_meta(left), make_meta(right)
-        metas[0].merge(metas[1], **options)
+        pd.merge(*map(aligning.untyped, metas), **options)
 
         left_keys = keys.get("on") or keys.get("left_on") or partitioning.levels(metas[0])
         right_keys = keys.get("on") or keys.get("right_on") or partitioning.levels(metas[1])
         if left_index and right_index:
             left_keys, right_keys = partitioning.shared_levels(*metas)
-        partitioning.check_join_keys(metas[0], left_keys, metas[1], right_keys)
         join = joining.Join.of([(metas[0], left_keys), (metas[1], right_keys)], options)
         sides, count = [(left, left_keys), (right, right_keys)], _count(npartitions, left, right)
         if readers := self._store(sides, count):
@@ -167,7 +174,18 @@ class Exchange:
         """Writes data frames to the pool. Returns a reader for each, or `None` to fall back."""
         if self._is_closed:
             raise keelring.ClosedError("the exchange has been closed; open another")
-        # Each call has a group of its own. Ending it frees all that a failed call has stored, even
+        for _ in range(_ATTEMPTS):
+            with contextlib.suppress(_MixedRuns):
+                return self._store_once(sides, count)
+        raise RuntimeError(
+            f"a worker was lost in each of {_ATTEMPTS} attempts to compute the input, so rows may "
+            "be missing; try again, or write the input to files first"
+        )
+
+    def _store_once(
+        self, sides: Sequence[tuple[Any, list[Hashable]]], count: int
+    ) -> list[tasks.PartitionReader] | None:
+        # Each attempt has a group of its own. Ending it frees what a failed one has stored, even
         # what the driver has not heard of, and tasks that still run can add nothing to it.
         job = tasks.Job(self._pool_file, f"dask-{uuid.uuid4().hex}", self._full_wait)
         try:
@@ -186,7 +204,7 @@ class Exchange:
         if not self._fall_back:
             raise error
         message = f"using Dask's own shuffle, because the pool cannot take the rows: {error}"
-        warnings.warn(message, FallbackWarning, stacklevel=3)
+        warnings.warn(message, FallbackWarning, stacklevel=4)
         return None
 
     def _run_map_stage(
@@ -205,7 +223,12 @@ class Exchange:
             ).to_delayed()
             for frame, keys in sides
         ]
-        outputs = iter(self._collect([task for side in partitions for task in side]))
+        map_tasks = [task for side in partitions for task in side]
+        losses = reruns.count(self._dask) if reruns.share_work(map_tasks) else None
+        # Even a spoilt stage runs to its end. Dask then has no result left that it could reuse.
+        outputs = iter(self._collect(map_tasks))
+        if losses is not None and losses != reruns.count(self._dask):
+            raise _MixedRuns
 
         readers = []
         for (frame, _), side in zip(sides, partitions, strict=True):

@@ -10,9 +10,9 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 import pandas as pd
-from dask.dataframe.utils import UNKNOWN_CATEGORIES, clear_known_categories, meta_nonempty
+from dask.dataframe.utils import clear_known_categories, meta_nonempty
 
-from keelring.dask import partitioning
+from keelring.dask import aligning, partitioning
 
 # Columns that number the rows of each side during a join.
 _ROWS = "keelring-left-row", "keelring-right-row"
@@ -29,10 +29,19 @@ class Join:
     meta: Any
     converts_keys: bool
     common: dict[Hashable, Any]
+    pairs: list[aligning.Pair]
 
     @classmethod
     def of(cls, sides: Sequence[tuple[Any, list[Hashable]]], options: dict[str, Any]) -> Self:
         """Plans a join from the schema and the keys of each side."""
+        (left, left_keys), (right, right_keys) = sides
+        pairs = [
+            aligning.Pair.of((left, right), keys, options["how"])
+            for keys in zip(left_keys, right_keys, strict=True)
+        ]
+        left, right = aligning.align(pairs, left, right)
+        partitioning.check_join_keys(left, left_keys, right, right_keys)
+        sides = (left, left_keys), (right, right_keys)
         ours, theirs = (
             [partitioning.key_values(side, key).dtype for key in keys] for side, keys in sides
         )
@@ -50,9 +59,10 @@ class Join:
             for key, our, their in zip(keys, ours, theirs, strict=True)
             if not _are_alike(our, their)
         }
-        return cls(options, meta, not are_alike or has_categories, common)
+        return cls(options, meta, not are_alike or has_categories, common, pairs)
 
     def __call__(self, left: Any, right: Any) -> Any:
+        left, right = aligning.align(self.pairs, left, right)
         joined, names = self._merge(left, right), list(self.meta.index.names)
         if joined.index.names != names and set(joined.index.names) == set(names) - {None}:
             joined = joined.reorder_levels(names)
@@ -115,7 +125,7 @@ class Join:
             )
             for level, name in zip(partitioning.levels(joined), joined.index.names, strict=True)
         ]
-        return _with_levels(joined, levels)
+        return aligning.with_levels(joined, levels)
 
 
 def _schema(left: Any, right: Any, options: dict[str, Any]) -> Any:
@@ -145,7 +155,7 @@ def _without_integer_categories(meta: Any) -> Any:
 
     levels = [plain(partitioning.key_values(meta, level)) for level in partitioning.levels(meta)]
     columns = {name: plain(values).dtype for name, values in meta.items()}
-    return _with_levels(meta.astype(columns), levels)
+    return aligning.with_levels(meta.astype(columns), levels)
 
 
 def _sampleable(meta: Any, keys: list[Hashable]) -> Any:
@@ -161,7 +171,7 @@ def _sampleable(meta: Any, keys: list[Hashable]) -> Any:
         plain(level) if level in keys or name in keys else partitioning.key_values(meta, level)
         for level, name in zip(partitioning.levels(meta), meta.index.names, strict=True)
     ]
-    return _with_levels(meta.astype(columns), levels)
+    return aligning.with_levels(meta.astype(columns), levels)
 
 
 def _key_columns(meta: Any, options: dict[str, Any]) -> list[Hashable]:
@@ -173,14 +183,7 @@ def _key_columns(meta: Any, options: dict[str, Any]) -> list[Hashable]:
 def _with_rows(meta: Any) -> Any:
     """Dask's own sample has a missing label in an index of categories, which pandas cannot join."""
     levels = [partitioning.key_values(meta, level) for level in partitioning.levels(meta)]
-    return _with_levels(meta_nonempty(meta), [meta_nonempty(level) for level in levels])
-
-
-def _with_levels(frame: Any, levels: list[Any]) -> Any:
-    """Replaces the values of the index."""
-    indexes = [pd.Index(level, dtype=level.dtype) for level in levels]
-    index = pd.MultiIndex.from_arrays(indexes) if len(indexes) > 1 else indexes[0]
-    return frame.set_axis(index.set_names(frame.index.names))
+    return aligning.with_levels(meta_nonempty(meta), [meta_nonempty(level) for level in levels])
 
 
 def _are_alike(one: Any, other: Any) -> bool:
@@ -192,7 +195,7 @@ def _common(one: Any, other: Any) -> Any:
     """A dtype that holds the values of both exactly."""
     dtypes = [_no_values(one).dtype, _no_values(other).dtype]
     common = pd.concat(map(_no_values, dtypes)).dtype
-    is_unknown = any(UNKNOWN_CATEGORIES in getattr(it, "categories", ()) for it in (one, other))
+    is_unknown = aligning.is_unknown(one) or aligning.is_unknown(other)
     may_round = common.kind == "f" and any(it.kind in "iu" and it.itemsize == 8 for it in dtypes)
     return object if is_unknown or may_round else common
 

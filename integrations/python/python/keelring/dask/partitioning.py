@@ -16,6 +16,8 @@ from pandas.api import types
 # Equal Python objects of these types have equal text, and pandas hashes objects by their text.
 _HASHABLE_OBJECTS = ("string", "bytes", "date", "empty")
 
+TEXT = "text or objects"
+
 
 @dataclass(frozen=True)
 class Level:
@@ -63,7 +65,7 @@ def check_keys(meta: Any, keys: list[Hashable]) -> list[str]:
     """Raises unless the data frame has these keys. Returns the kind of each."""
     if not keys:
         raise ValueError("there is no column to shuffle on; name at least one")
-    return [_kind(key_values(meta, key).dtype) for key in keys]
+    return [kind(key_values(meta, key).dtype) for key in keys]
 
 
 def check_join_keys(
@@ -90,12 +92,13 @@ def key_values(frame: Any, key: Hashable) -> Any:
     raise KeyError(f"there is no column or index {key!r}; choose from {list(frame.columns)}")
 
 
-def _kind(dtype: Any) -> str:
+def kind(dtype: Any) -> str:
+    """Keys can be joined only if they are of one kind."""
     if isinstance(dtype, pd.CategoricalDtype):
-        return _kind(dtype.categories.dtype)
+        return kind(dtype.categories.dtype)
     if types.is_bool_dtype(dtype) or types.is_numeric_dtype(dtype):
         return "numbers"
-    return {"M": "times", "m": "durations"}.get(dtype.kind, "text or objects")
+    return {"M": "times", "m": "durations"}.get(dtype.kind, TEXT)
 
 
 def _hash(column: Any) -> Any:
@@ -114,7 +117,7 @@ def _hash(column: Any) -> Any:
 
 def _normalize(column: Any) -> Any:
     """Gives values that are equal the same bits. Unequal values may get the same bits too."""
-    match _kind(column.dtype):
+    match kind(column.dtype):
         case "numbers":
             # Adding zero turns -0.0 into 0.0.
             return column.astype("float64").to_numpy() + 0.0

@@ -1,0 +1,59 @@
+"""Notices when the map tasks of one stage may have seen different runs of their input.
+
+Dask computes a task again when its result dies with a worker, and the second run may put rows
+elsewhere than the first. That is harmless if one map task alone depends on the task. Otherwise the
+finished map tasks have rows of the first run and the others of the second, so some rows are lost
+and some come twice.
+"""
+
+from typing import Any
+
+import distributed
+from dask.core import get_dependencies
+from dask.task_spec import DataNode
+
+
+def share_work(map_tasks: list[Any]) -> bool:
+    """Whether two of these delayed tasks may depend on one task, as they do behind a shuffle."""
+    graphs: dict[int, Any] = {id(task.dask): task.dask for task in map_tasks}
+    graph = {key: node for each in graphs.values() for key, node in each.items()}
+    owners: dict[Any, int] = {}
+    for number, task in enumerate(map_tasks):
+        keys = [task.key]
+        while keys:
+            key = keys.pop()
+            # The graph does not tell where persisted data has come from.
+            if key not in graph or isinstance(graph[key], distributed.Future):
+                return True
+            if isinstance(graph[key], DataNode) or owners.get(key) == number:
+                continue
+            if key in owners:
+                return True
+            owners[key] = number
+            keys += get_dependencies(graph, key)
+    return False
+
+
+def count(client: Any) -> int:
+    """A number that rises whenever a worker leaves the cluster and takes some work along."""
+    return int(client.run_on_scheduler(_count))
+
+
+def _count(dask_scheduler: Any) -> int:
+    if _Losses.name not in dask_scheduler.plugins:
+        dask_scheduler.add_plugin(_Losses())
+    return int(dask_scheduler.plugins[_Losses.name].count)
+
+
+class _Losses(distributed.SchedulerPlugin):  # type: ignore[misc]
+    """The scheduler first takes a leaving worker's tasks back, and then tells its plugins."""
+
+    name = "keelring-losses"
+    count = 0
+    last_cause: str | None = None
+
+    def transition(self, *change: Any, stimulus_id: str, **details: Any) -> None:
+        self.last_cause = stimulus_id
+
+    def remove_worker(self, scheduler: Any, worker: str, *, stimulus_id: str, **_: Any) -> None:
+        self.count += stimulus_id == self.last_cause

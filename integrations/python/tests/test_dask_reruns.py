@@ -1,0 +1,102 @@
+"""A worker's death must not mix two runs of an input that places its rows at random."""
+
+import logging
+import os
+import signal
+import time
+
+import dask.dataframe as dd
+import distributed
+import numpy as np
+import pandas as pd
+import pytest
+from conftest import eventually, sealed_pages
+
+from keelring.dask import Exchange, reruns
+
+ROWS, PARTITIONS = 4000, 8
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    """The one worker is started again after each death."""
+    options = dict(threads_per_worker=1, dashboard_address="127.0.0.1:0")
+    with distributed.Client(n_workers=1, silence_logs=logging.CRITICAL, **options) as cluster:
+        yield cluster
+
+
+def numbers():
+    return dd.from_pandas(pd.DataFrame({"id": range(ROWS)}), PARTITIONS)
+
+
+def mixed(method):
+    def draw(rows):
+        return rows.assign(lot=np.random.default_rng().random(len(rows)))
+
+    drawn = numbers().map_partitions(draw, meta={"id": "int64", "lot": "float64"})
+    return drawn.shuffle("lot", shuffle_method=method)
+
+
+def deadly(frame, folder, deaths):
+    """The tasks kill their worker when they are run for the times that `deaths` names."""
+
+    def work(rows):
+        run = len(os.listdir(folder))
+        (folder / str(run)).touch()
+        if run in deaths:
+            time.sleep(0.5)  # The driver collects the finished tasks.
+            os.kill(os.getpid(), signal.SIGKILL)
+        return rows
+
+    return frame.map_partitions(work, meta=frame._meta)
+
+
+@pytest.mark.parametrize("source", ["p2p", "tasks", "persisted"])
+def test_a_death_loses_no_row_of_an_input_that_was_mixed_at_random(cluster, pool, tmp_path, source):
+    frame = mixed("p2p").persist() if source == "persisted" else mixed(source)
+    with Exchange(pool.pool_file, fall_back=False) as exchange:
+        shuffled = exchange.shuffle(deadly(frame, tmp_path, [PARTITIONS - 2]), "id")
+        assert sorted(shuffled.compute().id) == list(range(ROWS))
+    eventually(lambda: sealed_pages(pool) == 0)
+
+
+def test_a_call_gives_up_if_every_attempt_loses_a_worker(cluster, pool, monkeypatch):
+    losses = iter(range(100))
+    monkeypatch.setattr(reruns, "count", lambda client: next(losses))
+    with Exchange(pool.pool_file) as exchange:
+        with pytest.raises(RuntimeError, match="each of 4 attempts"):
+            exchange.shuffle(mixed("tasks"), "id")
+        eventually(lambda: sealed_pages(pool) == 0)
+
+
+def test_a_death_repeats_no_finished_task_if_the_tasks_share_no_work(cluster, pool, tmp_path):
+    with Exchange(pool.pool_file, fall_back=False) as exchange:
+        shuffled = exchange.shuffle(deadly(numbers(), tmp_path, [PARTITIONS - 2]), "id")
+        assert sorted(shuffled.compute().id) == list(range(ROWS))
+    assert len(os.listdir(tmp_path)) < 2 * PARTITIONS
+
+
+def test_a_worker_that_leaves_without_any_work_is_no_loss(cluster):
+    before = reruns.count(cluster)
+    cluster.cluster.scale(2)
+    cluster.wait_for_workers(2, timeout=60)
+    cluster.cluster.scale(1)
+    eventually(lambda: len(cluster.nthreads()) == 1)
+    assert reruns.count(cluster) == before
+
+
+def test_shared_work_is_told_from_the_graph(cluster, pool, tmp_path):
+    def shares(*frames):
+        sides = [frame.map_partitions(len).to_delayed() for frame in frames]
+        return reruns.share_work([task for side in sides for task in side])
+
+    source = numbers()
+    source.to_parquet(tmp_path)
+    with Exchange(pool.pool_file) as exchange:
+        for frame in source, dd.read_parquet(tmp_path), exchange.shuffle(source, "id"):
+            assert not shares(frame[frame.id > 5].assign(more=frame.id + 1))
+    assert shares(mixed("disk"))
+    assert shares(dd.read_parquet(tmp_path).repartition(npartitions=20))
+    assert shares(source.assign(off=source.id - source.id.mean()))
+    assert shares(source.persist())
+    assert shares(source.persist().assign(more=1))

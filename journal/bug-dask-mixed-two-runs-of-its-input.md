@@ -1,0 +1,20 @@
+# A killed Dask worker lost and repeated rows of an input that was mixed at random
+
+**How it showed.** An independent tester of the connectors shuffled a data frame by a random column, gave it to `Exchange.shuffle`, and killed a worker when half of the map tasks were done.
+About a quarter of the rows were lost and as many came twice, with no error.
+
+**The cause.** The driver kept the finished map tasks. Dask computed the earlier shuffle again for the others, and that run placed the rows differently.
+
+**The fix.** [`reruns.py`](../integrations/python/python/keelring/dask/reruns.py) looks at the task graph. If no two map tasks depend on one task, each can be repeated alone, as before.
+Otherwise a plugin in the scheduler counts the workers that leave and take work along. If one does so during the map stage, the driver frees the stage's parcels and runs it again. The fourth such attempt raises a `RuntimeError`.
+Persisted data counts as shared, because the graph does not show where it came from.
+
+**The test.** `test_dask_reruns.py` kills a worker behind two kinds of shuffle and behind persisted data. All three cases lose rows without the fix.
+
+**The cost.** Behind a shuffle, a reduction or persisted data, a worker's death now repeats the whole map stage, even if the input is deterministic. The spoilt attempt runs to its end first, so that Dask has nothing left to reuse.
+Such a call also asks the scheduler twice for the count, and leaves the plugin there.
+
+## What is still open
+
+Dask itself mixes two runs in the same way, in steps that the adapter does not drive. One is a persisted data frame that loses some of its partitions, and is then wrong for every reader.
+The other is Dask's own shuffle, which takes over if the pool is full or absent.
