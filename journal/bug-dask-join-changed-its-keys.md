@@ -12,7 +12,7 @@ pandas also compares or blends such keys as floats.
 **The fix.** The common dtype is now `object` wherever another might change a value. [`aligning.py`](../integrations/python/python/keelring/dask/aligning.py) also converts each pair of keys before pandas sees it, in the schemas and in every partition.
 A `uint64` key becomes signed, and unknown categories get the dtype of the plain key beside them. A value that does not fit raises a `TypeError`.
 
-**The test.** Six tests in `test_dask_joins.py` cover these, from `test_unknown_categories_of_an_index_keep_their_labels` on. 54 of their cases fail without the fixes.
+**The test.** Six tests in `test_dask_joins.py` cover these, from `test_unknown_categories_of_an_index_keep_their_labels` on. Over 50 of their cases fail without the fixes.
 
 **The cost.** A `uint64` key that is joined with a signed one comes out signed, and is refused if it has a value of 2^63 or more.
 Two keys whose categories Dask does not know can still raise a `TypeError` if their real dtypes or orders differ. Give them one dtype first.

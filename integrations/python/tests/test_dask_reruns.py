@@ -12,7 +12,7 @@ import pandas as pd
 import pytest
 from conftest import eventually, sealed_pages
 
-from keelring.dask import Exchange, reruns
+from keelring.dask import Exchange, FallbackWarning, reruns
 
 ROWS, PARTITIONS = 4000, 8
 
@@ -58,6 +58,14 @@ def test_a_death_loses_no_row_of_an_input_that_was_mixed_at_random(cluster, pool
         shuffled = exchange.shuffle(deadly(frame, tmp_path, [PARTITIONS - 2]), "id")
         assert sorted(shuffled.compute().id) == list(range(ROWS))
     eventually(lambda: sealed_pages(pool) == 0)
+
+
+def test_dasks_own_shuffle_raises_if_it_may_have_mixed_two_runs(cluster, tmp_path):
+    frame = deadly(mixed("tasks"), tmp_path, [PARTITIONS - 2])
+    with Exchange("/missing/pool.toml") as exchange, pytest.warns(FallbackWarning):
+        with pytest.raises(RuntimeError, match="a worker was lost"):
+            exchange.shuffle(frame, "id").compute()
+        assert sorted(exchange.shuffle(frame, "id").compute().id) == list(range(ROWS))
 
 
 def test_a_call_gives_up_if_every_attempt_loses_a_worker(cluster, pool, monkeypatch):

@@ -97,7 +97,8 @@ class Exchange:
         partitioning.check_keys(make_meta(frame), keys)
         if readers := self._store([(frame, keys)], count):
             return _from_reduce_tasks(readers[0], count, make_meta(frame))
-        return fallback.shuffle([(frame, keys)], count, lambda rows: rows, make_meta(frame))
+        combine = reruns.guarded(lambda rows: rows, [frame], self._dask)
+        return fallback.shuffle([(frame, keys)], count, combine, make_meta(frame))
 
     def merge(
         self,
@@ -144,7 +145,8 @@ class Exchange:
         sides, count = [(left, left_keys), (right, right_keys)], _count(npartitions, left, right)
         if readers := self._store(sides, count):
             return _from_reduce_tasks(tasks.Joiner(readers[0], readers[1], join), count, join.meta)
-        return fallback.shuffle(sides, count, join, join.meta, shuffle_method)
+        combine = reruns.guarded(join, [left, right], self._dask)
+        return fallback.shuffle(sides, count, combine, join.meta, shuffle_method)
 
     @property
     def nbytes(self) -> int:

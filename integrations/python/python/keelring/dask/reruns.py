@@ -6,11 +6,14 @@ finished map tasks have rows of the first run and the others of the second, so s
 and some come twice.
 """
 
+import functools
+from collections.abc import Callable
 from typing import Any
 
 import distributed
 from dask.core import get_dependencies
 from dask.task_spec import DataNode
+from distributed.utils import sync
 
 
 def share_work(map_tasks: list[Any]) -> bool:
@@ -39,9 +42,33 @@ def count(client: Any) -> int:
     return int(client.run_on_scheduler(_count))
 
 
+def guarded(combine: Callable[..., Any], frames: list[Any], client: Any) -> Callable[..., Any]:
+    """Makes the last step of Dask's own shuffle raise if the data frames may have been mixed.
+
+    That shuffle is lazy, so the driver cannot start it again.
+    """
+    if not share_work([task for frame in frames for task in frame.to_delayed()]):
+        return combine
+    return functools.partial(_unless_lost, count(client), combine)
+
+
+def _unless_lost(losses: int, combine: Callable[..., Any], *sides: Any) -> Any:
+    try:
+        worker = distributed.get_worker()
+    except ValueError:  # One of Dask's local schedulers runs each task only once.
+        worker = None
+    if worker and sync(worker.loop, worker.scheduler.keelring_losses) != losses:
+        raise RuntimeError(
+            "a worker was lost while the pool could not take the rows, so rows may be missing; "
+            "call `shuffle` or `merge` again"
+        )
+    return combine(*sides)
+
+
 def _count(dask_scheduler: Any) -> int:
     if _Losses.name not in dask_scheduler.plugins:
-        dask_scheduler.add_plugin(_Losses())
+        dask_scheduler.add_plugin(plugin := _Losses())
+        dask_scheduler.handlers["keelring_losses"] = lambda: plugin.count
     return int(dask_scheduler.plugins[_Losses.name].count)
 
 
