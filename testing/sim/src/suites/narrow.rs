@@ -80,6 +80,7 @@ async fn start_on_a_narrow_link(world: &Rc<World>) {
     world.sleep(ms(2_000)).await;
     let client = Client::start(world, Policy::PLAIN);
     client.process.own_link.bytes_per_s.set(Some(125 * 125));
+    lifecycle::expect(world, "the client is served", ms(2_000), || client.is_served.get()).await;
     world.sleep(ms(30_000)).await;
     let is_kept = client.is_served.get() && client.cache.counters().leases_lost.get() == 0;
     let has_resumed = world.node.word(world.node.layout.absences()) != 0;
