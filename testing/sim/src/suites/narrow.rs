@@ -74,12 +74,13 @@ async fn on_a_narrow_link(world: &Rc<World>, kbit_per_s: u64, script: u64) {
     require(world, has_ended, format!("the work never ends at {kbit_per_s} kbit/s"));
 }
 
+/// At 200 kbit/s, no short list shows that the link is narrow.
 /// A warden watches from the start. The client's first scan must not break its session, or cost its lease.
 async fn start_on_a_narrow_link(world: &Rc<World>) {
     fleet::start_warden(world);
     world.sleep(ms(2_000)).await;
     let client = Client::start(world, Policy::PLAIN);
-    client.process.own_link.bytes_per_s.set(Some(125 * 125));
+    client.process.own_link.bytes_per_s.set(Some(125 * 200));
     lifecycle::expect(world, "the client is served", ms(2_000), || client.is_served.get()).await;
     world.sleep(ms(30_000)).await;
     let is_kept = client.is_served.get() && client.cache.counters().leases_lost.get() == 0;
