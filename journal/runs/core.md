@@ -47,3 +47,9 @@ These were read, and not run.
 | `suspicion-forgotten`, `distant-waiter-skipped` and `finder-skips-nobody` | Each is weaker. It now shows only that a test fails when two rules are lost together, and no longer that the first rule has a test of its own. |
 | The other planted bugs of this part | They only follow code that has moved. |
 | `tests/tuning.rs` | The tests of a dry ring judge seed 1 again, which is stricter. The limit of 52 round trips now leaves out the age marks, which have a limit of 22. That is a recorded cost. |
+
+## What was done about those tests
+
+The clock of `is_stocked` now only stands still in an outage. Each of the three planted bugs removes one rule again, and has a test of its own: `suspect_in_brief_sessions`, `finder_at_a_ring_that_shows_nothing`, and a test of the policy.
+The old list has successors in `crates/cli/tests/commands/restored.rs` and in `restored_machines.py`.
+The simulator's `long_queue` failed once because a client that was cut off took places in the node's queue, which made that queue 11 s longer. A request that never arrives now takes no place.

@@ -171,7 +171,7 @@ fn waiters_that_let_their_turn_pass_are_skipped_by_the_next_in_line_first() {
 #[test]
 fn a_distant_waiter_is_not_skipped_while_it_must_be_taken_to_be_running() {
     let mut client = listed(1, 700, 1);
-    let until = client.now + ms(600);
+    let until = client.now + 2 * BACKOFF_MAX + RENEWAL;
     assert!(client.source(0).skips_at() < until);
     client.see(0, |ring| ring.waiting.distant_until = until);
     assert!(client.source(0).skips_at() >= until);
