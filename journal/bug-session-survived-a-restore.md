@@ -21,7 +21,7 @@ A holder can still miss a restore if 31 of its lists of WRITEs land between the 
 [What is left of the whole class](bug-restored-server-answered.md#what-is-still-open) concerns what other clients did.
 
 **Tests.** `undo_a_write_at_once`, `wake_far_from_the_witnesses` and `undo_only_a_finish` in the suite `restores`, with the planted bugs `serials-*` and `age-*`.
-`a_holder_never_reads_what_a_restore_has_put_in_place_of_its_last_write` tries the real channels.
+`a_holder_never_reads_what_a_restore_has_put_in_place_of_its_last_write` tries the real channels. No test fails yet if only the repeat of the waking call is taken out.
 
 ## Writes that hung wiped the evidence out
 
