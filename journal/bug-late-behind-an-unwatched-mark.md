@@ -8,6 +8,8 @@
 
 At first the date was on the node's uptime, which a restart sets back. The simulator showed that as seed 9002037 of `hazards`, and an independent tester as seed 300003832 of `parcels`. A node now also tells a client when it started, on its machine's clock. A reboot can still only make a date seem later.
 
+The end of a mark also changed the word, so watchers began their count again. With the other small delays, that made seed 396 of `parcels` late. They now count on.
+
 **The tests.** The simulator's suite `groups` runs `leave_a_mark_unwatched` and `restart_under_a_mark`.
 
 **The cost.** A watcher keeps a few words for each marked entry. The handshake has the new time in bits that were zero.

@@ -440,6 +440,8 @@ async fn format_beside_a_removed_node(pool: &[Rc<World>]) {
     pool[0].sleep(PATIENCE).await;
     if client[2].is_served.get() {
         pool[0].fail("guessed", "a new client has a seat on a removed server".into());
+    } else if client[1].is_served.get() {
+        pool[0].fail("guessed", "a server counts as caught up, and lacks a removal".into());
     }
 }
 
@@ -550,6 +552,8 @@ async fn remove_beside_a_paused_majority(pool: &[Rc<World>]) {
 
 async fn format_beside_a_paused_majority(pool: &[Rc<World>]) {
     pool[1..3].iter().for_each(|world| pause(world));
+    // The other half could confirm a later limit without seeing this one.
+    expect_failure(pool, async |it: &Operator| it.set_limit("*", None).await).await;
     restart_blank(&pool[3], ms(0));
     expect_failure(pool, format(&pool[3], false)).await;
     // A server that is a witness leaves no region behind, and stays a witness.

@@ -8,13 +8,12 @@ use std::time::Duration;
 use keelring_protocol::admin::{Format, Operator};
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::Handle;
-use keelring_protocol::client::parcels::{Member, ParcelRef};
+use keelring_protocol::client::parcels::{Member, ParcelRef, end_group};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, PAGE_SIZE};
-use keelring_protocol::{Policy, Runtime};
+use keelring_protocol::{Policy, Runtime, tell_witnesses};
 use keelring_verbs::SILENCE_MAX;
 
 use super::operations;
-use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::{fleet, operator};
 use crate::base::executor::{ms, us};
@@ -26,12 +25,19 @@ use crate::run::lifecycle;
 use crate::world::World;
 use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
+use crate::{Outcome, fabric};
 
 /// The number of scripts that take turns.
 pub(super) const COUNT: u64 = 16;
 
 /// After twenty turns of those scripts, these seeds have distant witnesses.
 pub(super) const DISTANT: Range<u64> = 20 * COUNT..20 * COUNT + 24;
+
+/// In these seeds a group is ended by a warden, a command or a client that is no member.
+pub(super) const ENDED: Range<u64> = DISTANT.end..DISTANT.end + 6;
+
+/// In these, a client has lost all its sessions.
+pub(super) const RECONNECTED: Range<u64> = ENDED.end..ENDED.end + 24;
 
 /// This seed shows a known issue.
 const OPEN: u64 = 2_000_000_000;
@@ -59,7 +65,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     scenario.geometry.parcel_slots = 24;
     let servers = if script == 2 { rng.within(3..=5) } else { rng.within(2..=4) };
     let mut scenarios = vec![scenario; servers];
-    if script == 0 && !DISTANT.contains(&seed) {
+    if script == 0
+        && !DISTANT.contains(&seed)
+        && !RECONNECTED.contains(&seed)
+        && !ENDED.contains(&seed)
+    {
         scenarios[OLD].geometry.seats = 1;
     }
     World::run_pool(scenarios, traced, async move |pool| {
@@ -69,6 +79,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             _ if DISTANT.contains(&seed) => {
                 hear_distant_witnesses(pool, seed % 2 == 1, false).await
             }
+            _ if RECONNECTED.contains(&seed) => lose_every_session(pool, seed % 2 == 1).await,
+            _ if ENDED.contains(&seed) => raise_an_ended_group(pool, seed % 3).await,
             0 => lend_held_pages(pool, is_odd).await,
             1 => list_old_parcels(pool).await,
             2 => lose_a_witness(pool, is_odd).await,
@@ -200,6 +212,38 @@ async fn hear_distant_witnesses(pool: &[Rc<World>], is_connected: bool, is_reset
     }
 }
 
+/// A client is away for the lost time, and gets back to the restored server before it gets back to the witnesses.
+/// Either its attempts to reach them have been failing until just now, or it has slept through its sessions' end.
+async fn lose_every_session(pool: &[Rc<World>], is_asleep: bool) {
+    let (world, client, holder) = (&pool[OLD], start(pool).await, start(pool).await);
+    let distance = if is_asleep { ms(120) } else { ms(20) };
+    witnesses(&client).for_each(|facet| slow_link(&facet.process, distance, HOUR));
+    world.sleep(ms(3_000)).await;
+    let (span, is_served) = (ms(3_300), || client[OLD].is_served.get());
+    let back_at = world.now() + span;
+    match is_asleep {
+        true => suffer(&client[0], Kind::Pause, span),
+        false => suffer(&client[OLD], Kind::CutBoth, span),
+    }
+    world.sleep(ms(200)).await;
+    let copy = save(pool);
+    grab(&holder, 1).await;
+    world.sleep(ms(100)).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    if !is_asleep {
+        witnesses(pool).for_each(|at| at.node.restart(at.now(), back_at - at.now() - ms(1)));
+    }
+    world.executor.sleep_until(back_at - ms(1)).await;
+    restore(world, copy);
+    let opened_at = client[OLD].opened_at.get();
+    let is_used = || is_served() && client[OLD].opened_at.get() > opened_at;
+    let is_decided = || is_poisoned(world) || is_used();
+    lifecycle::expect(world, "the client has decided", ms(3_000), is_decided).await;
+    if is_used() {
+        world.fail("double_hold", format!("{} uses a restored server", client[OLD].process));
+    }
+}
+
 /// A job frees one parcel, seals another and exits. Its next run must not get the list from before that.
 async fn list_old_parcels(pool: &[Rc<World>]) {
     let job = start(pool).await;
@@ -214,6 +258,34 @@ async fn list_old_parcels(pool: &[Rc<World>]) {
     pool[0].sleep(ms(100)).await;
     restore(&pool[OLD], copy);
     expect_no_list(&Client::start_on(pool, Policy::PLAIN)).await;
+}
+
+/// A job seals a parcel and exits. Somebody else ends its group, and stops. The restore undoes only that.
+async fn raise_an_ended_group(pool: &[Rc<World>], ender: u64) {
+    let (job, world) = (start(pool).await, &pool[OLD]);
+    let member = job[0].parcels.join("job", LEASE).await.expect("there is room");
+    seal(&job, &member, &grab(&job, 1).await).await;
+    job[0].close();
+    world.sleep(ms(1_000)).await;
+    let process = match ender {
+        0 => fleet::start_warden(world),
+        1 => start(pool).await[0].process.clone(),
+        _ => world.new_operator(),
+    };
+    world.sleep(ms(1_000)).await;
+    let copy = save(pool);
+    if ender == 2 {
+        let conn = fabric::server(world, &process).open().await.expect("it answers");
+        assert_eq!(end_group(&conn, "job").await, Ok(true));
+        let dial = |other| pool.get(other).map(|at| fabric::server(at, &at.new_operator()));
+        tell_witnesses(&conn, dial).await;
+    } else {
+        world.sleep(2 * LEASE).await;
+    }
+    world.inject(Injection { kind: Kind::Crash, span: ms(0) }, &process);
+    world.sleep(ms(1)).await;
+    restore(world, copy);
+    expect_refusal(&Client::start_on(pool, Policy::PLAIN)).await;
 }
 
 async fn expect_no_list(client: &Facets) {
