@@ -165,7 +165,7 @@ impl Suite {
             Suite::Removals => 500,
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
-            Suite::Restores => restores::RECONNECTED.end,
+            Suite::Restores => restores::UNNOTICED.end,
             Suite::Foundings => foundings::HALFWAY.end,
             Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,

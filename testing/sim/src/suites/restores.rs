@@ -39,6 +39,9 @@ pub(super) const ENDED: Range<u64> = DISTANT.end..DISTANT.end + 6;
 /// In these, a client has lost all its sessions.
 pub(super) const RECONNECTED: Range<u64> = ENDED.end..ENDED.end + 24;
 
+/// In these, only one of the checks stands between a client and the restored server.
+pub(super) const UNNOTICED: Range<u64> = RECONNECTED.end..RECONNECTED.end + 32;
+
 /// This seed shows a known issue.
 const OPEN: u64 = 2_000_000_000;
 
@@ -52,9 +55,10 @@ const HOUR: Duration = Duration::from_secs(3_600);
 type Facets = Vec<Rc<Client>>;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
-    let (rng, script, is_odd) = (Rng::new(seed), seed % COUNT, seed / COUNT % 2 == 1);
+    let (rng, is_odd) = (Rng::new(seed), seed / COUNT % 2 == 1);
+    let script = if UNNOTICED.contains(&seed) { COUNT + seed % 4 } else { seed % COUNT };
     let mut scenario = Scenario {
-        keep_alive: script == 11 || script == 14 || rng.percent(70),
+        keep_alive: matches!(script, 11 | 14 | 16 | 17) || rng.percent(70),
         rdma: rng.percent(50),
         disorder: rng.pick(&[0, 20]),
         drift: true,
@@ -92,11 +96,14 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             8 => undo_only_a_finish(pool, ms(if is_odd { 20 } else { 500 })).await,
             9 => commit_beside_slow_witnesses(pool).await,
             10 => outlive_the_marks(pool, is_odd).await,
-            11 => undo_a_write(pool, is_odd).await,
+            11 => undo_a_write(pool, is_odd, true).await,
             12 => land_a_write_late(pool).await,
             13 => check_beside_commits(pool).await,
             14 => undo_a_write_at_once(pool, seed / COUNT % 3).await,
-            _ => wake_far_from_the_witnesses(pool, is_odd).await,
+            15 => wake_far_from_the_witnesses(pool, is_odd).await,
+            16 | 17 => undo_a_write(pool, script == 16, false).await,
+            18 => post_into_a_cut(pool).await,
+            _ => post_into_a_cut(pool).await, //WAKE
         }
     })
 }
@@ -387,6 +394,33 @@ async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
     expect_poison(&pool[OLD], ms(0)).await;
 }
 
+/// A client's link to the server holds its bytes for all the time that is lost. The client keeps posting, and
+/// its session survives.
+async fn post_into_a_cut(pool: &[Rc<World>]) {
+    let (client, holder, world) = (start(pool).await, start(pool).await, &pool[OLD]);
+    let renewed_at = client[OLD].renewed_at.get();
+    while client[OLD].renewed_at.get() == renewed_at {
+        world.sleep(ms(1)).await;
+    }
+    let heals_at = world.now() + ms(900);
+    suffer(&client[OLD], Kind::CutBoth, ms(900));
+    world.sleep(ms(10)).await;
+    let copy = save(pool);
+    world.sleep(ms(world.rng.pick(&[0, 800]))).await;
+    grab(&holder, 1).await;
+    world.sleep(ms(1)).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    world.executor.sleep_until(heals_at - ms(1)).await;
+    restore(world, copy);
+    while world.now() < heals_at + ms(500) {
+        if client[0].cache.is_valid(world.id(), client[0].process.now()) {
+            world.fail("double_hold", format!("{} uses a restored server", client[0].process));
+        }
+        world.sleep(us(200)).await;
+    }
+    expect_poison(world, ms(0)).await;
+}
+
 /// No client comes until a warden could have reclaimed the dead holder's seat, and so raised its number.
 async fn leave_it_to_a_warden(pool: &[Rc<World>], are_witnesses_late: bool) {
     forget_a_holder(pool).await;
@@ -493,7 +527,8 @@ async fn outlive_the_marks(pool: &[Rc<World>], is_replaced: bool) {
 }
 
 /// A holder overwrites its page between two renewals, and only that is undone. Its session may survive.
-async fn undo_a_write(pool: &[Rc<World>], is_restarted: bool) {
+/// Unless it reads the page, only its next CAS can notice.
+async fn undo_a_write(pool: &[Rc<World>], is_restarted: bool, reads: bool) {
     let (holder, world) = (start(pool).await, &pool[OLD]);
     let page = grab(&holder, 1).await[0];
     let touch = async |value| {
@@ -516,7 +551,7 @@ async fn undo_a_write(pool: &[Rc<World>], is_restarted: bool) {
     }
     restore(world, copy);
     world.sleep(ms(1_100)).await;
-    if let Ok(found) = touch(None).await {
+    if reads && let Ok(found) = touch(None).await {
         world.fail("corrupt", format!("a holder reads {found}, which it has overwritten"));
     }
     expect_poison(world, ms(100)).await;

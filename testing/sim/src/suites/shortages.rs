@@ -29,7 +29,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 22 * ROUNDS;
+pub(super) const COUNT: u64 = 27 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -93,6 +93,14 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
         }),
         21 => World::run(unchecked(pool(256, 256, 256)), traced, async move |world| {
             pages_in_a_distant_reserve(world, ms([100, 150, 200, 300][round / 2])).await;
+        }),
+        22 => World::run(unchecked(pool(256, 256, 256)), traced, async move |world| {
+            near_caller_behind_a_distant_one(world, ms([80, 120, 150, 200][round / 2])).await;
+        }),
+        script @ 23..=26 => World::run(unchecked(pool(1 << 16, 256, 1_024)), traced, async move |world| {
+            let (own, gap) = [(300, 1_000), (150, 1_500), (200, 2_000), (250, 400)][round / 2];
+            let rival = [0, 0, 20, 60][script as usize - 23];
+            far_caller_beside_a_hoarder(world, [own, rival].map(ms), ms(gap)).await;
         }),
         _ => {
             let scenario = far(ms([1, 2, 5, 20][round / 2]), pool(4_096, 64, 16));
@@ -502,6 +510,37 @@ async fn near_caller_behind_a_distant_one(world: &Rc<World>, round_trip: Duratio
         }
     };
     select(pin!(join(hoard, trickle)), pin!(take_turns)).await;
+}
+
+/// A thousand pages come back after each gap, and a nearer client wants them all. A far caller must get its turns.
+async fn far_caller_beside_a_hoarder(world: &Rc<World>, round_trips: [Duration; 2], gap: Duration) {
+    let holder = Client::start(world, Policy::PLAIN);
+    let pages = grab_all(&holder).await;
+    let [far, rival] = [(); 2].map(|()| Client::start(world, Policy::default()));
+    world.sleep(ms(1_000)).await;
+    slow_link(&far.process, round_trips[0], ms(100_000));
+    slow_link(&rival.process, round_trips[1], ms(100_000));
+    world.sleep(ms(4_000)).await;
+    let hoard = async {
+        loop {
+            _ = rival.grab(1_024, ms(500)).await;
+            world.sleep(ms(1)).await;
+        }
+    };
+    let give_back = async {
+        for pages in pages.chunks(1_000).take(40) {
+            world.sleep(gap + world.rng.up_to(ms(20))).await;
+            holder.give_back(pages);
+            holder.flush().await;
+        }
+    };
+    let take_turns = async {
+        loop {
+            world.sleep(ms(1_000)).await;
+            let t=world.now(); ask(&far, ms(5_000)).await; if world.now()-t>ms(2800) {eprintln!("W {round_trips:?} {gap:?} {} {:?}",world.scenario.geometry.lanes,world.now()-t);} //DBG
+        }
+    };
+    select(pin!(join(hoard, take_turns)), pin!(give_back)).await;
 }
 
 /// A distant client fetches the only batch for the sake of one page. The pool is not empty while the

@@ -301,6 +301,8 @@ impl<'a> Service<'a> {
         let has_failed = batches > 0 && self.seat.arrived.is_empty();
         if has_failed {
             self.search.failed(was_by_ticket);
+        } else if batches > 0 {
+            conn.has_had_turn.set(true);
         }
         // Further batches of the last sweep are worth a look before the client backs off.
         let has_more = self.search.found(conn.now()) > 0;
