@@ -100,10 +100,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             12 => land_a_write_late(pool).await,
             13 => check_beside_commits(pool).await,
             14 => undo_a_write_at_once(pool, seed / COUNT % 3).await,
-            15 => wake_far_from_the_witnesses(pool, is_odd).await,
+            15 => wake_far_from_the_witnesses(pool, is_odd.then_some(true)).await,
             16 | 17 => undo_a_write(pool, script == 16, false).await,
             18 => post_into_a_cut(pool).await,
-            _ => post_into_a_cut(pool).await, //WAKE
+            _ => wake_far_from_the_witnesses(pool, Some(false)).await,
         }
     })
 }
@@ -361,7 +361,8 @@ async fn sleep_through_the_lost_time(pool: &[Rc<World>]) {
 }
 
 /// The same, but the witnesses are far from the sleeper, which grabs or lists as soon as it wakes.
-async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
+/// If it lists, `frees_first` says whether a free comes before that.
+async fn wake_far_from_the_witnesses(pool: &[Rc<World>], frees_first: Option<bool>) {
     let (sleeper, holder) = (start(pool).await, start(pool).await);
     let member = sleeper[0].parcels.join("job", HOUR).await.expect("there is room");
     let writing = holder[0].parcels.join("job", HOUR).await.expect("there is room");
@@ -376,9 +377,10 @@ async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
     pool[0].executor.sleep_until(wakes_at - ms(1)).await;
     restore(&pool[OLD], copy);
     witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
-    if lists {
-        // This call is the first to use the session again.
-        if sleeper[0].parcels.free(&[parcel], sleeper[0].process.now() + HOUR).await.is_ok() {
+    if let Some(frees) = frees_first {
+        // One of these calls is the first to use the session again.
+        let until = sleeper[0].process.now() + HOUR;
+        if frees && sleeper[0].parcels.free(&[parcel], until).await.is_ok() {
             pool[0].fail("parcel_gone", "a restored server says that a parcel is gone".into());
         }
         return expect_list_to_fail(&sleeper, &member).await;
