@@ -243,7 +243,6 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
 - [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
 - [A crowd read the whole ring as it ran dry](bug-crowd-read-the-whole-ring.md)
-- [A killed Dask worker lost and repeated rows of an input that was mixed at random](bug-dask-mixed-two-runs-of-its-input.md)
 - [A Dask outer join with a column of categories raised](bug-dask-unknown-categories.md)
 - [A distant creator lost claim after claim](bug-distant-creator-loses.md)
 - [A distant warden gave a large ledger back late](bug-distant-warden-reclaims-late.md)
@@ -261,6 +260,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A join took over an old entry, and did not renew it](bug-inherited-entry-was-not-renewed.md)
 - [A keep time ran out on a node that refused every join](bug-keep-time-ran-before-the-catch-up.md)
 - [A key was retired while a client that needed it was away](bug-key-retired-while-a-client-was-away.md)
+- [A killed Dask worker lost and repeated rows of an input that was mixed at random](bug-dask-mixed-two-runs-of-its-input.md)
 - [A killed removal struck after the drain had been called off](bug-undrain-beside-a-hidden-removal.md)
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
 - [A list ended a live group](bug-list-ends-a-live-group.md)
@@ -329,8 +329,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Connections from port 0 took a node down](bug-connections-from-port-zero.md)
 - [Copies of a client's first message kept a node busy](bug-replayed-hello-stalls-a-node.md)
 - [Crashes of busy clients used up the ledger space](bug-crashes-fill-the-ledger-space.md)
-- [Dask joins of unlike keys changed labels, and confused large ids](bug-dask-join-changed-its-keys.md)
 - [Dask joins of unlike categories raised errors that pandas does not](bug-dask-join-of-unlike-categories.md)
+- [Dask joins of unlike keys changed labels, and confused large ids](bug-dask-join-changed-its-keys.md)
 - [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
 - [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
 - [First messages from before a restart kept clients out of a busy node](bug-old-first-messages-fill-a-node.md)
@@ -360,8 +360,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Servers that had heard half of a command vouched for a region that was given up](bug-half-a-command-was-enough-to-vouch.md)
 - [Six faults that were seen once, or only read](bug-six-doubts.md)
 - [Spark aborted a wide join after all four servers were lost](bug-spark-wide-join-after-pool-loss.md)
-- [Strangers made a nearly full node end its sessions](bug-strangers-filled-a-busy-node.md)
 - [Spark's plug-in removed outputs while the scheduler might be adding them up](bug-spark-removed-outputs-beside-the-scheduler.md)
+- [Strangers made a nearly full node end its sessions](bug-strangers-filled-a-busy-node.md)
 - [The checkers excused more than the promises do](bug-checks-that-excused-too-much.md)
 - [The commands believed a restored server](bug-commands-believed-a-restored-server.md)
 - [The date of a mark could end a group too early](bug-dated-marks-ended-groups.md)
@@ -426,3 +426,6 @@ These are records of runs, and the throwaway programs that made some of them.
 | [later-review-of-parcels.md](runs/later-review-of-parcels.md) | A later review of groups and parcels |
 | [operators-tools.md](runs/operators-tools.md) | A test of the operator's tools at b976c560 |
 | [clients-and-connectors.md](runs/clients-and-connectors.md) | A test of the client libraries and the connectors |
+| [later-test-of-the-core.md](runs/later-test-of-the-core.md) | A later test of the fixes to the core |
+| [review-of-the-operators-fixes.md](runs/review-of-the-operators-fixes.md) | A test of eight fixes to the operator's tools, at e1170141 |
+| [test-of-the-fixes-to-groups.md](runs/test-of-the-fixes-to-groups.md) | A test of the fixes to groups |
