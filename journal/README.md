@@ -237,6 +237,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A C++ page that was destroyed during a submitted transfer was never returned](bug-cpp-page-destroyed-in-a-transfer.md)
 - [A change that only one server had stored was confirmed](bug-one-copy-was-confirmed.md)
 - [A client kept a page for a store that it had refused](bug-refused-store-kept-a-page.md)
+- [A client's first scan cost its lease](bug-first-scan-cost-a-lease.md)
+- [A close left an earlier run's group to the next join](bug-close-left-an-earlier-run.md)
 - [A close missed a new entry](bug-close-misses-a-new-entry.md)
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
 - [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
@@ -258,12 +260,14 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A join took over an old entry, and did not renew it](bug-inherited-entry-was-not-renewed.md)
 - [A keep time ran out on a node that refused every join](bug-keep-time-ran-before-the-catch-up.md)
 - [A key was retired while a client that needed it was away](bug-key-retired-while-a-client-was-away.md)
+- [A killed Dask worker lost and repeated rows of an input that was mixed at random](bug-dask-mixed-two-runs-of-its-input.md)
 - [A killed removal struck after the drain had been called off](bug-undrain-beside-a-hidden-removal.md)
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
 - [A list ended a live group](bug-list-ends-a-live-group.md)
 - [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
 - [A long queue at the node cost its last clients their leases](bug-slow-admission-evicts.md)
 - [A longer keep time was lost](bug-longer-keep-time-is-lost.md)
+- [A lost entry hid a silent one](bug-lost-entry-hid-a-silent-one.md)
 - [A mark inherited the date of an old mark](bug-mark-inherited-an-old-date.md)
 - [A mark was lost with its server](bug-mark-lost-with-its-server.md)
 - [A mistaken command shut all clients out of a node behind a tunnel](bug-direct-client-renames-a-node.md)
@@ -277,6 +281,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A paused client looked like a caller that asks seldom](bug-pause-looked-like-a-seldom-caller.md)
 - [A quoted key, terminal escapes, and a lock that anybody could hold](bug-three-small-leaks.md)
 - [A reboot split a job into two groups](bug-reboot-splits-a-job.md)
+- [A recount missed two moves that cancel out](bug-recount-missed-two-moves.md)
 - [A removal discarded a mark, or the proof of a loss](bug-removal-forgets-what-it-knew.md)
 - [A removal hid lost parcels](bug-removal-hides-lost-parcels.md)
 - [A removal took the last entry of a group that had lost parcels](bug-removal-took-the-last-entry.md)
@@ -287,6 +292,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
+- [A restore brought back the parcels of an ended group](bug-restore-raised-an-ended-group.md)
 - [A restored server answered from its old state](bug-restored-server-answered.md)
 - [A retired key opened a session, and kept a channel](bug-retired-key-opened-a-session.md)
 - [A retired key's session lived on under another client's name](bug-borrowed-keyring-name.md)
@@ -324,6 +330,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Copies of a client's first message kept a node busy](bug-replayed-hello-stalls-a-node.md)
 - [Crashes of busy clients used up the ledger space](bug-crashes-fill-the-ledger-space.md)
 - [Dask joins of unlike categories raised errors that pandas does not](bug-dask-join-of-unlike-categories.md)
+- [Dask joins of unlike keys changed labels, and confused large ids](bug-dask-join-changed-its-keys.md)
 - [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
 - [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
 - [First messages from before a restart kept clients out of a busy node](bug-old-first-messages-fill-a-node.md)
@@ -333,6 +340,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Idle clients kept a part of each flood of pages](bug-idle-clients-kept-a-flood.md)
 - [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
 - [Many calls at once cost their client its lease](bug-calls-hold-renewals-back.md)
+- [Many deaths in a row make pages late](bug-many-deaths-in-a-row.md)
 - [Many small parcels came back late](bug-small-parcels-came-back-late.md)
 - [Old settings came back after a power cycle](bug-settings-that-outlived-a-power-cycle.md)
 - [On a full btrfs, written pages read as zeros](bug-full-btrfs-reads-as-zeros.md)
@@ -352,6 +360,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Servers that had heard half of a command vouched for a region that was given up](bug-half-a-command-was-enough-to-vouch.md)
 - [Six faults that were seen once, or only read](bug-six-doubts.md)
 - [Spark aborted a wide join after all four servers were lost](bug-spark-wide-join-after-pool-loss.md)
+- [Spark's plug-in removed outputs while the scheduler might be adding them up](bug-spark-removed-outputs-beside-the-scheduler.md)
 - [Strangers made a nearly full node end its sessions](bug-strangers-filled-a-busy-node.md)
 - [The checkers excused more than the promises do](bug-checks-that-excused-too-much.md)
 - [The commands believed a restored server](bug-commands-believed-a-restored-server.md)
@@ -417,3 +426,6 @@ These are records of runs, and the throwaway programs that made some of them.
 | [later-review-of-parcels.md](runs/later-review-of-parcels.md) | A later review of groups and parcels |
 | [operators-tools.md](runs/operators-tools.md) | A test of the operator's tools at b976c560 |
 | [clients-and-connectors.md](runs/clients-and-connectors.md) | A test of the client libraries and the connectors |
+| [later-test-of-the-core.md](runs/later-test-of-the-core.md) | A later test of the fixes to the core |
+| [review-of-the-operators-fixes.md](runs/review-of-the-operators-fixes.md) | A test of eight fixes to the operator's tools, at e1170141 |
+| [test-of-the-fixes-to-groups.md](runs/test-of-the-fixes-to-groups.md) | A test of the fixes to groups |

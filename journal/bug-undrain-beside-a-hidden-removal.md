@@ -19,3 +19,8 @@
 **The fix.** Every server that cannot be used now counts, for whatever reason. The cost is that `--force` is needed beside a blank server too.
 
 **The test.** The same script, with the planted bug `undrain-beside-a-blank-region`.
+
+## What is still open
+
+The author of that fix found one more way. The server on the empty disk is formatted, so the drain can be called off. Its node later starts on the old region. The commands refuse that region, but merge its settings first, and the next change spreads the removal.
+A fix must keep every reader from merging the settings of a replaced region, and has not been tried. The test is in [`removals.py`](../testing/known-issues/removals.py).

@@ -71,8 +71,8 @@ def steal(dead_port, port):
         attempt("status", "--pool", "far.toml")
     return near.recv()
 
-def tunnel(front, back):
-    """The operator's own relay."""
+def tunnel(front, back, connections=1000):
+    """The operator's own relay, which stops after so many connections."""
     def carry(source, sink):
         with suppress(OSError):
             while piece := source.recv(2**16):
@@ -81,13 +81,15 @@ def tunnel(front, back):
             sink.shutdown(socket.SHUT_RDWR)
 
     def accept(listener):
-        while near := listener.accept()[0]:
+        for _ in range(connections):
+            near = listener.accept()[0]
             with suppress(OSError):
                 ends, near = (near, socket.create_connection(("127.0.0.1", back))), None
                 for end in ends:
                     end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 for way in ends, ends[::-1]:
                     threading.Thread(target=carry, args=way).start()
+        listener.close()
 
     threading.Thread(target=accept, args=[listen(front)]).start()
 

@@ -8,13 +8,12 @@ use std::time::Duration;
 use keelring_protocol::admin::{Format, Operator};
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::Handle;
-use keelring_protocol::client::parcels::{Member, ParcelRef};
+use keelring_protocol::client::parcels::{Member, ParcelRef, end_group};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, PAGE_SIZE};
-use keelring_protocol::{Policy, Runtime};
+use keelring_protocol::{Policy, Runtime, tell_witnesses};
 use keelring_verbs::SILENCE_MAX;
 
 use super::operations;
-use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::{fleet, operator};
 use crate::base::executor::{ms, us};
@@ -26,12 +25,22 @@ use crate::run::lifecycle;
 use crate::world::World;
 use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
+use crate::{Outcome, fabric};
 
 /// The number of scripts that take turns.
 pub(super) const COUNT: u64 = 16;
 
 /// After twenty turns of those scripts, these seeds have distant witnesses.
 pub(super) const DISTANT: Range<u64> = 20 * COUNT..20 * COUNT + 24;
+
+/// In these seeds a group is ended by a warden, a command or a client that is no member.
+pub(super) const ENDED: Range<u64> = DISTANT.end..DISTANT.end + 6;
+
+/// In these, a client has lost all its sessions.
+pub(super) const RECONNECTED: Range<u64> = ENDED.end..ENDED.end + 24;
+
+/// In these, only one of the checks stands between a client and the restored server.
+pub(super) const UNNOTICED: Range<u64> = RECONNECTED.end..RECONNECTED.end + 32;
 
 /// This seed shows a known issue.
 const OPEN: u64 = 2_000_000_000;
@@ -46,9 +55,10 @@ const HOUR: Duration = Duration::from_secs(3_600);
 type Facets = Vec<Rc<Client>>;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
-    let (rng, script, is_odd) = (Rng::new(seed), seed % COUNT, seed / COUNT % 2 == 1);
+    let (rng, is_odd) = (Rng::new(seed), seed / COUNT % 2 == 1);
+    let script = if UNNOTICED.contains(&seed) { COUNT + seed % 4 } else { seed % COUNT };
     let mut scenario = Scenario {
-        keep_alive: script == 11 || script == 14 || rng.percent(70),
+        keep_alive: matches!(script, 11 | 14 | 16 | 17) || rng.percent(70),
         rdma: rng.percent(50),
         disorder: rng.pick(&[0, 20]),
         drift: true,
@@ -59,7 +69,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     scenario.geometry.parcel_slots = 24;
     let servers = if script == 2 { rng.within(3..=5) } else { rng.within(2..=4) };
     let mut scenarios = vec![scenario; servers];
-    if script == 0 && !DISTANT.contains(&seed) {
+    if script == 0
+        && !DISTANT.contains(&seed)
+        && !RECONNECTED.contains(&seed)
+        && !ENDED.contains(&seed)
+    {
         scenarios[OLD].geometry.seats = 1;
     }
     World::run_pool(scenarios, traced, async move |pool| {
@@ -69,6 +83,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             _ if DISTANT.contains(&seed) => {
                 hear_distant_witnesses(pool, seed % 2 == 1, false).await
             }
+            _ if RECONNECTED.contains(&seed) => lose_every_session(pool, seed % 2 == 1).await,
+            _ if ENDED.contains(&seed) => raise_an_ended_group(pool, seed % 3).await,
             0 => lend_held_pages(pool, is_odd).await,
             1 => list_old_parcels(pool).await,
             2 => lose_a_witness(pool, is_odd).await,
@@ -80,11 +96,14 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             8 => undo_only_a_finish(pool, ms(if is_odd { 20 } else { 500 })).await,
             9 => commit_beside_slow_witnesses(pool).await,
             10 => outlive_the_marks(pool, is_odd).await,
-            11 => undo_a_write(pool, is_odd).await,
+            11 => undo_a_write(pool, is_odd, true).await,
             12 => land_a_write_late(pool).await,
             13 => check_beside_commits(pool).await,
             14 => undo_a_write_at_once(pool, seed / COUNT % 3).await,
-            _ => wake_far_from_the_witnesses(pool, is_odd).await,
+            15 => wake_far_from_the_witnesses(pool, is_odd.then_some(true)).await,
+            16 | 17 => undo_a_write(pool, script == 16, false).await,
+            18 => post_into_a_cut(pool).await,
+            _ => wake_far_from_the_witnesses(pool, Some(false)).await,
         }
     })
 }
@@ -200,6 +219,38 @@ async fn hear_distant_witnesses(pool: &[Rc<World>], is_connected: bool, is_reset
     }
 }
 
+/// A client is away for the lost time, and gets back to the restored server before it gets back to the witnesses.
+/// Either its attempts to reach them have been failing until just now, or it has slept through its sessions' end.
+async fn lose_every_session(pool: &[Rc<World>], is_asleep: bool) {
+    let (world, client, holder) = (&pool[OLD], start(pool).await, start(pool).await);
+    let distance = if is_asleep { ms(90) } else { ms(20) };
+    witnesses(&client).for_each(|facet| slow_link(&facet.process, distance, HOUR));
+    world.sleep(ms(3_000)).await;
+    let (span, is_served) = (ms(3_300), || client[OLD].is_served.get());
+    let back_at = world.now() + span;
+    match is_asleep {
+        true => suffer(&client[0], Kind::Pause, span),
+        false => suffer(&client[OLD], Kind::CutBoth, span),
+    }
+    world.sleep(ms(200)).await;
+    let copy = save(pool);
+    grab(&holder, 1).await;
+    world.sleep(ms(100)).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    if !is_asleep {
+        witnesses(pool).for_each(|at| at.node.restart(at.now(), back_at - at.now() - ms(1)));
+    }
+    world.executor.sleep_until(back_at - ms(1)).await;
+    restore(world, copy);
+    let opened_at = client[OLD].opened_at.get();
+    let is_used = || is_served() && client[OLD].opened_at.get() > opened_at;
+    let is_decided = || is_poisoned(world) || is_used();
+    lifecycle::expect(world, "the client has decided", ms(3_000), is_decided).await;
+    if is_used() {
+        world.fail("double_hold", format!("{} uses a restored server", client[OLD].process));
+    }
+}
+
 /// A job frees one parcel, seals another and exits. Its next run must not get the list from before that.
 async fn list_old_parcels(pool: &[Rc<World>]) {
     let job = start(pool).await;
@@ -214,6 +265,34 @@ async fn list_old_parcels(pool: &[Rc<World>]) {
     pool[0].sleep(ms(100)).await;
     restore(&pool[OLD], copy);
     expect_no_list(&Client::start_on(pool, Policy::PLAIN)).await;
+}
+
+/// A job seals a parcel and exits. Somebody else ends its group, and stops. The restore undoes only that.
+async fn raise_an_ended_group(pool: &[Rc<World>], ender: u64) {
+    let (job, world) = (start(pool).await, &pool[OLD]);
+    let member = job[0].parcels.join("job", LEASE).await.expect("there is room");
+    seal(&job, &member, &grab(&job, 1).await).await;
+    job[0].close();
+    world.sleep(ms(1_000)).await;
+    let process = match ender {
+        0 => fleet::start_warden(world),
+        1 => start(pool).await[0].process.clone(),
+        _ => world.new_operator(),
+    };
+    world.sleep(ms(1_000)).await;
+    let copy = save(pool);
+    if ender == 2 {
+        let conn = fabric::server(world, &process).open().await.expect("it answers");
+        assert_eq!(end_group(&conn, "job").await, Ok(true));
+        let dial = |other| pool.get(other).map(|at| fabric::server(at, &at.new_operator()));
+        tell_witnesses(&conn, dial).await;
+    } else {
+        world.sleep(2 * LEASE).await;
+    }
+    world.inject(Injection { kind: Kind::Crash, span: ms(0) }, &process);
+    world.sleep(ms(1)).await;
+    restore(world, copy);
+    expect_refusal(&Client::start_on(pool, Policy::PLAIN)).await;
 }
 
 async fn expect_no_list(client: &Facets) {
@@ -282,7 +361,8 @@ async fn sleep_through_the_lost_time(pool: &[Rc<World>]) {
 }
 
 /// The same, but the witnesses are far from the sleeper, which grabs or lists as soon as it wakes.
-async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
+/// If it lists, `frees_first` says whether a free comes before that.
+async fn wake_far_from_the_witnesses(pool: &[Rc<World>], frees_first: Option<bool>) {
     let (sleeper, holder) = (start(pool).await, start(pool).await);
     let member = sleeper[0].parcels.join("job", HOUR).await.expect("there is room");
     let writing = holder[0].parcels.join("job", HOUR).await.expect("there is room");
@@ -297,13 +377,15 @@ async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
     pool[0].executor.sleep_until(wakes_at - ms(1)).await;
     restore(&pool[OLD], copy);
     witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
-    pool[0].executor.sleep_until(wakes_at).await;
-    if lists {
-        if sleeper[0].parcels.free(&[parcel], sleeper[0].process.now() + HOUR).await.is_ok() {
+    if let Some(frees) = frees_first {
+        // One of these calls is the first to use the session again.
+        let until = sleeper[0].process.now() + HOUR;
+        if frees && sleeper[0].parcels.free(&[parcel], until).await.is_ok() {
             pool[0].fail("parcel_gone", "a restored server says that a parcel is gone".into());
         }
         return expect_list_to_fail(&sleeper, &member).await;
     }
+    pool[0].executor.sleep_until(wakes_at).await;
     let cache = &sleeper[0].cache;
     while pool[0].now() < wakes_at + ms(500) {
         if cache.is_valid(pool[OLD].id(), sleeper[0].process.now()) {
@@ -312,6 +394,33 @@ async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
         pool[0].sleep(us(200)).await;
     }
     expect_poison(&pool[OLD], ms(0)).await;
+}
+
+/// A client's link to the server holds its bytes for all the time that is lost. The client keeps posting, and
+/// its session survives.
+async fn post_into_a_cut(pool: &[Rc<World>]) {
+    let (client, holder, world) = (start(pool).await, start(pool).await, &pool[OLD]);
+    let renewed_at = client[OLD].renewed_at.get();
+    while client[OLD].renewed_at.get() == renewed_at {
+        world.sleep(ms(1)).await;
+    }
+    let heals_at = world.now() + ms(900);
+    suffer(&client[OLD], Kind::CutBoth, ms(900));
+    world.sleep(ms(10)).await;
+    let copy = save(pool);
+    world.sleep(ms(world.rng.pick(&[0, 800]))).await;
+    grab(&holder, 1).await;
+    world.sleep(ms(1)).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    world.executor.sleep_until(heals_at - ms(1)).await;
+    restore(world, copy);
+    while world.now() < heals_at + ms(500) {
+        if client[0].cache.is_valid(world.id(), client[0].process.now()) {
+            world.fail("double_hold", format!("{} uses a restored server", client[0].process));
+        }
+        world.sleep(us(200)).await;
+    }
+    expect_poison(world, ms(0)).await;
 }
 
 /// No client comes until a warden could have reclaimed the dead holder's seat, and so raised its number.
@@ -324,8 +433,8 @@ async fn leave_it_to_a_warden(pool: &[Rc<World>], are_witnesses_late: bool) {
 }
 
 /// Nobody can tell the restore from a pause, so the server must lend as soon as the newcomer has found the
-/// witnesses silent. It is refused as soon as a witness answers. A witness that is known to be down costs no
-/// wait at all, and one that has just fallen silent only a short one.
+/// witnesses silent. It is refused as soon as a witness answers. A client that resumes waits only briefly,
+/// whether the witnesses have been silent for long or have just fallen silent.
 async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
     if is_restored {
         forget_a_holder(pool).await;
@@ -346,7 +455,7 @@ async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
         lifecycle::expect(&pool[OLD], "the client has resumed", limit, is_served).await;
     };
     pool[0].sleep(ms(1_000)).await;
-    resume_within(ms(50)).await;
+    resume_within(ms(300)).await;
     pool[0].sleep(ms(4_000)).await;
     witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(3_000)));
     resume_within(ms(300)).await;
@@ -420,7 +529,8 @@ async fn outlive_the_marks(pool: &[Rc<World>], is_replaced: bool) {
 }
 
 /// A holder overwrites its page between two renewals, and only that is undone. Its session may survive.
-async fn undo_a_write(pool: &[Rc<World>], is_restarted: bool) {
+/// Unless it reads the page, only its next CAS can notice.
+async fn undo_a_write(pool: &[Rc<World>], is_restarted: bool, reads: bool) {
     let (holder, world) = (start(pool).await, &pool[OLD]);
     let page = grab(&holder, 1).await[0];
     let touch = async |value| {
@@ -443,7 +553,7 @@ async fn undo_a_write(pool: &[Rc<World>], is_restarted: bool) {
     }
     restore(world, copy);
     world.sleep(ms(1_100)).await;
-    if let Ok(found) = touch(None).await {
+    if reads && let Ok(found) = touch(None).await {
         world.fail("corrupt", format!("a holder reads {found}, which it has overwritten"));
     }
     expect_poison(world, ms(100)).await;
