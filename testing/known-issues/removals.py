@@ -1,8 +1,6 @@
 """The commands merge the settings of a region that a format has replaced."""
 
-from time import sleep
-
-from harness import Client, Group, Pool, attempt, expected_to_fail, free_port, read_parcel, require, run
+from harness import Client, Group, Pool, attempt, expected_to_fail, free_port, require, run
 from relays import tunnel
 
 SMALL = "--pages", 1024, "--seats", 16
@@ -19,7 +17,7 @@ def remove_on_server_0_alone(pool):
             return
     raise RuntimeError("no server has stored the removal")
 
-@expected_to_fail(r"a parcel on the server that lends again is GONE")
+@expected_to_fail(r"the server that lends again is removed, with its parcel")
 def replaced_region_brings_a_removal_back():
     """Server 0 alone has a removal of server 3, and is formatted on another region. The drain is called
     off, and server 0 then starts on its old region."""
@@ -32,10 +30,8 @@ def replaced_region_brings_a_removal_back():
     pool.start(3)
     run("format", "--server", 0, *SMALL)
     run("server", "add", pool.address(3), *SMALL)
-    parcel = Group(client := Client(), "job", 600).put_on(3)
+    Group(Client(), "job", 600).put_on(3)
     pool.kill(0)
     pool.start(0)
     attempt("limit", 5000)
-    sleep(3)
-    status = read_parcel(client, parcel)
-    require(status == "OK", f"a parcel on the server that lends again is {status}")
+    require(pool.address(3) in attempt("status")[1], "the server that lends again is removed, with its parcel")
