@@ -23,6 +23,6 @@ After such a format, a pool of three starts no job while another server is silen
 
 **The test.** `dwindle` in `wiped.rs`, with the planted bugs `lost-token-passes-for-an-entry`, `added-server-votes-for-a-new-group` and `one-wiped-server-counts`.
 
-Four older scripts made a namesake by wiping two servers in turn. They now erase the mark, so that they still try the rules for a namesake.
+Five older scripts made a namesake by wiping two servers in turn. They now erase the mark, so that they still try the rules for a namesake.
 
 **The cost.** An addition reads the groups' records too. More servers get the mark, and a pool of four with two marked servers starts no job while a third is silent. A mark lasts until its server is formatted again when no such group lives.

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use keelring_protocol::Runtime;
 use keelring_protocol::base::timing::LEASE;
 
-use super::identity::{KEEP, link_after_a_close, start_two, take_down, vouch_for, wipe};
+use super::identity::{KEEP, link_after_a_close, start_two, take_down, vouch_for};
 use super::{HOUR, RECLAIM, Runner, expect_all_back, snapshot, start_wardens};
 use crate::Outcome;
 use crate::base::executor::ms;
@@ -42,8 +42,7 @@ async fn close_beside_a_namesake(pool: &[Rc<World>], is_older_closed: bool) {
     second.suffer(2, Kind::CutBoth, KEEP);
     (0..2).for_each(|server| first.suffer(server, Kind::CutBoth, KEEP));
     let old = is_older_closed.then_some(old);
-    wipe(pool, 0).await;
-    wipe(pool, 1).await;
+    super::identity::wipe_two_unmarked(pool).await;
     world.sleep(LEASE).await;
     let member = second.join("job", HOUR).await;
     let parcels = [second.seal(&member, 0, 1).await];
