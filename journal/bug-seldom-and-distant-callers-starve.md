@@ -50,7 +50,25 @@ Seed 1001833 of `delays` then showed a near client that waited for the claim of 
 ## A near caller behind a distant one
 
 An independent tester of the ring and the leases found that a near caller got no page for 30 s, beside one hungry client that was 20 ms away. That came from the fix above: the distant client was ahead of every near one for as long as it kept asking.
-A near client that has been on the list for 225 ms now goes by the list's order again. The test is `near_caller_behind_a_distant_one`, with the planted bug `distant-waiter-is-always-ahead`.
+The rule of turns, below, ends that. The test is `near_caller_behind_a_distant_one`, with the planted bug `distant-waiter-is-always-ahead`.
+
+## A far caller behind one nearer client
+
+**How it showed.** Our first cure for the near caller ended the precedence after 225 ms on the list. A second independent tester found that a caller 300 ms away then waited for up to 11 s behind one near client.
+At 150 to 200 ms, or behind a client that was 20 ms away, such a caller had starved before that change too.
+
+**The cause.** There were three.
+
+1. When returns were seldom, the near client had always waited for 225 ms. It skipped the caller, saw an empty list, and kept the whole batch.
+2. A waiter announces nothing during a sweep. With its renewals that takes six round trips, and the others took it for stopped after four.
+3. Only clients within 14 ms yielded at all.
+
+**The fix.** A waiter that is over 112 ms away is *far*. It counts its steps and its turns in the list's third word, and is taken to be running for eight round trips after each step.
+Every client that is not far counts it as being on the list, and as being ahead until a far waiter has had a turn. Waiters within 112 ms go by the list's order.
+
+**The test.** `far_caller_beside_a_hoarder`, with the planted bugs `far-waiter-*`.
+
+**The cost.** For up to 2.9 s after a far waiter's last step, in place of 1.5 s, the others leave the ring's last batch alone until it is overdue.
 
 ## What is still open
 

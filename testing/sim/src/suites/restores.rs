@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use keelring_protocol::admin::{Format, Operator};
 use keelring_protocol::base::timing::LEASE;
-use keelring_protocol::client::cache::Handle;
-use keelring_protocol::client::parcels::{Member, ParcelRef, end_group};
+use keelring_protocol::client::cache::{Handle, Refusal};
+use keelring_protocol::client::parcels::{Failure, Member, ParcelRef, end_group};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, PAGE_SIZE};
-use keelring_protocol::{Policy, Runtime, tell_witnesses};
+use keelring_protocol::{Policy, Runtime, ServerSet, tell_witnesses};
 use keelring_verbs::SILENCE_MAX;
 
 use super::operations;
@@ -100,10 +100,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             12 => land_a_write_late(pool).await,
             13 => check_beside_commits(pool).await,
             14 => undo_a_write_at_once(pool, seed / COUNT % 3).await,
-            15 => wake_far_from_the_witnesses(pool, is_odd.then_some(true)).await,
+            15 => wake_far_from_the_witnesses(pool, is_odd).await,
             16 | 17 => undo_a_write(pool, script == 16, false).await,
             18 => post_into_a_cut(pool).await,
-            _ => wake_far_from_the_witnesses(pool, Some(false)).await,
+            _ => wake_with_a_question(pool).await,
         }
     })
 }
@@ -361,8 +361,7 @@ async fn sleep_through_the_lost_time(pool: &[Rc<World>]) {
 }
 
 /// The same, but the witnesses are far from the sleeper, which grabs or lists as soon as it wakes.
-/// If it lists, `frees_first` says whether a free comes before that.
-async fn wake_far_from_the_witnesses(pool: &[Rc<World>], frees_first: Option<bool>) {
+async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
     let (sleeper, holder) = (start(pool).await, start(pool).await);
     let member = sleeper[0].parcels.join("job", HOUR).await.expect("there is room");
     let writing = holder[0].parcels.join("job", HOUR).await.expect("there is room");
@@ -377,10 +376,9 @@ async fn wake_far_from_the_witnesses(pool: &[Rc<World>], frees_first: Option<boo
     pool[0].executor.sleep_until(wakes_at - ms(1)).await;
     restore(&pool[OLD], copy);
     witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
-    if let Some(frees) = frees_first {
-        // One of these calls is the first to use the session again.
-        let until = sleeper[0].process.now() + HOUR;
-        if frees && sleeper[0].parcels.free(&[parcel], until).await.is_ok() {
+    if lists {
+        // This call is the first to use the session again.
+        if sleeper[0].parcels.free(&[parcel], sleeper[0].process.now() + HOUR).await.is_ok() {
             pool[0].fail("parcel_gone", "a restored server says that a parcel is gone".into());
         }
         return expect_list_to_fail(&sleeper, &member).await;
@@ -394,6 +392,26 @@ async fn wake_far_from_the_witnesses(pool: &[Rc<World>], frees_first: Option<boo
         pool[0].sleep(us(200)).await;
     }
     expect_poison(&pool[OLD], ms(0)).await;
+}
+
+/// A call that takes one round trip wakes the session. It asks every server whether a number is in use, and must
+/// fail for want of the restored server's answer.
+async fn wake_with_a_question(pool: &[Rc<World>]) {
+    let (sleeper, holder) = (start(pool).await, start(pool).await);
+    let wakes_at = pool[0].now() + ms(1_500);
+    suffer(&sleeper[0], Kind::Pause, ms(1_500));
+    pool[0].sleep(ms(10)).await;
+    let copy = save(pool);
+    grab(&holder, 1).await;
+    pool[0].sleep(ms(1)).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    pool[0].executor.sleep_until(wakes_at - ms(1)).await;
+    restore(&pool[OLD], copy);
+    witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
+    let answer = sleeper[0].parcels.is_absent(pool.len()).await;
+    if answer != Err(Failure::Refused(Refusal::Unreachable(ServerSet::only(OLD)))) {
+        pool[0].fail("parcel_gone", format!("a restored server is believed: {answer:?}"));
+    }
 }
 
 /// A client's link to the server holds its bytes for all the time that is lost. The client keeps posting, and
