@@ -74,8 +74,9 @@ Every client that is not far counts it as being on the list, and as being ahead 
 
 The crumbs cure the simulator's crowd, but `crowd-of-distant-callers-starves`, in `testing/known-issues`, still failed in its one run with real processes. That run had an unoptimised build on overloaded cores, and its cause is not known.
 
-Only clients within 14 ms yield to a distant waiter. So one caller 250 ms away can also starve behind a hungry client that is 20 to 30 ms away. An independent tester saw waits of up to 30 s.
-With the crumbs, two of five such runs had a wait of over 5 s, and the longest was 7 s. This has no test of its own yet.
+A far caller can still miss a return, because a batch is overdue after 450 ms, and a sweep or a renewal can keep the caller from drawing for that long. If returns are seldom, two misses break the promise.
+With real processes, a caller 200 ms away and a return every 1.7 or 2 s, the longest waits were 7.6 and 13.9 s. The simulator's were under 4.5 s, and we have not found what makes that difference.
+Neither twelve round trips in place of eight nor fewer sweeps cured it. `far_caller_misses_seldom_returns`, in `testing/known-issues`, shows it. Far clients also take no turns among themselves.
 
 Each distant caller also keeps a slot of the first lane claimed for three of its round trips. If that lane has fewer slots than there are such callers, givers lap it, and the callers keep meeting each other's claims.
 By default a lane has over 256 slots. With 32 seats and all pages in one batch it has seven, and one of eight callers then waited for over 5 s in three runs of four. `crowd_of_distant_callers_at_a_tiny_ring`, in `testing/known-issues`, shows it.

@@ -4,8 +4,8 @@ import threading
 from ctypes import c_size_t
 from time import monotonic, sleep
 
-from harness import (Client, Page, Pool, call, expected_to_fail, in_process, in_threads, once_ready,
-                     processes, require, serve, ticks)
+from harness import (Client, Page, Pool, call, expected_to_fail, in_process, in_threads, microseconds,
+                     once_ready, processes, require, serve, ticks)
 
 def busy_clients(count):
     """Leaves 200 pages in a new pool, which so many clients keep grabbing and returning. Gives the
@@ -62,3 +62,32 @@ def crowd_of_distant_callers_starves():
     round_trip.value = 0.3
     sleep(4)
     in_threads(keep_asking, clients)
+
+@expected_to_fail(r"the caller got nothing in 5 s")
+def far_caller_misses_seldom_returns():
+    """A thousand pages come back every 1.7 s, and a near client wants them all. A caller that is a round
+    trip of 200 ms away asks for a page now and then. It must get each within 5 s."""
+    def hold_and_return():
+        pages = list((holder := Client()).hold(2**18))
+        is_exhausted.set()
+        for _ in ticks(150, 1.7):
+            call("return_pages", (Page * 1000)(*[pages.pop() for _ in range(1000)]), c_size_t(1000))
+            call("flush", holder.pointer, microseconds(1))
+            returned[0] += 1000
+
+    def hoard():
+        client, pages = Client(), (Page * 1024)()
+        for _ in ticks(150, 0.001):
+            client.grab_up_to(pages, 0.5)
+
+    pool = Pool("--pages", 2**18, size="2GiB")
+    returned, is_exhausted = processes.RawArray("l", 1), processes.Event()
+    pool.far_away(0.2)
+    serve("warden")
+    in_process(hold_and_return)
+    is_exhausted.wait(30)
+    in_process(hoard)
+    caller = Client("far.toml")
+    sleep(3)
+    for _ in ticks(100, 1):
+        require_served(lambda: caller.grab_up_to((Page * 1)(), 0.1), 0.01, 5, returned, 2)
