@@ -50,14 +50,33 @@ Seed 1001833 of `delays` then showed a near client that waited for the claim of 
 ## A near caller behind a distant one
 
 An independent tester of the ring and the leases found that a near caller got no page for 30 s, beside one hungry client that was 20 ms away. That came from the fix above: the distant client was ahead of every near one for as long as it kept asking.
-A near client that has been on the list for 225 ms now goes by the list's order again. The test is `near_caller_behind_a_distant_one`, with the planted bug `distant-waiter-is-always-ahead`.
+The rule of turns, below, ends that. The test is `near_caller_behind_a_distant_one`, with the planted bug `distant-waiter-is-always-ahead`.
+
+## A far caller behind one nearer client
+
+**How it showed.** Our first cure for the near caller ended the precedence after 225 ms on the list. A second independent tester found that a caller 300 ms away then waited for up to 11 s behind one near client.
+At 150 to 200 ms, or behind a client that was 20 ms away, such a caller had starved before that change too.
+
+**The cause.** There were three.
+
+1. When returns were seldom, the near client had always waited for 225 ms. It skipped the caller, saw an empty list, and kept the whole batch.
+2. A waiter announces nothing during a sweep. With its renewals that takes six round trips, and the others took it for stopped after four.
+3. Only clients within 14 ms yielded at all.
+
+**The fix.** A waiter that is over 112 ms away is *far*. It counts its steps and its turns in the list's third word, and is taken to be running for eight round trips after each step.
+Every client that is not far counts it as being on the list, and as being ahead until a far waiter has had a turn. Waiters within 112 ms go by the list's order.
+
+**The test.** `far_caller_beside_a_hoarder`, with the planted bugs `far-waiter-*`.
+
+**The cost.** For up to 2.9 s after a far waiter's last step, in place of 1.5 s, the others leave the ring's last batch alone until it is overdue.
 
 ## What is still open
 
 The crumbs cure the simulator's crowd, but `crowd-of-distant-callers-starves`, in `testing/known-issues`, still failed in its one run with real processes. That run had an unoptimised build on overloaded cores, and its cause is not known.
 
-Only clients within 14 ms yield to a distant waiter. So one caller 250 ms away can also starve behind a hungry client that is 20 to 30 ms away. An independent tester saw waits of up to 30 s.
-With the crumbs, two of five such runs had a wait of over 5 s, and the longest was 7 s. This has no test of its own yet.
+A far caller can still miss a return, because a batch is overdue after 450 ms, and a sweep or a renewal can keep the caller from drawing for that long. If returns are seldom, two misses break the promise.
+With real processes, a caller 200 ms away and a return every 1.7 or 2 s, the longest waits were 7.6 and 13.9 s. The simulator's were under 4.5 s, and we have not found what makes that difference.
+Neither twelve round trips in place of eight nor fewer sweeps cured it. `far_caller_misses_seldom_returns`, in `testing/known-issues`, shows it. Far clients also take no turns among themselves.
 
 Each distant caller also keeps a slot of the first lane claimed for three of its round trips. If that lane has fewer slots than there are such callers, givers lap it, and the callers keep meeting each other's claims.
 By default a lane has over 256 slots. With 32 seats and all pages in one batch it has seven, and one of eight callers then waited for over 5 s in three runs of four. `crowd_of_distant_callers_at_a_tiny_ring`, in `testing/known-issues`, shows it.
