@@ -17,7 +17,7 @@ fn remove_by_force(cluster: &mut Cluster, servers: &[usize]) {
     servers.iter().for_each(|&server| cluster.kill(server));
     for server in servers {
         match cluster.pool().servers.len() - servers.len() {
-            1 => _ = fails(&operators, &format!("server drain {server}"), "in force but not saved"),
+            1 => fails(&operators, &format!("server drain {server}"), "in force but not saved"),
             _ => _ = succeeds(&operators, &format!("server drain {server}")),
         }
     }
