@@ -2,21 +2,24 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
-use keelring_protocol::Runtime;
 use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::{Policy, Runtime};
 
 use super::identity::{KEEP, link_after_a_close, start_two, take_down, vouch_for, wipe};
 use super::{HOUR, RECLAIM, Runner, expect_all_back, snapshot, start_wardens};
 use crate::Outcome;
+use crate::actors::client::Client;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
+use crate::run::faults::slow_link;
 use crate::world::World;
 use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 24;
+pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 30;
 
 /// This seed shows a known issue.
 pub(super) const OPEN: u64 = 2_000_000_100;
@@ -24,11 +27,17 @@ pub(super) const OPEN: u64 = 2_000_000_100;
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
-    World::run_pool(vec![scenario; 3], traced, async move |pool| match seed - SEEDS.start {
+    let case = seed - SEEDS.start;
+    scenario.keep_alive &= !(24..26).contains(&case);
+    let servers = if (24..30).contains(&case) { 1 } else { 3 };
+    World::run_pool(vec![scenario; servers], traced, async move |pool| match case {
         _ if seed == OPEN => expire_beside_a_silent_server(pool).await,
         case @ 0..2 => close_beside_a_namesake(pool, case == 1).await,
         case @ 2..6 => link_a_dead_creators_entry(pool, case % 2 == 1).await,
         6 => close_after_losses(pool).await,
+        24 => name_an_entry_late(pool, "job").await,
+        25 => name_an_entry_late(pool, "a job with a longer name").await,
+        26..30 => renew_beside_closing_clients(pool, ms(450 + 100 * (case - 26))).await,
         case => recount_a_busy_group(pool, 20 + 5 * case).await,
     })
 }
@@ -134,4 +143,52 @@ async fn expire_beside_a_silent_server(pool: &[Rc<World>]) {
     take_down(&pool[1], HOUR).await;
     vouch_for(pool, 0).await;
     expect_all_back(&pool[..1], 2 * LEASE + RECLAIM).await;
+}
+
+/// Without the keep-alive, a creator's name stays in the network for longer than its entry's quarantine.
+/// It must not hide the group that has the entry by then.
+async fn name_an_entry_late(pool: &[Rc<World>], name: &'static str) {
+    let (world, creator) = (&pool[0], Runner::start(pool, ms(0)).await);
+    start_wardens(pool);
+    let (process, stalled) = (creator.client().process.clone(), creator.clone());
+    process.spawn(async move { _ = stalled.client().parcels.join(name, LEASE).await });
+    let stall = Injection { kind: Kind::Stall, span: ms(90_000) };
+    world.failpoints.spring(Failpoint::at_step("group.name", 0, stall)).await;
+    world.sleep(ms(60_000)).await;
+    let (runner, mut groups) = (Runner::start(pool, ms(0)).await, Vec::new());
+    for name in (0..world.node.layout.groups).map(|number| format!("job {number}")) {
+        let member = runner.join(&name, HOUR).await;
+        groups.push((name, runner.seal(&member, 0, 1).await));
+    }
+    world.sleep(ms(40_000)).await;
+    for (name, parcel) in groups {
+        match runner.client().parcels.join(&name, HOUR).await {
+            Ok(member) => runner.expect(&member, vec![parcel]).await,
+            Err(failure) => world.fail("parcel_gone", format!("{name} is not found: {failure:?}")),
+        }
+    }
+}
+
+/// Near clients close so often that they age a group's word within each round trip of its only member.
+async fn renew_beside_closing_clients(pool: &[Rc<World>], round_trip: Duration) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    let member = runner.join("job", LEASE).await;
+    runner.seal(&member, 0, 1).await;
+    for step in 1..=4 {
+        slow_link(&runner.client().process, round_trip * step / 4, HOUR);
+        world.sleep(ms(4_000)).await;
+    }
+    for _ in 0..1_000 {
+        let (stage, clients) = (world.clone(), Client::start_on(pool, Policy::PLAIN));
+        let life = ms(530) + world.rng.up_to(ms(100));
+        world.spawn(async move {
+            stage.sleep(life).await;
+            clients[0].close();
+        });
+        world.sleep(ms(60)).await;
+    }
+    world.sleep(LEASE).await;
+    if snapshot(world).sealed != 1 {
+        world.fail("parcel_gone", format!("a member {round_trip:?} away has lost its group"));
+    }
 }
