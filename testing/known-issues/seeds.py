@@ -73,3 +73,15 @@ def group_ends_late_beside_a_silent_server():
     """A server restarts late in a group's keep time, and another is then silent. The pages must be back 5 s
     after the keep time and the outage. This seed runs the script `expire_beside_a_silent_server`."""
     require_seed("groups", 2000000100)
+
+@expected_to_fail(r"late_reclaim: 1 groups and 1 pages")
+def removal_of_an_unwatched_server_puts_a_groups_end_off():
+    """A server that nobody has watched is removed late in a group's keep time. The pages on another server must
+    be back 5 s after that time. This seed runs the script `remove_an_unwatched_server`."""
+    require_seed("groups", 2000000101)
+
+@expected_to_fail(r"late_return: a page is not back")
+def slow_witnesses_put_a_return_off():
+    """A client returns a page while its server is paused, and is 0.9 s from the other servers. The page must
+    be back a second after the pause. This seed runs the script `return_beside_a_slow_witness`."""
+    require_seed("groups", 2000000102)

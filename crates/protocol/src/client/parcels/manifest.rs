@@ -294,15 +294,29 @@ impl Manifest {
         let mut found = vec![0; 8 * words.len()];
         remote.read_in_turn(pages, (&words, &mut found)).await?;
 
-        let mut found = &found[..];
-        for ((outcome, touched), (manifest, ..)) in outcomes.iter_mut().zip(&touched).zip(&*reads) {
+        let (mut found, mut doubts) = (&found[..], Vec::new());
+        let ranges = outcomes.iter_mut().zip(&touched).zip(&*reads).enumerate();
+        for (number, ((outcome, touched), (manifest, ..))) in ranges {
             if outcome.is_ok() {
                 let nonce = manifest.reference.nonce;
                 let sealed = touched.iter().flat_map(|at| [at.link.sealed().word(), nonce]);
                 let found = found.split_off(..16 * touched.len()).expect("it has all the words");
                 if !sealed.flat_map(u64::to_le_bytes).eq(found.iter().copied()) {
                     *outcome = Err(ParcelError::Gone.into());
+                    let is_sealed = |(at, pair): (&Located, &[u8])| {
+                        pair[..8] == at.link.sealed().word().to_le_bytes()
+                    };
+                    let are_sealed = touched.iter().zip(found.chunks(16)).all(is_sealed);
+                    doubts.extend(are_sealed.then_some((number, manifest.reference)));
                 }
+            }
+        }
+        // Another nonce under the same word is a later parcel's, or damage. Only the checksum can tell.
+        let (numbers, references): (Vec<_>, Vec<_>) = doubts.into_iter().unzip();
+        let loaded = Manifest::load_all(remote, &references, silent).await?;
+        for (number, outcome) in numbers.into_iter().zip(loaded) {
+            if let Err(damage @ Failure::Parcel(ParcelError::Corrupt { .. })) = outcome {
+                outcomes[number] = Err(damage);
             }
         }
         check_servers(remote, &touched, silent, &mut outcomes).await.map(|()| outcomes)

@@ -11,33 +11,44 @@ use super::identity::{KEEP, link_after_a_close, start_two, take_down, vouch_for,
 use super::{HOUR, RECLAIM, Runner, expect_all_back, snapshot, start_wardens};
 use crate::Outcome;
 use crate::actors::client::Client;
+use crate::actors::operator;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::run::faults::slow_link;
 use crate::world::World;
 use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
+use keelring_protocol::admin::Operator;
+use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError};
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 30;
+pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 35;
 
-/// This seed shows a known issue.
-pub(super) const OPEN: u64 = 2_000_000_100;
+/// These seeds show known issues.
+pub(super) const OPEN: Range<u64> = 2_000_000_100..2_000_000_103;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
     let case = seed - SEEDS.start;
     scenario.keep_alive &= !(24..26).contains(&case);
-    let servers = if (24..30).contains(&case) { 1 } else { 3 };
+    let servers = match case {
+        24..30 => 1,
+        30..34 => 4,
+        _ => 3,
+    };
     World::run_pool(vec![scenario; servers], traced, async move |pool| match case {
-        _ if seed == OPEN => expire_beside_a_silent_server(pool).await,
+        _ if seed == OPEN.start => expire_beside_a_silent_server(pool).await,
+        _ if seed == OPEN.start + 1 => remove_an_unwatched_server(pool).await,
+        _ if seed == OPEN.start + 2 => return_beside_a_slow_witness(pool).await,
         case @ 0..2 => close_beside_a_namesake(pool, case == 1).await,
         case @ 2..6 => link_a_dead_creators_entry(pool, case % 2 == 1).await,
         6 => close_after_losses(pool).await,
         24 => name_an_entry_late(pool, "job").await,
         25 => name_an_entry_late(pool, "a job with a longer name").await,
         26..30 => renew_beside_closing_clients(pool, ms(450 + 100 * (case - 26))).await,
+        30..34 => remove_from_afar(pool, ms(50 * (case - 29))).await,
+        34 => damage_an_open_parcel(pool).await,
         case => recount_a_busy_group(pool, 20 + 5 * case).await,
     })
 }
@@ -190,5 +201,69 @@ async fn renew_beside_closing_clients(pool: &[Rc<World>], round_trip: Duration) 
     world.sleep(LEASE).await;
     if snapshot(world).sealed != 1 {
         world.fail("parcel_gone", format!("a member {round_trip:?} away has lost its group"));
+    }
+}
+
+/// A distant operator removes a server, and has many groups to tell. None of its sessions may lapse meanwhile.
+async fn remove_from_afar(pool: &[Rc<World>], round_trip: Duration) {
+    let writer = Runner::start(pool, ms(0)).await;
+    for number in 0..4 {
+        writer.seal(&*writer.join(&format!("job {number}"), HOUR).await, 3, 1).await;
+    }
+    writer.client().close();
+    wipe(pool, 3).await;
+    for server in 0..3 {
+        operator::insist(pool, async move |it: &Operator| it.drain(server).await).await;
+    }
+    pool[0].sleep(LEASE).await;
+    let removal = operator::start(pool, async |it: &Operator| it.remove(0, false).await);
+    removal.facets.iter().for_each(|it| slow_link(it, round_trip, HOUR));
+    if let Err(error) = removal.outcome().await {
+        pool[0].fail("stuck", format!("every server answers, and a removal gets {error:?}"));
+    }
+}
+
+/// A late WRITE lands on the root of a parcel that a reader has opened. Nobody has freed it, so it is not gone.
+async fn damage_an_open_parcel(pool: &[Rc<World>]) {
+    let (node, runner) = (&pool[0].node, Runner::start(pool, ms(0)).await);
+    let parcel = runner.seal(&*runner.join("job", HOUR).await, 0, 1).await;
+    let manifest = Manifest::load(&runner.0, parcel).await.expect("it is whole");
+    for address in node.layout.table().map(|slot| node.layout.part(slot)) {
+        node.set_word(address, !node.word(address));
+    }
+    let outcome = manifest.read(&runner.0, 0, &mut [0; 8]).await;
+    if !matches!(outcome, Err(Failure::Parcel(ParcelError::Corrupt { server: 0 }))) {
+        pool[0].fail("parcel_gone", format!("a root is damaged, and a read gives {outcome:?}"));
+    }
+}
+
+/// Nobody watches server 1, so its entry still has the whole keep time when it is removed in good order.
+async fn remove_an_unwatched_server(pool: &[Rc<World>]) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    runner.seal(&*runner.join("job", KEEP).await, 0, 1).await;
+    runner.client().close();
+    let due = world.now() + KEEP + RECLAIM;
+    start_wardens(&pool[..1]);
+    operator::insist(pool, async |it: &Operator| it.drain(1).await).await;
+    world.executor.sleep_until(due - RECLAIM - LEASE).await;
+    operator::until_done(pool, async |it: &Operator| it.remove(1, false).await).await;
+    expect_all_back(&pool[..1], due - world.now()).await;
+}
+
+/// A client returns a page while its server is paused. The other servers are far, and it must ask them
+/// whether that server was restored before it gives the page back.
+async fn return_beside_a_slow_witness(pool: &[Rc<World>]) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    for pause in (0..8).map(|step| ms(1_700 + 40 * step)) {
+        let pages = runner.grab(0, 1).await;
+        runner.0.0[1..].iter().for_each(|far| slow_link(&far.process, ms(900), ms(8_000)));
+        world.sleep(ms(2_000)).await;
+        runner.suffer(0, Kind::ServerPause, pause);
+        runner.client().give_back_anywhere(&pages);
+        world.sleep(pause + ms(1_000)).await;
+        if snapshot(world).seats.iter().any(|seat| seat.held > 0) {
+            world.fail("late_return", "a page is not back a second after the outage".into());
+        }
+        world.sleep(ms(8_000)).await;
     }
 }
