@@ -97,11 +97,13 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
         22 => World::run(unchecked(pool(256, 256, 256)), traced, async move |world| {
             near_caller_behind_a_distant_one(world, ms([80, 120, 150, 200][round / 2])).await;
         }),
-        script @ 23..=26 => World::run(unchecked(pool(1 << 16, 256, 1_024)), traced, async move |world| {
-            let (own, gap) = [(300, 1_000), (150, 1_500), (200, 2_000), (250, 400)][round / 2];
-            let rival = [0, 0, 20, 60][script as usize - 23];
-            far_caller_beside_a_hoarder(world, [own, rival].map(ms), ms(gap)).await;
-        }),
+        script @ 23..=26 => {
+            World::run(unchecked(pool(1 << 16, 256, 1_024)), traced, async move |world| {
+                let (own, gap) = [(300, 1_000), (150, 1_500), (200, 2_000), (250, 400)][round / 2];
+                let rival = [0, 0, 20, 60][script as usize - 23];
+                far_caller_beside_a_hoarder(world, [own, rival].map(ms), ms(gap)).await;
+            })
+        }
         _ => {
             let scenario = far(ms([1, 2, 5, 20][round / 2]), pool(4_096, 64, 16));
             World::run(scenario, traced, flush_behind_a_claim)
@@ -537,7 +539,15 @@ async fn far_caller_beside_a_hoarder(world: &Rc<World>, round_trips: [Duration; 
     let take_turns = async {
         loop {
             world.sleep(ms(1_000)).await;
-            let t=world.now(); ask(&far, ms(5_000)).await; if world.now()-t>ms(2800) {eprintln!("W {round_trips:?} {gap:?} {} {:?}",world.scenario.geometry.lanes,world.now()-t);} //DBG
+            let t = world.now();
+            ask(&far, ms(5_000)).await;
+            if world.now() - t > ms(2800) {
+                eprintln!(
+                    "W {round_trips:?} {gap:?} {} {:?}",
+                    world.scenario.geometry.lanes,
+                    world.now() - t
+                );
+            } //DBG
         }
     };
     select(pin!(join(hoard, take_turns)), pin!(give_back)).await;

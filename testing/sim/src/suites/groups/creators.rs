@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use keelring_protocol::admin::Operator;
@@ -58,8 +59,16 @@ fn stall(runner: &Runner, server: usize, step: &'static str, millis: u64) -> Fai
 /// A member gives its group an entry on server 2, perhaps in place of a lost one, and is about to link it.
 /// The group is closed, and the job's next run begins. The late link must not spoil the new group.
 pub(super) async fn create_beside_a_late_link(pool: &[Rc<World>], has_lost: bool) {
+    race_a_late_link(pool, has_lost, None).await;
+}
+
+/// The same, but the next run may be cut off from server 2 for so long, and then makes its group without that.
+pub(super) async fn race_a_late_link(pool: &[Rc<World>], has_lost: bool, cut: Option<Duration>) {
     let (world, (first, second)) = (&pool[0], start_two(pool).await);
     start_wardens(pool);
+    if let Some(span) = cut {
+        second.suffer(2, Kind::CutBoth, span);
+    }
     if !has_lost {
         take_down(&pool[2], ms(1_000)).await;
     }

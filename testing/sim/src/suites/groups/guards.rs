@@ -22,7 +22,7 @@ use keelring_protocol::admin::Operator;
 use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError};
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 35;
+pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 39;
 
 /// These seeds show known issues.
 pub(super) const OPEN: Range<u64> = 2_000_000_100..2_000_000_103;
@@ -49,6 +49,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         26..30 => renew_beside_closing_clients(pool, ms(450 + 100 * (case - 26))).await,
         30..34 => remove_from_afar(pool, ms(50 * (case - 29))).await,
         34 => damage_an_open_parcel(pool).await,
+        35..39 => extend_to_a_dead_creators_entry(pool, ms(1_080 + 30 * (case - 35))).await,
         case => recount_a_busy_group(pool, 20 + 5 * case).await,
     })
 }
@@ -84,6 +85,17 @@ async fn close_beside_a_namesake(pool: &[Rc<World>], is_older_closed: bool) {
 
 /// An entry that a dead creator left has no label, so a closed group and its successor both want it.
 async fn link_a_dead_creators_entry(pool: &[Rc<World>], is_paused: bool) {
+    leave_entries_without_labels(pool).await;
+    link_after_a_close(pool, is_paused).await;
+}
+
+/// The successor was made without that entry's server, and is extended to it.
+async fn extend_to_a_dead_creators_entry(pool: &[Rc<World>], cut: Duration) {
+    leave_entries_without_labels(pool).await;
+    super::creators::race_a_late_link(pool, false, Some(cut)).await;
+}
+
+async fn leave_entries_without_labels(pool: &[Rc<World>]) {
     let creator = Runner::start(pool, ms(0)).await;
     let process = creator.client().process.clone();
     process.spawn(async move { _ = creator.join("job", HOUR).await });
@@ -95,7 +107,6 @@ async fn link_a_dead_creators_entry(pool: &[Rc<World>], is_paused: bool) {
             node.layout.group_record(0)..node.layout.group_record(node.layout.groups as u16);
         records.step_by(8).for_each(|address| node.set_word(address, 0));
     }
-    link_after_a_close(pool, is_paused).await;
 }
 
 /// More groups are closed while a server is down than the table has entries. Each leaves its tombstones,
