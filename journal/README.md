@@ -253,6 +253,11 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A full tmpfs stopped grabs, returns and reads](bug-full-tmpfs-stops-the-allocator.md)
 - [A grab waited for a far server although a near one had pages](bug-grab-waited-for-the-far-server.md)
 - [A group did not end while every seat was held](bug-group-ends-without-a-seat.md)
+- [A late WRITE of a name hid a group](bug-late-name-hid-a-group.md)
+- [A damaged parcel was called gone](bug-damaged-open-parcel-was-gone.md)
+- [Closing clients aged a distant member's group to its end](bug-closing-clients-aged-a-live-group.md)
+- [A distant removal lost its own sessions](bug-removal-lost-its-sessions.md)
+- [A slow witness delays a return or a reclaim](bug-slow-witness-delays-a-return.md)
 - [A group ended late behind an unwatched mark](bug-late-behind-an-unwatched-mark.md)
 - [A group ends late while another server is silent](bug-end-waits-for-a-silent-server.md)
 - [A group's identity](bug-group-identity.md)
@@ -429,3 +434,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [later-test-of-the-core.md](runs/later-test-of-the-core.md) | A later test of the fixes to the core |
 | [review-of-the-operators-fixes.md](runs/review-of-the-operators-fixes.md) | A test of eight fixes to the operator's tools, at e1170141 |
 | [test-of-the-fixes-to-groups.md](runs/test-of-the-fixes-to-groups.md) | A test of the fixes to groups |
+| [seeds-after-the-testers.md](runs/seeds-after-the-testers.md) | Fresh seeds of the simulator, and the cause of each failure |

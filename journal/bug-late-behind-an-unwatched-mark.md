@@ -14,6 +14,18 @@ The end of a mark also changed the word, so watchers began their count again. Wi
 
 **The cost.** A watcher keeps a few words for each marked entry. The handshake has the new time in bits that were zero.
 
+## The last passing left a mark without a date
+
+**How it showed.** The simulator found it, as seeds 72006721 of `parcels` and 73001664 of `hazards` at commit e55a8296. A warden came late to a server, and gave the group's other entries a whole new keep time.
+
+**The cause.** A watcher marks each entry that it raises. After its last passing it takes those marks away, and so it did not date them. But it spares a mark that has more time than it gave, and a word's time is rounded up. So its own mark could stay.
+
+**The fix.** Every passing dates the marks that are left.
+
+**The test** is `pass_a_mark_to_an_unwatched_server` in `suites/groups/guards.rs`.
+
+**The cost.** The last passing takes one or two more round trips, in the background.
+
 ## What is still open
 
 Pages can still be up to a keep time late if the renewer dies between its mark and the date, and nobody watches that server. The script `die_before_the_date` shows that, among the known issues. The mark and the date are two words, so one CAS cannot change both. A date that is written first could attach itself to another member's later renewal. That would end a group early, so we kept the order that can only end it late.

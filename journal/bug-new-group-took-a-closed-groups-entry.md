@@ -21,3 +21,13 @@
 **The cost.** A join that makes a new group takes two more round trips.
 
 **Its limit.** If the other group has taken a later entry but not that first one, the needless error remains. Nothing is lost then, and a close clears it.
+
+## An extension to a dead creator's entry
+
+**How it showed.** The simulator found a third way to the needless error, as seed 1073 of `groups` at commit a8bd70c4. The new group was made without the server that had the dead creator's entry, and was then extended to it.
+
+**The cause.** Only a creator checks its first link. A member that extends its group names the entry in the older records first.
+
+**The fix.** So does the closed group's member, whose tombstones therefore name the entry. No other group takes an empty entry that such a tombstone names.
+
+**The test** is `extend_to_a_dead_creators_entry` in `suites/groups/guards.rs`. The fix costs no verb.

@@ -29,3 +29,7 @@ A removal by force cannot read the server. Its tokens stay, so lists give an err
 **The test** is `extend_through_a_whole_removal` in `suites/groups/outages.rs`.
 
 **The cost.** A group that grows during an outage takes one more round trip.
+
+## What is still open
+
+A leaving entry that nobody has watched still shows time that has gone by, and a removal passes all of that on. So the group's pages on the other servers can come back up to a keep time late. The removal cannot tell such an entry from one that has had a renewal which the others have missed, and to pass on less could end a group early. The script `remove_an_unwatched_server` shows the delay, among the known issues.

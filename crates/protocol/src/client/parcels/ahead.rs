@@ -181,11 +181,10 @@ async fn pass_one_on(
             false => unmarked(word),
         };
         change(conn, at.entry, own).await?;
-    } else {
-        let date =
-            async |it: &&Found| date_marks(&it.conn, &[it.namesake.entry], Duration::MAX).await;
-        join_all(found.iter().map(date)).await;
     }
+    // A word's time is rounded up, so a mark that we have made can stay even after the last passing.
+    let date = async |it: &&Found| date_marks(&it.conn, &[it.namesake.entry], Duration::MAX).await;
+    join_all(found.iter().map(date)).await;
     Ok(())
 }
 

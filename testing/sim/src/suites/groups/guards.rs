@@ -22,7 +22,7 @@ use keelring_protocol::admin::Operator;
 use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError};
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 39;
+pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 42;
 
 /// These seeds show known issues.
 pub(super) const OPEN: Range<u64> = 2_000_000_100..2_000_000_103;
@@ -35,6 +35,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let servers = match case {
         24..30 => 1,
         30..34 => 4,
+        39..42 => 2,
         _ => 3,
     };
     World::run_pool(vec![scenario; servers], traced, async move |pool| match case {
@@ -50,6 +51,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         30..34 => remove_from_afar(pool, ms(50 * (case - 29))).await,
         34 => damage_an_open_parcel(pool).await,
         35..39 => extend_to_a_dead_creators_entry(pool, ms(1_080 + 30 * (case - 35))).await,
+        39..42 => pass_a_mark_to_an_unwatched_server(pool, ms(30 * (case - 38))).await,
         case => recount_a_busy_group(pool, 20 + 5 * case).await,
     })
 }
@@ -277,4 +279,21 @@ async fn return_beside_a_slow_witness(pool: &[Rc<World>]) {
         }
         world.sleep(ms(8_000)).await;
     }
+}
+
+/// A join misses server 1, and a warden of server 0 passes its time on. Server 1 gets a warden only when that
+/// time is nearly up, which must not pass it all back.
+async fn pass_a_mark_to_an_unwatched_server(pool: &[Rc<World>], delay: Duration) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    runner.seal(&*runner.join("job", KEEP).await, 0, 1).await;
+    world.sleep(KEEP / 2).await;
+    runner.suffer(1, Kind::CutBoth, HOUR);
+    world.sleep(LEASE).await;
+    runner.join("job", KEEP).await;
+    runner.suffer(0, Kind::Crash, ms(0));
+    world.sleep(delay).await;
+    start_wardens(&pool[..1]);
+    world.sleep(KEEP - LEASE - delay).await;
+    start_wardens(&pool[1..]);
+    expect_all_back(&pool[..1], LEASE + RECLAIM).await;
 }

@@ -1,0 +1,23 @@
+# Fresh seeds after the testers' finds
+
+A change to the protocol shifts each seed's schedule. So a failure is traced on the commit where it showed, and a script then stands in for its seed.
+
+## The campaigns
+
+| Commit | Suites | Seeds | Failures |
+|---|---|---|---|
+| b976c560 | Several | 37,624 | 4, which were all traced. Their fixes are in the journal. |
+| e55a8296 and the commits just before it | Mainly `parcels` and `hazards` | 29,000 | 7, which are below. |
+| a8bd70c4 | All, with their usual seeds | The usual | `leases` 74 and `groups` 1073, which are below. Also 23 of `restores`, whose script [demanded an earlier bug](../bug-distant-witness-passed-for-silent.md#two-more-ways). |
+
+## The failures
+
+| Seed | Commit | Cause | State |
+|---|---|---|---|
+| `parcels` 1290 | e1170141 | [A late WRITE of a name hid a group](../bug-late-name-hid-a-group.md), without the keep-alive. | Fixed |
+| `parcels` 72003593 | e55a8296 | [A damaged parcel was called gone](../bug-damaged-open-parcel-was-gone.md), without the keep-alive. | Fixed |
+| `groups` 1073 | a8bd70c4 | [A new group was extended to a closed group's entry](../bug-new-group-took-a-closed-groups-entry.md#an-extension-to-a-dead-creators-entry). | Fixed |
+| `leases` 74 | a8bd70c4 | The simulated node gave a client that was cut off a place in its queue. | The simulator is fixed. |
+| `parcels` 72008523, `hazards` 73001064 | e55a8296 | [A client waited for a slow witness](../bug-slow-witness-delays-a-return.md). In the second, its session also lapsed meanwhile. | The lapse is fixed, and the wait is a known issue. |
+| `parcels` 72006721, `hazards` 73001664 | e55a8296 | [A watcher left a mark without a date](../bug-late-behind-an-unwatched-mark.md#the-last-passing-left-a-mark-without-a-date). | Fixed |
+| `parcels` 71000992 | Just before e55a8296 | [A mark had no date](../bug-late-behind-an-unwatched-mark.md#what-is-still-open). | A known issue |
