@@ -18,7 +18,7 @@ The end of a mark also changed the word, so watchers began their count again. Wi
 
 **How it showed.** The simulator found it, as seeds 72006721 of `parcels` and 73001664 of `hazards` at commit e55a8296. A warden came late to a server, and gave the group's other entries a whole new keep time.
 
-**The cause.** A watcher marks each entry that it raises. After its last passing it takes those marks away, and so it did not date them. But it spares a mark that has more time than it gave, and a word's time is rounded up. So its own mark could stay.
+**The cause.** In its last passing, a watcher gives the other entries a new heartbeat, which makes their dates void. It did not date them again, since it then takes their marks away. But it spares a mark that has more time than it gave, as that of an unwatched entry has.
 
 **The fix.** Every passing dates the marks that are left.
 

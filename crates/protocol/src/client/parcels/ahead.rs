@@ -182,7 +182,7 @@ async fn pass_one_on(
         };
         change(conn, at.entry, own).await?;
     }
-    // A word's time is rounded up, so a mark that we have made can stay even after the last passing.
+    // A new heartbeat has no date, and a mark with more time than ours stays even after the last passing.
     let date = async |it: &&Found| date_marks(&it.conn, &[it.namesake.entry], Duration::MAX).await;
     join_all(found.iter().map(date)).await;
     Ok(())

@@ -35,7 +35,6 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let servers = match case {
         24..30 => 1,
         30..34 => 4,
-        39..42 => 2,
         _ => 3,
     };
     World::run_pool(vec![scenario; servers], traced, async move |pool| match case {
@@ -51,7 +50,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         30..34 => remove_from_afar(pool, ms(50 * (case - 29))).await,
         34 => damage_an_open_parcel(pool).await,
         35..39 => extend_to_a_dead_creators_entry(pool, ms(1_080 + 30 * (case - 35))).await,
-        39..42 => pass_a_mark_to_an_unwatched_server(pool, ms(30 * (case - 38))).await,
+        39..42 => pass_a_mark_to_an_unwatched_server(pool, ms(1_200 + 300 * (case - 39))).await,
         case => recount_a_busy_group(pool, 20 + 5 * case).await,
     })
 }
@@ -281,19 +280,17 @@ async fn return_beside_a_slow_witness(pool: &[Rc<World>]) {
     }
 }
 
-/// A join misses server 1, and a warden of server 0 passes its time on. Server 1 gets a warden only when that
-/// time is nearly up, which must not pass it all back.
-async fn pass_a_mark_to_an_unwatched_server(pool: &[Rc<World>], delay: Duration) {
+/// A join misses server 2, and a warden of server 0 passes its time on. Server 1 has a mark too, and gets a
+/// warden only when that time is nearly up. That warden must not pass it all back.
+async fn pass_a_mark_to_an_unwatched_server(pool: &[Rc<World>], outage: Duration) {
     let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
     runner.seal(&*runner.join("job", KEEP).await, 0, 1).await;
-    world.sleep(KEEP / 2).await;
-    runner.suffer(1, Kind::CutBoth, HOUR);
+    start_wardens(&pool[..1]);
     world.sleep(LEASE).await;
+    take_down(&pool[2], outage).await;
     runner.join("job", KEEP).await;
     runner.suffer(0, Kind::Crash, ms(0));
-    world.sleep(delay).await;
-    start_wardens(&pool[..1]);
-    world.sleep(KEEP - LEASE - delay).await;
-    start_wardens(&pool[1..]);
+    world.sleep(KEEP - LEASE).await;
+    start_wardens(&pool[1..2]);
     expect_all_back(&pool[..1], LEASE + RECLAIM).await;
 }
