@@ -539,15 +539,7 @@ async fn far_caller_beside_a_hoarder(world: &Rc<World>, round_trips: [Duration; 
     let take_turns = async {
         loop {
             world.sleep(ms(1_000)).await;
-            let t = world.now();
             ask(&far, ms(5_000)).await;
-            if world.now() - t > ms(2800) {
-                eprintln!(
-                    "W {round_trips:?} {gap:?} {} {:?}",
-                    world.scenario.geometry.lanes,
-                    world.now() - t
-                );
-            } //DBG
         }
     };
     select(pin!(join(hoard, take_turns)), pin!(give_back)).await;
