@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::{Policy, Runtime};
 
-use super::identity::{KEEP, link_after_a_close, start_two, take_down, vouch_for};
+use super::identity::{KEEP, link_after_a_close, start_two, take_down, vouch_for, wipe};
 use super::{HOUR, RECLAIM, Runner, expect_all_back, snapshot, start_wardens};
 use crate::Outcome;
 use crate::actors::client::Client;
