@@ -4,6 +4,8 @@
 
 **The cause.** In each new session, a client [asks the other servers whether this one was restored](bug-distant-witness-passed-for-silent.md), and moves no page until it knows. A client that resumes waits for up to 850 ms, on top of the time that it needs to reconnect.
 
-**Why it is open.** A client that did not wait could put a page into a restored ring that has that page already. We prefer the delay.
+**What is fixed.** Seed 187 of `parcels` then showed the same with a witness that was silent and had been distant, although another witness answered. Each mark has two witnesses. So a client that has a session with one now waits for at most 700 ms for another with which it has none. The test is `return_beside_a_silent_witness`. The cost is that such a witness must be a little nearer to be heard in time, which matters only if the first lacks the mark.
 
-**The test** is `return_beside_a_slow_witness` in `suites/groups/guards.rs`, among the known issues.
+**Why the rest is open.** The whole wait remains for a witness that is slow, or is the only one. A client that did not wait could put a page into a restored ring that has that page already. We prefer the delay.
+
+**The open case** is `return_beside_a_slow_witness` in `suites/groups/guards.rs`, among the known issues.

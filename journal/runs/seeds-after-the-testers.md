@@ -17,6 +17,8 @@ A change to the protocol shifts each seed's schedule. So a failure is traced on 
 | `parcels` 1290 | e1170141 | [A late WRITE of a name hid a group](../bug-late-name-hid-a-group.md), without the keep-alive. | Fixed |
 | `parcels` 72003593 | e55a8296 | [A damaged parcel was called gone](../bug-damaged-open-parcel-was-gone.md), without the keep-alive. | Fixed |
 | `groups` 1073 | a8bd70c4 | [A new group was extended to a closed group's entry](../bug-new-group-took-a-closed-groups-entry.md#an-extension-to-a-dead-creators-entry). | Fixed |
+| `parcels` 187 | With the fixes in this table | [A client waited for a silent witness, although another answered](../bug-slow-witness-delays-a-return.md). | Fixed |
+| `parcels` 71001601 | Just before e55a8296 | It was reported as a WRITE after the quarantine, without the keep-alive. It does not fail on e55a8296 or 7ca09223, so it was not traced. | Unknown |
 | `leases` 74 | a8bd70c4 | The simulated node gave a client that was cut off a place in its queue. | The simulator is fixed. |
 | `parcels` 72008523, `hazards` 73001064 | e55a8296 | [A client waited for a slow witness](../bug-slow-witness-delays-a-return.md). In the second, its session also lapsed meanwhile. | The lapse is fixed, and the wait is a known issue. |
 | `parcels` 72006721, `hazards` 73001664 | e55a8296 | [A watcher left a mark without a date](../bug-late-behind-an-unwatched-mark.md#the-last-passing-left-a-mark-without-a-date). | Fixed |

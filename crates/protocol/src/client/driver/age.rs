@@ -35,6 +35,10 @@ const ROUND_TRIPS_TO_ASK: u32 = 6;
 /// pages are due within a second of its return.
 const SLACK_MAX: Duration = Duration::from_millis(600);
 
+/// The same for a witness with which we have no session, if we have one with another. That one has the marks
+/// too, and finding that our own server is back may have taken a quarter of the second.
+const SPARE_SLACK_MAX: Duration = Duration::from_millis(450);
+
 /// The numbers of the other servers, beginning with the next.
 fn others(server: usize) -> impl Iterator<Item = usize> {
     (1..SERVERS_MAX).map(move |step| (server + step) % SERVERS_MAX)
@@ -200,6 +204,9 @@ impl<'a> AgeCheck<'a> {
         // A session that we still have may turn out to have ended.
         let present = self.pool.session(other).map(|it| it.round_trips.get().shortest());
         let needed = ROUND_TRIPS_TO_ASK * present.or(record.round_trip.get()).unwrap_or_default();
+        let mut witnesses = self.peers().into_iter().take(WITNESSES);
+        let is_spare = present.is_none() && witnesses.any(|at| self.pool.session(at).is_some());
+        let needed = if is_spare { needed.min(SPARE_SLACK_MAX) } else { needed };
         let slack = conn.round_trips.get().shortest() + needed.min(SLACK_MAX);
         let time_out = conn.runtime.sleep_until(conn.now() + SILENT_AFTER + slack).map(|()| None);
         select(pin!(self.ask(other, Some(since))), time_out).await.factor_first().0

@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use keelring_protocol::admin::Operator;
 use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError};
 use keelring_protocol::{Policy, Runtime};
 
 use super::identity::{KEEP, link_after_a_close, start_two, take_down, vouch_for, wipe};
@@ -18,11 +20,9 @@ use crate::run::faults::slow_link;
 use crate::world::World;
 use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
-use keelring_protocol::admin::Operator;
-use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError};
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 42;
+pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 43;
 
 /// These seeds show known issues.
 pub(super) const OPEN: Range<u64> = 2_000_000_100..2_000_000_103;
@@ -51,6 +51,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         34 => damage_an_open_parcel(pool).await,
         35..39 => extend_to_a_dead_creators_entry(pool, ms(1_080 + 30 * (case - 35))).await,
         39..42 => pass_a_mark_to_an_unwatched_server(pool, ms(1_200 + 300 * (case - 39))).await,
+        42 => return_beside_a_silent_witness(pool).await,
         case => recount_a_busy_group(pool, 20 + 5 * case).await,
     })
 }
@@ -264,10 +265,31 @@ async fn remove_an_unwatched_server(pool: &[Rc<World>]) {
 /// A client returns a page while its server is paused. The other servers are far, and it must ask them
 /// whether that server was restored before it gives the page back.
 async fn return_beside_a_slow_witness(pool: &[Rc<World>]) {
+    return_in_pauses(pool, |runner| {
+        runner.0.0[1..].iter().for_each(|far| slow_link(&far.process, ms(900), ms(8_000)));
+    })
+    .await;
+}
+
+/// The same, but one other server is near, and the far one is silent.
+async fn return_beside_a_silent_witness(pool: &[Rc<World>]) {
+    return_in_pauses(pool, |runner| {
+        let (world, process) = (pool[1].clone(), runner.0.0[1].process.clone());
+        slow_link(&process, ms(150), HOUR);
+        world.inject(Injection { kind: Kind::Reset, span: ms(0) }, &process);
+        pool[1].spawn(async move {
+            world.sleep(ms(1_900)).await;
+            world.inject(Injection { kind: Kind::ServerPause, span: ms(6_000) }, &process);
+        });
+    })
+    .await;
+}
+
+async fn return_in_pauses(pool: &[Rc<World>], trouble: impl Fn(&Runner)) {
     let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
     for pause in (0..8).map(|step| ms(1_700 + 40 * step)) {
         let pages = runner.grab(0, 1).await;
-        runner.0.0[1..].iter().for_each(|far| slow_link(&far.process, ms(900), ms(8_000)));
+        trouble(&runner);
         world.sleep(ms(2_000)).await;
         runner.suffer(0, Kind::ServerPause, pause);
         runner.client().give_back_anywhere(&pages);
