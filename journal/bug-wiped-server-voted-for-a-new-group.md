@@ -26,3 +26,8 @@ After such a format, a pool of three starts no job while another server is silen
 Five older scripts made a namesake by wiping two servers in turn. They now erase the mark, so that they still try the rules for a namesake.
 
 **The cost.** An addition reads the groups' records too. More servers get the mark, and a pool of four with two marked servers starts no job while a third is silent. A mark lasts until its server is formatted again when no such group lives.
+
+## Reboots at the same time
+
+Another independent tester rebooted two servers together, and formatted both at once. Each format believed that the other's server still had the group, so neither set the mark.
+A blank server now counts as one that lacks every group. The seeds `TOGETHER` in `wiped.rs` test that, with the planted bug `blank-server-passes-for-a-holder`. The cost is that such servers get the mark too.

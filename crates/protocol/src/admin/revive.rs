@@ -136,10 +136,12 @@ impl Operator<'_> {
         server: Option<usize>,
     ) -> bool {
         let members = Vec::from_iter(known.copies.keys().copied().filter(|&at| Some(at) != server));
+        // A server that cannot be used and is not blank makes the answer true below.
+        let blank = Vec::from_iter(members.iter().copied().filter(|at| known.copies[at].is_err()));
         let has_one = async |&other: &usize| match &known.copies[&other] {
             Ok(_) => {
                 let conn = (self.dial)(other, &known.addresses[other]).open().await?;
-                has_partial_group(&conn, &known.settings, server, &members).await
+                has_partial_group(&conn, &known.settings, server, (&members, &blank)).await
             }
             Err(Fault::Unusable(Unusable::Blank | Unusable::Unfinished)) => Ok(false),
             Err(fault) => Err(fault.clone()),

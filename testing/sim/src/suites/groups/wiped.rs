@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use futures_util::future::join_all;
 use keelring_protocol::admin::Operator;
 
 use super::identity::{take_down, wipe};
@@ -17,13 +18,17 @@ use crate::world::World;
 /// group dwindles to one server.
 pub(super) const SEEDS: std::ops::Range<u64> = outages::SEEDS.end..outages::SEEDS.end + 14;
 
+/// In these, the other servers are formatted at the same time.
+pub(super) const TOGETHER: std::ops::Range<u64> =
+    super::guards::SEEDS.end..super::guards::SEEDS.end + 4;
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
     if seed >= SEEDS.start + 6 {
         let servers = 3 + seed as usize % 2;
         return World::run_pool(vec![scenario; servers], traced, async move |pool| {
-            dwindle(pool, seed % 4 >= 2).await
+            dwindle(pool, seed % 4 >= 2, TOGETHER.contains(&seed)).await
         });
     }
     World::run_pool(vec![scenario; 3 + seed as usize % 3], traced, restart_beside_a_wiped_server)
@@ -54,14 +59,17 @@ async fn restart_beside_a_wiped_server(pool: &[Rc<World>]) {
     second.expect_loss(&*second.join("job", HOUR).await, &[parcel]).await;
 }
 
-/// An idle group is on every server. All but server 0 are wiped in turn, or are given up and replaced. The
+/// An idle group is on every server. All but server 0 are wiped at once or in turn, or are given up and replaced. The
 /// job then starts again while server 0 is silent.
-async fn dwindle(pool: &[Rc<World>], is_replaced: bool) {
+async fn dwindle(pool: &[Rc<World>], is_replaced: bool, is_at_once: bool) {
     let (world, first) = (&pool[0], Runner::start(pool, ms(0)).await);
     let parcel = first.seal(&*first.join("job", HOUR).await, 0, 1).await;
     first.client().close();
     world.sleep(ms(6_000)).await;
-    for server in 1..pool.len() {
+    if is_at_once {
+        join_all((1..pool.len()).map(|server| wipe(pool, server))).await;
+    }
+    for server in (1..pool.len()).filter(|_| !is_at_once) {
         if is_replaced {
             operations::switch_off(&pool[server]);
             until_done(pool, async move |it: &Operator| it.drain(server).await).await;
