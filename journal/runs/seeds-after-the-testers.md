@@ -9,6 +9,8 @@ A change to the protocol shifts each seed's schedule. So a failure is traced on 
 | b976c560 | Several | 37,624 | 4, which were all traced. Their fixes are in the journal. |
 | e55a8296 and the commits just before it | Mainly `parcels` and `hazards` | 29,000 | 7, which are below. |
 | a8bd70c4 | All, with their usual seeds | The usual | `leases` 74 and `groups` 1073, which are below. Also 23 of `restores`, whose script [demanded an earlier bug](../bug-distant-witness-passed-for-silent.md#two-more-ways). |
+| 99be44b8, with the fixes below | All, with their usual seeds | The usual | None |
+| 99be44b8 | `parcels` from 81000000, `hazards` from 82000000, `pools` from 83000000 and `operations` from 84000000 | 3,000, 1,000, 500 and 500 | `parcels` 81002401 |
 
 ## The failures
 
@@ -23,3 +25,4 @@ A change to the protocol shifts each seed's schedule. So a failure is traced on 
 | `parcels` 72008523, `hazards` 73001064 | e55a8296 | [A client waited for a slow witness](../bug-slow-witness-delays-a-return.md). In the second, its session also lapsed meanwhile. | The lapse is fixed, and the wait is a known issue. |
 | `parcels` 72006721, `hazards` 73001664 | e55a8296 | [A watcher left a mark without a date](../bug-late-behind-an-unwatched-mark.md#the-last-passing-left-a-mark-without-a-date). | Fixed |
 | `parcels` 71000992 | Just before e55a8296 | [A mark had no date](../bug-late-behind-an-unwatched-mark.md#what-is-still-open). | A known issue |
+| `parcels` 81002401 | 99be44b8 | A grab got `Busy` after 300 ms, although a near server had a free page. The client's refill had gone to a server that was 210 ms away. Why it chose that server was not traced. | Open, with no script yet |
