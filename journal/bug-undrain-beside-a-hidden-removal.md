@@ -20,7 +20,16 @@
 
 **The test.** The same script, with the planted bug `undrain-beside-a-blank-region`.
 
-## What is still open
+## A replaced region that comes back
 
-The author of that fix found one more way. The server on the empty disk is formatted, so the drain can be called off. Its node later starts on the old region. The commands refuse that region, but merge its settings first, and the next change spreads the removal.
-A fix must keep every reader from merging the settings of a replaced region, and has not been tried. The test is in [`removals.py`](../testing/known-issues/removals.py).
+**How it showed.** The author of that fix found one more way. The server on the empty disk was formatted, so the drain could be called off. Its node later started on the old region. The commands refused that region, but the next change spread its removal, and a parcel was lost.
+
+**The cause.** Commands, wardens and new clients merged a region's settings before they knew whether a format had replaced it.
+
+**The fix.** Nobody believes the removals on a region that may have been replaced. A command first learns the formats from all answers. A warden leaves out the removals on a node that has not caught up.
+A client leaves them out until one other server has answered and knows of no later format, or until it is clear that there is no other server. One is enough, since calling the drain off gave the later format to every server.
+An undrain with `--force` skips the servers that cannot be used, so a reader that hears only from those and from the old region can still be misled.
+
+**The test.** `bring_a_removal_back` in the same file, with the planted bugs `command-believes-a-replaced-region`, `warden-believes-a-replaced-region` and `client-believes-a-replaced-region`.
+
+**The cost.** Each attempt to catch a node up needs one more READ. A removal that only a restarted node has reaches a client a few round trips later, and reaches a warden when that node has caught up.

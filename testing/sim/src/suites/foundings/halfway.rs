@@ -1,18 +1,22 @@
 //! Servers that have heard only the first half of a command, or have forgotten something, mislead nobody.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 
+use futures_util::future::select;
 use keelring_protocol::Server;
 use keelring_protocol::admin::{Format, Operator};
-use keelring_protocol::settings::Limit;
+use keelring_protocol::settings::{Limit, Settings};
+use keelring_protocol::{Policy, run_warden};
 
 use super::successors::seal_on;
 use super::{
-    HeldUp, NOTICE, PATIENCE, World, address, expect_failure, expect_no_seat, format, format_all,
-    lifecycle, memory, ms, operator, pause, power_cycle, read, remove, restart_blank, serve,
-    silence, start_client, until_done,
+    Client, HeldUp, NOTICE, PATIENCE, World, address, expect_failure, expect_no_seat, format,
+    format_all, lifecycle, memory, ms, operator, pause, power_cycle, read, remove, restart_blank,
+    serve, silence, start_client, until_done,
 };
+use crate::fabric;
 use crate::run::faults::restore;
 
 pub(super) async fn run(pool: &[Rc<World>], script: u64) {
@@ -120,6 +124,54 @@ async fn undrain_beside_a_hidden_removal(pool: &[Rc<World>]) {
     // An operator who knows that server 0 is gone for good has a way out.
     pause(&pool[0]);
     until_done(pool, add(true)).await;
+}
+
+/// Server 0 alone has a removal of server 2, and is formatted on another region. The drain is called off,
+/// and server 0 then starts on its old region. A command, a warden or a new client reads that region first.
+pub(super) async fn bring_a_removal_back(pool: &[Rc<World>], reader: u64) {
+    until_done(pool, async |it: &Operator| it.drain(2).await).await;
+    let unaware = memory(&pool[1]);
+    silence(&pool[2]);
+    remove(pool, 2).await;
+    pool[0].executor.sleep_until(pool[2].node.away.until()).await;
+    pool[1].node.memory.replace(unaware);
+    let earlier = memory(&pool[0]);
+    serve(&pool[0], vec![0; earlier.len()], 1);
+    until_done(pool, format(&pool[0], false)).await;
+    let (address, shape) = (address(&pool[2]), lifecycle::shape(&pool[2]));
+    until_done(pool, async move |it: &Operator| it.add(&address, &shape).await).await;
+    catch_up(pool, 2).await;
+    serve(&pool[0], earlier, 2);
+    match reader {
+        0 => _ = until_done(pool, async |it: &Operator| it.set_limit("*", None).await).await,
+        1 => {
+            let known = Rc::new(RefCell::new(Settings::default()));
+            for world in pool {
+                let (process, known) = (world.new_operator(), known.clone());
+                let server = fabric::server(world, &process);
+                let exchange = move |copy: &Settings| {
+                    known.borrow_mut().merge(copy);
+                    known.borrow().clone()
+                };
+                let warden =
+                    async move { match run_warden(&server, |_| None, exchange, |_| {}).await {} };
+                select(pin!(warden), pin!(world.sleep(ms(1_000)))).await;
+            }
+        }
+        _ => {
+            pool[1..].iter().for_each(|world| pause(world));
+            let client = Client::start_on(pool, Policy::PLAIN);
+            pool[0].executor.sleep_until(pool[2].node.away.until()).await;
+            pool[0].sleep(PATIENCE).await;
+            if client[2].opened_at.get().is_none() {
+                pool[2]
+                    .fail("parcel_gone", "a client takes a server that lends for removed".into());
+            }
+        }
+    }
+    if read(pool).await.settings.server_state(2) != super::ServerState::Active {
+        pool[2].fail("parcel_gone", "a replaced region has brought a removal back".into());
+    }
 }
 
 /// The pool is founded from a file that has only server 0. Server 1 of the latest file is only paused,
