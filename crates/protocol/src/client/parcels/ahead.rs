@@ -181,11 +181,10 @@ async fn pass_one_on(
             false => unmarked(word),
         };
         change(conn, at.entry, own).await?;
-    } else {
-        let date =
-            async |it: &&Found| date_marks(&it.conn, &[it.namesake.entry], Duration::MAX).await;
-        join_all(found.iter().map(date)).await;
     }
+    // A new heartbeat has no date, and a mark with more time than ours stays even after the last passing.
+    let date = async |it: &&Found| date_marks(&it.conn, &[it.namesake.entry], Duration::MAX).await;
+    join_all(found.iter().map(date)).await;
     Ok(())
 }
 
