@@ -238,7 +238,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A change that only one server had stored was confirmed](bug-one-copy-was-confirmed.md)
 - [A client kept a page for a store that it had refused](bug-refused-store-kept-a-page.md)
 - [A client's first scan cost its lease](bug-first-scan-cost-a-lease.md)
-- [A close left an earlier run's group to the next join](bug-close-left-an-earlier-run.md)
+- [A close leaves an earlier run's group to the next join](bug-close-left-an-earlier-run.md)
 - [A close missed a new entry](bug-close-misses-a-new-entry.md)
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
 - [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
@@ -268,6 +268,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A killed Dask worker lost and repeated rows of an input that was mixed at random](bug-dask-mixed-two-runs-of-its-input.md)
 - [A killed removal struck after the drain had been called off](bug-undrain-beside-a-hidden-removal.md)
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
+- [A limit that failed can beat a later one](bug-failed-limit-beats-a-later-one.md)
 - [A list ended a live group](bug-list-ends-a-live-group.md)
 - [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
 - [A long queue at the node cost its last clients their leases](bug-slow-admission-evicts.md)
@@ -276,6 +277,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A mark inherited the date of an old mark](bug-mark-inherited-an-old-date.md)
 - [A mark was lost with its server](bug-mark-lost-with-its-server.md)
 - [A mistaken command shut all clients out of a node behind a tunnel](bug-direct-client-renames-a-node.md)
+- [A narrow link to several servers costs a first lease](bug-narrow-link-to-several-servers.md)
 - [A new group counted on a closed group's entry](bug-new-group-took-a-closed-groups-entry.md)
 - [A new group seemed to have ended](bug-new-group-has-ended.md)
 - [A node served a region that others could read](bug-region-that-others-could-read.md)

@@ -1,11 +1,14 @@
-# A close left an earlier run's group to the next join
+# A close leaves an earlier run's group to the next join
 
-**How it showed.** An independent tester of parcels let a group expire on all servers but a paused one. The next run got `PartlyLost`, and closed its group as the guide says. Its next join got the old remnant, with the same error and the earlier run's parcels.
+**How it shows.** An independent tester of parcels let a group expire on all servers but a paused one. The next run got `PartlyLost`, and closed its group as the guide says. Its next join got the old remnant, with the same error and the earlier run's parcels. A second close frees the name.
 
-**The cause.** A close ended only the entries of the closer's own record.
+**The cause.** A close ends only the entries of the closer's own record.
 
-**The fix.** A member remembers a live namesake that is certainly older, and its close ends that one too. It is certain only if every server answers, its own group has lost nothing, and the namesake has lost an entry on a server that its own group has. In any other case the namesake stays, since it may be the next run's.
+**The attempt that failed.** A member remembered a live namesake that was certainly older, and its close ended that one too. Another independent tester found that this lost data.
+The remnant is the older group only while the closer's own group lives. Once that has ended, the job's next run joins the remnant, and seals parcels into it.
+A repeated close then destroyed those parcels. So did the first close of a member whose group had expired.
 
-**The test.** `close_beside_a_namesake` in the simulator's suite `groups`, with the planted bugs `close-leaves-a-predecessor` and `close-ends-a-successor`.
+**Why it is open.** We undid the fix, because an error and a second close do less harm than lost parcels. Ending the remnant first, from a fresh survey, would only narrow the race, since a closer can stall between the survey and its CAS.
 
-**The cost.** A member of the earlier run that is still running gets `GroupEnded`, as it would have if the two runs had met. If both groups have lost a server, the job still has to close twice.
+**The tests.** The known issue is `close-leaves-an-earlier-run` in [`seeds.py`](../testing/known-issues/seeds.py).
+The script `close_after_the_next_run_has_the_remnant` in the simulator's suite `groups` runs both ways in which the attempt lost data. It fails with the attempt, and passes without it.

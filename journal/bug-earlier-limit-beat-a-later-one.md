@@ -9,3 +9,5 @@
 **The test.** `format_beside_a_paused_majority` in [`foundings.rs`](../testing/sim/src/suites/foundings.rs), with the planted bug `limit-on-half-of-the-servers`.
 
 **The cost.** In a pool of four, `keelring limit` fails while two servers are silent. The limit may be in force all the same.
+
+**What is still open.** [A limit that failed](bug-failed-limit-beats-a-later-one.md) can still beat a later one.

@@ -9,3 +9,5 @@
 **The test.** `start_on_a_narrow_link` in the simulator's suite `leases`, with the planted bug `first-scan-is-not-sampled`.
 
 **The cost.** With the default seats, a client that must watch all of them takes two more round trips, once.
+
+**What is still open.** [With several servers on 250 kbit/s or less](bug-narrow-link-to-several-servers.md), a new client can still lose its first lease.

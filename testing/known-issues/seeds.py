@@ -85,3 +85,9 @@ def slow_witnesses_put_a_return_off():
     """A client returns a page while its server is paused, and is 0.9 s from the other servers. The page must
     be back a second after the pause. This seed runs the script `return_beside_a_slow_witness`."""
     require_seed("groups", 2000000102)
+
+@expected_to_fail(r"parcel_gone: a group lists None, and has \[\]")
+def close_leaves_an_earlier_run():
+    """A run closes its group beside the remnant of an earlier run's. The next join must get an empty group.
+    This seed runs the script `close_beside_a_namesake`."""
+    require_seed("groups", 2000000103)

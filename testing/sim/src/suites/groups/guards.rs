@@ -22,10 +22,10 @@ use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 43;
+pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 44;
 
 /// These seeds show known issues.
-pub(super) const OPEN: Range<u64> = 2_000_000_100..2_000_000_103;
+pub(super) const OPEN: Range<u64> = 2_000_000_100..2_000_000_104;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
@@ -41,7 +41,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if seed == OPEN.start => expire_beside_a_silent_server(pool).await,
         _ if seed == OPEN.start + 1 => remove_an_unwatched_server(pool).await,
         _ if seed == OPEN.start + 2 => return_beside_a_slow_witness(pool).await,
-        case @ 0..2 => close_beside_a_namesake(pool, case == 1).await,
+        _ if seed == OPEN.start + 3 => close_beside_a_namesake(pool, false).await,
+        0 | 43 => close_after_the_next_run_has_the_remnant(pool, case == 0).await,
+        1 => close_beside_a_namesake(pool, true).await,
         case @ 2..6 => link_a_dead_creators_entry(pool, case % 2 == 1).await,
         6 => close_after_losses(pool).await,
         24 => name_an_entry_late(pool, "job").await,
@@ -82,6 +84,33 @@ async fn close_beside_a_namesake(pool: &[Rc<World>], is_older_closed: bool) {
     let parcel = second.seal(&next, 2, 1).await;
     second.close(&member).await.expect("every server answers");
     second.expect(&next, vec![parcel]).await;
+}
+
+/// Run 2 sees run 1's remnant on server 2. Its own group then ends, by a close that misses that server or by
+/// its keep time, and run 3 gets the remnant. A close by run 2 must now leave run 3's parcels alone.
+async fn close_after_the_next_run_has_the_remnant(pool: &[Rc<World>], is_repeated: bool) {
+    let (world, (first, second)) = (&pool[0], start_two(pool).await);
+    first.seal(&*first.join("job", HOUR).await, 2, 1).await;
+    second.suffer(2, Kind::CutBoth, KEEP);
+    super::identity::wipe_two_unmarked(pool).await;
+    world.sleep(LEASE).await;
+    let member = second.join("job", KEEP).await;
+    world.sleep(2 * KEEP).await;
+    second.expect_loss(&member, &[]).await;
+    if is_repeated {
+        second.suffer(2, Kind::CutBoth, KEEP);
+        second.close(&member).await.expect_err("a server is silent");
+    } else {
+        start_wardens(pool);
+        (0..3).for_each(|server| second.suffer(server, Kind::CutBoth, 3 * KEEP));
+    }
+    world.sleep(2 * KEEP).await;
+    let next = first.join("job", HOUR).await;
+    let parcels = [first.seal(&next, 0, 1).await];
+    world.sleep(2 * KEEP).await;
+    first.expect_loss(&next, &parcels).await;
+    second.close(&member).await.expect("every server answers");
+    first.expect_loss(&next, &parcels).await;
 }
 
 /// An entry that a dead creator left has no label, so a closed group and its successor both want it.
