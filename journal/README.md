@@ -312,6 +312,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A stray region spoke for its server](bug-stray-region-spoke-for-its-server.md)
 - [A stray unfinished format ended leases, and a slow clock spoiled a format](bug-stray-format-ended-leases.md)
 - [A test of the Dask adapter sometimes waited for the loss of a lease that did not exist](bug-dask-test-had-no-lease-to-lose.md)
+- [A test of the Dask adapter could wait for ever for its only worker](bug-dask-test-lost-its-only-worker.md)
 - [A tombstone went before anybody had heard of it](bug-tombstone-went-untold.md)
 - [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
 - [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)

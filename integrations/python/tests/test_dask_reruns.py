@@ -5,6 +5,7 @@ import os
 import signal
 import time
 
+import dask
 import dask.dataframe as dd
 import distributed
 import numpy as np
@@ -21,7 +22,11 @@ ROWS, PARTITIONS = 4000, 8
 def cluster():
     """The one worker is started again after each death."""
     options = dict(threads_per_worker=1, dashboard_address="127.0.0.1:0")
-    with distributed.Client(n_workers=1, silence_logs=logging.CRITICAL, **options) as cluster:
+    # This long after a death, Dask gives the worker up for good if it is just then absent again.
+    with (
+        dask.config.set({"distributed.deploy.lost-worker-timeout": "1h"}),
+        distributed.Client(n_workers=1, silence_logs=logging.CRITICAL, **options) as cluster,
+    ):
         yield cluster
 
 
