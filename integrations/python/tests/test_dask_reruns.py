@@ -34,12 +34,15 @@ def numbers():
     return dd.from_pandas(pd.DataFrame({"id": range(ROWS)}), PARTITIONS)
 
 
-def mixed(method):
+def drawn():
     def draw(rows):
         return rows.assign(lot=np.random.default_rng().random(len(rows)))
 
-    drawn = numbers().map_partitions(draw, meta={"id": "int64", "lot": "float64"})
-    return drawn.shuffle("lot", shuffle_method=method)
+    return numbers().map_partitions(draw, meta={"id": "int64", "lot": "float64"})
+
+
+def mixed(method):
+    return drawn().shuffle("lot", shuffle_method=method)
 
 
 def deadly(frame, folder, deaths):
@@ -113,3 +116,21 @@ def test_shared_work_is_told_from_the_graph(cluster, pool, tmp_path):
     assert shares(source.assign(off=source.id - source.id.mean()))
     assert shares(source.persist())
     assert shares(source.persist().assign(more=1))
+
+
+def test_both_sides_of_a_join_see_one_run_of_a_source_that_they_share(cluster, pool):
+    frame = drawn()
+    halves = frame[frame.lot < 0.5], frame[frame.lot >= 0.5]
+    with Exchange(pool.pool_file, fall_back=False) as exchange:
+        assert exchange.merge(*halves, on="id").compute().empty
+        joined = exchange.merge(frame, frame.assign(twice=frame.id * 2)[["lot", "twice"]], on="lot")
+        assert sorted(joined.compute().id) == list(range(ROWS))
+    assert reruns.guarded(len, halves, cluster) is not len
+
+
+def test_sides_stay_apart_if_dask_reads_several_files_in_one_task(cluster, pool, tmp_path):
+    numbers().assign(**{f"unread_{at}": 1.5 for at in range(40)}).to_parquet(tmp_path)
+    left, right = dd.read_parquet(tmp_path)[["id"]], numbers().assign(more=1)
+    with Exchange(pool.pool_file, fall_back=False) as exchange:
+        for sides in (left, right), (right, left), (left, left):
+            assert sorted(exchange.merge(*sides, on="id").compute().id) == list(range(ROWS))

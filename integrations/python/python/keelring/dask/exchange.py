@@ -219,24 +219,23 @@ class Exchange:
         """Returns a reader for each data frame."""
         # The name makes the tasks new to Dask, which might otherwise reuse an earlier attempt's.
         stage = uuid.uuid4().hex
-        partitions = [
-            frame.map_partitions(
-                tasks.PartitionWriter(job, stage, keys, count), meta=(None, "uint8")
-            ).to_delayed()
-            for frame, keys in sides
-        ]
-        map_tasks = [task for side in partitions for task in side]
+        map_tasks = reruns.in_one_graph(
+            (frame, tasks.PartitionWriter(job, stage, keys, count, side))
+            for side, (frame, keys) in enumerate(sides)
+        )
         losses = reruns.count(self._dask) if reruns.share_work(map_tasks) else None
         # Even a spoilt stage runs to its end. Dask then has no result left that it could reuse.
-        outputs = iter(self._collect(map_tasks))
+        outputs = self._collect(map_tasks)
         if losses is not None and losses != reruns.count(self._dask):
             raise _MixedRuns
 
         readers = []
-        for (frame, _), side in zip(sides, partitions, strict=True):
+        for side, (frame, _) in enumerate(sides):
+            # Dask may change the number of partitions as it plans, so each output names its side.
+            own = [output.iloc[:-1] for output in outputs if output.iloc[-1] == side]
             with tasks.storing():
-                index = job.put(group, tasks.make_index([next(outputs) for _ in side]))
-            readers.append(tasks.PartitionReader(job, index, len(side), make_meta(frame)))
+                index = job.put(group, tasks.make_index(own))
+            readers.append(tasks.PartitionReader(job, index, len(own), make_meta(frame)))
         return readers
 
     def _collect(self, map_tasks: list[Any]) -> list[Any]:

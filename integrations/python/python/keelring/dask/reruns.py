@@ -7,13 +7,26 @@ and some come twice.
 """
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
+import dask.dataframe as dd
 import distributed
+import pandas as pd
 from dask.core import get_dependencies
 from dask.task_spec import DataNode
 from distributed.utils import sync
+
+
+def in_one_graph(steps: Iterable[tuple[Any, Callable[[Any], Any]]]) -> list[Any]:
+    """Returns delayed tasks that apply each function to the partitions of its data frame.
+
+    Each function returns a series of bytes. If Dask planned the data frames one by one, it would
+    compute a source that they share once for each, and the two runs might differ.
+    """
+    meta = pd.Series([], dtype="uint8")
+    sides = [frame.map_partitions(step, meta=meta).clear_divisions() for frame, step in steps]
+    return list(dd.concat(sides, ignore_unknown_divisions=True).to_delayed())
 
 
 def share_work(map_tasks: list[Any]) -> bool:
@@ -47,9 +60,14 @@ def guarded(combine: Callable[..., Any], frames: list[Any], client: Any) -> Call
 
     That shuffle is lazy, so the driver cannot start it again.
     """
-    if not share_work([task for frame in frames for task in frame.to_delayed()]):
+    steps = [(frame, functools.partial(_stand_in, side)) for side, frame in enumerate(frames)]
+    if not share_work(in_one_graph(steps)):
         return combine
     return functools.partial(_unless_lost, count(client), combine)
+
+
+def _stand_in(side: int, rows: Any) -> Any:
+    return pd.Series([side], dtype="uint8")
 
 
 def _unless_lost(losses: int, combine: Callable[..., Any], *sides: Any) -> Any:

@@ -76,11 +76,12 @@ class PartitionWriter:
     stage: str
     keys: list[Hashable]
     npartitions: int
+    side: int = 0
 
     __name__ = "keelring-write"
 
     def __call__(self, frame: Any) -> Any:
-        """Seals a partition's blocks into a parcel, and returns their locations as bytes."""
+        """Seals a partition's blocks into a parcel. Returns their locations and `side` as bytes."""
         locations: Any = np.zeros(self.npartitions, _LOCATION)
         file = io.BytesIO()
         for target, block in partitioning.split(frame, self.keys, self.npartitions):
@@ -93,7 +94,7 @@ class PartitionWriter:
             # group has ended, it therefore makes a new group that expires after one lease.
             with storing(), past_losses(self.job.client().join_group, self.job.group) as group:
                 locations["parcel"] = bytes(self.job.put(group, file.getbuffer()))
-        return pd.Series(locations.view(np.uint8))
+        return pd.Series(np.append(locations.view(np.uint8), np.uint8(self.side)))
 
 
 def make_index(outputs: list[Any]) -> Any:
