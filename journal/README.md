@@ -338,6 +338,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Crashes of busy clients used up the ledger space](bug-crashes-fill-the-ledger-space.md)
 - [Dask joins of unlike categories raised errors that pandas does not](bug-dask-join-of-unlike-categories.md)
 - [Dask joins of unlike keys changed labels, and confused large ids](bug-dask-join-changed-its-keys.md)
+- [One missing key rounded the large ids of a Dask join](bug-dask-missing-category-rounded-ids.md)
 - [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
 - [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
 - [First messages from before a restart kept clients out of a busy node](bug-old-first-messages-fill-a-node.md)

@@ -257,7 +257,14 @@ THREE_KINDS = ["columns", "a column and its namesake index", "indexes"]
 @pytest.mark.parametrize("kind", THREE_KINDS)
 @pytest.mark.parametrize(
     "dtypes",
-    ["int64 uint64", "uint64 Int64", "int64 Int64", "category uint64", "int64 category"],
+    [
+        "int64 uint64",
+        "uint64 Int64",
+        "int64 Int64",
+        "category uint64",
+        "int64 category",
+        "uint64[pyarrow] Int64",
+    ],
 )
 def test_large_ids_of_unlike_dtypes_are_neither_confused_nor_rounded(exchanges, dtypes, kind, how):
     ids, (ours, theirs) = [3, *range(2**60 + 1, 2**60 + 6)], dtypes.split()
@@ -265,6 +272,19 @@ def test_large_ids_of_unlike_dtypes_are_neither_confused_nor_rounded(exchanges, 
     right = keyed(pd.Series(ids[1:], dtype=theirs), "r", kind)
     joined = merge(exchanges["pool"], lazy(left), lazy(right), how=how, **KINDS[kind][2])
     assert matches(joined.compute()) == expected_matches(ids, how)
+
+
+@pytest.mark.parametrize("how", ["right", "outer"])
+@pytest.mark.parametrize("kind", THREE_KINDS)
+@pytest.mark.parametrize("dtype", ["int64", "Int64", "category"])
+def test_a_missing_category_rounds_no_large_id(exchanges, dtype, kind, how):
+    ids = list(range(2**60 + 1, 2**60 + 40))
+    left = keyed(pd.Series(ids[:-1], dtype=dtype), "l", kind)
+    right = keyed(pd.Categorical.from_codes(range(-1, len(ids)), ids), "r", kind)
+    joined = merge(exchanges["pool"], lazy(left), lazy(right), how=how, **KINDS[kind][2]).compute()
+    keys = joined.key if "key" in joined.columns else joined.index
+    assert len(keys) == len(ids) + 1
+    assert sorted(map(int, keys.dropna().tolist())) == ids
 
 
 @pytest.mark.parametrize("how", HOWS)

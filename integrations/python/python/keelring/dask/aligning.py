@@ -70,6 +70,14 @@ def is_unknown(dtype: Any) -> bool:
     return UNKNOWN_CATEGORIES in getattr(dtype, "categories", ())
 
 
+def decoded(values: Any) -> Any:
+    """Turns categories into plain values. Beside a missing one, integers become nullable."""
+    categories = pd.Series(values.cat.categories, name=values.name)
+    if categories.dtype.kind in "iu" and values.hasnans:
+        categories = categories.convert_dtypes()
+    return categories.reindex(values.cat.codes)
+
+
 def with_levels(frame: Any, levels: list[Any]) -> Any:
     """Replaces the values of the index."""
     indexes = [pd.Index(level, dtype=level.dtype) for level in levels]
@@ -102,9 +110,7 @@ def _plain(values: Any, other: Any) -> Any:
     dtype = _bare(values.dtype)
     if not (_is_category(values.dtype) and dtype.kind in "iu" and other.dtype.kind in "iu"):
         return values
-    if not values.hasnans:
-        return values.astype(dtype)
-    return pd.Series(pd.array(values.cat.categories).take(values.cat.codes, allow_fill=True))
+    return decoded(values)
 
 
 def _signed(values: Any, other: Any) -> Any:
@@ -115,7 +121,7 @@ def _signed(values: Any, other: Any) -> Any:
     signed = str(dtype).replace("uint", "int").replace("UInt", "Int")
     if _is_category(values.dtype):
         return _with_categories_of(values, pd.api.types.pandas_dtype(signed))
-    if (values >= 2**63).any():
+    if (values > 2**63 - 1).any():
         raise _unfit(values, signed)
     return values.astype(signed)
 

@@ -214,7 +214,7 @@ def _widened(values: Any, declared: Any, common: Any) -> Any:
         # Dask can put partitions together only if their categories have one dtype, and no order.
         return values.cat.rename_categories(values.cat.categories.astype(common)).cat.as_unordered()
     if isinstance(values.dtype, pd.CategoricalDtype):
-        values = pd.Series(values.cat.categories).reindex(values.cat.codes)
+        values = aligning.decoded(values)
     if values.dtype.kind == declared.dtype.kind == "M" and declared.dt.tz:
         values = values.dt.tz_convert(declared.dt.tz)
     return pd.concat([declared, values], ignore_index=True)
