@@ -267,6 +267,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A key was retired while a client that needed it was away](bug-key-retired-while-a-client-was-away.md)
 - [A killed Dask worker lost and repeated rows of an input that was mixed at random](bug-dask-mixed-two-runs-of-its-input.md)
 - [A Dask join saw two runs of a source that both sides share](bug-dask-join-ran-a-shared-source-twice.md)
+- [After Dask's fallback, a killed worker lost and repeated rows with a random key](bug-dask-fallback-mixed-two-runs.md)
 - [A killed removal struck after the drain had been called off](bug-undrain-beside-a-hidden-removal.md)
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
 - [A list ended a live group](bug-list-ends-a-live-group.md)

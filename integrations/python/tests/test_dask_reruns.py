@@ -134,3 +134,47 @@ def test_sides_stay_apart_if_dask_reads_several_files_in_one_task(cluster, pool,
     with Exchange(pool.pool_file, fall_back=False) as exchange:
         for sides in (left, right), (right, left), (left, left):
             assert sorted(exchange.merge(*sides, on="id").compute().id) == list(range(ROWS))
+
+
+@pytest.mark.parametrize("method", ["p2p", "tasks"])
+def test_after_a_fallback_a_death_raises_only_if_the_rows_have_changed(cluster, tmp_path, method):
+    def survive(frame, on, name):
+        (folder := tmp_path / name).mkdir()
+        shuffled = exchange.shuffle(frame, on)
+        for _ in range(2):
+            assert sorted(shuffled.compute().id) == list(range(ROWS))
+        assert sorted(deadly(shuffled, folder, [2]).compute().id) == list(range(ROWS))
+
+    with (
+        dask.config.set({"dataframe.shuffle.method": method}),
+        Exchange("/missing/pool.toml") as exchange,
+        pytest.warns(FallbackWarning),
+    ):
+        survive(numbers().map_partitions(lambda rows: rows.assign(text="x")), "id", "same")
+        with pytest.raises(RuntimeError, match="a worker was lost"):
+            survive(drawn(), "lot", "random")
+        assert len(os.listdir(tmp_path / "random")) > 2
+
+
+class WrongRows(Exception):
+    """The symptom of a known issue. Any other error fails its test."""
+
+
+@pytest.mark.xfail(raises=WrongRows, strict=True, reason="a known issue; see the README")
+def test_a_persisted_frame_that_was_mixed_at_random_survives_a_partial_loss(pool):
+    options = dict(threads_per_worker=1, dashboard_address="127.0.0.1:0")
+    with (
+        dask.config.set({"distributed.deploy.lost-worker-timeout": "1h"}),
+        dask.config.set({"distributed.scheduler.active-memory-manager.start": False}),
+        distributed.Client(n_workers=2, silence_logs=logging.CRITICAL, **options) as pair,
+        Exchange(pool.pool_file, fall_back=False) as exchange,
+    ):
+        frame = mixed("tasks").persist()
+        distributed.wait(frame)
+        # Exactly one partition is lost, and a second run all but never gives it the same rows.
+        lost, *kept = distributed.futures_of(frame)
+        holders = list(pair.who_has([lost])[lost.key])
+        pair.replicate(kept)
+        pair.restart_workers(holders)
+        if sorted(exchange.shuffle(frame, "id").compute().id) != list(range(ROWS)):
+            raise WrongRows

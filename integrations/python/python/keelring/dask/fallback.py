@@ -6,6 +6,7 @@ parts some keys that pandas matches, such as equal times in different units.
 
 import functools
 import pickle
+import uuid
 from collections.abc import Callable, Hashable, Sequence
 from typing import Any
 
@@ -14,7 +15,7 @@ import pandas as pd
 from dask.dataframe.dispatch import concat
 from dask.dataframe.utils import make_meta, strip_unknown_categories
 
-from keelring.dask import partitioning
+from keelring.dask import partitioning, reruns
 
 
 def shuffle(
@@ -26,15 +27,24 @@ def shuffle(
 ) -> Any:
     """Places each side's rows by its keys, and combines the sides of each partition. It is lazy."""
     metas, packed = [make_meta(frame) for frame, _ in sides], []
+    call = uuid.uuid4().hex
     for number, (frame, keys) in enumerate(sides):
         pack = functools.partial(_pack, number, keys, npartitions)
-        packed.append(frame.map_partitions(pack, meta=pack(metas[number]), enforce_metadata=False))
+        checked = functools.partial(_checked, call, number, pack)
+        schema = pack(metas[number])
+        packed.append(frame.map_partitions(checked, meta=schema, enforce_metadata=False))
     # All sides share one shuffle. If the result had two sources, Dask would doubt that its columns
     # belong together, and would align them by their index for every `assign`.
     blocks = dd.concat([side.clear_divisions() for side in packed], ignore_unknown_divisions=True)
     placed = blocks.set_index("target", divisions=[*range(npartitions + 1)], shuffle_method=method)
     unpack = functools.partial(_unpack, metas, combine)
     return placed.map_partitions(unpack, meta=meta, clear_divisions=True, enforce_metadata=False)
+
+
+def _checked(call: str, side: int, pack: Callable[[Any], Any], frame: Any) -> Any:
+    """`call` makes the task new to Dask, so that no run of an earlier call counts against it."""
+    reruns.check_repeated(side, frame)
+    return pack(frame)
 
 
 def _pack(side: int, keys: list[Hashable], npartitions: int, frame: Any) -> Any:

@@ -4,9 +4,13 @@ Dask computes a task again when its result dies with a worker, and the second ru
 elsewhere than the first. That is harmless if one map task alone depends on the task. Otherwise the
 finished map tasks have rows of the first run and the others of the second, so some rows are lost
 and some come twice.
+
+Dask's own shuffle is such shared work too, so its map tasks check that they repeat themselves.
 """
 
 import functools
+import hashlib
+import pickle
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -16,6 +20,11 @@ import pandas as pd
 from dask.core import get_dependencies
 from dask.task_spec import DataNode
 from distributed.utils import sync
+
+_MAY_BE_MIXED = (
+    "a worker was lost while the pool could not take the rows, so rows may be missing; "
+    "call `shuffle` or `merge` again"
+)
 
 
 def in_one_graph(steps: Iterable[tuple[Any, Callable[[Any], Any]]]) -> list[Any]:
@@ -60,10 +69,34 @@ def guarded(combine: Callable[..., Any], frames: list[Any], client: Any) -> Call
 
     That shuffle is lazy, so the driver cannot start it again.
     """
+    losses = count(client)
     steps = [(frame, functools.partial(_stand_in, side)) for side, frame in enumerate(frames)]
     if not share_work(in_one_graph(steps)):
         return combine
-    return functools.partial(_unless_lost, count(client), combine)
+    return functools.partial(_unless_lost, losses, combine)
+
+
+def check_repeated(side: int, rows: Any) -> None:
+    """Raises if the current task had other rows before a worker left. Call `guarded` first."""
+    if worker := _worker():
+        task = dict(key=worker.get_current_task(), side=side, digest=_digest(rows))
+        if not sync(worker.loop, worker.scheduler.keelring_repeats, **task):
+            raise RuntimeError(_MAY_BE_MIXED)
+
+
+def _digest(rows: Any) -> str:
+    """The order of the rows does not count, because it moves no row to another partition."""
+    try:
+        return str(pd.util.hash_pandas_object(rows).to_numpy().sum())
+    except Exception:  # pandas cannot hash every dtype, and fails in many ways.
+        return hashlib.sha256(pickle.dumps(rows)).hexdigest()
+
+
+def _worker() -> Any:
+    try:
+        return distributed.get_worker()
+    except ValueError:  # One of Dask's local schedulers runs each task only once.
+        return None
 
 
 def _stand_in(side: int, rows: Any) -> Any:
@@ -71,15 +104,9 @@ def _stand_in(side: int, rows: Any) -> Any:
 
 
 def _unless_lost(losses: int, combine: Callable[..., Any], *sides: Any) -> Any:
-    try:
-        worker = distributed.get_worker()
-    except ValueError:  # One of Dask's local schedulers runs each task only once.
-        worker = None
+    worker = _worker()
     if worker and sync(worker.loop, worker.scheduler.keelring_losses) != losses:
-        raise RuntimeError(
-            "a worker was lost while the pool could not take the rows, so rows may be missing; "
-            "call `shuffle` or `merge` again"
-        )
+        raise RuntimeError(_MAY_BE_MIXED)
     return combine(*sides)
 
 
@@ -87,6 +114,7 @@ def _count(dask_scheduler: Any) -> int:
     if _Losses.name not in dask_scheduler.plugins:
         dask_scheduler.add_plugin(plugin := _Losses())
         dask_scheduler.handlers["keelring_losses"] = lambda: plugin.count
+        dask_scheduler.handlers["keelring_repeats"] = plugin.repeats
     return int(dask_scheduler.plugins[_Losses.name].count)
 
 
@@ -97,8 +125,25 @@ class _Losses(distributed.SchedulerPlugin):  # type: ignore[misc]
     count = 0
     last_cause: str | None = None
 
-    def transition(self, *change: Any, stimulus_id: str, **details: Any) -> None:
+    def __init__(self) -> None:
+        self.departures = 0
+        # For each task and side, the departures and the digest of the rows at its last run.
+        self.runs: dict[Any, dict[int, tuple[int, str]]] = {}
+
+    def repeats(self, key: Any, side: int, digest: str) -> bool:
+        """Notes a task's run, unless a worker has left since an earlier run that differed."""
+        runs, this = self.runs.setdefault(key, {}), (self.departures, digest)
+        departures, earlier = runs.get(side, this)
+        if departures != self.departures and earlier != digest:
+            return False
+        runs[side] = this
+        return True
+
+    def transition(self, key: Any, start: str, end: str, *, stimulus_id: str, **_: Any) -> None:
         self.last_cause = stimulus_id
+        if end == "forgotten":
+            self.runs.pop(key, None)
 
     def remove_worker(self, scheduler: Any, worker: str, *, stimulus_id: str, **_: Any) -> None:
+        self.departures += 1
         self.count += stimulus_id == self.last_cause
