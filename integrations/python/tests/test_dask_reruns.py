@@ -12,6 +12,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from conftest import eventually, sealed_pages
+from dask.core import get_dependencies
 
 from keelring.dask import Exchange, FallbackWarning, reruns
 
@@ -126,6 +127,12 @@ def test_both_sides_of_a_join_see_one_run_of_a_source_that_they_share(cluster, p
         joined = exchange.merge(frame, frame.assign(twice=frame.id * 2)[["lot", "twice"]], on="lot")
         assert sorted(joined.compute().id) == list(range(ROWS))
     assert reruns.guarded(len, halves, cluster) is not len
+
+
+def test_no_second_task_stands_between_a_map_task_and_the_driver():
+    sides = [(dd.from_map(pd.Series, [[at], [at + 1]]), abs) for at in (1, 5)]
+    map_tasks = reruns.in_one_graph(sides)
+    assert [get_dependencies(task.dask, task.key) for task in map_tasks] == [set()] * 4
 
 
 def test_sides_stay_apart_if_dask_reads_several_files_in_one_task(cluster, pool, tmp_path):

@@ -18,7 +18,8 @@ import dask.dataframe as dd
 import distributed
 import pandas as pd
 from dask.core import get_dependencies
-from dask.task_spec import DataNode
+from dask.delayed import Delayed
+from dask.task_spec import Alias, DataNode
 from distributed.utils import sync
 
 _MAY_BE_MIXED = (
@@ -35,7 +36,17 @@ def in_one_graph(steps: Iterable[tuple[Any, Callable[[Any], Any]]]) -> list[Any]
     """
     meta = pd.Series([], dtype="uint8")
     sides = [frame.map_partitions(step, meta=meta).clear_divisions() for frame, step in steps]
-    return list(dd.concat(sides, ignore_unknown_divisions=True).to_delayed())
+    stacked = dd.concat(sides, ignore_unknown_divisions=True).to_delayed()
+    graph = dict(stacked[0].dask)
+
+    def target(key: Any) -> Any:
+        """`concat` adds an alias of each task, which would wait its turn and delay the result."""
+        node = graph[key]
+        if isinstance(node, Alias):
+            return node.target
+        return node if isinstance(node, tuple) and isinstance(node[0], str) else key
+
+    return [Delayed(target(task.key), graph) for task in stacked]
 
 
 def share_work(map_tasks: list[Any]) -> bool:
