@@ -266,6 +266,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A keep time ran out on a node that refused every join](bug-keep-time-ran-before-the-catch-up.md)
 - [A key was retired while a client that needed it was away](bug-key-retired-while-a-client-was-away.md)
 - [A killed Dask worker lost and repeated rows of an input that was mixed at random](bug-dask-mixed-two-runs-of-its-input.md)
+- [A Dask join saw two runs of a source that both sides share](bug-dask-join-ran-a-shared-source-twice.md)
+- [After Dask's fallback, a killed worker lost and repeated rows with a random key](bug-dask-fallback-mixed-two-runs.md)
 - [A killed removal struck after the drain had been called off](bug-undrain-beside-a-hidden-removal.md)
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
 - [A limit that failed can beat a later one](bug-failed-limit-beats-a-later-one.md)
@@ -314,6 +316,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A stray region spoke for its server](bug-stray-region-spoke-for-its-server.md)
 - [A stray unfinished format ended leases, and a slow clock spoiled a format](bug-stray-format-ended-leases.md)
 - [A test of the Dask adapter sometimes waited for the loss of a lease that did not exist](bug-dask-test-had-no-lease-to-lose.md)
+- [A test of the Dask adapter could wait for ever for its only worker](bug-dask-test-lost-its-only-worker.md)
 - [A tombstone went before anybody had heard of it](bug-tombstone-went-untold.md)
 - [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
 - [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
@@ -338,6 +341,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Crashes of busy clients used up the ledger space](bug-crashes-fill-the-ledger-space.md)
 - [Dask joins of unlike categories raised errors that pandas does not](bug-dask-join-of-unlike-categories.md)
 - [Dask joins of unlike keys changed labels, and confused large ids](bug-dask-join-changed-its-keys.md)
+- [One missing key rounded the large ids of a Dask join](bug-dask-missing-category-rounded-ids.md)
 - [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
 - [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
 - [First messages from before a restart kept clients out of a busy node](bug-old-first-messages-fill-a-node.md)

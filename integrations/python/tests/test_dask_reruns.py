@@ -5,12 +5,14 @@ import os
 import signal
 import time
 
+import dask
 import dask.dataframe as dd
 import distributed
 import numpy as np
 import pandas as pd
 import pytest
 from conftest import eventually, sealed_pages
+from dask.core import get_dependencies
 
 from keelring.dask import Exchange, FallbackWarning, reruns
 
@@ -21,7 +23,11 @@ ROWS, PARTITIONS = 4000, 8
 def cluster():
     """The one worker is started again after each death."""
     options = dict(threads_per_worker=1, dashboard_address="127.0.0.1:0")
-    with distributed.Client(n_workers=1, silence_logs=logging.CRITICAL, **options) as cluster:
+    # This long after a death, Dask gives the worker up for good if it is just then absent again.
+    with (
+        dask.config.set({"distributed.deploy.lost-worker-timeout": "1h"}),
+        distributed.Client(n_workers=1, silence_logs=logging.CRITICAL, **options) as cluster,
+    ):
         yield cluster
 
 
@@ -29,12 +35,15 @@ def numbers():
     return dd.from_pandas(pd.DataFrame({"id": range(ROWS)}), PARTITIONS)
 
 
-def mixed(method):
+def drawn():
     def draw(rows):
         return rows.assign(lot=np.random.default_rng().random(len(rows)))
 
-    drawn = numbers().map_partitions(draw, meta={"id": "int64", "lot": "float64"})
-    return drawn.shuffle("lot", shuffle_method=method)
+    return numbers().map_partitions(draw, meta={"id": "int64", "lot": "float64"})
+
+
+def mixed(method):
+    return drawn().shuffle("lot", shuffle_method=method)
 
 
 def deadly(frame, folder, deaths):
@@ -108,3 +117,71 @@ def test_shared_work_is_told_from_the_graph(cluster, pool, tmp_path):
     assert shares(source.assign(off=source.id - source.id.mean()))
     assert shares(source.persist())
     assert shares(source.persist().assign(more=1))
+
+
+def test_both_sides_of_a_join_see_one_run_of_a_source_that_they_share(cluster, pool):
+    frame = drawn()
+    halves = frame[frame.lot < 0.5], frame[frame.lot >= 0.5]
+    with Exchange(pool.pool_file, fall_back=False) as exchange:
+        assert exchange.merge(*halves, on="id").compute().empty
+        joined = exchange.merge(frame, frame.assign(twice=frame.id * 2)[["lot", "twice"]], on="lot")
+        assert sorted(joined.compute().id) == list(range(ROWS))
+    assert reruns.guarded(len, halves, cluster) is not len
+
+
+def test_no_second_task_stands_between_a_map_task_and_the_driver():
+    sides = [(dd.from_map(pd.Series, [[at], [at + 1]]), abs) for at in (1, 5)]
+    map_tasks = reruns.in_one_graph(sides)
+    assert [get_dependencies(task.dask, task.key) for task in map_tasks] == [set()] * 4
+
+
+def test_sides_stay_apart_if_dask_reads_several_files_in_one_task(cluster, pool, tmp_path):
+    numbers().assign(**{f"unread_{at}": 1.5 for at in range(40)}).to_parquet(tmp_path)
+    left, right = dd.read_parquet(tmp_path)[["id"]], numbers().assign(more=1)
+    with Exchange(pool.pool_file, fall_back=False) as exchange:
+        for sides in (left, right), (right, left), (left, left):
+            assert sorted(exchange.merge(*sides, on="id").compute().id) == list(range(ROWS))
+
+
+@pytest.mark.parametrize("method", ["p2p", "tasks"])
+def test_after_a_fallback_a_death_raises_only_if_the_rows_have_changed(cluster, tmp_path, method):
+    def survive(frame, on, name):
+        (folder := tmp_path / name).mkdir()
+        shuffled = exchange.shuffle(frame, on)
+        for _ in range(2):
+            assert sorted(shuffled.compute().id) == list(range(ROWS))
+        assert sorted(deadly(shuffled, folder, [2]).compute().id) == list(range(ROWS))
+
+    with (
+        dask.config.set({"dataframe.shuffle.method": method}),
+        Exchange("/missing/pool.toml") as exchange,
+        pytest.warns(FallbackWarning),
+    ):
+        survive(numbers().map_partitions(lambda rows: rows.assign(text="x")), "id", "same")
+        with pytest.raises(RuntimeError, match="a worker was lost"):
+            survive(drawn(), "lot", "random")
+        assert len(os.listdir(tmp_path / "random")) > 2
+
+
+class WrongRows(Exception):
+    """The symptom of a known issue. Any other error fails its test."""
+
+
+@pytest.mark.xfail(raises=WrongRows, strict=True, reason="a known issue; see the README")
+def test_a_persisted_frame_that_was_mixed_at_random_survives_a_partial_loss(pool):
+    options = dict(threads_per_worker=1, dashboard_address="127.0.0.1:0")
+    with (
+        dask.config.set({"distributed.deploy.lost-worker-timeout": "1h"}),
+        dask.config.set({"distributed.scheduler.active-memory-manager.start": False}),
+        distributed.Client(n_workers=2, silence_logs=logging.CRITICAL, **options) as pair,
+        Exchange(pool.pool_file, fall_back=False) as exchange,
+    ):
+        frame = mixed("tasks").persist()
+        distributed.wait(frame)
+        # Exactly one partition is lost, and a second run all but never gives it the same rows.
+        lost, *kept = distributed.futures_of(frame)
+        holders = list(pair.who_has([lost])[lost.key])
+        pair.replicate(kept)
+        pair.restart_workers(holders)
+        if sorted(exchange.shuffle(frame, "id").compute().id) != list(range(ROWS)):
+            raise WrongRows
