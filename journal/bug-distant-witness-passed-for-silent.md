@@ -25,5 +25,6 @@ The cost is that a client which resumes now waits the 250 ms for a server that h
 A client may lose its sessions with all witnesses just as it meets the restored server, as it does in a long pause. From over about 100 ms away, it cannot open a new one within those 850 ms. It then uses the restored server until a witness answers.
 We tried a wait of six round trips without that bound. Seed 114 of `parcels` then broke promise 5, because a distant witness that is paused looks just the same, and a healthy server's pages came back late.
 Seed 2000000000 of `restores` shows the case.
+On busy cores, an independent tester also saw it in 3 of 23 runs from 70 to 100 ms away. The wait may simply have run out there, but that was not traced.
 
 `connect` still waits for its slowest server, for about ten of that server's round trips.
