@@ -6,4 +6,4 @@ It did not happen with one server at 125 kbit/s, with eight at 1 Mbit/s, or with
 
 **The cause** is not known. [The first scan of the leases](bug-first-scan-cost-a-lease.md) is now paced, which mended the cases of one server and of 1 Mbit/s. That scan cannot be the only cause, because the bug also shows with 256 seats. No further fix has been tried yet.
 
-**The test.** `narrow-link-to-several-servers` in [`narrow_links.py`](../testing/known-issues/narrow_links.py) is expected to fail.
+**The test.** `narrow-link-to-several-servers` in [`narrow_links.py`](../testing/known-issues/narrow_links.py) is expected to fail. It runs in real time, and the bug does not show in every run.

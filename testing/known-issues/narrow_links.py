@@ -29,8 +29,8 @@ async def narrow_link(listeners, ports, bytes_per_s):
 
 @expected_to_fail(r"an idle client on 125 kbit/s has lost a lease")
 def narrow_link_to_several_servers():
-    """A client connects to four small servers, beside a near warden, and makes no call."""
-    pool = Pool("--pages", 2**18, "--seats", 4096, servers=4, size="5GiB")
+    """A client connects to two small servers, beside a near warden, and makes no call."""
+    pool = Pool("--pages", 2**18, "--seats", 4096, servers=2, size="5GiB")
     listeners = [socket.create_server(("127.0.0.1", 0)) for _ in pool.ports]
     in_process(lambda: asyncio.run(narrow_link(listeners, pool.ports, 125_000 / 8)))
     pool.write_far_file([listener.getsockname()[1] for listener in listeners])
