@@ -274,6 +274,26 @@ def test_large_ids_of_unlike_dtypes_are_neither_confused_nor_rounded(exchanges, 
     assert matches(joined.compute()) == expected_matches(ids, how)
 
 
+@pytest.mark.parametrize("dtype", ["int64", "uint64"])
+def test_a_missing_key_rounds_no_id_in_two_indexes_of_unlike_categories(exchanges, dtype):
+    ids = pd.Index(range(2**60 + 1, 2**60 + 40), dtype)
+    codes = [*range(len(ids) - 1), -1] * 2
+    left = keyed(pd.Categorical.from_codes(codes, ids[:-1], ordered=True), "l", "indexes")
+    right = keyed(pd.Categorical(ids[:0:-1].repeat(2)), "r", "indexes")
+    joined = merge(exchanges["pool"], lazy(left), lazy(right), how="outer", **BY_INDEX).compute()
+    assert set(map(int, joined.index.dropna().tolist())) == set(ids)
+
+
+@pytest.mark.parametrize("how", HOWS)
+def test_a_missing_string_matches_a_missing_object(exchanges, how):
+    def side(name, dtype):
+        return lazy(pd.DataFrame({name: [0]}, pd.Index([None], dtype)))
+
+    sides = side("l", "string"), side("r", object)
+    joined = merge(exchanges["pool"], *sides, how=how, **BY_INDEX).compute()
+    assert joined.values.tolist() == [[0, 0]]
+
+
 @pytest.mark.parametrize("how", ["right", "outer"])
 @pytest.mark.parametrize("kind", THREE_KINDS)
 @pytest.mark.parametrize("dtype", ["int64", "Int64", "category"])

@@ -45,6 +45,7 @@ class Pair:
             for values, dtype in zip(before, self.assumed, strict=True)
         )
         ours, theirs = _signed(ours, theirs), _signed(theirs, ours)
+        ours, theirs = _missing_as(ours, theirs), _missing_as(theirs, ours)
         if self.are_blended:
             ours, theirs = _plain(ours, theirs), _plain(theirs, ours)
         # pandas keeps the order of equal categories only if they have one dtype too.
@@ -107,10 +108,21 @@ def _assuming(values: Any, dtype: Any) -> Any:
 
 def _plain(values: Any, other: Any) -> Any:
     """pandas blends plain integers with categories of integers as floats, which rounds ids."""
-    dtype = _bare(values.dtype)
-    if not (_is_category(values.dtype) and dtype.kind in "iu" and other.dtype.kind in "iu"):
+    are_integers = all(_bare(it.dtype).kind in "iu" for it in (values, other))
+    if not (are_integers and _is_category(values.dtype)):
         return values
-    return decoded(values)
+    # It does the same with unlike categories, if a key is missing.
+    may_round = not _is_category(other.dtype) or (
+        values.dtype != other.dtype and (values.hasnans or other.hasnans)
+    )
+    return decoded(values) if may_round else values
+
+
+def _missing_as(values: Any, other: Any) -> Any:
+    """In a join of two indexes, pandas may not match a missing object with a missing string."""
+    if values.dtype == object and isinstance(other.dtype, pd.StringDtype) and values.hasnans:
+        return values.where(values.notna(), other.dtype.na_value)
+    return values
 
 
 def _signed(values: Any, other: Any) -> Any:
