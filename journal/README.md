@@ -243,8 +243,11 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
 - [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
 - [A crowd read the whole ring as it ran dry](bug-crowd-read-the-whole-ring.md)
+- [A damaged parcel was called gone](bug-damaged-open-parcel-was-gone.md)
+- [A Dask join saw two runs of a source that both sides share](bug-dask-join-ran-a-shared-source-twice.md)
 - [A Dask outer join with a column of categories raised](bug-dask-unknown-categories.md)
 - [A distant creator lost claim after claim](bug-distant-creator-loses.md)
+- [A distant removal lost its own sessions](bug-removal-lost-its-sessions.md)
 - [A distant warden gave a large ledger back late](bug-distant-warden-reclaims-late.md)
 - [A distant witness passed for a silent one](bug-distant-witness-passed-for-silent.md)
 - [A failed seal in Python said to try again, although its bytes were gone](bug-python-seal-says-to-try-again.md)
@@ -253,11 +256,6 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A full tmpfs stopped grabs, returns and reads](bug-full-tmpfs-stops-the-allocator.md)
 - [A grab waited for a far server although a near one had pages](bug-grab-waited-for-the-far-server.md)
 - [A group did not end while every seat was held](bug-group-ends-without-a-seat.md)
-- [A late WRITE of a name hid a group](bug-late-name-hid-a-group.md)
-- [A damaged parcel was called gone](bug-damaged-open-parcel-was-gone.md)
-- [Closing clients aged a distant member's group to its end](bug-closing-clients-aged-a-live-group.md)
-- [A distant removal lost its own sessions](bug-removal-lost-its-sessions.md)
-- [A slow witness delays a return or a reclaim](bug-slow-witness-delays-a-return.md)
 - [A group ended late behind an unwatched mark](bug-late-behind-an-unwatched-mark.md)
 - [A group ends late while another server is silent](bug-end-waits-for-a-silent-server.md)
 - [A group's identity](bug-group-identity.md)
@@ -266,10 +264,9 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A keep time ran out on a node that refused every join](bug-keep-time-ran-before-the-catch-up.md)
 - [A key was retired while a client that needed it was away](bug-key-retired-while-a-client-was-away.md)
 - [A killed Dask worker lost and repeated rows of an input that was mixed at random](bug-dask-mixed-two-runs-of-its-input.md)
-- [A Dask join saw two runs of a source that both sides share](bug-dask-join-ran-a-shared-source-twice.md)
-- [After Dask's fallback, a killed worker lost and repeated rows with a random key](bug-dask-fallback-mixed-two-runs.md)
 - [A killed removal struck after the drain had been called off](bug-undrain-beside-a-hidden-removal.md)
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
+- [A late WRITE of a name hid a group](bug-late-name-hid-a-group.md)
 - [A limit that failed can beat a later one](bug-failed-limit-beats-a-later-one.md)
 - [A list ended a live group](bug-list-ends-a-live-group.md)
 - [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
@@ -310,19 +307,21 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A searcher waited for a free seat, or rested for too long](bug-searchers-waited.md)
 - [A session survived a restore](bug-session-survived-a-restore.md)
 - [A slow server ended groups](bug-slow-server-ends-groups.md)
+- [A slow witness delays a return or a reclaim](bug-slow-witness-delays-a-return.md)
 - [A slower server with all the free pages was not kept in reserve](bug-slower-server-not-in-reserve.md)
 - [A Spark driver whose group had ended did not join again](bug-spark-driver-does-not-rejoin.md)
 - [A stranger got a session by passing on a client's handshake](bug-relayed-handshake.md)
 - [A stray region spoke for its server](bug-stray-region-spoke-for-its-server.md)
 - [A stray unfinished format ended leases, and a slow clock spoiled a format](bug-stray-format-ended-leases.md)
-- [A test of the Dask adapter sometimes waited for the loss of a lease that did not exist](bug-dask-test-had-no-lease-to-lose.md)
 - [A test of the Dask adapter could wait for ever for its only worker](bug-dask-test-lost-its-only-worker.md)
+- [A test of the Dask adapter sometimes waited for the loss of a lease that did not exist](bug-dask-test-had-no-lease-to-lose.md)
 - [A tombstone went before anybody had heard of it](bug-tombstone-went-untold.md)
 - [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
 - [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
 - [A wipe split a founding in two](bug-wipe-splits-a-founding.md)
 - [A wiped server voted for a new group](bug-wiped-server-voted-for-a-new-group.md)
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
+- [After Dask's fallback, a killed worker lost and repeated rows with a random key](bug-dask-fallback-mixed-two-runs.md)
 - [An addition gave a healthy server's number away](bug-addition-took-a-healthy-servers-number.md)
 - [An earlier limit beat a later one](bug-earlier-limit-beat-a-later-one.md)
 - [An empty put failed during a node's restart](bug-empty-put-in-a-restart.md)
@@ -335,13 +334,13 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Callers starved that asked seldom, or from far away](bug-seldom-and-distant-callers-starve.md)
 - [Calls on parcels overran their deadline by up to a second](bug-parcel-calls-overrun-their-deadline.md)
 - [Closed groups filled the table](bug-closed-groups-filled-the-table.md)
+- [Closing clients aged a distant member's group to its end](bug-closing-clients-aged-a-live-group.md)
 - [Commands believed a server that had missed a change](bug-commands-believed-a-stale-server.md)
 - [Connections from port 0 took a node down](bug-connections-from-port-zero.md)
 - [Copies of a client's first message kept a node busy](bug-replayed-hello-stalls-a-node.md)
 - [Crashes of busy clients used up the ledger space](bug-crashes-fill-the-ledger-space.md)
 - [Dask joins of unlike categories raised errors that pandas does not](bug-dask-join-of-unlike-categories.md)
 - [Dask joins of unlike keys changed labels, and confused large ids](bug-dask-join-changed-its-keys.md)
-- [One missing key rounded the large ids of a Dask join](bug-dask-missing-category-rounded-ids.md)
 - [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
 - [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
 - [First messages from before a restart kept clients out of a busy node](bug-old-first-messages-fill-a-node.md)
@@ -358,6 +357,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [On a narrow link, a reclaim cost its reclaimer's lease](bug-reclaims-on-a-narrow-link.md)
 - [On a narrow link, a searcher starved the client's calls](bug-searcher-starved-the-calls.md)
 - [One cut link split a job](bug-cut-link-splits-a-job.md)
+- [One missing key rounded the large ids of a Dask join](bug-dask-missing-category-rounded-ids.md)
 - [One panic of the application's logger cost a client its pages, and nobody told it](bug-logger-panic-ends-a-driver.md)
 - [One read failed a whole batch](bug-one-read-failed-a-batch.md)
 - [One server vouched alone, although it had missed a change](bug-one-server-vouched-alone.md)
@@ -441,3 +441,5 @@ These are records of runs, and the throwaway programs that made some of them.
 | [review-of-the-operators-fixes.md](runs/review-of-the-operators-fixes.md) | A test of eight fixes to the operator's tools, at e1170141 |
 | [test-of-the-fixes-to-groups.md](runs/test-of-the-fixes-to-groups.md) | A test of the fixes to groups |
 | [seeds-after-the-testers.md](runs/seeds-after-the-testers.md) | Fresh seeds of the simulator, and the cause of each failure |
+| [last-test-of-the-fixes.md](runs/last-test-of-the-fixes.md) | A last test of the fixes |
+| [test-of-the-fixes-to-connectors.md](runs/test-of-the-fixes-to-connectors.md) | A test of the fixes to the connectors |

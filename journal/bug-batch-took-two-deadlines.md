@@ -1,5 +1,7 @@
 # A batch of reads took two deadlines
 
+**Who found it.** The [independent check](runs/history-check-of-5e5ad6e.md) of commit 5e5ad6e.
+
 **How it showed.** `read_parcels` with one open and one unopened parcel on a silent server took twice its deadline.
 
 **Cause.** The call first opened its parcels and then read them, and each step had a deadline of its own.

@@ -1,5 +1,7 @@
 # A retired key's session lived on under another client's name
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** Somebody with the old key overheard the name of a client's keyring, and opened a session under that name. The session outlived the key.
 
 **The cause.** When a keyring proved the new key, the node moved every session of that name to the new key. The name travels in clear.

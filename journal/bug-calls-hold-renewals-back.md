@@ -1,5 +1,7 @@
 # Many calls at once cost their client its lease
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** 160 threads each listed a group once, over 1 Gbit/s, and the client lost its lease. So did 800 threads that freed parcels.
 48 lists of 550,000 parcels each cost a client its group even on loopback.
 

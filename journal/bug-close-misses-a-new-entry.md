@@ -1,5 +1,7 @@
 # A close missed a new entry
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A close succeeded, and a parcel stayed for its whole keep time.
 
 **The cause.** The close ended only the entries of its survey, and a member had added one since.

@@ -1,5 +1,7 @@
 # A command removed the successor of its server
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A `server remove --force` was suspended. Somebody else removed that server, and added a machine that got its number. The first command went on, and removed the new machine with its holders. A command that named the old address did the same.
 
 **Cause.** Commands went by number, and checked nothing again inside their atomic edit.

@@ -1,5 +1,7 @@
 # Connections from port 0 took a node down
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A peer without the key opened and reset connections from TCP port 0. One burst of 44 ms kept every client out for 91 s, and the node ended all its sessions.
 
 **The cause.** Linux fails the `accept` of such a connection with `ECONNABORTED`. The node took every failed `accept` for a lack of files, so it slept for 100 ms and counted a shortage.

@@ -1,5 +1,7 @@
 # Crashes of busy clients used up the ledger space
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** 40 jobs each moved 100,000 pages and exited without a close. The server had enough seats, and yet no grab or return could commit for 26 s.
 
 **The cause.** A busy seat keeps spare segments for its next records, far more than the five that the layout allows for each seat. A dead client's spare segments stayed with its seat for the whole quarantine.

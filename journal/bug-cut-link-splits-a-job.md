@@ -1,5 +1,7 @@
 # One cut link split a job
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A member was cut off from a server that had none of its parcels. The next joiner got an empty list, and the parcel on the healthy server went.
 
 **The cause.** An expired entry was taken for a close.

@@ -1,5 +1,7 @@
 # Dask's fallback left the pool full of useless rows
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A shuffle outgrew the pool while other map tasks were running. Most of the pool still had its rows 15 s after the fallback, and kept them until the exchange closed.
 
 **The cause.** The driver freed the parcels that it had heard of. That made room for the tasks that were waiting, and they sealed parcels that nobody would hear of.

@@ -1,5 +1,7 @@
 # Later steps gave wrong rows after a Dask join of a column with an index
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** Orders were joined with customers that were indexed by the key, with no fault at all. `set_index("customer").loc[7]` then
 gave a sum of 7 where pandas gives 4,510.
 

@@ -1,5 +1,7 @@
 # Dask joins of unlike categories raised errors that pandas does not
 
+**Who found it.** That was not recorded.
+
 **How it showed.** A join of ordered categories with an index of other categories raised `TypeError` when its partitions were put together.
 A search with random frames found a second error. Any join of unlike categories of integers raised an `AssertionError` of pandas if the frames had a column of times.
 Both came with [the fix of the join's schema](bug-dask-index-of-a-join.md). Neither gave a wrong row.

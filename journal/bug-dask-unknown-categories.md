@@ -1,5 +1,7 @@
 # A Dask outer join with a column of categories raised
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** One side had a column from `astype("category")`, and some output partitions got no row of that side. `compute` raised, because the partitions' categories had different dtypes.
 
 **The cause.** Dask does not know such categories in advance, and puts a placeholder in the schema. A partition without rows used that schema as data.

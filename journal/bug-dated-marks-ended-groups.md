@@ -1,5 +1,7 @@
 # The date of a mark could end a group too early
 
+**Who found it.** A developer, by reading an earlier fix.
+
 **How it showed.** Two scripts lost a parcel within its keep time. They were written after reading [the fix that gave marks a date](bug-late-behind-an-unwatched-mark.md).
 
 - One join reached only server 0, and a much later join only server 1. The watcher of server 0 passed on the little time that was left of the first join, and then took the marks of both joins away. Server 2 never got the second join's time.

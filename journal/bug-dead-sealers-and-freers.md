@@ -1,5 +1,7 @@
 # The pages of a dead sealer or freer stayed until the group ended
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A client was killed while it freed a parcel of 1 GiB. The parcel read as `Gone`, but most of its pages stayed away. The same happened after a death in a seal, if no warden ran.
 
 **The cause.** Nobody looked for a free that was cut off, and only wardens looked for [orphans](113-a-warden-frees-orphans.md).

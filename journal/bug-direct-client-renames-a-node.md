@@ -1,5 +1,7 @@
 # A mistaken command shut all clients out of a node behind a tunnel
 
+**Who found it.** An independent reviewer of earlier fixes.
+
 **How it showed.** A node on loopback had no `--server`, and its clients came through a tunnel. An operator tried to add the node's own address as another server.
 The command failed, as it should. But the node ended all its sessions, and refused its clients from then on, even after a restart.
 

@@ -1,5 +1,7 @@
 # A distant warden gave a large ledger back late
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A client with 4 GiB was killed, and the only warden was 50 ms away. The pages were back after 13 s, and were due after 9 s.
 
 **The cause.** Each transaction of 32 batches took three round trips: a draw, a claim and a commit. A commit that came 25 ms late also sent the reclaimer back to transactions of eight batches.

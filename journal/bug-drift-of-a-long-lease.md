@@ -1,5 +1,7 @@
 # A long lease cannot be timed to within 5 s
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it shows.** A watcher waits for a lease and 1% more. From `--lease-s 500`, that allowance alone uses up the 5 s in which a dead client's pages are due.
 
 **Why no fix is possible.** Clocks may differ by 1%, and no process knows which way. Suppose that a watcher waits for *w* on its own clock. If that clock is fast, it acts after 0.99 *w*, and if it is slow, after 1.01 *w*.

@@ -1,5 +1,7 @@
 # A group ends late while another server is silent
 
+**Who found it.** That was not recorded.
+
 **How it shows.** Server 0 restarts late in a group's keep time, and server 1 then falls silent. The group's pages on server 0 stay until server 1 answers, or until a watcher of server 0 has been connected for the keep time.
 
 **Why no fix is possible.** Compare two histories. In the first, nobody joins the group again. In the second, a member joins while server 0 is down, which needs only server 1, and dies. Server 1 then falls silent in both.

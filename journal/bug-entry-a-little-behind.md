@@ -1,5 +1,7 @@
 # An entry that was a little behind ended early
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** [Journal 226](226-late-marks.md) suspected it, and a script confirmed it. A job rejoined a few seconds after its last renewal, and missed one server. Its parcel there ended up to a few seconds within the keep time.
 
 **The cause.** There were two. An entry's word lags up to 2.45 s behind its watcher's count, so an entry could seem to have the mark's time already. And while a third server is silent, a watcher spares entries that are less than a lease behind, so that two marked entries do not renew each other for ever.

@@ -1,5 +1,7 @@
 # `evict` said that the pages were back although a server did not answer
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** By reading the code, and then in a test: with one of two servers down, the command ended with "The pages are back" and exit code 0.
 
 **Cause.** It waited until no server showed the client, and a server that does not answer shows nobody.

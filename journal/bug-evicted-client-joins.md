@@ -1,5 +1,7 @@
 # An evicted client was told to try again
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** An evicted client's join and close gave `Busy` for ever.
 
 **The cause.** Such a client has no sessions, and the calls took that for silent servers.

@@ -1,5 +1,7 @@
 # Flushes starved a waiting grab
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** One thread waited for a page while another flushed twice a second. The grab got nothing, although a thousand pages were returned.
 
 **The cause.** Each flush keeps its client from the ring for a second, and only a new grab ended that pause. The client also left the wait list at each flush.

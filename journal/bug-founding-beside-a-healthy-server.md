@@ -1,5 +1,7 @@
 # A format founded the pool beside a healthy server
 
+**Who found it.** An independent reviewer of earlier fixes.
+
 **How it showed.** One of two servers had lost its memory, and was formatted. The other was healthy, but the format did not read its settings, for one of two reasons. It had another key, as in the middle of a change of keys. Or it had been added, and the operator's pool file was older than that.
 The pool then had two foundings, and commands believed that of server 0. In the first case they called the healthy server a stray, and advised a forced format. In the second, `status` left it out and succeeded.
 

@@ -1,5 +1,7 @@
 # On a full btrfs, written pages read as zeros
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A node restarted on a btrfs, and another program filled that file system. A holder then read zeros with no error, and the node later died of SIGBUS.
 
 **Cause.** Before it first touches a page, a node asks the kernel to make that page writable. It took a refusal to mean that the page had never been written. That is true on a tmpfs. A file system that copies on write also refuses a written page, and needs new space again after each write-back, when the node no longer asks.

@@ -1,5 +1,7 @@
 # A full tmpfs stopped grabs, returns and reads
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** Seconds after another program had filled the region's tmpfs, a client that only grabbed and returned pages lost its session again and again.
 
 **Cause.** A format left most of the slots' bodies and all ledger segments without memory. Clients write all of those in the end. The node's reserve for them was a 64th of the region and at most 64 MiB, which is far less than they need.

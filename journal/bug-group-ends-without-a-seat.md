@@ -1,5 +1,7 @@
 # A group did not end while every seat was held
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** Running clients held every seat of a server, and a group was closed or expired. Its pages stayed away, and the close waited, until a client left.
 
 **The cause.** Whoever ends a group moves its pages through a seat of its own. Without a free seat, it tried again for ever.

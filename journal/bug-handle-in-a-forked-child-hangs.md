@@ -1,5 +1,7 @@
 # A forked child hung on a handle whose client was closing
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** One thread opened and closed clients, others checked handles, and another forked. Now and then the child's return of a handle never ended.
 
 **The cause.** The process's list of clients has a lock for each number. The child inherited a lock that a thread of its parent held or waited for.

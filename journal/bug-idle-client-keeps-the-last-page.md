@@ -1,5 +1,7 @@
 # An idle client kept the last page
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A caller was refused twice, 0.95 s apart, and asked no more. Its client took the only page that was returned, and kept it from another asker for 2 s.
 
 **The cause.** A client keeps a page for a slow caller's next try, whoever else is waiting.

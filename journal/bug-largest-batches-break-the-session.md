@@ -1,5 +1,7 @@
 # With `--batch 4096`, a commit could exceed a work list
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** By reading the code, and then in a test. A work list that is too large ends its session.
 
 **Cause.** A transaction was limited to 32 batches each way. With batches of 4,096 pages, the record and the bodies of a commit that takes and gives that many need over 2 MiB.

@@ -1,5 +1,7 @@
 # A late close ended the next run
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A second close of an old handle destroyed the next run's group, once all servers had been replaced.
 
 **The cause.** The removals emptied the member's record, so the member chose a group again.

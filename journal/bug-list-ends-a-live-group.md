@@ -1,5 +1,7 @@
 # A list ended a live group
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A list that ran while servers came back said `GroupEnded`, and the group's parcels then expired.
 
 **The cause.** The list judged the member's newest record by an older survey, which could not have seen the newest entry.

@@ -1,5 +1,7 @@
 # One panic of the application's logger cost a client its pages, and nobody told it
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A Rust logger panicked once, as `eprintln!` does on a closed pipe, when a node restarted. The client's pages on that server were reclaimed.
 Its calls there said `Busy` for ever, and never `LeaseLost`.
 

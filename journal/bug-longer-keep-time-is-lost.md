@@ -1,5 +1,7 @@
 # A longer keep time was lost
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A join with a keep time of 600 s succeeded, and the parcel was gone after 15 s.
 
 **The cause.** One entry was enough for a join, and a watcher ended an entry without asking the others.

@@ -1,5 +1,7 @@
 # Many deaths in a row make pages late
 
+**Who found it.** That was not recorded.
+
 Both of these bugs are open. They were listed as limits until a review compared those limits with the promises. Neither loses a page.
 
 **Reclaimers that die.** A reclaimer holds a dead client's seat under a short lease of its own, and the next one must wait for that to end. So each death costs up to a second, and the 5 s allow for two. A shorter lease would only move that number, and would take the seat from slow reclaimers. The test is `many-reclaimers-die-in-a-row`.

@@ -1,5 +1,7 @@
 # A mark was lost with its server
 
+**Who found it.** That was not recorded.
+
 **How it showed.** A job rejoined while its parcel's server was down. The one server that it reached then lost its memory, or was removed by force. The parcel ended on its old time. This was found by reading.
 
 **The cause.** A new watcher looks for marks on the other servers before it ends an entry. It took an empty or removed server for one that had no mark.

@@ -1,5 +1,7 @@
 # A watcher ended an entry beside a silent server that it had never heard of
 
+**Who found it.** An independent reviewer of earlier fixes.
+
 **How it showed.** A group reached server 2 while server 0 was down. The job later restarted on server 2 alone, which then fell silent. The parcel on server 0 expired about ten seconds into a keep time of twenty.
 
 **The cause.** Before a watcher ends an entry, it looks for marks on the other servers. It waited only for the silent servers that its own record names.

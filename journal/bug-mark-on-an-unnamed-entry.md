@@ -1,5 +1,7 @@
 # A watcher overlooked the mark on an entry that replaced a lost one
 
+**Who found it.** An independent reviewer of earlier fixes.
+
 **How it showed.** One server had lost its memory, and the group had a new entry there. The job restarted while another server was briefly down. The parcel on that server expired within the keep time.
 
 **The cause.** Before a watcher ends an entry, it looks for marks on the other servers. It looked only for the tokens in its own record, and no record names a replacement.

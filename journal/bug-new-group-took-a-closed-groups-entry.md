@@ -1,5 +1,7 @@
 # A new group counted on a closed group's entry
 
+**Who found it.** That was not recorded.
+
 **How it showed.** A join raced with the close of a partly lost group, and got a new group whose lists gave `PartlyLost`. That was about one simulated race in 10,000.
 
 **The cause.** A member of the old group had made an entry, had found its group live, and was about to link the two. The new group's creator took that empty entry for the work of a fellow creator, and named it in its record. The old member's link won, so the new record named an entry that was never its own.

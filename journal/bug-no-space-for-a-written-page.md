@@ -1,5 +1,7 @@
 # A write to a page that had memory got `NoSpace`
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** On a full tmpfs, a client submitted a write to a written page and then one to a fresh page. Both failed, although the first had often landed.
 
 **Cause.** There were two. A poll that found a completion and then a refusal reported only the refusal, so the pipeline blamed the list that had completed. And small jobs share a list, which a node refuses as a whole.

@@ -1,5 +1,7 @@
 # First messages from before a restart kept clients out of a busy node
 
+**Who found it.** An independent reviewer of earlier fixes.
+
 **How it showed.** A peer without the key had 120 first messages of real clients, as it gets by holding a node's port while the node is down. It sent them to the new node, which had few files left.
 No client got in within the test's 30 s.
 

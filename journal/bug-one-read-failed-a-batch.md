@@ -1,5 +1,7 @@
 # One read failed a whole batch
 
+**Who found it.** The [independent check](runs/history-check-of-5e5ad6e.md) of commit 5e5ad6e.
+
 **How it showed.** One reference of a batch named a server that the reader did not know, and another server was silent. Every read of the batch then failed at the deadline, even those on healthy servers.
 
 **Cause.** To call a server absent, a client asks all the others. That wait came before any READ, and could use up the deadline. Its failure named only the silent server, so the batch could not tell which read to put off.

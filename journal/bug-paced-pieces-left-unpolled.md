@@ -1,5 +1,7 @@
 # A paced read ignored its first pieces until its last was answered
 
+**Who found it.** The project's own tests.
+
 **How it showed.** The storm test failed now and then. After all faults had healed, one client could
 neither read its pages on one server nor was told that its lease was lost. Others had reclaimed its
 seat on that server alone, at the moment of the kill that is aimed at `adopt.read`.

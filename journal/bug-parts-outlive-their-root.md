@@ -1,5 +1,7 @@
 # Parts outlived the server of their root
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A parcel lay on two servers, and the root's server lost its memory. A free then succeeded, but the pages on the other server stayed until the group ended.
 
 **The cause.** Only the root leads to the other parts. The search for orphans ignored a root that was missing under another format, since it could not tell a later format from an out-of-date address.

@@ -1,5 +1,7 @@
 # `keelring up` wrote its key into another user's file
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** Another user left the pool file of a dead local pool in a shared folder. `keelring up` replaced the file, and that user could read the new key.
 
 **The cause.** A pool file that is replaced keeps its owner and mode, so that services can still read it. That is wrong for a new pool.

@@ -1,5 +1,7 @@
 # A failed seal in Python said to try again, although its bytes were gone
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** With a silent server, `ParcelWriter.seal` and `Group.seal` raised a `BusyError`, whose advice is to try again. The second call raised `ClosedError`.
 
 **The cause.** A seal uses its pages up even when it fails, since the client cannot always know whether the group has them. The binding passed the library's error on unchanged.

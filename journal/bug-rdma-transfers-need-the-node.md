@@ -1,5 +1,7 @@
 # Without the keep-alive, some RDMA transfers needed the node's process
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** While the node's process was stopped, a submitted read failed if a blocking read had come before it. And one read into a registered buffer that missed its deadline made all later large reads fail.
 
 **Cause.** Only the node can make a queue pair. A session connected just enough of them for blocking calls, although submitted transfers have channels of their own. And a READ into the caller's memory can be stopped only by destroying its queue pair.

@@ -1,5 +1,7 @@
 # One wrong region destroyed a whole pool
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** Two pools had the default name. A node of one was started for 1.5 s on a region of the other. Holders lost their pages on every server.
 
 **Cause.** The name was a pool's only identity, and every copy of the settings was merged. The stray copy recorded later formats, so all real regions counted as replaced. `server add` of such a machine did the same.

@@ -1,5 +1,7 @@
 # A node served a region that others could read
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** Another user made the region's file first, in `/dev/shm`, and then read every page through it.
 
 **The cause.** The node set the mode only on a file that it made, and accepted any owner and mode otherwise.

@@ -1,5 +1,7 @@
 # A removal hid lost parcels
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** After an orderly removal, a list lacked a lost parcel and gave no error.
 
 **The cause.** The removed server's token was the only evidence of the loss.

@@ -1,5 +1,7 @@
 # A removal took the last entry of a group that had lost parcels
 
+**Who found it.** An independent reviewer of earlier fixes.
+
 **How it showed.** An idle group had a parcel on server 0, which lost its memory. Server 1 was then replaced in good order. The job restarted within its keep time, and its list was empty and gave no error.
 
 **The cause.** A removal noted a loss only in the group's entries on the other servers. Here there were none, so the group went with its last entry, and the next join made a new one.

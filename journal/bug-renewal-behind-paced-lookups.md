@@ -1,5 +1,7 @@
 # A group's renewal waited behind paced lookups
 
+**Who found it.** An independent reviewer of earlier fixes.
+
 **How it showed.** A member on a link of 10 Mbit/s joined hundreds of groups at once while another server was down. A parcel on the healthy server expired under that member.
 
 **The cause.** The renewal's own READs pass the paced ones. But the same loop also dated the marks and looked for entries, and those READs wait behind every lookup. The next renewal waited for them.

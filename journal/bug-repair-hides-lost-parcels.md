@@ -1,5 +1,7 @@
 # A repair hid lost parcels
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** After `audit --repair` had discarded a damaged root, a list lacked that parcel and gave no error.
 
 **The cause.** The repair left no trace.

@@ -1,5 +1,7 @@
 # `audit --repair` could wait for ever in silence
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A repair of a server with a forged header never ended.
 
 **Cause.** A repair put all missing pages into its own ledger before it gave any back, and waited for ledger space without a limit. A discarded ledger keeps its segments for a quarantine, so there may be little space just when many pages are missing. Giving the pages back had no limit either.

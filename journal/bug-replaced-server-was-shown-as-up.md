@@ -1,5 +1,7 @@
 # A replaced server was shown as up
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A node served a region that a later format had replaced. Clients refused it, but `status` said "up" and succeeded. `audit`, `top`, the metrics and so the alert `KeelringServerDown` were wrong too.
 
 **Cause.** Those commands looked at each region by itself. Only the other servers' settings say that a region was replaced.

@@ -1,5 +1,7 @@
 # Copies of a client's first message kept a node busy
 
+**Who found it.** An independent reviewer of earlier fixes.
+
 **How it showed.** A node may be unable to use netlink, as in some sandboxes. It then reads `/proc/net/tcp` to learn [who owns a tunnel](bug-relayed-handshake.md#three-ways-through-a-relay).
 A stranger on a dead server's loopback port recorded one first message of a client, and sent copies of it to the node. Each copy cost the node 38 ms of its processor, beside 8,600 sockets, so a few dozen connections a second were enough to use up the thread that admits clients.
 Such a node also refused a tunnel that reaches IPv4 through an IPv6 socket, as Java's do.

@@ -1,5 +1,7 @@
 # A node that kept restarting evicted a distant client
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A node died 1.2 s after each start. A near warden got in every time, and evicted a client that was 300 ms away and never could.
 With lives of 0.8 s, the opposite happened: a dead near client kept its pages for about a minute.
 

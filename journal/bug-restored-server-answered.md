@@ -1,5 +1,7 @@
 # A restored server answered from its old state
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A region and its `.witness` file were restored in place from a snapshot. The server then gave a paused holder's pages to a newcomer, gave contents that had been overwritten, and listed parcels that had been freed.
 
 **Cause.** Both counts of changes were in files, and so went back together. Only a returning holder could notice. File metadata does not help. A restore in place keeps the inode and the time of creation, while the node's own stores move the time of change.

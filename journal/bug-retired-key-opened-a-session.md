@@ -1,5 +1,7 @@
 # A retired key opened a session, and kept a channel
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A connection that was opened before the key was retired could finish its handshake with that key afterwards. A channel that was added to another client's session outlived its own key.
 A node that had no free file never learned that a key was retired.
 

@@ -1,5 +1,7 @@
 # Returns waited behind takes and frees
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A client with a limit, 10 ms from its server, stopped returning pages and drained the pool into its outbox. A free of 6 GiB held one return back for 7 s.
 
 **The cause.** A driver collects and confirms returns only while no other page is leaving. Each take under a limit left half a batch to give back, and each commit of a free added its pages, so that moment never came.

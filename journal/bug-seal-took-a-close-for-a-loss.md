@@ -1,5 +1,7 @@
 # A seal took a close for a loss
 
+**Who found it.** That was not recorded.
+
 **How it showed.** A group was closed, another server died, and a member that had noticed neither sealed a page. It got `PartlyLost`, although nothing was lost.
 
 **The cause.** A close that reaches every entry leaves no tombstone. The member found no entry on the servers that answered, and the silent one might have had the group's last.

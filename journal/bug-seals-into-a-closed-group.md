@@ -1,5 +1,7 @@
 # Seals went into a closed group
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A close missed a server. The next run's writer joined there, and went on sealing parcels that no list showed.
 
 **The cause.** The member kept using its entry after it had seen the close on another server.

@@ -1,5 +1,7 @@
 # A searcher waited for a free seat, or rested for too long
 
+**Who found it.** That was not recorded.
+
 A [searcher](bug-dead-sealers-and-freers.md) frees what dead sealers and freers have left.
 
 **How it showed.** Both delays were found by reading. While running clients held every seat of a server, the orphans there stayed. And after one search on a slow link, a dead freer's pages missed their 5 s.

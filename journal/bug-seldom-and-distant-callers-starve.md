@@ -1,5 +1,7 @@
 # Callers starved that asked seldom, or from far away
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** Beside busy clients in an exhausted pool, a caller that asked every 2.1 s got nothing in 5 s. So did one that was 300 ms away. One that asked every 0.6 s missed the limit of 1 s.
 
 **The cause.** A first refusal was forgotten after 225 ms, so the page that had been fetched was gone at the next try.

@@ -1,5 +1,7 @@
 # Old settings came back after a power cycle
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** All servers lost their memory under a running client, and were formatted. The client then published its old settings. A live server was removed, a removed server lent again, or a drain that was over made grabs end with `Empty`.
 
 **Cause.** A pool that is founded anew starts at the lowest revision, so every old entry won the merge.

@@ -1,5 +1,7 @@
 # Watchers that lived for 1.5 s reclaimed nothing
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** No warden ran, and every client closed after 1.5 s. A dead client's pages never came back, and its group never ended.
 
 **The cause.** A detector's count outlived it only as the suspected bit, which stands for half a lease. A group's word was aged only after 2 s.

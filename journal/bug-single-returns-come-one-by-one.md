@@ -1,5 +1,7 @@
 # Pages that were returned singly came one by one
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A grab of 200 pages, 4 ms from its server, needed 4 s for pages that had been returned one at a time.
 
 **The cause.** The planner counted each batch as full, so it asked for one batch in each transaction, and got one page.

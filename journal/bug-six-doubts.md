@@ -1,5 +1,7 @@
 # Six faults that were seen once, or only read
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 Each of these was suspected after one odd run, or after a reading of the code. Two were real, and are fixed.
 
 | The doubt | The verdict |

@@ -1,5 +1,7 @@
 # A slow server ended groups
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** One slow server ended many of a running member's groups, or kept a join from ending.
 
 **The cause.** A new entry was not renewed while another server was awaited, and was linked after it had expired.

@@ -1,5 +1,7 @@
 # Many small parcels came back late
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A job with 30,000 parcels of one page was killed, and the only warden was a round trip of 2 ms away. The pages were back 12 s after the keep time, and not 5.
 
 **The cause.** One commit frees at most 32 parts and takes three round trips, and a seat makes one commit at a time. The ender used one seat.

@@ -1,5 +1,7 @@
 # A Spark driver whose group had ended did not join again
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** An application without executors had its driver paused for longer than the keep time. Later outputs then lasted only as long as the executors, and every map task ran again after those were released.
 
 **The cause.** A process noticed the end of its group only when it stored an output or swept a dropped shuffle. A driver need do neither.

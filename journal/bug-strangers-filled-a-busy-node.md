@@ -1,5 +1,7 @@
 # Strangers made a nearly full node end its sessions
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A node had 16 files left. A peer without the key kept 300 idle connections open. New clients were kept out, and after 10 s the node ended all its sessions.
 
 **The cause.** Unfinished handshakes could take the last files. Any connection in the kernel's queue then counted as [a client that was kept out](230-a-node-that-admits-nobody-ends-its-sessions.md).

@@ -1,5 +1,7 @@
 # A stray unfinished format ended leases, and a slow clock spoiled a format
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A node served an old region with an abandoned format for 1.5 s, and the holders of the right region lost their pages. Separately, a format after a power cycle, by a machine whose clock was behind, left every server refused as replaced.
 
 **Cause.** A client judged a region's state before it asked whether that region was its own. The time of day ordered formats across a power cycle, and a warden still had the old records.

@@ -1,5 +1,7 @@
 # A stray region spoke for its server
 
+**Who found it.** An independent reviewer of earlier fixes.
+
 **How it showed.** A node served a region of another founding, or one that had been replaced, for a few seconds.
 
 - A job was joined again meanwhile. Its parcels on that server were freed early, within the keep time. With the node simply stopped, they were kept.

@@ -1,5 +1,7 @@
 # A node with stuck threads evicted idle clients
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 **How it showed.** A TCP node's listener and one of its workers were stuck for 80 s. The clients of the other worker evicted those of the stuck one.
 
 **The cause.** Those clients could not connect again. The node said that it was behind, but a detector still counts a sixteenth of such time, and so reached a lease after 64 s.

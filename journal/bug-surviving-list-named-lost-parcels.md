@@ -1,5 +1,7 @@
 # The list of surviving parcels named lost parcels
 
+**Who found it.** The [independent check](runs/history-check-of-5e5ad6e.md) of commit 5e5ad6e.
+
 **How it showed.** A parcel had its root on one server and a part on another, which was wiped. `list_surviving` named the parcel, and reading it gave `Gone`. A job that trusted the list did not compute it again.
 
 **Cause.** A list read only the roots.

@@ -1,5 +1,7 @@
 # A quoted key, terminal escapes, and a lock that anybody could hold
 
+**Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
+
 A reading of the code found these three, and a test confirmed each. None of the fixes costs anything.
 
 | What happened | The cause | The fix | The test |

@@ -1,5 +1,7 @@
 # A tombstone went before anybody had heard of it
 
+**Who found it.** That was not recorded.
+
 **How it showed.** A job's parcel survived only on a silent server, and expired there. The tombstone went after seven days, or when other groups needed its entry. The job's next run then reached that server, and its list lacked the parcel without an error.
 
 **The cause.** The tombstone waited for a member to come, and that wait had no bound.

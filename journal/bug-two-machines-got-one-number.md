@@ -1,5 +1,7 @@
 # Two additions gave two machines one number
 
+**Who found it.** The [independent check](runs/history-check-of-5e5ad6e.md) of commit 5e5ad6e.
+
 **How it showed.** A `server add` succeeded while one of two servers was paused. A second add, with an older pool file, reached only that other server and took the same number. When the copies of the settings met, the later addition won. The first machine dropped out of the pool with its pages and parcels. The same happened with every node answering, if the only server that knew of the first add had been wiped and formatted.
 
 **Cause.** A change takes effect once one server has stored it, which is sound only for changes that can be merged. Two additions under one number cannot.

@@ -91,3 +91,9 @@ def close_leaves_an_earlier_run():
     """A run closes its group beside the remnant of an earlier run's. The next join must get an empty group.
     This seed runs the script `close_beside_a_namesake`."""
     require_seed("groups", 2000000103)
+
+@expected_to_fail(r"late_return: .* asked in vain .* is in Some\(Ring\)")
+def grab_waits_for_the_far_server():
+    """A client's refill goes to a server that is 210 ms away, although a near one has a free page. The grab must
+    get that page. This is a random run, and no script shows it yet."""
+    require_seed("parcels", 81002401)
