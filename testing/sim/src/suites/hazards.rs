@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use keelring_protocol::Policy;
 use keelring_protocol::admin::format_alone;
-use keelring_protocol::layout::{Geometry, Header};
+use keelring_protocol::layout::{Geometry, Header, SeatState};
 
-use super::leases::{inject, start_holder};
+use super::leases::{count_seats, inject, start_holder};
 use super::recoveries::kill_holders_and_reclaimers;
 use super::shortages::among_busy_clients;
 use super::{parcels, stores, storms};
@@ -32,6 +32,9 @@ use crate::world::injection::{Injection, Kind};
 /// The speeds of narrow links, in bytes a second. These pools are tiny, and so are their tables.
 const RATES: [u64; 3] = [50_000, 200_000, 1_250_000];
 
+/// The seed after the usual storms, which is one more script.
+pub(super) const BRIEF_LIVES: u64 = 400;
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let calm = Scenario::calm(seed, 8, 2, 1, 8);
     match seed {
@@ -48,6 +51,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             let scenario = Scenario::calm(seed, 64, 8, 1, 8);
             World::run_pool(vec![scenario], traced, stores::store_after_a_refused_store)
         }
+        BRIEF_LIVES => World::run(calm, traced, death_between_brief_lives),
         _ => {
             let rng = Rng::new(seed);
             let scenarios = parcels::scenarios(seed, &rng, &[1, 2, 2, 3]);
@@ -168,6 +172,22 @@ async fn death_between_restarts(world: &Rc<World>) {
     for _ in 0..30 {
         world.sleep(ms(1_900)).await;
         inject(world, Kind::ServerRestart, 10, &warden);
+    }
+    lifecycle::conclude(world).await;
+}
+
+/// No session lasts long enough to raise a tally, so only the warden's own count can add up. A sixteenth
+/// of each session counts, which makes a lease in about a minute.
+async fn death_between_brief_lives(world: &Rc<World>) {
+    lifecycle::supervise(world);
+    let (warden, holder) = (fleet::start_warden(world), start_holder(world).await);
+    inject(world, Kind::Crash, 0, &holder.process);
+    for _ in 0..150 {
+        inject(world, Kind::ServerRestart, 10, &warden);
+        world.sleep(ms(800)).await;
+    }
+    if count_seats(world, SeatState::Live) > 0 {
+        world.fail("stuck", "a dead client keeps its seat while the node keeps restarting".into());
     }
     lifecycle::conclude(world).await;
 }

@@ -161,7 +161,7 @@ impl Suite {
             Suite::Parcels => 2_000,
             Suite::Groups => groups::USUAL,
             Suite::Handovers => parcels::HANDOVERS.count(),
-            Suite::Hazards => 400,
+            Suite::Hazards => hazards::BRIEF_LIVES + 1,
             Suite::Removals => 500,
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
@@ -170,7 +170,7 @@ impl Suite {
             Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,
             Suite::LastPages => 200,
-            Suite::Transfers => 1_500,
+            Suite::Transfers => leases::FROZEN_DRIVER + 1,
             Suite::Links => links::LATE_RENEWALS.end,
             Suite::Hiccups => 16 * hiccups::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
@@ -187,6 +187,9 @@ impl Suite {
             Suite::Corners => corners::run(seed, traced),
             Suite::Preemptions => pools::run_with_preemptions(seed, traced),
             Suite::Ordeals => ordeals::run(seed, traced),
+            Suite::Transfers if seed == leases::FROZEN_DRIVER => {
+                leases::run_frozen_driver(seed, traced)
+            }
             Suite::Transfers => storms::run_with_stalled_workers(seed, traced),
             Suite::Parcels => parcels::run(seed, traced),
             Suite::Handovers => parcels::HANDOVERS.run(seed, traced),

@@ -28,6 +28,10 @@ use crate::{Outcome, fabric};
 /// The number of scripts. Each has four variants at most.
 pub(super) const COUNT: u64 = 23;
 
+/// The seeds in which a reader asks a node that has just been removed.
+pub(super) const JUST_REMOVED: std::ops::Range<u64> =
+    super::wiped::TOGETHER.end..super::wiped::TOGETHER.end + 8;
+
 /// A keep time that is well over a lease.
 pub(super) const KEEP: Duration = ms(20_000);
 
@@ -454,6 +458,24 @@ async fn read_from_a_replaced_server(pool: &[Rc<World>]) {
     if reader.client().parcels.is_absent(1).await == Ok(true) {
         world.fail("parcel_gone", "a removed node speaks for its server's number".into());
     }
+}
+
+/// The same without a pause, after which a reader would check the node's age first. This reader cannot
+/// reach the other server, so only the removed node's own word can tell it of the removal.
+pub(super) fn run_just_removed(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    scenario.geometry.parcel_slots = 24;
+    World::run_pool(vec![scenario; 2], traced, async move |pool| {
+        let (world, reader) = (&pool[0], Runner::start(pool, ms(0)).await);
+        operator::insist(pool, async |it: &Operator| it.drain(1).await).await;
+        world.sleep(ms(3_000) + world.rng.up_to(ms(500))).await;
+        assert_eq!(reader.client().parcels.is_absent(1).await, Ok(true), "the server is drained");
+        reader.suffer(0, Kind::CutBoth, HOUR);
+        operator::insist(pool, async |it: &Operator| it.remove(1, false).await).await;
+        if reader.client().parcels.is_absent(1).await == Ok(true) {
+            world.fail("parcel_gone", "a removed node speaks for its server's number".into());
+        }
+    })
 }
 
 /// A close misses a server, and the job's next run joins through that server alone. Once the other is
