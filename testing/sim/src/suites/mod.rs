@@ -162,7 +162,7 @@ impl Suite {
             Suite::Groups => groups::USUAL,
             Suite::Handovers => parcels::HANDOVERS.count(),
             Suite::Hazards => hazards::BRIEF_LIVES + 1,
-            Suite::Removals => 500,
+            Suite::Removals => removals::MAJORITIES.end,
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
             Suite::Restores => restores::UNNOTICED.end,

@@ -21,7 +21,14 @@ use crate::world::World;
 /// Long enough for an operator who is killed again and again.
 const DOWNTIME: Duration = Duration::from_secs(600);
 
+/// The seeds in which most of the nodes that answer know nothing of a removal.
+pub(super) const MAJORITIES: std::ops::Range<u64> = 500..504;
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    if MAJORITIES.contains(&seed) {
+        let scenario = Scenario { checked: false, ..Scenario::calm(seed, 8, 2, 1, 32) };
+        return World::run_pool(vec![scenario; 4], traced, outvote_the_only_witness);
+    }
     let servers = Rng::new(seed).within(2..=4);
     // No page moves here, so the checker has nothing to add.
     let scenario = Scenario { checked: false, disorder: 20, ..Scenario::calm(seed, 8, 2, 1, 32) };
@@ -38,6 +45,24 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             tempt(pool, &lost, &kept).await;
         }
     })
+}
+
+/// Two of four servers are removed. Their nodes come back, a third restarts on a copy of its region from
+/// before the removals, and the fourth is silent. Each removed node then has a majority that has not caught up.
+async fn outvote_the_only_witness(pool: &[Rc<World>]) {
+    let (world, (lost, kept)) = (&pool[0], pool.split_at(2));
+    let old = kept[0].node.memory.borrow().to_vec();
+    lost.iter().for_each(|lost| lost.node.restart(world.now(), DOWNTIME));
+    remove_by_force(pool, lost, kept).await;
+    world.executor.sleep_until(DOWNTIME).await;
+    kept[0].node.restart(world.now(), ms(0));
+    kept[0].node.memory.borrow_mut().copy_from_slice(&old);
+    kept[1].node.away.begin(world.now(), DOWNTIME);
+    let facets = Client::start_on(pool, Policy::PLAIN);
+    world.sleep(ms(20_000)).await;
+    if lost.iter().any(|server| facets[server.index].opened_at.get().is_some()) {
+        world.fail("guessed", "a client has a seat on a removed server".into());
+    }
 }
 
 fn servers_that_may_go(pool: &[Rc<World>]) -> usize {
