@@ -43,6 +43,8 @@ pub(crate) struct Environment {
     pub is_removed: Cell<bool>,
     pub counts: Rc<RefCell<Counts>>,
     pub trace: Option<Rc<RefCell<Vec<String>>>>,
+    /// How many more steps the run may take. A script that could wait for ever lowers this.
+    pub steps_left: Cell<u64>,
     /// Whether the run has ended.
     pub is_over: Rc<Cell<bool>>,
     violation: Rc<RefCell<Option<Violation>>>,
@@ -69,6 +71,7 @@ impl Environment {
             is_removed: Cell::new(false),
             counts: Rc::clone(&counts),
             trace: trace.clone(),
+            steps_left: Cell::new(u64::MAX),
             is_over: Rc::clone(&is_over),
             violation: Rc::clone(&violation),
             scenario,
@@ -99,6 +102,11 @@ impl Environment {
                 self.fail("stuck", "every task waits for another".into());
             } else if goes_on() && self.now() - began < Duration::from_millis(1) {
                 self.fail("stuck", "a task spins".into());
+            } else if goes_on() {
+                self.steps_left.update(|left| left.saturating_sub(SPIN_STEPS));
+                if self.steps_left.get() == 0 {
+                    self.fail("stuck", "the run does not end".into());
+                }
             }
         }
     }

@@ -52,6 +52,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         rng.within(2..=3)
     };
     World::run_pool(vec![scenario; servers], traced, async move |pool| {
+        // Two formatters that hinder each other could go on for ever.
+        pool[0].steps_left.set(1 << 24);
         match seed % 10 {
             _ if SECOND_ADDS.contains(&seed) => add_a_server_that_has_become_a_member(pool).await,
             _ if (1_520..SCRIPTED.end).contains(&seed) => format_under_a_holder(pool).await,
