@@ -414,3 +414,51 @@ def test_a_shuffle_adds_no_category(exchanges, way):
         for rows, categories in (source, range(12)), (source[source.key < 0], []):
             shuffled = exchanges[way].shuffle(rows, "key", npartitions=8)
             assert set(shuffled.compute().l.cat.categories) == set(categories)
+
+
+class KnownIssue(Exception):
+    """The symptom of a known issue. Any other error fails its test."""
+
+
+known_issue = pytest.mark.xfail(raises=KnownIssue, strict=True, reason="see the README")
+
+
+def with_unknown_categories(keys, side):
+    frame = lazy(keyed(keys.astype("category"), side, "columns"))
+    return frame.assign(key=frame.key.cat.as_unknown())
+
+
+@known_issue
+def test_a_join_of_columns_keeps_none_in_a_key_of_objects(exchanges):
+    left = keyed(pd.Series(["a", None, "c"], dtype=object), "l", "columns")
+    right = keyed(pd.Series(["a", "b", "c"], dtype="string"), "r", "columns")
+    assert left.merge(right, how="left", on="key").key[1] is None
+    joined = merge(exchanges["pool"], lazy(left), lazy(right), how="left", on="key").compute()
+    (key,) = joined.key[joined.l == 1]
+    assert pd.isna(key)
+    if key is not None:
+        raise KnownIssue
+
+
+@known_issue
+def test_an_outer_join_of_categories_of_arrow_integers_takes_a_missing_key(exchanges):
+    left = with_unknown_categories(pd.Series([*range(30), None], dtype="int64[pyarrow]"), "l")
+    right = with_unknown_categories(pd.Series(range(10, 40), dtype="int64[pyarrow]"), "r")
+    joined = merge(exchanges["pool"], left, right, how="outer", on="key")
+    try:
+        assert len(joined.compute()) == 41
+    except TypeError as error:
+        assert "dtype of categories must be the same" in str(error)
+        raise KnownIssue from error
+
+
+@known_issue
+def test_an_outer_join_of_columns_takes_unlike_categories_of_plain_integers(exchanges):
+    left = with_unknown_categories(pd.Series(range(30)), "l")
+    right = with_unknown_categories(pd.Series(range(10, 40)), "r")
+    try:
+        rows = merge(exchanges["pool"], left, right, how="outer", on="key").compute()
+    except AssertionError as error:
+        assert "Something has gone wrong" in str(error)
+        raise KnownIssue from error
+    assert sorted(rows.key) == list(range(40))

@@ -3,6 +3,7 @@
 import logging
 import os
 import signal
+import sys
 import time
 
 import dask
@@ -185,3 +186,47 @@ def test_a_persisted_frame_that_was_mixed_at_random_survives_a_partial_loss(pool
         pair.restart_workers(holders)
         if sorted(exchange.shuffle(frame, "id").compute().id) != list(range(ROWS)):
             raise WrongRows
+
+
+@pytest.mark.xfail(raises=WrongRows, strict=True, reason="a known issue; see the README")
+def test_a_change_in_place_on_one_side_of_a_join_does_not_reach_the_other(cluster, pool):
+    def double(rows):
+        rows["value"] *= 2
+        return rows
+
+    def twice(rows):
+        return double(rows)
+
+    # Both sides make the change, so whichever runs second on the one thread sees the other's.
+    source = dd.from_map(lambda at: pd.DataFrame({"id": [at], "value": 1}), range(PARTITIONS))
+    sides = [source.map_partitions(step, meta=source._meta.copy()) for step in (double, twice)]
+    with Exchange(pool.pool_file, fall_back=False) as exchange:
+        joined = exchange.merge(*sides, on="id").compute()
+    assert sorted(joined.id) == list(range(PARTITIONS))
+    if {*joined.value_x, *joined.value_y} != {2}:
+        raise WrongRows
+
+
+class Hang(Exception):
+    """The symptom of a known issue. Any other error fails its test."""
+
+
+@pytest.mark.xfail(
+    sys.version_info < (3, 12), raises=Hang, strict=True, reason="a known issue; see the README"
+)
+def test_a_sorted_frame_can_be_joined_with_a_repartition_of_itself(cluster, pool):
+    def give_up(*_):
+        raise Hang
+
+    # Dask remembers how it has divided a column, so no other test may sort these values.
+    rows = pd.DataFrame({"id": range(60), "rank": np.arange(60) * 7 % 61})
+    frame = dd.from_pandas(rows, 3).sort_values("rank")
+    with Exchange(pool.pool_file, fall_back=False) as exchange:
+        before = signal.signal(signal.SIGALRM, give_up)
+        signal.alarm(20)
+        try:
+            joined = exchange.merge(frame.repartition(npartitions=2), frame, on="id")
+        finally:
+            signal.alarm(0)
+            signal.signal(signal.SIGALRM, before)
+        assert sorted(joined.compute().id) == list(range(60))
