@@ -421,6 +421,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [tuning/](runs/tuning/) | What the performance model showed when each tuning number was taken out |
 | [history-check-after-the-fixes.md](runs/history-check-after-the-fixes.md) | A check of commit a66b351 by its history |
 | [history-check-of-216e394.md](runs/history-check-of-216e394.md) | A check of commit 216e394 by its history |
+| [history-check-of-2279c50.md](runs/history-check-of-2279c50.md) | A check of commit 2279c50 by its history |
 | [history-check-of-b976c56.md](runs/history-check-of-b976c56.md) | A check of commit b976c56 by its history |
 | [in-turn-with-5e5ad6e.md](runs/in-turn-with-5e5ad6e.md) | In turn with 5e5ad6e |
 | [main-job-final.md](runs/main-job-final.md) | The main job, final runs |
