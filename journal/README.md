@@ -376,6 +376,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [The checkers excused more than the promises do](bug-checks-that-excused-too-much.md)
 - [The commands believed a restored server](bug-commands-believed-a-restored-server.md)
 - [The date of a mark could end a group too early](bug-dated-marks-ended-groups.md)
+- [The latest Dask fixes broke three kinds of join](bug-dask-fixes-broke-three-joins.md)
 - [The list of surviving parcels named lost parcels](bug-surviving-list-named-lost-parcels.md)
 - [The pages of a dead sealer or freer stayed until the group ended](bug-dead-sealers-and-freers.md)
 - [The simulator took a client's word that it had poisoned a server](bug-poisoning-was-not-checked.md)

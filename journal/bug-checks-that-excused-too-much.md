@@ -15,7 +15,7 @@
 | Any earlier wipe of a server excused `PartlyLost`. | The wipe must have come after the job began. | `old-wipe-is-a-loss` |
 | Without the keep-alive, no read was judged, and any write could hit another holder's page. | Only a write that has outlived its session or its seat is excused, and only a read of the page that it hit last. | `wrong-page-without-the-keep-alive` |
 | Ten round trips after a broken session counted as the client's own pause. | Only four count if the node restarted, the client had no other fault, and its distance was known. | `distance-is-ignored`, script 1 |
-| Any fault of the server or of the watchers started the 9 s of a recovery again. | The fault stops the clock, until 1.5 s after its end. A seat that is already fenced gets only 5 s more. | `silence-ends-with-the-session`, script 0 |
+| Any fault of the server or of the watchers started the 9 s of a recovery again. | The fault stops the clock, until 1.5 s after its end. A seat that is already fenced gets only 5 s more. | `silence-ends-with-the-session`, seed 400 |
 | Every struck reclaimer added a second to every seat. | Only those count that have fenced the very seat. | `resting-reclaims-keep-their-places`, script 5 |
 | The pages of a paused or cut-off client were never due. | They are due as if it had died at its last renewal. | None, since a watcher cannot tell such a client from a dead one. |
 | A caller with gaps of over 0.25 s could not starve. | A caller with gaps of up to 2.5 s starves if it is refused again after the limit. | `seldom-caller-is-forgotten`, script 3 |

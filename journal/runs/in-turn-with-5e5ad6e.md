@@ -16,3 +16,18 @@ on a virtual machine with 32 cores of an AMD EPYC that ran nothing else. No run 
 | Returns through the ring, % | 100, 100, 100 | 100, 100, 100 |
 
 The ranges overlap in every row, so these runs show no cost. Transfers, joins, seals and a dry pool were not measured. Each [bug's file](../README.md#bugs) has its other costs.
+
+## Again, with a53a74c
+
+The same command ran in turn again, after the age marks and the write serials had been added. No run reported a violation.
+
+| | 5e5ad6e | a53a74c |
+|---|---|---|
+| Million pages a second | 25.5, 25.5, 25.5 | 25.5, 25.5, 25.5 |
+| Misses, % | 0.056, 0.060, 0.054 | 0.064, 0.062, 0.057 |
+| The p99, us | 2.7, 2.6, 2.6 | 2.4, 2.4, 2.3 |
+| Background cores | 5.29, 4.70, 4.45 | 6.35, 5.83, 5.23 |
+| The nodes' cores | 3.04, 2.14, 2.04 | 3.00, 2.60, 2.46 |
+| Returns through the ring, % | 100, 99.9, 100 | 99.7, 100, 100 |
+
+**The clients' background threads took about a fifth more CPU** in each pair, or about one core for the whole fleet. So did the nodes in two pairs of three. The misses were slightly higher in each pair.

@@ -31,3 +31,5 @@ The changes only add cases, stop Dask from giving up a restarted worker, and end
 
 No test used a paused worker or a fallback from a full pool.
 Objects of a class that the main script defines cannot be pickled for a shuffle, with either commit. Dask's default shuffle fails on them too, so that is not counted as a find.
+
+Three of these bugs [have since been fixed](../bug-dask-fixes-broke-three-joins.md).

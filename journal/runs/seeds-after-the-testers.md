@@ -9,6 +9,7 @@ A change to the protocol shifts each seed's schedule. So a failure is traced on 
 | b976c560 | Several | 37,624 | 4, which were all traced. Their fixes are in the journal. |
 | e55a8296 and the commits just before it | Mainly `parcels` and `hazards` | 29,000 | 7, which are below. |
 | a8bd70c4 | All, with their usual seeds | The usual | `leases` 74 and `groups` 1073, which are below. Also 23 of `restores`, whose script [demanded an earlier bug](../bug-distant-witness-passed-for-silent.md#two-more-ways). |
+| cf5878e5 | `parcels` and `operations` from 81000000 | 4,000 each | `parcels` 81000243 was a late WRITE of a name. 81000171 and 81002687 ended a group late, and were not traced. All three pass now. |
 | 99be44b8, with the fixes below | All, with their usual seeds | The usual | None |
 | 99be44b8 | `parcels` from 81000000, `hazards` from 82000000, `pools` from 83000000 and `operations` from 84000000 | 3,000, 1,000, 500 and 500 | `parcels` 81002401 |
 

@@ -428,28 +428,20 @@ def with_unknown_categories(keys, side):
     return frame.assign(key=frame.key.cat.as_unknown())
 
 
-@known_issue
 def test_a_join_of_columns_keeps_none_in_a_key_of_objects(exchanges):
     left = keyed(pd.Series(["a", None, "c"], dtype=object), "l", "columns")
     right = keyed(pd.Series(["a", "b", "c"], dtype="string"), "r", "columns")
     assert left.merge(right, how="left", on="key").key[1] is None
     joined = merge(exchanges["pool"], lazy(left), lazy(right), how="left", on="key").compute()
     (key,) = joined.key[joined.l == 1]
-    assert pd.isna(key)
-    if key is not None:
-        raise KnownIssue
+    assert key is None
 
 
-@known_issue
 def test_an_outer_join_of_categories_of_arrow_integers_takes_a_missing_key(exchanges):
     left = with_unknown_categories(pd.Series([*range(30), None], dtype="int64[pyarrow]"), "l")
     right = with_unknown_categories(pd.Series(range(10, 40), dtype="int64[pyarrow]"), "r")
     joined = merge(exchanges["pool"], left, right, how="outer", on="key")
-    try:
-        assert len(joined.compute()) == 41
-    except TypeError as error:
-        assert "dtype of categories must be the same" in str(error)
-        raise KnownIssue from error
+    assert len(joined.compute()) == 41
 
 
 @known_issue

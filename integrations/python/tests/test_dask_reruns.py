@@ -3,7 +3,6 @@
 import logging
 import os
 import signal
-import sys
 import time
 
 import dask
@@ -207,16 +206,9 @@ def test_a_change_in_place_on_one_side_of_a_join_does_not_reach_the_other(cluste
         raise WrongRows
 
 
-class Hang(Exception):
-    """The symptom of a known issue. Any other error fails its test."""
-
-
-@pytest.mark.xfail(
-    sys.version_info < (3, 12), raises=Hang, strict=True, reason="a known issue; see the README"
-)
 def test_a_sorted_frame_can_be_joined_with_a_repartition_of_itself(cluster, pool):
     def give_up(*_):
-        raise Hang
+        raise TimeoutError("the join hangs")
 
     # Dask remembers how it has divided a column, so no other test may sort these values.
     rows = pd.DataFrame({"id": range(60), "rank": np.arange(60) * 7 % 61})

@@ -45,7 +45,8 @@ class Pair:
             for values, dtype in zip(before, self.assumed, strict=True)
         )
         ours, theirs = _signed(ours, theirs), _signed(theirs, ours)
-        ours, theirs = _missing_as(ours, theirs), _missing_as(theirs, ours)
+        if all(isinstance(key, partitioning.Level) for key in self.keys):
+            ours, theirs = _missing_as(ours, theirs), _missing_as(theirs, ours)
         if self.are_blended:
             ours, theirs = _plain(ours, theirs), _plain(theirs, ours)
         # pandas keeps the order of equal categories only if they have one dtype too.
@@ -74,7 +75,8 @@ def is_unknown(dtype: Any) -> bool:
 def decoded(values: Any) -> Any:
     """Turns categories into plain values. Beside a missing one, integers become nullable."""
     categories = pd.Series(values.cat.categories, name=values.name)
-    if categories.dtype.kind in "iu" and values.hasnans:
+    is_nullable = isinstance(categories.dtype, pd.api.extensions.ExtensionDtype)
+    if categories.dtype.kind in "iu" and values.hasnans and not is_nullable:
         categories = categories.convert_dtypes()
     return categories.reindex(values.cat.codes)
 

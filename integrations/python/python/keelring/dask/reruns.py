@@ -36,6 +36,9 @@ def in_one_graph(steps: Iterable[tuple[Any, Callable[[Any], Any]]]) -> list[Any]
     """
     meta = pd.Series([], dtype="uint8")
     sides = [frame.map_partitions(step, meta=meta).clear_divisions() for frame, step in steps]
+    # Dask would otherwise divide a sorted side inside `concat`, under a lock its scheduler needs.
+    for side in sides:
+        side.optimize()
     stacked = dd.concat(sides, ignore_unknown_divisions=True).to_delayed()
     graph = dict(stacked[0].dask)
 

@@ -1,0 +1,14 @@
+# The latest Dask fixes broke three kinds of join
+
+**How it showed.** [An independent tester](runs/later-test-of-the-dask-fixes.md) of those fixes found three joins that had worked before, and needed no fault.
+
+| The join | The cause | The fix |
+|---|---|---|
+| A sorted frame with a `repartition` of itself hung for ever. | Inside `concat`, Dask computed the frame's divisions under a lock that a scheduler in the same process needs. | Each side is optimised first, so that Dask knows its divisions. |
+| `None` in a key column of objects became `NaN`. | Missing keys were converted in every join. | They are converted only in a join of two indexes. |
+| Unknown categories of pyarrow integers raised a `TypeError` if a key was missing. | Only the partition with that key became `Int64`. | Integers that are nullable already keep their dtype. |
+
+**The tests.** `test_a_sorted_frame_can_be_joined_with_a_repartition_of_itself`, `test_a_join_of_columns_keeps_none_in_a_key_of_objects` and `test_an_outer_join_of_categories_of_arrow_integers_takes_a_missing_key` failed before the fixes.
+The tester wrote the fixes, and nobody else has tried to break them.
+
+**The cost.** Each side's plan is optimised once more, which was not measured.
