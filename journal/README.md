@@ -267,7 +267,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A killed removal struck after the drain had been called off](bug-undrain-beside-a-hidden-removal.md)
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
 - [A late WRITE of a name hid a group](bug-late-name-hid-a-group.md)
-- [A limit that failed can beat a later one](bug-failed-limit-beats-a-later-one.md)
+- [A limit that failed could beat a later one](bug-failed-limit-beats-a-later-one.md)
 - [A list ended a live group](bug-list-ends-a-live-group.md)
 - [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
 - [A long queue at the node cost its last clients their leases](bug-slow-admission-evicts.md)

@@ -10,4 +10,4 @@
 
 **The cost.** In a pool of four, `keelring limit` fails while two servers are silent. The limit may be in force all the same.
 
-**What is still open.** [A limit that failed](bug-failed-limit-beats-a-later-one.md) can still beat a later one.
+[A limit that failed](bug-failed-limit-beats-a-later-one.md) needed a further fix.

@@ -10,6 +10,11 @@
 
 **The cost.** A script that drains the dead server of a pool of two must go on after that exit code.
 
-## What is still open
+## The exit code of `limit --unset`
 
-`keelring limit --unset` says that its change is not saved, but exits with 0. An acceptance script of Keelring's user lifts a limit while one of two servers is down, and demands that exit code. The library's call does give the error. The exception is one line in `crates/cli/src/limit.rs`.
+For a while, `keelring limit --unset` said that its change was not saved, but exited with 0. An acceptance script of Keelring's user lifts a limit while one of two servers is down, and expects that exit code.
+A script takes 0 for a confirmation, and the limit came back if the one server then lost its memory. So the command now exits with 1.
+
+No fix can give both. The change is in one server's memory only. The pool file and a warden's memory have it too, but both may be on that server's machine, and the other server may come back without either.
+
+`an_unset_on_one_server_is_not_confirmed_and_yet_outlasts_the_outage` in `changing.rs` has that script's steps and demands, except that it expects the error.

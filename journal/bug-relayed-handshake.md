@@ -61,9 +61,28 @@ Both ends must be on the node's machine, and belong to root or to the node's use
 
 **The test.** `a_tunnel_that_is_bound_to_the_loopback_device_is_found` in `owners.rs`.
 
-## What is still open
+## A relay cannot post verbs
 
-Both cases break the first promise of [SECURITY.md](../SECURITY.md), and have tests in [`relays.py`](../testing/known-issues/relays.py).
+**How it showed.** Independent testers of the handshake found two more ways in. A stranger in the place of the operator's relay passed a handshake on to a `--relayed` node, or into its tunnel.
+And a stranger between two of the operator's tunnels led a dead server's client to a new node without `--server`. That stranger got a session, and the node took the dead server's name, so it could not be added.
 
-- **A stranger in the place of a relay.** Whoever listens at an address that a client has for a server can pass the handshake on to that server's `--relayed` node, or into its tunnel. The node gets the same bytes as from the operator's relay. Only signed traffic would help, and RDMA cannot sign verbs.
-- **A stranger between two tunnels.** An independent tester put a stranger behind the operator's tunnel to a dead server, and in front of the tunnel to a new node without `--server`. The first hop and the last are then both the operator's, and the node cannot see those between. It takes the dead server's name, so `server add` is refused until it is restarted. It has no pages yet. Demanding `--server` would close this, but would stop set-ups that work today.
+**The cause.** After the handshake, the node trusted whoever had the connection. No check of addresses or owners can show every hop.
+
+**The fix.** The client's first message describes its own socket. A connection is **direct** if the client has dialled the node's own address, and the node's peer is that very socket. On loopback, both must also be in one network namespace of one machine.
+On any other connection, the node executes a request only with a signature. That is an HMAC of the request and its serial number, under a key that comes from the pool's key and both nonces.
+So a relay can pass the client's requests on, but can neither make one up, nor alter, repeat or skip one. RDMA cannot sign verbs, so an RDMA node refuses such a connection.
+
+A node that has no name now takes one from the first client that writes through a tunnel, and no longer from the first handshake. A misled client finds a blank or foreign region, and writes nothing.
+
+A relay is still on the path of the client's own traffic, against which [Keelring has no defence](../SECURITY.md#what-keelring-does-not-defend-against). It can alter replies, and the page bytes of a channel's WRITE, which go straight into the region.
+It can also lead an operator's `format` to a blank node that has no name. Giving that node `--server` prevents this.
+
+| Other option | Why it lost |
+|---|---|
+| Refuse relays, and demand `--server` behind a tunnel. | It would stop set-ups that work today. A stranger in front of a tunnel would still get in. |
+| Sign on every connection. | A direct connection has no hop for a stranger to hold. |
+
+**The tests.** In `impostors.rs`, they are `a_relay_can_neither_make_up_nor_alter_nor_repeat_a_request`, `a_relay_cannot_send_a_channels_write_to_another_place`, `only_the_clients_own_socket_is_spared_the_signatures` and `a_client_that_only_reads_gives_a_new_node_no_name`.
+The older tests there now let their client write once, so that it names the node. `a_client_behind_a_relay_gets_no_session` is among the tests for an RDMA device.
+
+**The cost.** The first message has eight more bytes. A request that passes a relay, a tunnel or NAT has 16 more, and costs each end one HMAC. A direct connection costs nothing more. RDMA no longer works through a relay or NAT, nor on loopback without `/proc`.

@@ -104,10 +104,5 @@ pub fn run(args: Args) -> Result<()> {
             .map(|(name, pages)| vec![name.into(), pages.map_or("unlimited".into(), pages_text)]);
         say(table(&["CLIENT", "LIMIT"], 1, rows));
     }
-    match saved {
-        // Scripts lift limits in an outage, and rely on the exit code that this has always had.
-        Err(error) if args.unset => eprintln!("warning: {error}"),
-        saved => saved?,
-    }
-    Ok(())
+    Ok(saved?)
 }

@@ -24,8 +24,8 @@ pub struct Args {
     #[arg(long, value_name = "N", required_unless_present = "listen")]
     server: Option<usize>,
     // This lets clients in through a relay or NAT. It is no gain in speed, and nothing was measured. It
-    // is off by default, because a stranger's relay looks just like the operator's. Turn it on only for
-    // a node that clients cannot dial directly. See journal/bug-relayed-handshake.md.
+    // is off by default, because a stranger's relay looks just like the operator's, and could then read and
+    // alter what passes. Turn it on only for a node that clients cannot dial directly. See journal/bug-relayed-handshake.md.
     /// Clients reach this node through a relay or NAT, so admit them whatever address they dialled
     #[arg(long, requires = "server")]
     relayed: bool,

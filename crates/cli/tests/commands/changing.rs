@@ -221,6 +221,28 @@ fn a_change_that_only_one_server_has_stored_is_not_confirmed() {
     succeeds(&file, "limit 56");
 }
 
+/// While one node of two is down, the default limit is unset, and a scheduler sets and unsets a limit
+/// for each of 300 jobs, which may be refused. When the node is back, the default stays unset.
+#[test]
+fn an_unset_on_one_server_is_not_confirmed_and_yet_outlasts_the_outage() {
+    let mut cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    let _warden = start(command(&file, "warden"));
+    succeeds(&file, "limit 10");
+    cluster.kill(1);
+    fails(&file, "limit --unset", NOT_SAVED);
+    for job in 0..300 {
+        for change in ["1GiB", "--unset"] {
+            command(&file, &format!("limit {change} --client job-{job}")).output().unwrap();
+        }
+    }
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.restart(1).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    connect(&file, "greedy").grab_exact(100, Duration::from_secs(2), &mut Vec::new()).unwrap();
+    assert!(json(&file, "limit")["default"].is_null());
+}
+
 #[test]
 fn evict_does_not_say_that_the_pages_of_a_silent_server_are_back() {
     let mut cluster = cluster(&spec(3));

@@ -8,6 +8,7 @@ use keelring_verbs::handshake::{Mark, Proof};
 use keelring_verbs::{Key, Keyring, KeyringId};
 
 use crate::admission::naming::Recognition;
+use crate::region::Region;
 
 /// What one connection was admitted on.
 pub struct Credential {
@@ -35,6 +36,11 @@ impl Credential {
     pub fn is_revoked(&self) -> bool {
         let proved = self.proved.latest().0.clone();
         !self.accepted.keys().iter().any(|key| *key == proved) || self.recognition.is_withdrawn()
+    }
+
+    /// The connection must ask this before each change to the region, and must end if it may not.
+    pub(crate) fn may_write(&self, region: &Region) -> bool {
+        self.recognition.may_write(region)
     }
 }
 

@@ -17,7 +17,9 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use keelring_verbs::handshake::{self, Hello, Opening, Proof, Purpose, Verdict};
+use keelring_verbs::handshake::{
+    self, ClientSocket, Hello, Opening, Proof, Purpose, Signer, Verdict,
+};
 use keelring_verbs::{Keyring, NodeReport, SILENCE_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -30,7 +32,7 @@ use tokio::task::{AbortHandle, spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
 use crate::admission::credentials::Credentials;
-use crate::admission::naming::{Arrival, Naming, Recognition};
+use crate::admission::naming::{Arrival, Naming, Recognition, is_same};
 use crate::admission::owners::Owners;
 use crate::admission::pending::{HandshakeTable, Network};
 use crate::admission::reserve::Reserve;
@@ -75,6 +77,8 @@ struct Proven {
     stream: TcpStream,
     peer: SocketAddr,
     arrival: Arrival,
+    /// Whether the peer is the client's own socket, and that has dialled the node's own address.
+    is_direct: bool,
     proof: Proof,
     ticket: Rc<()>,
 }
@@ -87,6 +91,9 @@ pub struct Admitted {
     pub hello: Hello,
     /// The client's connection must keep this credential, and must end when the credential is revoked.
     pub credential: Credential,
+    /// This is there unless the connection is direct. Its peer may then be a stranger who has passed
+    /// the handshake on, so no request may be executed without the client's signature.
+    pub signer: Option<Signer>,
 }
 
 impl Listener {
@@ -109,6 +116,7 @@ impl Listener {
         };
         let (address, listener) = retry_while(io::ErrorKind::AddrInUse, listen)
             .map_err(|error| Error::Listen(address, error))?;
+        ClientSocket::prepare();
         let limit = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })
             .map_err(io::Error::from)?;
@@ -160,7 +168,7 @@ impl Listener {
     /// Answers the client here, unless it is to get a session or a channel. An answer fits the empty
     /// send buffer, so its reader cannot hold up the next client.
     async fn examine(&mut self, proven: Proven, region: &Region) -> Option<(Admitted, Rc<()>)> {
-        let Proven { mut stream, peer, arrival, proof, ticket } = proven;
+        let Proven { mut stream, peer, arrival, is_direct, proof, ticket } = proven;
         if !self.keyring.keys().iter().any(|key| *key == proof.key) {
             log::warn!("refused {peer}: its key was retired during the handshake");
             return None;
@@ -180,7 +188,8 @@ impl Listener {
         self.handshakes.known.borrow_mut().insert(peer.ip().into());
         let credential = self.credentials.record(&proof, peer.ip(), recognition);
         if purpose != Purpose::Report {
-            return Some((Admitted { stream, hello: proof.hello, credential }, ticket));
+            let signer = (!is_direct).then_some(proof.signer);
+            return Some((Admitted { stream, hello: proof.hello, credential, signer }, ticket));
         }
         drop(credential);
         _ = stream.write_all(&self.report(&proof, region).encode()).await;
@@ -423,11 +432,11 @@ impl Handshakes {
             arrival.began_with_ours = arrival.is_ours
                 && self.naming.borrow().is_nameless()
                 && self.owners.has_accepted(dialled, client);
-            io::Result::Ok((arrival, proof))
+            io::Result::Ok((arrival, is_same(dialled, local) && client.is_at(peer), proof))
         };
         match proof.await {
-            Ok((arrival, proof)) => {
-                _ = self.proven.send(Proven { stream, peer, arrival, proof, ticket })
+            Ok((arrival, is_direct, proof)) => {
+                _ = self.proven.send(Proven { stream, peer, arrival, is_direct, proof, ticket })
             }
             // A client that dials twice over a slow link hangs up on the loser.
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
@@ -492,7 +501,7 @@ mod tests {
             let address = listener.local_addr().unwrap();
             let dialer = Dialer::new(tap.local_addr().unwrap().to_string(), key.clone());
             spawn_local(async move { while dialer.report().await.is_err() {} });
-            let mut message = [0; 159];
+            let mut message = [0; 167];
             tap.accept().await.unwrap().0.read_exact(&mut message).await.unwrap();
 
             let (handshakes, _proven) =

@@ -11,17 +11,19 @@
 //! still list the dead address, so a number comes with the machine that the client means. And a host
 //! name may have an address on which the node does not listen.
 //!
-//! A node on loopback that was told no number may be behind a tunnel that it knows nothing of. It
-//! takes its name from its first client, and keeps that in its region's label. A stranger can pass a
-//! handshake into that tunnel, so the kernel must show that no stranger was the first hop. A client that reaches
-//! the node directly corrects the name, which ends the connections that rested on the wrong one. But
+//! A node on loopback that was told no number may be behind a tunnel that it knows nothing of. A stranger
+//! can pass a handshake into that tunnel, so the kernel must show that no stranger was the first hop.
+//! The hops between are hidden, but only the client can sign a request, and it reads the region before
+//! it writes there. So the node takes its name from the first client that *writes*, and keeps that in
+//! its region's label. A client that reaches the node directly sets or corrects the name, which ends the connections that rested on the wrong one. But
 //! once the region is in use through a tunnel, a direct client that gives another number is refused.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use keelring_verbs::handshake::ServerName;
 
+use crate::region::Region;
 use crate::region::name::Learned;
 
 /// A server's number and its [`machine`](ServerName::machine).
@@ -47,7 +49,7 @@ pub struct ServerNumber {
 
 impl ServerNumber {
     /// No number yet. If `is_relayed`, the node will answer to its number whatever address a client
-    /// has dialled, so whoever answers at such an address can get a session.
+    /// has dialled.
     pub fn new(is_relayed: bool) -> Self {
         Self { is_relayed, ..Self::default() }
     }
@@ -75,6 +77,8 @@ pub(crate) enum Recognition {
     Address,
     Number(Weak<Place>),
     Learned(Weak<Learned>),
+    /// The node had no name. The cell gets its first one, which may be this.
+    Candidate(ServerName, Weak<OnceLock<ServerName>>),
 }
 
 impl Recognition {
@@ -83,7 +87,21 @@ impl Recognition {
             Self::Address => false,
             Self::Number(number) => number.strong_count() == 0,
             Self::Learned(name) => name.strong_count() == 0,
+            Self::Candidate(name, first) => {
+                first.upgrade().is_none_or(|it| it.get().is_some_and(|it| !is_like(*name, *it)))
+            }
         }
+    }
+
+    /// Says whether the client may write. The first candidate that asks gives the node its name.
+    pub(crate) fn may_write(&self, region: &Region) -> bool {
+        let Self::Candidate(name, first) = self else { return true };
+        let Some(first) = first.upgrade() else { return false };
+        first.get_or_init(|| {
+            region.set_server_name(Learned { name: *name, is_direct: false });
+            *name
+        });
+        !self.is_withdrawn()
     }
 }
 
@@ -92,11 +110,14 @@ pub(crate) struct Naming {
     number: ServerNumber,
     may_learn: bool,
     learned: Option<Arc<Learned>>,
+    /// The first name, which a worker may set. The cell is replaced when the name is corrected.
+    first: Arc<OnceLock<ServerName>>,
 }
 
 impl Naming {
     pub(crate) fn new(listen: SocketAddr, number: ServerNumber) -> Self {
-        Self { number, may_learn: listen.ip().to_canonical().is_loopback(), learned: None }
+        let may_learn = listen.ip().to_canonical().is_loopback();
+        Self { number, may_learn, learned: None, first: Arc::default() }
     }
 
     /// Whether the next client may give the node its name.
@@ -106,7 +127,7 @@ impl Naming {
 
     /// Takes up the name that an earlier node on the same region has learned.
     pub(crate) fn recall(&mut self, name: Option<Learned>) {
-        if self.may_learn && self.learned.is_none() {
+        if self.may_learn && self.learned.is_none() && Arc::weak_count(&self.first) == 0 {
             self.learned = name.map(Arc::new);
         }
     }
@@ -119,6 +140,15 @@ impl Naming {
         is_blank: impl FnOnce() -> bool,
     ) -> Option<Learned> {
         let is_direct = is_same(name.address, arrival.local);
+        if self.may_learn && self.learned.is_none() {
+            let is_first = is_direct && self.first.set(name).is_ok();
+            let is_direct = is_first && Arc::weak_count(&self.first) == 0;
+            let learned = Learned { name: *self.first.get()?, is_direct };
+            self.learned = Some(Arc::new(learned));
+            if is_first {
+                return Some(learned);
+            }
+        }
         // From now on a client relies on the name, as if that had come through a tunnel.
         if let Some(Recognition::Learned(_)) = self.recognise(name, arrival)
             && let Some(learned) = self.learned.as_mut().filter(|it| it.is_direct)
@@ -126,17 +156,14 @@ impl Naming {
             *learned = Arc::new(Learned { is_direct: false, ..**learned });
             return Some(**learned);
         }
-        let is_news = self.may_learn
-            && match &self.learned {
-                None => is_direct || self.may_guess(name, arrival) && arrival.began_with_ours,
-                Some(learned) => {
-                    is_direct
-                        && name.number.is_some()
-                        && !place_of(learned.name).is_some_and(|place| means(name, place))
-                        && (!self.contradicts_tunnel(name) || is_blank())
-                }
-            };
-        is_news.then(|| **self.learned.insert(Arc::new(Learned { name, is_direct })))
+        let is_news = is_direct
+            && name.number.is_some()
+            && !place_of(self.learned.as_ref()?.name).is_some_and(|place| means(name, place))
+            && (!self.contradicts_tunnel(name) || is_blank());
+        is_news.then(|| {
+            self.first = Arc::new(name.into());
+            **self.learned.insert(Arc::new(Learned { name, is_direct }))
+        })
     }
 
     /// Whether the node's only number has come through a tunnel, and this name has another.
@@ -166,12 +193,19 @@ impl Naming {
         if let Some(number) = self.number.get() {
             return means(name, *number).then(|| Recognition::Number(Arc::downgrade(&number)));
         }
-        // A server that is removed and added again may get another number at the same address.
-        let learned = self.learned.as_ref()?;
-        let is_ours = place_of(learned.name).is_some_and(|place| means(name, place))
-            || is_same(name.address, learned.name.address);
-        is_ours.then(|| Recognition::Learned(Arc::downgrade(learned)))
+        let Some(learned) = &self.learned else {
+            let may_name =
+                self.may_learn && self.may_guess(name, arrival) && arrival.began_with_ours;
+            return may_name.then(|| Recognition::Candidate(name, Arc::downgrade(&self.first)));
+        };
+        is_like(name, learned.name).then(|| Recognition::Learned(Arc::downgrade(learned)))
     }
+}
+
+/// A server that is removed and added again may get another number at the same address.
+fn is_like(name: ServerName, learned: ServerName) -> bool {
+    place_of(learned).is_some_and(|place| means(name, place))
+        || is_same(name.address, learned.address)
 }
 
 fn place_of(name: ServerName) -> Option<Place> {
@@ -193,7 +227,7 @@ fn is_tunnel(dialled: SocketAddr, Arrival { local, is_ours, .. }: Arrival) -> bo
         && (dialled.port() != local.port() || ip.is_ipv4() == ours.is_ipv4())
 }
 
-fn is_same(one: SocketAddr, other: SocketAddr) -> bool {
+pub(super) fn is_same(one: SocketAddr, other: SocketAddr) -> bool {
     (one.ip().to_canonical(), one.port()) == (other.ip().to_canonical(), other.port())
 }
 
@@ -234,7 +268,7 @@ mod tests {
         {
             let name = ServerName { number: Some(1), machine: 0, address: at.parse().unwrap() };
             assert_eq!(naming.may_recognise(name, local), is_tunnel);
-            assert_eq!(naming.learn(name, local, || true).is_some(), is_tunnel);
+            assert!(naming.learn(name, local, || true).is_none());
             assert_eq!(naming.recognise(name, local).is_some(), is_tunnel);
         }
     }

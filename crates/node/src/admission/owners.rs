@@ -168,8 +168,8 @@ mod tests {
         let (_accepted, peer) = listener.accept().unwrap();
         let (port, inode) = (peer.port(), rustix::fs::fstat(&stream).unwrap().st_ino as u32);
         for owners in [Owners::new(local), Owners(None)] {
-            assert!(owners.has_accepted(local, ClientSocket { port, inode }));
-            assert!(!owners.has_accepted(local, ClientSocket { port, inode: inode + 1 }));
+            assert!(owners.has_accepted(local, ClientSocket { port, inode, host: 0 }));
+            assert!(!owners.has_accepted(local, ClientSocket { port, inode: inode + 1, host: 0 }));
             assert!(!owners.has_accepted(local, ClientSocket::default()));
         }
     }

@@ -173,9 +173,14 @@ impl RdmaAcceptor {
     }
 
     /// Serves one session, from its server hello to its end.
-    async fn attend(self: Rc<Self>, Admitted { mut stream, hello, credential }: Admitted) {
+    async fn attend(self: Rc<Self>, client: Admitted) {
+        let Admitted { mut stream, hello, credential, signer } = client;
         if hello.purpose != Purpose::Rdma {
             _ = handshake::answer(&mut stream, Verdict::WrongTransport).await;
+            return;
+        }
+        if signer.is_some() {
+            _ = handshake::answer(&mut stream, Verdict::NotDirect).await;
             return;
         }
         let token = KeepAliveToken(now());

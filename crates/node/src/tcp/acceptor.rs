@@ -98,7 +98,7 @@ impl Acceptor {
 
     /// An answer always fits the empty send buffer, so no client can hold up the next one here.
     async fn admit(&mut self, client: Admitted) -> io::Result<()> {
-        let Admitted { mut stream, hello, credential } = client;
+        let Admitted { mut stream, hello, credential, signer } = client;
         let token = KeepAliveToken(now());
         let session = match hello.purpose {
             Purpose::TcpControl => self.begin(hello, token),
@@ -112,15 +112,17 @@ impl Acceptor {
             return handshake::answer(&mut stream, Verdict::Stale).await;
         };
         let server_hello = crate::region::with_clocks(self.server_hello, self.started);
-        handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
+        let welcome = if signer.is_some() { Verdict::WelcomeSigned } else { Verdict::Welcome };
+        handshake::answer(&mut stream, welcome(server_hello, token)).await?;
         let socket = stream.into_std()?;
-        let channel = |socket, session, credential| {
-            Box::new(ChannelSocket::new(socket, session, credential, self.channel_count.clone()))
+        let channel = |socket, session, credential, signer| {
+            let counted = self.channel_count.clone();
+            Box::new(ChannelSocket::new(socket, session, credential, signer, counted))
         };
         let (kind, peer): (_, Box<dyn Peer>) = match hello.purpose {
-            Purpose::TcpSmallChannel => (1, channel(socket, session, credential)),
-            Purpose::TcpBulkChannel => (2, channel(socket, session, credential)),
-            _ => (0, Box::new(SessionSocket::new(socket, session, credential))),
+            Purpose::TcpSmallChannel => (1, channel(socket, session, credential, signer)),
+            Purpose::TcpBulkChannel => (2, channel(socket, session, credential, signer)),
+            _ => (0, Box::new(SessionSocket::new(socket, session, credential, signer))),
         };
         self.admitted[kind] += 1;
         let each = self.workers_each();

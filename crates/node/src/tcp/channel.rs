@@ -9,6 +9,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use keelring_verbs::channel::Direction;
+use keelring_verbs::handshake::Signer;
 use keelring_verbs::keep_alive::now;
 use keelring_verbs::tcp::WireFault;
 use keelring_verbs::tcp::channel_wire::{self, ChannelHead, ChannelId, HEAD_LEN_MIN, REPLY_LEN};
@@ -39,6 +40,9 @@ pub(crate) struct ChannelSocket {
     socket: TcpStream,
     session: Arc<AdmittedSession>,
     credential: Credential,
+    signer: Option<Signer>,
+    /// The signature in front of `head`, if there is a signer.
+    signature: Vec<u8>,
     phase: Phase,
     /// The memory that the current phase fills or sends.
     vectors: IoVectors,
@@ -57,6 +61,7 @@ impl ChannelSocket {
         socket: TcpStream,
         session: Arc<AdmittedSession>,
         credential: Credential,
+        signer: Option<Signer>,
         counted: Arc<()>,
     ) -> Self {
         let (vectors, head, reply) = Default::default();
@@ -65,6 +70,8 @@ impl ChannelSocket {
             socket,
             session,
             credential,
+            signature: vec![0; if signer.is_some() { Signer::LEN } else { 0 }],
+            signer,
             phase,
             vectors,
             head,
@@ -82,6 +89,9 @@ impl ChannelSocket {
         self.phase = Phase::ChannelHead;
         self.head.resize(HEAD_LEN_MIN, 0);
         self.vectors.clear();
+        if self.signer.is_some() {
+            self.vectors.push(self.signature.as_mut_ptr(), Signer::LEN);
+        }
         self.vectors.push(self.head.as_mut_ptr(), HEAD_LEN_MIN);
     }
 
@@ -103,7 +113,7 @@ impl ChannelSocket {
     }
 
     fn receive_head(&mut self, machine: &EmulatedServer) -> Result<bool, Close> {
-        // SAFETY: the vectors point into `head`.
+        // SAFETY: the vectors point into `signature` and `head`.
         unsafe { self.vectors.receive(self.socket.as_fd()) }?;
         if !self.vectors.is_done() {
             return Ok(false);
@@ -116,6 +126,9 @@ impl ChannelSocket {
             self.vectors.push(self.head[had..].as_mut_ptr(), len - had);
             return Ok(true);
         }
+        if self.signer.as_mut().is_some_and(|it| !it.accepts(&self.signature, &self.head)) {
+            return Err(WireFault::Forged.into());
+        }
         let head = ChannelHead::parse(&self.head, machine.region.len())?;
         let Some(direction) = head.direction else {
             self.session.revoke(head.channel);
@@ -125,7 +138,10 @@ impl ChannelSocket {
         (self.id, self.len, self.due) = (head.channel, head.len, machine.nic.due(now(), 0));
         match direction {
             Direction::Read => self.begin_read(machine),
-            Direction::Write => self.begin_write(machine),
+            Direction::Write if self.credential.may_write(&machine.region) => {
+                self.begin_write(machine);
+            }
+            Direction::Write => return Err(WireFault::Dead.into()),
         }
         Ok(true)
     }

@@ -6,6 +6,7 @@ use std::net::TcpStream;
 use std::sync::Arc;
 
 use keelring_verbs::KeepAliveToken;
+use keelring_verbs::handshake::Signer;
 use keelring_verbs::keep_alive::now;
 use keelring_verbs::tcp::WireFault;
 use keelring_verbs::tcp::wire::{self, ReplyHeader, Request};
@@ -29,6 +30,7 @@ pub(crate) struct SessionSocket {
     socket: TcpStream,
     session: Arc<AdmittedSession>,
     credential: Credential,
+    signer: Option<Signer>,
     /// The whole requests that are waiting, then the start of the next.
     inbound: SocketBuffer,
     /// When each waiting request is due.
@@ -43,18 +45,25 @@ impl SessionSocket {
         socket: TcpStream,
         session: Arc<AdmittedSession>,
         credential: Credential,
+        signer: Option<Signer>,
     ) -> Self {
         let (inbound, waiting, outbound) = Default::default();
         Self {
             socket,
             session,
             credential,
+            signer,
             inbound,
             waiting,
             waiting_len: 0,
             outbound,
             executed: 0,
         }
+    }
+
+    /// How many bytes come in front of each request.
+    fn signature_len(&self) -> usize {
+        if self.signer.is_some() { Signer::LEN } else { 0 }
     }
 }
 
@@ -81,12 +90,17 @@ impl Peer for SessionSocket {
         let Some(len) = transferred(self.socket.read(scratch))? else { return Ok(()) };
         self.inbound.append().extend_from_slice(&scratch[..len]);
         let arrival = now();
-        while let Some(request) =
-            Request::parse(&self.inbound.pending()[self.waiting_len..], machine.region.len())?
+        while let Some((signature, bytes)) =
+            self.inbound.pending()[self.waiting_len..].split_at_checked(self.signature_len())
+            && let Some(request) = Request::parse(bytes, machine.region.len())?
         {
+            let bytes = &bytes[..request.wire_len()];
+            if self.signer.as_mut().is_some_and(|signer| !signer.accepts(signature, bytes)) {
+                return Err(WireFault::Forged.into());
+            }
             self.session.session_deadline.ack(request.ack, arrival);
             self.waiting.push_back(machine.nic.due(arrival, request.atomics));
-            self.waiting_len += request.wire_len();
+            self.waiting_len += signature.len() + bytes.len();
         }
         Ok(())
     }
@@ -101,8 +115,13 @@ impl Peer for SessionSocket {
         while self.outbound.pending().len() < TURN_BYTES
             && self.waiting.front().is_some_and(|due| *due <= time)
         {
-            let request = Request::parse(self.inbound.pending(), machine.region.len())?
-                .expect("a waiting request is whole");
+            let bytes = &self.inbound.pending()[self.signature_len()..];
+            let request =
+                Request::parse(bytes, machine.region.len())?.expect("a waiting request is whole");
+            let writes = request.atomics > 0 || !request.payload.is_empty();
+            if writes && !self.credential.may_write(&machine.region) {
+                return Err(WireFault::Dead.into());
+            }
             if let Some(channel) = request.revoke {
                 self.session.revoke(channel);
             }
@@ -120,7 +139,7 @@ impl Peer for SessionSocket {
                 execute(&request, reads, &machine.region, replies);
             };
             machine.barrier.pass(worker, &self.session, reply).ok_or(WireFault::Dead)?;
-            let len = request.wire_len();
+            let len = self.signature_len() + request.wire_len();
             self.inbound.consume(len);
             self.waiting_len -= len;
             self.waiting.pop_front();

@@ -16,10 +16,11 @@ use keelring_conformance::channels::{open, transfer};
 use keelring_conformance::{Fixture, KEY, REGION_LEN, connect, load, run, work_list_of};
 use keelring_node::{Config, Node};
 use keelring_verbs::channel::{Class, Direction};
+use keelring_verbs::handshake::{Hello, Purpose, ServerName, SessionId, introduce};
 use keelring_verbs::ibverbs::RdmaFabric;
 use keelring_verbs::memory::DeclaredRange;
 use keelring_verbs::tcp::TcpFabric;
-use keelring_verbs::{ConnectError, Fabric, Key, RdmaDevice};
+use keelring_verbs::{ConnectError, Fabric, Key, RdmaDevice, SILENCE_MAX};
 use tempfile::TempDir;
 
 struct RdmaFixture {
@@ -87,6 +88,23 @@ fn an_unsuitable_client_is_told_the_remedy() {
             other => panic!("expected {remedy:?}, got {other:?}"),
         }
     }
+}
+
+/// A stranger's relay could otherwise name a queue pair of its own.
+#[test]
+fn a_client_behind_a_relay_gets_no_session() {
+    let node = RdmaFixture::start(true);
+    let address = node.config.listen;
+    let session = SessionId { fabric: 1, attempt: 1 };
+    let server = ServerName { number: None, machine: 0, address };
+    let outcome = run(async {
+        let mut relay = tokio::net::TcpStream::connect(address).await.unwrap();
+        let (keyring, hello) = (KEY.into(), Hello { purpose: Purpose::Rdma, session, server });
+        tokio::time::timeout(20 * SILENCE_MAX, introduce(&mut relay, &keyring, hello))
+            .await
+            .unwrap()
+    });
+    assert!(outcome.unwrap_err().to_string().contains("without a relay"));
 }
 
 /// Registered memory is moved in place once it is pinned. Before that it goes through the bounce

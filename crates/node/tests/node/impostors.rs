@@ -4,14 +4,20 @@
 
 use std::net::SocketAddr;
 use std::os::unix::fs::fchown;
+use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join;
+use futures_util::future::{Either, join, select};
 use hmac::{Hmac, Mac};
-use keelring_conformance::{Fixture, KEY, load, run, store};
-use keelring_verbs::handshake::{Purpose, ServerName};
-use keelring_verbs::tcp::TcpFabric;
-use keelring_verbs::{ConnectError, Dialer, Fabric, Key, Keyring, Keys, random};
+use keelring_conformance::{Fixture, KEY, channels, load, run, store, work_list_of};
+use keelring_node::ServerNumber;
+use keelring_verbs::channel::Class;
+use keelring_verbs::handshake::{self, Hello, Purpose, ServerName, Signer};
+use keelring_verbs::tcp::{TcpFabric, wire};
+use keelring_verbs::{
+    ConnectError, Dialer, Fabric, KeepAliveToken, Key, Keyring, Keys, Session, random,
+};
 use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
@@ -23,7 +29,7 @@ use crate::TcpFixture;
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The lengths of a handshake's four messages.
-const LENS: [usize; 4] = [159, 66, 96, 64];
+const LENS: [usize; 4] = [167, 66, 96, 64];
 
 async fn receive(stream: &mut TcpStream, len: usize) -> Option<Vec<u8>> {
     let mut bytes = vec![0; len];
@@ -67,34 +73,67 @@ async fn relay(
 }
 
 /// The same with a user for each end. Two users stand for a relay that leads into another's tunnel.
+/// The client then posts an atomic that adds nothing, which gives a new node its name.
 async fn relay_by(
     number: usize,
     machine: u32,
-    [first_user, user]: [Option<u32>; 2],
+    users: [Option<u32>; 2],
     node: SocketAddr,
 ) -> Option<TcpStream> {
-    let address = (std::net::Ipv4Addr::new(127, 1, fastrand::u8(..), fastrand::u8(1..255)), 0);
-    let listener = TcpListener::bind(address).await.unwrap();
-    let fabric = TcpFabric::new(listener.local_addr().unwrap().to_string(), KEY).for_server(number);
-    let fabric = fabric.on_machine(machine);
-    let relay = async {
-        // A client hangs up on a node that has only just started, and dials again.
-        loop {
-            let mut client = timeout(TIMEOUT, listener.accept()).await.unwrap().unwrap().0;
-            let mut node = TcpStream::connect(node).await.unwrap();
-            fchown(&client, first_user, None).unwrap();
-            fchown(&node, user, None).unwrap();
-            let messages = pass_on(&mut client, &mut node).await;
-            if messages.len() != 2 {
-                return is_welcome(&messages).then_some(node);
-            }
+    let mut relay = Relay::open(number, machine, users, node).await?;
+    let session = relay.session.clone();
+    relay.carry(session.post(work_list_of(|work| work.faa(0, 0)))).await.unwrap().unwrap();
+    Some(relay.node)
+}
+
+/// A relay that has passed a handshake on, and the session that the client has got through it.
+struct Relay {
+    listener: TcpListener,
+    client: TcpStream,
+    node: TcpStream,
+    session: Rc<dyn Session>,
+}
+
+impl Relay {
+    /// Passes all bytes on while the client does its work. Gives `None` if a connection ends first.
+    async fn carry<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        let carry = pin!(copy_bidirectional(&mut self.client, &mut self.node));
+        match timeout(TIMEOUT, select(pin!(work), carry)).await.unwrap() {
+            Either::Left((outcome, _)) => Some(outcome),
+            Either::Right(_) => None,
         }
-    };
-    let (outcome, session) = join(fabric.connect(), relay).await;
-    if let Err(ConnectError::Unsuitable(why)) = outcome {
-        assert!(why.contains("--server N"), "{why}");
     }
-    session
+
+    async fn open(
+        number: usize,
+        machine: u32,
+        [first_user, user]: [Option<u32>; 2],
+        node: SocketAddr,
+    ) -> Option<Relay> {
+        let address = (std::net::Ipv4Addr::new(127, 1, fastrand::u8(..), fastrand::u8(1..255)), 0);
+        let listener = TcpListener::bind(address).await.unwrap();
+        let fabric =
+            TcpFabric::new(listener.local_addr().unwrap().to_string(), KEY).for_server(number);
+        let fabric = fabric.on_machine(machine);
+        let relay = async {
+            // A client hangs up on a node that has only just started, and dials again.
+            loop {
+                let mut client = timeout(TIMEOUT, listener.accept()).await.unwrap().unwrap().0;
+                let mut node = TcpStream::connect(node).await.unwrap();
+                fchown(&client, first_user, None).unwrap();
+                fchown(&node, user, None).unwrap();
+                let messages = pass_on(&mut client, &mut node).await;
+                if messages.len() != 2 {
+                    return is_welcome(&messages).then_some((client, node));
+                }
+            }
+        };
+        let (outcome, ends) = join(fabric.connect(), relay).await;
+        if let Err(ConnectError::Unsuitable(why)) = &outcome {
+            assert!(why.contains("--server N"), "{why}");
+        }
+        ends.map(|(client, node)| Relay { listener, client, node, session: outcome.unwrap() })
+    }
 }
 
 async fn persistently<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
@@ -156,6 +195,114 @@ fn a_stranger_in_front_of_our_own_tunnel_gets_no_session_and_names_no_node() {
     let fixture = TcpFixture::start(false);
     assert!(run(relay_by(1, 0, [Some(12_345), None], fixture.config.listen)).is_none());
     assert!(run(relay_as(0, fixture.config.listen)).is_some());
+}
+
+/// Makes the node's end of a relay send these bytes, and waits until the node has hung up.
+async fn assert_refused(node: &mut TcpStream, bytes: &[u8]) {
+    // A node that expects a signature in front would otherwise wait for more.
+    node.write_all(&[bytes, &[0; Signer::LEN]].concat()).await.unwrap();
+    assert_ends(node).await;
+}
+
+async fn first_word(fixture: &TcpFixture) -> u64 {
+    let fabric = TcpFabric::new(fixture.config.listen.to_string(), KEY).for_server(0);
+    load(&*persistently(async || fabric.connect().await.ok()).await, 0).await.unwrap()
+}
+
+/// The node cannot tell any of these relays from the operator's.
+#[test]
+fn a_relay_can_neither_make_up_nor_alter_nor_repeat_a_request() {
+    let relayed = TcpFixture::with(|config| {
+        config.keep_alive = false;
+        config.number = ServerNumber::new(true);
+        config.number.set(Some(0));
+    });
+    let work = || work_list_of(|work| work.faa(0, 1));
+    let own = wire::request_head(&work(), KeepAliveToken(0)).unwrap();
+    for fixture in [relayed, TcpFixture::start(false)] {
+        run(async {
+            let open = async || Relay::open(0, 0, [None; 2], fixture.config.listen).await.unwrap();
+            let overhear = async |relay: &mut Relay| {
+                drop(relay.session.post(work()));
+                receive(&mut relay.client, Signer::LEN + own.len()).await.unwrap()
+            };
+            let mut relay = open().await;
+            _ = relay.node.write_all(&own).await;
+            _ = relay.node.shutdown().await;
+            assert_ends(&mut relay.node).await;
+            assert_eq!(first_word(&fixture).await, 0, "the relay has posted a verb");
+
+            let mut relay = open().await;
+            let heard = overhear(&mut relay).await;
+            assert_refused(&mut open().await.node, &heard).await;
+            assert_refused(&mut relay.node, &[&heard[..heard.len() - 1], &[9]].concat()).await;
+            assert_eq!(first_word(&fixture).await, 0);
+
+            let mut relay = open().await;
+            let heard = overhear(&mut relay).await;
+            relay.node.write_all(&heard).await.unwrap();
+            receive(&mut relay.node, wire::HEADER_LEN + 8).await.unwrap();
+            assert_refused(&mut relay.node, &heard).await;
+            assert_eq!(first_word(&fixture).await, 1);
+        });
+    }
+}
+
+#[test]
+fn a_relay_cannot_send_a_channels_write_to_another_place() {
+    let fixture = TcpFixture::start(false);
+    run(async {
+        let relay = Relay::open(0, 0, [None; 2], fixture.config.listen).await.unwrap();
+        let channel = channels::open(&*relay.session, Class::Small);
+        let stranger = async {
+            let mut client = timeout(TIMEOUT, relay.listener.accept()).await.unwrap().unwrap().0;
+            let mut node = TcpStream::connect(fixture.config.listen).await.unwrap();
+            assert!(is_welcome(&pass_on(&mut client, &mut node).await));
+            let mut request = [0; 256];
+            let len = timeout(TIMEOUT, client.read(&mut request)).await.unwrap().unwrap();
+            // The request ends with the address, the length and the bytes.
+            request[len - 24..len - 16].fill(0);
+            node.write_all(&request[..len]).await.unwrap();
+            assert_eq!(receive(&mut node, 8).await, None, "the node has taken the request");
+        };
+        assert!(join(channels::put(channel, 4096, 7), stranger).await.0.is_err());
+        assert_eq!(first_word(&fixture).await, 0);
+    });
+}
+
+/// On another machine or in a container, a stranger can listen at the very address that the node has.
+#[test]
+fn only_the_clients_own_socket_is_spared_the_signatures() {
+    let fixture = TcpFixture::start(false);
+    let address = fixture.config.listen;
+    run(async {
+        let dialer = Dialer::new(address.to_string(), KEY);
+        let direct = dialer.dial(Purpose::TcpControl, dialer.next_session()).await.unwrap();
+        assert!(direct.signer.is_none());
+        let server = ServerName { number: None, machine: 0, address };
+        let hello = Hello { purpose: Purpose::TcpControl, session: dialer.next_session(), server };
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        assert!(handshake::introduce(&mut stream, &KEY.into(), hello).await.unwrap().2.is_some());
+    });
+}
+
+/// A dead server's client reaches a new node through a stranger between two of our tunnels.
+#[test]
+fn a_client_that_only_reads_gives_a_new_node_no_name() {
+    let fixture = TcpFixture::start(false);
+    let node = fixture.config.listen;
+    run(async {
+        let open = async || Relay::open(1, 0, [None; 2], node).await.unwrap();
+        let (mut reader, mut writer) = (open().await, open().await);
+        let session = reader.session.clone();
+        assert_eq!(reader.carry(load(&*session, 0)).await, Some(Ok(0)));
+        assert!(relay_as(2, node).await.is_some(), "the new node cannot be added");
+
+        let session = writer.session.clone();
+        assert!(writer.carry(session.post(store(0, 1))).await.is_none_or(|it| it.is_err()));
+        assert_ends(&mut reader.node).await;
+        assert!(relay_as(1, node).await.is_none());
+    });
 }
 
 #[test]
@@ -280,7 +427,7 @@ impl Thief {
     async fn connect(node: SocketAddr, purpose: Purpose, session: &[u8], keyring: &[u8]) -> Self {
         let server = ServerName { number: None, machine: 0, address: node }.encode();
         let opening =
-            [&[purpose as u8], session, keyring, &random::<16>(), &server, &[0; 6]].concat();
+            [&[purpose as u8], session, keyring, &random::<16>(), &server, &[0; 14]].concat();
         Self { stream: TcpStream::connect(node).await.unwrap(), opening }
     }
 

@@ -1,4 +1,4 @@
-//! The bytes of one copy of the settings: four counted lists, three revisions, and a checksum.
+//! The bytes of one copy of the settings: four counted lists, four revisions, and a checksum.
 
 use super::{
     ADDRESS_LEN_MAX, EARLIER_MACHINES_MAX, EVICTIONS_MAX, FormatRecord, LIMIT_ENTRIES_MAX, Limit,
@@ -14,7 +14,7 @@ const _: () = assert!(
         + SERVERS_MAX * (1 + 4 * EARLIER_MACHINES_MAX)
         + LIMIT_ENTRIES_MAX * (18 + NAME_LEN_MAX)
         + EVICTIONS_MAX * 16
-        + 3 * 8
+        + 4 * 8
         + 4
         <= SettingsWord::BUFFER_LEN
 );
@@ -54,7 +54,9 @@ impl Settings {
         for (revised, client) in &self.evictions {
             out.extend([revised.0, client.0].map(u64::to_le_bytes).as_flattened());
         }
-        for revision in [self.key_reload, self.limits_settled, self.evictions_forgotten] {
+        for revision in
+            [self.key_reload, self.limits_settled, self.limits_reserved, self.evictions_forgotten]
+        {
             out.extend(revision.0.to_le_bytes());
         }
         out.extend(checksum(context, &out).to_le_bytes());
@@ -105,6 +107,7 @@ impl Settings {
         }
         settings.key_reload = Revision(reader.u64()?);
         settings.limits_settled = Revision(reader.u64()?);
+        settings.limits_reserved = Revision(reader.u64()?);
         settings.evictions_forgotten = Revision(reader.u64()?);
         settings.forget_oldest();
         Some(settings)

@@ -19,7 +19,9 @@ use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::kept_socket::{KeptSocket, Spare};
-use crate::handshake::{self, ClientSocket, Greeting, Hello, Purpose, ServerName, SessionId};
+use crate::handshake::{
+    self, ClientSocket, Greeting, Hello, Purpose, ServerName, SessionId, Signer,
+};
 use crate::{ConnectError, KeepAliveToken, Keyring, NodeReport, SILENCE_MAX, ServerHello, Silence};
 
 /// The kernel repeats a lost SYN only after a second, which is all the time that a server gets to
@@ -59,6 +61,8 @@ pub struct Dialed {
     pub server_hello: ServerHello,
     /// The session's keep-alive counts from this token.
     pub token: KeepAliveToken,
+    /// The signer of the stream's requests, if the node demands signatures.
+    pub signer: Option<Signer>,
 }
 
 /// A handshake in which it is the node's turn.
@@ -69,6 +73,8 @@ struct Handshake {
     began: Instant,
     /// This is taken when we send our proof.
     greeting: Option<Greeting>,
+    /// This takes its place.
+    signer: Option<Signer>,
 }
 
 enum Winner {
@@ -144,9 +150,10 @@ impl Dialer {
             self.unanswered.replace(Some(handshake));
             return Err(silence);
         }
-        let Handshake { mut stream, session, .. } = handshake;
-        let (server_hello, token) = patiently(handshake::receive_verdict(&mut *stream)).await??;
-        Ok(Dialed { stream, session, server_hello, token })
+        let Handshake { mut stream, session, signer, .. } = handshake;
+        let verdict = handshake::receive_verdict(&mut *stream, signer.expect("we have proved"));
+        let (server_hello, token, signer) = patiently(verdict).await??;
+        Ok(Dialed { stream, session, server_hello, token, signer })
     }
 
     /// A handshake in which we have sent our proof. A connection that may be older than the node may
@@ -163,7 +170,7 @@ impl Dialer {
             let Some(greeting) = handshake.greeting.take() else { return Ok(handshake) };
             let challenge = patiently(greeting.challenge(&mut *handshake.stream)).await??;
             if challenge.node_listened_at(handshake.began) {
-                patiently(challenge.prove(&mut *handshake.stream)).await??;
+                handshake.signer = Some(patiently(challenge.prove(&mut *handshake.stream)).await??);
                 return Ok(handshake);
             }
             if first_doubt.get_or_insert_with(Instant::now).elapsed() > SILENCE_MAX {
@@ -184,9 +191,9 @@ impl Dialer {
             let began = Instant::now();
             let mut stream = self.connect().await?;
             let hello = Hello { purpose, session, server: self.server_name(&stream)? };
-            let socket = ClientSocket::of(&stream)?;
+            let socket = ClientSocket::of(&*stream, stream.local_addr()?)?;
             let greeting = Some(Greeting::send(&mut *stream, &self.keyring, hello, socket).await?);
-            let handshake = Handshake { stream, session, began, greeting };
+            let handshake = Handshake { stream, session, began, greeting, signer: None };
             patiently(newer.insert(handshake).answered()).await
         };
         let older = self.unanswered.take().filter(|it| it.began.elapsed() < HANDSHAKE_AGE_MAX);
@@ -218,7 +225,7 @@ impl Dialer {
         let mut stream = self.connect().await?;
         let server = self.server_name(&stream)?;
         let hello = Hello { purpose: Purpose::Report, session: self.newest.get(), server };
-        let socket = ClientSocket::of(&stream)?;
+        let socket = ClientSocket::of(&*stream, stream.local_addr()?)?;
         patiently(async {
             let greeting = Greeting::send(&mut *stream, &self.keyring, hello, socket).await?;
             greeting.challenge(&mut *stream).await?.prove(&mut *stream).await?;

@@ -13,8 +13,9 @@
 //! find a key in common while the pool's key is being changed.
 //!
 //! A proof is an HMAC of the hello and both nonces, so each end shows that it has the key without
-//! sending it, and a recording opens no second session. What follows is neither encrypted nor
-//! signed, as on an RDMA fabric. Neither end reads past the handshake, so the stream can go on.
+//! sending it, and a recording opens no second session. On a direct connection, what follows is
+//! neither encrypted nor signed, as on an RDMA fabric. On any other, the node demands that requests
+//! are signed; see [`Signer`]. Neither end reads past the handshake, so the stream can go on.
 //!
 //! A stranger who listens on a dead node's address could pass a handshake on to a live node. So the
 //! hello names the server that it is for, and a node refuses another server's. A stranger could
@@ -28,26 +29,29 @@ pub(crate) mod kept_socket;
 pub(crate) mod key;
 mod mark;
 pub(crate) mod report;
+mod signer;
+mod socket;
 
 use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use hmac::{Hmac, Mac};
-use rustix::fs::fstat;
 use sha2::Sha256;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub use crate::keep_alive::SessionId;
 use crate::{ConnectError, KeepAliveToken, Key, Keyring, KeyringId, ServerHello};
 pub use mark::{Mark, MarkSecret};
+pub use signer::Signer;
+pub use socket::ClientSocket;
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
 const VERSION: u8 = 5;
 
 /// The purpose, the session's name, the keyring's name, the client's nonce, the server's name and
 /// the client's socket.
-const OPENING_LEN: usize = 1 + 24 + 16 + 16 + ServerName::LEN + 2 + 4;
+const OPENING_LEN: usize = 1 + 24 + 16 + 16 + ServerName::LEN + 2 + 4 + 8;
 
 /// The node's nonce and its age.
 const CHALLENGE_LEN: usize = 16 + 8;
@@ -57,6 +61,9 @@ const NONCE_RANDOM_BITS: u32 = 84;
 
 /// The node's choice when it has none of the client's keys.
 const NO_KEY: u8 = u8::MAX;
+
+/// The first word of a [`Verdict::WelcomeSigned`]. Every welcome's first byte is zero.
+const WELCOME_SIGNED: u64 = 1 << 8;
 
 /// Why a client connects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,32 +127,15 @@ impl ServerName {
     }
 }
 
-/// The client's end of its connection. A node on the same machine can look that up, and so learn who
-/// has accepted the connection. The default is a socket that nobody has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ClientSocket {
-    /// Its port.
-    pub port: u16,
-    /// The number of its inode, which tells it from a socket with that port on another machine.
-    pub inode: u32,
-}
-
-impl ClientSocket {
-    /// The socket of a stream. Only one on loopback is of any use to a node.
-    pub(crate) fn of(stream: &tokio::net::TcpStream) -> io::Result<ClientSocket> {
-        let local = stream.local_addr()?;
-        Ok(match local.ip().to_canonical().is_loopback() {
-            true => ClientSocket { port: local.port(), inode: fstat(stream)?.st_ino as u32 },
-            false => ClientSocket::default(),
-        })
-    }
-}
-
 /// A node's answer to a client that has proved the key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// The session runs, and its keep-alive counts from the token.
     Welcome(ServerHello, KeepAliveToken),
+    /// The same on a connection that is not direct, so each request needs a signature.
+    WelcomeSigned(ServerHello, KeepAliveToken),
+    /// The connection is not direct, and the node's transport cannot sign requests.
+    NotDirect,
     /// The session has ended already, or its fabric has begun a newer one.
     Stale,
     /// The node serves the other transport.
@@ -169,7 +159,7 @@ pub(crate) struct Greeting {
 /// The client's side of a handshake in which the node has proved a key.
 #[derive(Debug)]
 pub(crate) struct Challenge {
-    key: Key,
+    signer: Signer,
     /// For how long the node had listened when it answered.
     age: Duration,
     reply: Vec<u8>,
@@ -182,9 +172,9 @@ impl Challenge {
         self.age >= elapsed + elapsed / 1000
     }
 
-    /// Sends our proof. Returns the key that the node chose.
-    pub(crate) async fn prove(self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<Key> {
-        stream.write_all(&self.reply).await.map(|()| self.key)
+    /// Sends our proof. The verdict will say whether the signer is needed.
+    pub(crate) async fn prove(self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<Signer> {
+        stream.write_all(&self.reply).await.map(|()| self.signer)
     }
 }
 
@@ -204,6 +194,7 @@ impl Greeting {
             &hello.server.encode(),
             &socket.port.to_le_bytes(),
             &socket.inode.to_le_bytes(),
+            &socket.host.to_le_bytes(),
         ]
         .concat();
         let (keys, former) = keyring.keys_and_former();
@@ -249,12 +240,13 @@ impl Greeting {
         let sealed = disclosed.xor(digest(key, b"seal", &opening, &challenge)).0;
         let ours = digest(key, b"client", &opening, &[&challenge[..], &mark, &sealed].concat());
         let age = Duration::from_nanos(u64::from_le_bytes(challenge.as_chunks().0[2]));
-        Ok(Challenge { key: key.clone(), age, reply: [mark, sealed, ours].concat() })
+        let signer = Signer::new(digest(key, b"sign", &opening, &challenge));
+        Ok(Challenge { signer, age, reply: [mark, sealed, ours].concat() })
     }
 }
 
-/// The client's side, up to its proof of the key. Returns the key that the node chose. The caller
-/// bounds its time.
+/// The client's side, up to its proof of the key. It names no socket, so the connection will not
+/// count as direct. The caller bounds its time.
 ///
 /// # Errors
 ///
@@ -263,7 +255,7 @@ pub async fn prove(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     keyring: &Keyring,
     hello: Hello,
-) -> Result<Key, ConnectError> {
+) -> Result<Signer, ConnectError> {
     Greeting::send(stream, keyring, hello, ClientSocket::default())
         .await?
         .challenge(stream)
@@ -282,19 +274,24 @@ pub async fn introduce(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     keyring: &Keyring,
     hello: Hello,
-) -> Result<(ServerHello, KeepAliveToken), ConnectError> {
-    prove(stream, keyring, hello).await?;
-    receive_verdict(stream).await
+) -> Result<Welcome, ConnectError> {
+    let signer = prove(stream, keyring, hello).await?;
+    receive_verdict(stream, signer).await
 }
+
+/// What the node says about itself, the token from which the keep-alive counts, and the signer of
+/// the connection's requests, if the node demands signatures.
+pub type Welcome = (ServerHello, KeepAliveToken, Option<Signer>);
 
 /// The client's last step.
 pub(crate) async fn receive_verdict(
     stream: &mut (impl AsyncRead + Unpin),
-) -> Result<(ServerHello, KeepAliveToken), ConnectError> {
+    signer: Signer,
+) -> Result<Welcome, ConnectError> {
     let verdict: [u8; 64] = receive(stream).await?;
     let word = |index: usize| u64::from_le_bytes(verdict.as_chunks().0[index]);
     match word(0) {
-        0 => {
+        kind @ (0 | WELCOME_SIGNED) => {
             let server_hello = ServerHello {
                 region_len: word(1),
                 incarnation: word(2),
@@ -304,12 +301,17 @@ pub(crate) async fn receive_verdict(
                 started_at: Duration::from_micros(word(4) >> 1),
  keep_alive: word(4) & 1 != 0,
             };
-            Ok((server_hello, KeepAliveToken(word(5))))
+            Ok((server_hello, KeepAliveToken(word(5)), (kind == WELCOME_SIGNED).then_some(signer)))
         }
         1 => Err(ConnectError::Unreachable("the memory node has ended this session".into())),
         3 => Err(ConnectError::Unsuitable(
             "this address leads to a memory node that does not know itself as this server; check \
              the address, and start a node that is behind a relay or NAT with `--server N --relayed`"
+                .into(),
+        )),
+        4 => Err(ConnectError::Unsuitable(
+            "RDMA needs a direct connection to the memory node; reach it without a relay, a tunnel \
+             or NAT"
                 .into(),
         )),
         _ => Err(ConnectError::Unsuitable(
@@ -347,6 +349,8 @@ pub struct Proof {
     /// The secret of the marks that the client has made under its former key. It is of no use if
     /// the client has no such key, or has not proved its newest.
     pub former_secret: MarkSecret,
+    /// Checks the signatures of the connection's requests.
+    pub signer: Signer,
 }
 
 impl Opening {
@@ -394,8 +398,8 @@ impl Opening {
         let nonce = fields.read_u128_le().await?;
         let server = ServerName::decode(receive(&mut fields).await?);
         let hello = Hello { purpose, session: SessionId { fabric, attempt }, server };
-        let socket =
-            ClientSocket { port: fields.read_u16_le().await?, inode: fields.read_u32_le().await? };
+        let (port, inode) = (fields.read_u16_le().await?, fields.read_u32_le().await?);
+        let socket = ClientSocket { port, inode, host: fields.read_u64_le().await? };
         Ok(Opening { bytes, hello, socket, keyring, nonce, key, choice })
     }
 
@@ -443,7 +447,8 @@ impl Opening {
             .map_err(|_| refusal("it replayed another client's first message"))?;
         let mark = Mark { handshake: digest(&key, b"mark", &bytes, &challenge), signature };
         let former_secret = MarkSecret(sealed).xor(digest(&key, b"seal", &bytes, &challenge));
-        Ok(Proof { hello, keyring, key, mark, former_secret })
+        let signer = Signer::new(digest(&key, b"sign", &bytes, &challenge));
+        Ok(Proof { hello, keyring, key, mark, former_secret, signer })
     }
 }
 
@@ -454,8 +459,8 @@ fn refusal(why: &str) -> io::Error {
 /// The node's last word. Before a welcome, the sessions that this one replaces must have ended.
 pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), verdict: Verdict) -> io::Result<()> {
     let words = match verdict {
-        Verdict::Welcome(server_hello, token) => [
-            0,
+        Verdict::Welcome(server_hello, token) | Verdict::WelcomeSigned(server_hello, token) => [
+            if matches!(verdict, Verdict::Welcome(..)) { 0 } else { WELCOME_SIGNED },
             server_hello.region_len,
             server_hello.incarnation,
             server_hello.uptime.as_micros() as u64,
@@ -468,6 +473,7 @@ pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), verdict: Verdict) ->
         Verdict::Stale => [1, 0, 0, 0, 0, 0, 0, 0],
         Verdict::WrongTransport => [2, 0, 0, 0, 0, 0, 0, 0],
         Verdict::WrongServer => [3, 0, 0, 0, 0, 0, 0, 0],
+        Verdict::NotDirect => [4, 0, 0, 0, 0, 0, 0, 0],
     };
     stream.write_all(words.map(u64::to_le_bytes).as_flattened()).await
 }

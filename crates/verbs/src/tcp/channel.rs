@@ -19,7 +19,7 @@ use crate::channel::{
     CHANNELS_MAX, Channel, ChannelError, ChannelOpener, Class, Direction, Extent, LISTS_MAX,
     Progress, Readiness,
 };
-use crate::handshake::{Hello, Purpose, ServerName, SessionId};
+use crate::handshake::{Hello, Purpose, ServerName, SessionId, Signer};
 
 /// The bytes of a released READ pass through a buffer of this size.
 const SINK_LEN: usize = 16 << 10;
@@ -83,6 +83,7 @@ impl ChannelOpener for Opener {
             channels,
             socket,
             dial: Some(dial),
+            signer: None,
             lists: Default::default(),
             posted: 0,
             sent: 0,
@@ -110,6 +111,7 @@ struct TcpChannel {
     socket: Arc<TcpStream>,
     /// The handshake, until it has succeeded.
     dial: Option<Dial>,
+    signer: Option<Signer>,
     /// The `n`th list is at `n % LISTS_MAX`, so a warm channel allocates nothing.
     lists: [List; LISTS_MAX],
     /// How many lists have got how far.
@@ -131,6 +133,8 @@ struct TcpChannel {
 struct List {
     is_write: bool,
     head: Vec<u8>,
+    /// What leaves in place of `head` on a signed channel. It is empty until the list's turn.
+    signed_head: Vec<u8>,
     request: IoVectors,
     reply_header: Vec<u8>,
     reply: IoVectors,
@@ -143,7 +147,11 @@ impl TcpChannel {
     fn send(&mut self) -> io::Result<bool> {
         let mut moved = false;
         while self.sent < self.posted {
-            let request = &mut self.lists[self.sent % LISTS_MAX].request;
+            let List { head, signed_head, request, .. } = &mut self.lists[self.sent % LISTS_MAX];
+            if let Some(signer) = self.signer.as_mut().filter(|_| signed_head.is_empty()) {
+                channel_wire::put_signed(signed_head, head, signer);
+                request.replace_first(head.len(), signed_head.as_mut_ptr(), signed_head.len());
+            }
             let is_continuing = request.moved() > 0;
             // SAFETY: the list is outstanding, so `post`'s caller keeps its memory valid.
             moved |= unsafe { request.send(self.socket.as_fd()) }? && is_continuing;
@@ -183,6 +191,7 @@ impl Channel for TcpChannel {
         self.posted += 1;
         list.is_write = direction == Direction::Write;
         list.head.clear();
+        list.signed_head.clear();
         for revoked in self.channels.revocations.unsent(&mut self.revocations_sent) {
             channel_wire::put_revoke(&mut list.head, revoked);
         }
@@ -203,7 +212,7 @@ impl Channel for TcpChannel {
         self.failure.take().map_or(Ok(()), Err)?;
         let mut progress = Progress::default();
         if let Some(dial) = &mut self.dial {
-            if !dial.advance(&mut progress.moved)? {
+            if !dial.advance(&mut progress.moved, &mut self.signer)? {
                 return Ok(progress);
             }
             self.dial = None;

@@ -14,12 +14,12 @@ use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType, socko
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::channel::ChannelError;
-use crate::handshake::{self, Hello};
+use crate::handshake::{self, ClientSocket, Greeting, Hello, Signer};
 use crate::{ConnectError, Keyring};
 
 /// A handshake under way. Its owner sleeps on the socket, and calls [`Dial::advance`].
 pub(super) struct Dial {
-    handshake: BoxFuture<'static, Result<(), ConnectError>>,
+    handshake: BoxFuture<'static, Result<Option<Signer>, ConnectError>>,
     status: Arc<LastIo>,
 }
 
@@ -44,20 +44,30 @@ impl Dial {
         }
         let (socket, status) = (Arc::new(socket), Arc::<LastIo>::default());
         let mut stream = Unregistered { socket: socket.clone(), status: status.clone() };
-        let handshake =
-            Box::pin(
-                async move { handshake::introduce(&mut stream, &keyring, hello).await.map(drop) },
-            );
+        let handshake = Box::pin(async move {
+            let ours = ClientSocket::of(&*stream.socket, stream.socket.local_addr()?)?;
+            let greeting = Greeting::send(&mut stream, &keyring, hello, ours).await?;
+            let signer = greeting.challenge(&mut stream).await?.prove(&mut stream).await?;
+            Ok(handshake::receive_verdict(&mut stream, signer).await?.2)
+        });
         Ok((socket, Dial { handshake, status }))
     }
 
     /// Says whether the handshake has succeeded, and sets `moved` if the node has sent anything.
-    pub fn advance(&mut self, moved: &mut bool) -> Result<bool, ChannelError> {
+    /// It sets `signer` if the node demands signatures.
+    pub fn advance(
+        &mut self,
+        moved: &mut bool,
+        signer: &mut Option<Signer>,
+    ) -> Result<bool, ChannelError> {
         let outcome = self.handshake.as_mut().poll(&mut Context::from_waker(Waker::noop()));
         *moved |= self.status.moved.swap(false, Relaxed);
         match outcome {
             Poll::Pending => Ok(false),
-            Poll::Ready(Ok(())) => Ok(true),
+            Poll::Ready(Ok(demanded)) => {
+                *signer = demanded;
+                Ok(true)
+            }
             Poll::Ready(Err(error)) => Err(ChannelError::Broken(error.to_string())),
         }
     }

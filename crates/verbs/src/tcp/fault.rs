@@ -22,6 +22,9 @@ pub enum WireFault {
     /// The file system under the region has no room for a page that the work list would change.
     #[error("a write that the server's file system has no room for; enlarge that file system")]
     NoSpace = 6,
+    /// The connection is not direct, and the request lacks the client's signature.
+    #[error("a request that its client has not signed")]
+    Forged = 7,
 }
 
 impl WireFault {
@@ -32,6 +35,7 @@ impl WireFault {
             WireFault::Misaligned,
             WireFault::Dead,
             WireFault::NoSpace,
+            WireFault::Forged,
         ];
         known.into_iter().find(|&fault| fault as u32 == code).unwrap_or(WireFault::Malformed)
     }

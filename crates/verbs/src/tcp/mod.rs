@@ -58,14 +58,14 @@ impl TcpFabric {
 impl Fabric for TcpFabric {
     fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
         Box::pin(async {
-            let Dialed { stream, session: id, server_hello, token } =
+            let Dialed { stream, session: id, server_hello, token, signer } =
                 self.0.dial(Purpose::TcpControl, self.0.next_session()).await?;
             let channels = Arc::new(SessionChannels::new(
                 self.0.server_name(&stream)?,
                 self.0.keyring().clone(),
                 id,
             ));
-            let (pipeline, ended) = Default::default();
+            let (pipeline, ended) = (RefCell::new(Outstanding::new(signer)), RefCell::default());
             let shared =
                 Rc::new(TcpSessionCore { channels, pipeline, token: Cell::new(token), ended });
             let pumped = shared.clone();

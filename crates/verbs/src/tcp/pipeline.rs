@@ -7,6 +7,7 @@ use std::task::Waker;
 use tokio::sync::oneshot;
 
 use super::wire::{HEADER_LEN, ReplyHeader};
+use crate::handshake::Signer;
 use crate::{InDoubt, KeepAliveToken, Replies, WorkList};
 
 #[derive(Default)]
@@ -23,10 +24,18 @@ pub(super) struct Outstanding {
     pub(super) is_node_behind: bool,
     /// Wakes the socket's task.
     pub(super) pump: Option<Waker>,
+    signer: Option<Signer>,
 }
 
 impl Outstanding {
-    pub(super) fn post(&mut self, head: Vec<u8>, work: WorkList) -> oneshot::Receiver<Replies> {
+    pub(super) fn new(signer: Option<Signer>) -> Self {
+        Self { signer, ..Self::default() }
+    }
+
+    pub(super) fn post(&mut self, mut head: Vec<u8>, work: WorkList) -> oneshot::Receiver<Replies> {
+        if let Some(signer) = &mut self.signer {
+            head.splice(..0, signer.sign(&[&head, work.payload()]));
+        }
         let (sender, receiver) = oneshot::channel();
         self.awaited.push_back((work.reply_len(), sender));
         self.unsent.push_back((head, work));

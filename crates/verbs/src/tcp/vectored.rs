@@ -39,6 +39,18 @@ impl IoVectors {
         }
     }
 
+    /// Puts another piece in the place of the first one that was pushed, which had `old_len` bytes.
+    /// Nothing may have moved yet.
+    pub(super) fn replace_first(&mut self, old_len: usize, first: *mut u8, len: usize) {
+        // The next piece may have been joined to it.
+        let libc::iovec { iov_base, iov_len } = self.pieces[0];
+        self.pieces[0] = libc::iovec { iov_base: first.cast(), iov_len: len };
+        if iov_len > old_len {
+            let iov_base = iov_base.wrapping_byte_add(old_len);
+            self.pieces.insert(1, libc::iovec { iov_base, iov_len: iov_len - old_len });
+        }
+    }
+
     /// Makes those of these bytes that have not moved yet go to `sink`, one after another.
     pub fn divert(&mut self, bytes: Range<usize>, sink: *mut [u8]) {
         let mut start = self.moved;

@@ -12,6 +12,7 @@
 //!
 //! A fenced verb has 128 added to its tag. Replies come in the order of their requests. A
 //! reply's status is zero, or 2^31 if the node is behind, or else the code of a fault.
+//! If the node has demanded it, each request has a [signature](crate::handshake::Signer) in front.
 
 use super::channel_wire::ChannelId;
 use super::fault::WireFault;

@@ -1,6 +1,7 @@
 //! Which pool a region belongs to, and which machine a command means. Nodes are started on stray
 //! regions, pools are founded anew under running clients, and commands are held up for long.
 
+mod clocks;
 mod halfway;
 mod successors;
 
@@ -57,8 +58,11 @@ const SUCCESSORS: Range<u64> = ABSENCES.end..ABSENCES.end + 16;
 /// The seeds after those, in which some servers have missed a change, or a part of one.
 const HALFWAY: Range<u64> = SUCCESSORS.end..SUCCESSORS.end + 32;
 
-/// The last seeds, in which a replaced region comes back with a removal that no other server has.
-pub(super) const RETURNS: Range<u64> = HALFWAY.end..HALFWAY.end + 24;
+/// The seeds after those, in which a replaced region comes back with a removal that no other server has.
+const RETURNS: Range<u64> = HALFWAY.end..HALFWAY.end + 24;
+
+/// The last seeds, in which operators whose clocks disagree change one setting in turn.
+pub(super) const CLOCKS: Range<u64> = RETURNS.end..RETURNS.end + 200;
 
 /// Ample for clients to find that a server can be used again.
 const PATIENCE: Duration = ms(8_000);
@@ -81,6 +85,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let servers = match seed {
         _ if MINORITIES.contains(&seed) || SUCCESSORS.contains(&seed) => 3,
         _ if RETURNS.contains(&seed) => 3,
+        _ if CLOCKS.contains(&seed) => clocks::servers(seed),
         _ if HALFWAY.contains(&seed) => {
             if !matches!(seed % 8, 2 | 3) {
                 3
@@ -122,6 +127,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             _ if SUCCESSORS.contains(&seed) => successors::run(pool, seed % 4).await,
             _ if HALFWAY.contains(&seed) => halfway::run(pool, seed % 8).await,
             _ if RETURNS.contains(&seed) => halfway::bring_a_removal_back(pool, seed % 3).await,
+            _ if CLOCKS.contains(&seed) => clocks::run(pool, seed).await,
             0 => serve_a_region_of_a_trial(pool).await,
             1 => serve_an_abandoned_format(pool).await,
             2 => outlive_a_removal(pool).await,

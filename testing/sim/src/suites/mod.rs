@@ -166,7 +166,7 @@ impl Suite {
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
             Suite::Restores => restores::UNNOTICED.end,
-            Suite::Foundings => foundings::RETURNS.end,
+            Suite::Foundings => foundings::CLOCKS.end,
             Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,
             Suite::LastPages => 200,

@@ -1,0 +1,108 @@
+//! A confirmed change beats every earlier one, whatever the operators' clocks say.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::admin::Operator;
+use keelring_protocol::layout::ServerState;
+use keelring_protocol::settings::Limit;
+
+use super::{World, format, lifecycle, ms, operator, pause, read, restart_blank, until_done};
+
+/// A day, in the unit of an operator's clock.
+const DAY: u64 = 86_400_000_000;
+
+pub(super) fn servers(seed: u64) -> usize {
+    if seed % 5 < 2 { 3 } else { 2 + seed as usize % 4 }
+}
+
+pub(super) async fn run(pool: &[Rc<World>], seed: u64) {
+    match seed % 5 {
+        0 => set_limits_beside_a_wiped_server(pool).await,
+        1 => drain_after_interrupted_undrains(pool).await,
+        _ => set_limits_in_turn(pool).await,
+    }
+}
+
+/// Servers 0 and 1 confirm a limit. Server 1 then loses it, and is formatted from what server 2 has.
+async fn set_limits_beside_a_wiped_server(pool: &[Rc<World>]) {
+    let set = |pages, ahead| {
+        async move |it: &Operator| {
+            let it = Operator { clock: it.clock + ahead, ..*it };
+            it.set_limit("*", Some(Limit::Pages(pages))).await
+        }
+    };
+    pause(&pool[2]);
+    until_done(pool, set(1, DAY)).await;
+    pool[0].executor.sleep_until(pool[2].node.away.until()).await;
+    pause(&pool[0]);
+    restart_blank(&pool[1], ms(0));
+    until_done(pool, format(&pool[1], false)).await;
+    let is_confirmed = operator::start(pool, set(2, 0)).outcome().await.is_ok();
+    pool[0].executor.sleep_until(pool[0].node.away.until()).await;
+    if is_confirmed && read(pool).await.settings.limit_of("job") != Some(2) {
+        pool[0]
+            .fail("over_limit", "a wiped server has helped to confirm a limit that is lost".into());
+    }
+}
+
+/// A command that calls a drain off is killed. The server that it may have told misses the next drain.
+async fn drain_after_interrupted_undrains(pool: &[Rc<World>]) {
+    let (world, drain) = (&pool[0], async |it: &Operator| it.drain(2).await);
+    for _ in 0..10 {
+        until_done(pool, drain).await;
+        let (address, shape) = (operator::address(&pool[2]), lifecycle::shape(world));
+        let undrain = async move |it: &Operator| {
+            Operator { clock: it.clock + DAY, ..*it }.add(&address, &shape).await
+        };
+        let running = operator::start(pool, undrain);
+        world.sleep(world.rng.up_to(100 * world.scenario.latency)).await;
+        running.kill();
+        world.sleep(ms(5_000)).await;
+        pause(world);
+        until_done(pool, drain).await;
+        world.executor.sleep_until(world.node.away.until()).await;
+        if read(pool).await.settings.server_state(2) != ServerState::Draining {
+            world.fail("guessed", "a command that was killed beats a later drain".into());
+        }
+    }
+}
+
+/// In each round, a few commands meet paused servers, or are killed. Each has a clock that is up to a day
+/// ahead. All servers then answer, and no limit from before the last confirmed one may be in force.
+async fn set_limits_in_turn(pool: &[Rc<World>]) {
+    let (world, mut pages, mut confirmed) = (&pool[0], 0, 0);
+    for _ in 0..10 {
+        for _ in 0..3 {
+            pages += 1;
+            let ahead = world.rng.up_to(Duration::from_micros(DAY)).as_micros() as u64;
+            let set = async move |it: &Operator| {
+                let it = Operator { clock: it.clock + ahead, ..*it };
+                it.set_limit("*", Some(Limit::Pages(pages))).await
+            };
+            // A short pause ends in the middle of the command.
+            for paused in pool.iter().filter(|_| world.rng.percent(40)) {
+                let span = world.rng.pick(&[ms(1_500), ms(3_000), ms(20_000)]);
+                paused.node.away.begin(world.now(), span);
+            }
+            let running = operator::start(pool, set);
+            let outcome = if world.rng.percent(30) {
+                world.sleep(world.rng.up_to(100 * world.scenario.latency)).await;
+                running.kill()
+            } else {
+                Some(running.outcome().await)
+            };
+            if outcome.is_some_and(|it| it.is_ok_and(|now| now.sole_keeper().is_none())) {
+                confirmed = pages;
+            }
+            world.sleep(ms(20_000)).await;
+        }
+        let found = read(pool).await.settings.limit_of("job").unwrap_or(0);
+        if found < confirmed {
+            world.fail("over_limit", format!("limit {found} beats the later limit {confirmed}"));
+        }
+    }
+    if confirmed == 0 {
+        world.fail("stuck", "no limit was confirmed".into());
+    }
+}
