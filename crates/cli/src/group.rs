@@ -1,5 +1,7 @@
 //! `keelring group end` ends a group, and gives its parcels' pages back.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail, ensure};
 use keelring::admin::{self, Observer};
 
@@ -43,13 +45,15 @@ pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Resul
     };
     let look =
         |server| Ok::<_, keelring::Error>((server, Observer::connect(pool, server)?.snapshot()?));
-    let (mut rows, mut problems) = (Vec::new(), Vec::new());
+    let (mut rows, mut problems, mut shown) = (Vec::new(), Vec::new(), BTreeMap::new());
     for outcome in at_once(servers(), look) {
         let Ok((server, snapshot)) = outcome.map_err(|error| problems.push(error)) else {
             continue;
         };
-        let shares = snapshot.groups.into_iter().filter(|group| group.name == name);
-        rows.extend(shares.map(|it| vec![it.name, server.to_string(), pages_text(it.pages)]));
+        let shares = Vec::from_iter(snapshot.groups.into_iter().filter(|it| it.name == name));
+        let row = |pages| vec![name.clone(), server.to_string(), pages_text(pages)];
+        rows.extend(shares.iter().map(|it| row(it.pages)));
+        shown.insert(server, shares);
     }
     if rows.is_empty() {
         expect_no_refusal()?;
@@ -62,10 +66,11 @@ pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Resul
         "the group was not ended; add --yes to go on without a question"
     );
 
-    for outcome in at_once(servers(), |server| admin::end_group(pool, server, &name)) {
-        if let Err(error) = outcome {
-            bail!("{error}. The group has ended on the servers that answer; run this again later");
-        }
+    // The job may begin its next group before we have reached every server, so the name will not do.
+    let end = |server| admin::end_groups(pool, server, &shown[&server]);
+    problems.extend(at_once(shown.keys().copied(), end).into_iter().filter_map(Result::err));
+    if let Some(error) = problems.first() {
+        bail!("{error}. The group has ended on the servers that answer; run this again later");
     }
     expect_no_refusal()?;
     say("The group has ended, and its pages are back.");

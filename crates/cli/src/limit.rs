@@ -2,9 +2,9 @@
 
 use std::str::FromStr;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
-use keelring::admin::{self, Limit, Settings};
+use keelring::admin::{self, Configuration, Limit, Settings};
 use keelring::{PAGE_SIZE, Pool};
 
 use crate::flags::PoolFile;
@@ -28,7 +28,7 @@ pub struct Args {
     /// Remove the default limit, or with --client, that exception
     #[arg(long, conflicts_with = "amount")]
     unset: bool,
-    /// Set each limit that the pool file has
+    /// Set each limit that the pool file has, and unset those that came only from an older file
     #[arg(long, conflicts_with_all = ["amount", "client", "unset"])]
     restore: bool,
     /// Replace the pool file's limits with the pool's
@@ -57,6 +57,19 @@ impl FromStr for Amount {
     }
 }
 
+/// Fails unless enough servers have answered to show every confirmed limit.
+fn whole(mut now: Configuration) -> Result<Configuration> {
+    let has_answers = now.missed.len() < now.pool.numbers().count();
+    match now.missed.pop().filter(|_| !now.has_every_limit) {
+        Some(error) if has_answers => bail!(
+            "the servers that answer may have missed a change of the limits, and {error}. Run this \
+             again when more servers are back"
+        ),
+        Some(error) => Err(error.into()),
+        None => Ok(now),
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
     let pool = args.pool.load()?;
     let pattern = args.client.as_deref().unwrap_or(Settings::EVERY_CLIENT);
@@ -65,6 +78,12 @@ pub fn run(args: Args) -> Result<()> {
     let mut saved = Ok(());
     for (pattern, &limit) in pool.limits.iter().filter(|_| args.restore) {
         saved = saved.and(in_force(admin::set_limit(&pool, pattern, Some(limit)))?);
+    }
+    if args.restore {
+        let settings = whole(admin::configuration(&pool)?)?.settings;
+        for pattern in settings.founding_limits().filter(|it| !pool.limits.contains_key(*it)) {
+            saved = saved.and(in_force(admin::set_limit(&pool, pattern, None))?);
+        }
     }
     let limit = args.amount.map(|amount| amount.0);
     if is_change {
@@ -80,10 +99,10 @@ pub fn run(args: Args) -> Result<()> {
             );
         }
     }
-    let mut now = admin::configuration(&pool)?;
-    if now.missed.len() == now.pool.numbers().count() {
-        return now.missed.pop().map_or(Ok(()), |error| Err(error.into()));
-    }
+    let now = match whole(admin::configuration(&pool)?) {
+        Ok(now) => now,
+        Err(error) => return saved.map_err(Into::into).and(Err(error)),
+    };
     if args.save {
         let limits = now.settings.limits().map(|(pattern, limit)| (pattern.into(), limit));
         args.pool.update(|pool| pool.limits = limits.collect())?;

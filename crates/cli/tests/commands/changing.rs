@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use keelring::{Busy, Client, Error, Options, Page, Pool};
-use keelring_harness::{Process, free_address};
+use keelring_harness::{Process, Relay, free_address};
 use keelring_lab::Cluster;
 use keelring_protocol::layout::{CaughtUpWord, FORMAT_WORD, Layout, SETTINGS_WORD, SettingsWord};
 
@@ -275,6 +275,68 @@ fn an_operator_ends_one_group_under_its_member_and_its_pages_come_back() {
     let status = json(&file, "status");
     let sealed = |server: usize| status["servers"][server]["sealed"].as_u64().unwrap();
     assert_eq!(sealed(0) + sealed(1), 768);
+}
+
+/// The job begins its next run as soon as the near servers have ended its group.
+#[test]
+fn ending_a_group_from_afar_spares_the_next_run() {
+    let cluster = cluster(&spec(3));
+    let (file, week) = (cluster.pool_file(), Duration::from_secs(7 * 86_400));
+    let (mut pool, far_file) = (Pool::load(&file).unwrap(), copy_of(&file, "far"));
+    let relay = Relay::start(&pool.servers[2]);
+    relay.delay(Duration::from_millis(100));
+    pool.servers[2] = relay.address().into();
+    pool.save(&far_file).unwrap();
+    let client = connect(&file, "engine");
+    let first = client.join_group("job", week).unwrap();
+    let lost = first.put(b"", b"first").unwrap();
+    let (_second, kept) = std::thread::scope(|scope| {
+        scope.spawn(|| succeeds(&far_file, "group end job --yes"));
+        eventually(|| client.read_parcel(&lost, 0, &mut [0; 5]).err());
+        _ = first.close();
+        let second = eventually(|| client.join_group("job", week).ok());
+        let kept = second.put(b"", b"later").unwrap();
+        (second, kept)
+    });
+    let status = json(&file, "status");
+    assert_eq!(status["servers"][2]["groups"][0]["name"], "job", "{status}");
+    client.read_parcel(&kept, 0, &mut [0; 5]).unwrap();
+}
+
+#[test]
+fn a_node_that_has_missed_a_limit_neither_shows_nor_saves_the_old_one() {
+    let mut cluster = cluster(&spec(3));
+    let file = cluster.pool_file();
+    succeeds(&file, "limit 900");
+    cluster.kill(0);
+    succeeds(&file, "limit 100");
+    assert_eq!(json(&file, "limit")["default"], 100);
+    let before = fs::read_to_string(&file).unwrap();
+    cluster.kill(1);
+    cluster.kill(2);
+    cluster.restart(0).unwrap();
+    for line in ["limit", "limit --save"] {
+        fails(&file, line, "may have missed a change");
+    }
+    assert_eq!(fs::read_to_string(&file).unwrap(), before);
+    (1..3).for_each(|server| cluster.restart(server).unwrap());
+    assert_eq!(json(&file, "limit")["default"], 100);
+}
+
+#[test]
+fn a_restore_unsets_the_limits_of_an_older_file_but_no_later_one() {
+    let mut cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    succeeds(&file, "limit 10 --client gone");
+    let old_file = copy_of(&file, "old");
+    succeeds(&file, "limit --unset --client gone");
+    cluster.kill(0);
+    fs::remove_file(cluster.region(0)).unwrap();
+    cluster.restart(0).unwrap();
+    succeeds(&old_file, &format!("format --seats 16 --pages {PAGES}"));
+    succeeds(&old_file, "limit 20 --client later");
+    succeeds(&file, "limit --restore");
+    assert_eq!(json(&file, "limit")["exceptions"], serde_json::json!({ "later": 20 }));
 }
 
 #[test]

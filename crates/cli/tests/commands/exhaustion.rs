@@ -102,6 +102,24 @@ pub fn allows_private_mounts() -> bool {
     probe.is_ok_and(|status| status.success())
 }
 
+/// A copy of the disk has what a power cut would leave.
+#[test]
+fn a_pool_file_is_on_the_disk_when_its_command_ends() {
+    let directory = TempDir::new().unwrap();
+    let file = directory.path().join("pool.toml");
+    let succeeds = |script: &str| {
+        shell(&["timeout", "60", "unshare", "-m"], script, &file).status().unwrap().success()
+    };
+    if !succeeds("mkdir before after && mkfs.ext4 -q disk 8M && mount -o loop disk before") {
+        return eprintln!("SKIPPED: this user cannot mount a disk's image");
+    }
+    assert!(succeeds(
+        "mkfs.ext4 -q live 8M && mount -o loop,commit=300 live before && cd before && \
+         $0 init --pool pool.toml 127.0.0.1:7400 && cd .. && \
+         cp live copy && mount -o loop copy after && cmp before/pool.toml after/pool.toml"
+    ));
+}
+
 #[test]
 fn up_chooses_a_size_at_which_every_page_can_be_written() {
     if !allows_private_mounts() {

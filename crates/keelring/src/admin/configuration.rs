@@ -30,6 +30,9 @@ pub struct Configuration {
     pub behind: Vec<usize>,
     /// Whether any server has settings. If none has, they are those of the pool file.
     pub is_founded: bool,
+    /// Whether enough servers have answered to show every confirmed limit. That takes half of them,
+    /// not counting nodes that have restarted and not caught up, or else all.
+    pub has_every_limit: bool,
 }
 
 impl Configuration {
@@ -232,6 +235,7 @@ fn operate(
 }
 
 fn describe(pool: &Pool, now: PoolSettings) -> Configuration {
+    let has_every_limit = now.has_every_limit();
     let PoolSettings { settings, addresses, copies, is_founded, .. } = now;
     let (pool, mut missed, mut behind) = (pool.with_servers(addresses), Vec::new(), Vec::new());
     for (server, copy) in copies {
@@ -243,5 +247,5 @@ fn describe(pool: &Pool, now: PoolSettings) -> Configuration {
             }
         }
     }
-    Configuration { pool, settings, missed, behind, is_founded }
+    Configuration { pool, settings, missed, behind, is_founded, has_every_limit }
 }

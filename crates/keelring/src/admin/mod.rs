@@ -43,6 +43,7 @@ pub use configuration::{
     format, remove_lost_server, remove_server, request_key_reload, set_limit,
 };
 use keelring_protocol::client::parcels;
+use keelring_protocol::{Connection, Fault};
 
 #[cfg(doc)]
 use crate::Error;
@@ -116,7 +117,8 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
 }
 
 /// Ends every group of this name on one server, and waits until its pages are back. Says whether
-/// there was such a group. Call it for every server of the pool.
+/// there was such a group. A job may begin its next group as soon as one server has ended this one.
+/// So for several servers, take a [`Snapshot`] of each first, and use [`end_groups`].
 ///
 /// The group's parcels are gone, and its running members are told that it has ended.
 ///
@@ -124,8 +126,32 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
 ///
 /// Fails with the [errors of all these calls](self#errors). It is harmless to repeat.
 pub fn end_group(pool: &Pool, server: usize, name: &str) -> Result<bool> {
+    ending(pool, server, async |conn| parcels::end_group(conn, name).await)
+}
+
+/// Ends the groups that a [`Snapshot`] of this server has shown, and waits until their pages are back.
+/// A later group of the same name is left alone.
+///
+/// # Errors
+///
+/// Fails as [`end_group`] does.
+pub fn end_groups(pool: &Pool, server: usize, groups: &[GroupSnapshot]) -> Result<()> {
+    ending(pool, server, async |conn| {
+        for group in groups {
+            group.end(conn).await?;
+        }
+        Ok(())
+    })
+}
+
+/// Runs a task that frees parcels, and tells the other servers of that.
+fn ending<T: Send>(
+    pool: &Pool,
+    server: usize,
+    task: impl AsyncFnOnce(&Connection) -> Result<T, Fault> + Send,
+) -> Result<T> {
     on_session(pool, server, async |conn| {
-        let outcome = parcels::end_group(conn, name).await;
+        let outcome = task(conn).await;
         let dial = |other| pool.address(other).map(|_| blocking::dial(pool, other));
         keelring_protocol::tell_witnesses(conn, dial).await;
         outcome

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::client::parcels::{Entry, read_entries, read_names};
+use crate::client::parcels::{Entry, end, read_entries, read_names};
 use crate::connection::CHUNK;
 use crate::layout::{
-    ClientId, ClientInfo, Geometry, GroupState, OwnerTag, Part, SeatState, ServerState, Slot,
-    SlotState,
+    ClientId, ClientInfo, EntryId, Geometry, GroupState, OwnerTag, Part, SeatState, ServerState,
+    Slot, SlotState,
 };
 use crate::ring::SlotRef;
 use crate::{Connection, Fault};
@@ -57,6 +57,18 @@ pub struct GroupSnapshot {
     pub pages: u64,
     /// For about how many more seconds the group lasts if no member renews it.
     pub seconds_left: u64,
+    /// The region's format and the group's entry, which tell it from later groups of its name.
+    #[serde(skip)]
+    identity: (u64, EntryId),
+}
+
+impl GroupSnapshot {
+    /// Ends this very group, if the server still has it, and waits until its pages are back.
+    #[doc(hidden)]
+    pub async fn end(&self, conn: &Connection) -> Result<(), Fault> {
+        let (format_id, entry) = self.identity;
+        if format_id == conn.layout.format_id { end(conn, entry).await } else { Ok(()) }
+    }
 }
 
 /// The state of one seat.
@@ -172,6 +184,7 @@ async fn groups(conn: &Connection, table: &[SlotRef]) -> Result<Vec<GroupSnapsho
             .unwrap_or(entry.pages())
             .min(conn.layout.geometry.pages.into()),
         seconds_left: entry.word.time_left().as_secs(),
+        identity: (conn.layout.format_id, entry.id()),
     };
     Ok(entries.iter().zip(read_names(conn, &entries).await?).map(group).collect())
 }
