@@ -5,6 +5,7 @@ use keelring::Pool;
 use keelring::admin::{self, Audit};
 use serde::Serialize;
 
+use crate::evict::outlast_helpers;
 use crate::flags::ChosenServers;
 use crate::output::{grouped, problem, say};
 use crate::parallel::at_once;
@@ -69,6 +70,8 @@ pub fn run(args: Args) -> Result<()> {
 impl ServerAudit {
     fn examine(&mut self, pool: &Pool, repair: bool) -> keelring::Result<&Audit> {
         if repair {
+            // An earlier repair may have been killed. One that is still at work makes us refuse below.
+            outlast_helpers(pool, self.server)?;
             self.claims_freed = admin::free_stray_claims(pool, self.server)?;
         }
         let mut audit = admin::audit(pool, self.server)?;

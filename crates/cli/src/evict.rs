@@ -117,6 +117,26 @@ fn reclaim(pool: &Pool, victims: &[ClientId], longest_lease: Duration) -> Result
     Ok(())
 }
 
+/// Waits until a server's present helpers have finished, or else their pages are back. A helper is a
+/// command or a watcher that has taken a seat for some work. One that was killed needs a warden, so
+/// this runs one. Says whether they went in time.
+pub fn outlast_helpers(pool: &Pool, server: usize) -> keelring::Result<bool> {
+    let look = || {
+        let snapshot = Observer::connect(pool, server)?.snapshot()?;
+        let seats = snapshot.seats.into_iter().filter(|it| it.id == ClientId::default());
+        let seats = Vec::from_iter(seats.filter(|it| it.state.is_leased()).map(|it| it.seat));
+        Ok::<_, keelring::Error>((seats, snapshot.geometry.lease))
+    };
+    let ((mut seats, lease), started) = (look()?, Instant::now());
+    let _warden = seats.first().map(|_| Warden::start(pool, Options::default())).transpose()?;
+    while !seats.is_empty() && started.elapsed() < lease + RECLAIM_TIMEOUT {
+        std::thread::sleep(POLL);
+        let (left, _) = look()?;
+        seats.retain(|seat| left.contains(seat));
+    }
+    Ok(seats.is_empty())
+}
+
 /// Asks whether to destroy the pages that have just been listed.
 pub fn is_confirmed(action: &str) -> Result<bool> {
     if !io::stdin().is_terminal() {

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail, ensure};
-use keelring::admin::{self, Observer};
+use anyhow::{Result, anyhow, bail, ensure};
+use keelring::admin::{self, GroupState, Observer};
+use keelring::{Options, Warden};
 
-use crate::evict::is_confirmed;
+use crate::evict::{is_confirmed, outlast_helpers};
 use crate::flags::PoolFile;
 use crate::output::{pages_text, say, table};
 use crate::parallel::at_once;
@@ -47,7 +48,7 @@ pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Resul
         |server| Ok::<_, keelring::Error>((server, Observer::connect(pool, server)?.snapshot()?));
     let (mut rows, mut problems, mut shown) = (Vec::new(), Vec::new(), BTreeMap::new());
     for outcome in at_once(servers(), look) {
-        let Ok((server, snapshot)) = outcome.map_err(|error| problems.push(error)) else {
+        let Ok((server, snapshot)) = outcome.map_err(|error| problems.push(anyhow!(error))) else {
             continue;
         };
         let shares = Vec::from_iter(snapshot.groups.into_iter().filter(|it| it.name == name));
@@ -66,8 +67,16 @@ pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Resul
         "the group was not ended; add --yes to go on without a question"
     );
 
+    // Whoever began to end the group may have been killed, and only a watcher can undo its half-done frees.
+    let is_resumed = shown.values().flatten().any(|it| it.state == GroupState::Ending);
+    let _warden = is_resumed.then(|| Warden::start(pool, Options::default())).transpose()?;
     // The job may begin its next group before we have reached every server, so the name will not do.
-    let end = |server| admin::end_groups(pool, server, &shown[&server]);
+    let end = |server| {
+        admin::end_groups(pool, server, &shown[&server])?;
+        let is_back = !is_resumed || outlast_helpers(pool, server)?;
+        ensure!(is_back, "some pages of server {server} are not back yet");
+        Ok(())
+    };
     problems.extend(at_once(shown.keys().copied(), end).into_iter().filter_map(Result::err));
     if let Some(error) = problems.first() {
         bail!("{error}. The group has ended on the servers that answer; run this again later");

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
+use keelring::admin::{Observer, SeatSnapshot};
 use keelring::{Busy, Client, Error, Options, Page, Pool};
 use keelring_harness::{Process, Relay, free_address};
 use keelring_lab::Cluster;
@@ -299,8 +300,51 @@ fn ending_a_group_from_afar_spares_the_next_run() {
         (second, kept)
     });
     let status = json(&file, "status");
-    assert_eq!(status["servers"][2]["groups"][0]["name"], "job", "{status}");
+    assert_eq!(status["groups"][0]["ending"], false, "{status}");
     client.read_parcel(&kept, 0, &mut [0; 5]).unwrap();
+}
+
+/// Runs a command from afar, and kills it when a seat of server 0 is as `is_due` wants it. Then runs
+/// it again, which must succeed although no warden runs.
+fn kill_and_repeat(cluster: &Cluster, line: &str, is_due: impl Fn(&SeatSnapshot) -> bool) {
+    let (mut pool, far_file) = (cluster.pool().clone(), copy_of(&cluster.pool_file(), "far"));
+    let relay = Relay::start(&pool.servers[0]);
+    relay.delay(Duration::from_millis(20));
+    pool.servers[0] = relay.address().into();
+    pool.save(&far_file).unwrap();
+    let spawn = |file: &Path| command(file, line).stdout(Stdio::null()).spawn().unwrap();
+    let (mut first, observer) = (spawn(&far_file), Observer::connect(cluster.pool(), 0).unwrap());
+    let began = Instant::now();
+    while !observer.snapshot().unwrap().seats.iter().any(&is_due) && began.elapsed() < TIMEOUT {}
+    first.kill().unwrap();
+    assert!(first.wait().unwrap().code().is_none(), "the command has ended by itself");
+
+    let mut second = spawn(&cluster.pool_file());
+    while second.try_wait().unwrap().is_none() && began.elapsed() < 2 * TIMEOUT {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    second.kill().unwrap();
+    assert!(second.wait().unwrap().success());
+    assert_eq!(json(&cluster.pool_file(), "audit")["servers"][0]["free"], PAGES);
+}
+
+#[test]
+fn a_killed_repair_can_be_run_again_without_a_warden() {
+    let (cluster, layout) = (cluster(&spec(1)), Layout::new(spec(1).geometry(), 0));
+    let (slot, _) = layout.locate(0, 20);
+    tamper(cluster.pool(), 0, |batch| batch.write(layout.body(slot) + 16, &[0xff; 4]));
+    kill_and_repeat(&cluster, "audit --repair", |seat| seat.name == "repair");
+}
+
+#[test]
+fn a_killed_end_of_a_group_can_be_run_again_without_a_warden() {
+    let cluster = cluster(&spec(1));
+    let client = connect(&cluster.pool_file(), "engine");
+    let job = client.join_group("job", Duration::from_secs(600)).unwrap();
+    (0..100).for_each(|_| _ = job.put(b"", &[7; 5000]).unwrap());
+    drop(job);
+    client.close().unwrap();
+    kill_and_repeat(&cluster, "group end job --yes", |seat| seat.name != "engine" && seat.held > 0);
 }
 
 #[test]
