@@ -313,7 +313,8 @@ fn kill_and_repeat(cluster: &Cluster, line: &str, is_due: impl Fn(&SeatSnapshot)
     pool.servers[0] = relay.address().into();
     pool.save(&far_file).unwrap();
     let spawn = |file: &Path| command(file, line).stdout(Stdio::null()).spawn().unwrap();
-    let (mut first, observer) = (spawn(&far_file), Observer::connect(cluster.pool(), 0).unwrap());
+    let (mut first, mut observer) =
+        (spawn(&far_file), Observer::connect(cluster.pool(), 0).unwrap());
     let began = Instant::now();
     while !observer.snapshot().unwrap().seats.iter().any(&is_due) && began.elapsed() < TIMEOUT {}
     first.kill().unwrap();
