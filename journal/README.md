@@ -234,6 +234,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [`group end` also ended the job's next group](bug-group-end-struck-the-next-run.md)
 - [`limit` believed a node that had missed a change](bug-limit-believed-a-stale-node.md)
 - [Two commands that were killed could not be run again](bug-killed-commands-needed-a-warden.md)
+- [Running programs took another pool's key](bug-key-of-a-namesake-pool.md)
 - [A power cut undid a change of the pool file](bug-pool-file-lost-in-a-power-cut.md)
 - [`keelring up` wrote its key into another user's file](bug-planted-pool-file.md)
 - [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)
