@@ -235,6 +235,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [`limit` believed a node that had missed a change](bug-limit-believed-a-stale-node.md)
 - [Two commands that were killed could not be run again](bug-killed-commands-needed-a-warden.md)
 - [Running programs took another pool's key](bug-key-of-a-namesake-pool.md)
+- [Two commands destroyed a server that they knew by another address](bug-member-under-another-address.md)
 - [A power cut undid a change of the pool file](bug-pool-file-lost-in-a-power-cut.md)
 - [`keelring up` wrote its key into another user's file](bug-planted-pool-file.md)
 - [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)

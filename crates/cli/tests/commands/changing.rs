@@ -349,6 +349,32 @@ fn a_killed_end_of_a_group_can_be_run_again_without_a_warden() {
 }
 
 #[test]
+fn a_spare_node_in_an_edited_file_does_not_replace_a_running_server() {
+    let cluster = cluster(&spec(2));
+    let (file, edited) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "edited"));
+    let (_node, address) = spare_node(&cluster, "spare");
+    let mut pool = Pool::load(&file).unwrap();
+    pool.servers[1] = address;
+    pool.save(&edited).unwrap();
+    fails(&edited, "format --server 1", "server 1 is running at");
+    succeeds(&file, "audit");
+}
+
+/// The command's own check for two names of one node passes over a node that is paused.
+#[test]
+fn a_forced_addition_does_not_format_a_member_under_another_name() {
+    let cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    let pool = Pool::load(&file).unwrap();
+    let (host, port) = pool.servers[1].rsplit_once(':').unwrap();
+    let format =
+        keelring::admin::Format { geometry: spec(2).geometry(), shuffle: None, force: true };
+    let outcome = keelring::admin::add_server(&pool, &format!("{host}:0{port}"), &format);
+    succeeds(&file, "audit");
+    assert!(outcome.unwrap_err().to_string().contains("is server 1"));
+}
+
+#[test]
 fn a_node_that_has_missed_a_limit_neither_shows_nor_saves_the_old_one() {
     let mut cluster = cluster(&spec(3));
     let file = cluster.pool_file();

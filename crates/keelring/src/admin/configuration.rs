@@ -182,7 +182,8 @@ pub fn remove_lost_server(pool: &Pool, server: usize) -> Result<Configuration> {
 ///
 /// Clients normally prove that by asking the other servers, and take no new seat on the server
 /// until they have. This call is for when those servers are down. If the server was in fact removed
-/// with [`remove_lost_server`], what clients write there afterwards is lost.
+/// with [`remove_lost_server`], or has since been formatted on another region, what clients write
+/// there afterwards is lost.
 ///
 /// # Errors
 ///
