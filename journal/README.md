@@ -236,6 +236,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Two commands that were killed could not be run again](bug-killed-commands-needed-a-warden.md)
 - [Running programs took another pool's key](bug-key-of-a-namesake-pool.md)
 - [Two commands destroyed a server that they knew by another address](bug-member-under-another-address.md)
+- [The versions of the format and the wire did not rise](bug-versions-did-not-rise.md)
 - [A power cut undid a change of the pool file](bug-pool-file-lost-in-a-power-cut.md)
 - [`keelring up` wrote its key into another user's file](bug-planted-pool-file.md)
 - [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)
@@ -447,6 +448,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [clients-and-connectors.md](runs/clients-and-connectors.md) | A test of the client libraries and the connectors |
 | [later-test-of-the-core.md](runs/later-test-of-the-core.md) | A later test of the fixes to the core |
 | [review-of-the-operators-fixes.md](runs/review-of-the-operators-fixes.md) | A test of eight fixes to the operator's tools, at e1170141 |
+| [operators-tools-at-ea04bdd8.md](runs/operators-tools-at-ea04bdd8.md) | A second test of the operator's tools |
 | [test-of-the-fixes-to-groups.md](runs/test-of-the-fixes-to-groups.md) | A test of the fixes to groups |
 | [seeds-after-the-testers.md](runs/seeds-after-the-testers.md) | Fresh seeds of the simulator, and the cause of each failure |
 | [last-test-of-the-fixes.md](runs/last-test-of-the-fixes.md) | A last test of the fixes |
