@@ -251,10 +251,33 @@ fn evict_does_not_say_that_the_pages_of_a_silent_server_are_back() {
     let holder = Holder::new(cluster.pool(), "sleeper", 2 * PAGES as usize + 1);
     cluster.kill(1);
     holder.freeze();
-    let said = succeeds(&file, "evict sleeper --yes");
+    let output = command(&file, "evict sleeper --yes").output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(1), "{said}");
     assert!(said.contains("only on the servers that answer"), "{said}");
     assert!(!said.contains("The pages are back."), "{said}");
     assert_eq!(json(&file, "status")["servers"][0]["held"], 0);
+}
+
+/// The test plays a second command, which sets its limit later and gets to the file first.
+#[test]
+fn the_file_gets_the_later_of_two_limits() {
+    let cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    for (line, first, second) in [("limit 1", 1, 2), ("limit --save", 2, 3)] {
+        let lock = fs::File::open(&file).unwrap();
+        lock.lock().unwrap();
+        let mut slow = command(&file, line).stdout(Stdio::null()).spawn().unwrap();
+        eventually(|| (json(&file, "limit")["default"] == first).then_some(()));
+        std::thread::sleep(Duration::from_secs(1));
+        let (mut pool, later) = (Pool::load(&file).unwrap(), keelring::admin::Limit::Pages(second));
+        keelring::admin::set_limit(&pool, "*", Some(later)).unwrap();
+        pool.limits.insert("*".into(), later);
+        pool.save(&file).unwrap();
+        drop(lock);
+        assert!(slow.wait().unwrap().success());
+        assert_eq!(Pool::load(&file).unwrap().limits["*"], later, "{line}");
+    }
 }
 
 #[test]
@@ -358,6 +381,19 @@ fn a_spare_node_in_an_edited_file_does_not_replace_a_running_server() {
     pool.save(&edited).unwrap();
     fails(&edited, "format --server 1", "server 1 is running at");
     succeeds(&file, "audit");
+}
+
+#[test]
+fn a_spare_node_in_an_edited_file_replaces_a_silent_server_only_by_force() {
+    let mut cluster = cluster(&spec(3));
+    let (file, edited) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "edited"));
+    let (_node, address) = spare_node(&cluster, "spare");
+    let mut pool = Pool::load(&file).unwrap();
+    pool.servers[2] = address;
+    pool.save(&edited).unwrap();
+    cluster.kill(2);
+    fails(&edited, "format --server 2", "may still have its pages");
+    succeeds(&edited, "format --server 2 --force");
 }
 
 /// The command's own check for two names of one node passes over a node that is paused.

@@ -75,6 +75,18 @@ fn every_view_of_the_pool_refuses_a_region_that_was_replaced() {
 }
 
 #[test]
+fn a_region_that_was_replaced_is_not_confirmed_while_the_other_server_is_down() {
+    let machines = Machines::new();
+    let (file, nodes) = machines.replace_a_region();
+    drop(nodes);
+    let old = machines.node(&file, 0, "old");
+    fails(&file, "server confirm 0", "has been replaced");
+    drop(old);
+    let _new = machines.node(&file, 0, "new");
+    succeeds(&file, "server confirm 0");
+}
+
+#[test]
 fn a_region_that_was_replaced_does_not_answer_for_a_removal() {
     let machines = Machines::new();
     let (file, [new, _other]) = machines.replace_a_region();
