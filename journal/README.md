@@ -237,6 +237,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Running programs took another pool's key](bug-key-of-a-namesake-pool.md)
 - [Two commands destroyed a server that they knew by another address](bug-member-under-another-address.md)
 - [The versions of the format and the wire did not rise](bug-versions-did-not-rise.md)
+- [`server confirm` lent a region that was replaced](bug-confirm-lent-a-replaced-region.md)
+- [Rewriting the pool file dropped its access list, and could record an older limit](bug-pool-file-rewritten-wrongly.md)
 - [A power cut undid a change of the pool file](bug-pool-file-lost-in-a-power-cut.md)
 - [`keelring up` wrote its key into another user's file](bug-planted-pool-file.md)
 - [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use keelring::admin::{self, ClientId, Observer, SeatState};
 use keelring::{Options, Pool, Warden};
 
@@ -17,6 +17,9 @@ const POLL: Duration = Duration::from_millis(250);
 
 /// How long it waits for them beyond the lease, before it leaves them to the wardens.
 const RECLAIM_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How long it waits for a silent server once the others have their pages back, in case its node is only restarting.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(
@@ -88,26 +91,31 @@ pub fn run(args: Args) -> Result<()> {
         saved = saved.and(in_force(admin::evict(&pool, victim))?);
     }
     say(format!("Evicted. The pages come back after a lease of {longest_lease:?}."));
-    if !args.no_wait {
-        reclaim(&pool, &Vec::from_iter(victims.into_keys()), longest_lease)?;
+    if !args.no_wait
+        && let Err(error) = reclaim(&pool, &Vec::from_iter(victims.into_keys()), longest_lease)
+    {
+        saved.map_err(|unsaved| anyhow!("{unsaved}\n{error:#}"))?;
+        return Err(error);
     }
     Ok(saved?)
 }
 
-/// Runs a warden until the victims' pages are back on the servers that answer.
+/// Runs a warden until the victims' pages are back on every server.
 fn reclaim(pool: &Pool, victims: &[ClientId], longest_lease: Duration) -> Result<()> {
     let _warden = Warden::start(pool, Options::default())?;
     let started = Instant::now();
+    let mut last_seen = started;
     loop {
         let Seated { processes, problems, .. } = Seated::read(pool);
-        if !processes.keys().any(|id| victims.contains(id)) {
+        if processes.keys().any(|id| victims.contains(id)) {
+            last_seen = Instant::now();
+        } else {
             let Some(problem) = problems.first() else { break };
-            // The eviction is in force, and a script that repeated it would find nobody to evict.
-            say(format!(
-                "{problem}. The pages are back only on the servers that answer. On the others, a \
-                 warden or a client takes them back once those servers answer."
-            ));
-            return Ok(());
+            ensure!(
+                last_seen.elapsed() < SILENCE_TIMEOUT,
+                "{problem}. The eviction is in force, but the pages are back only on the servers that \
+                 answer. On the others, a warden or a client takes them back once those servers answer"
+            );
         }
         let is_overdue = started.elapsed() > longest_lease + RECLAIM_TIMEOUT;
         ensure!(!is_overdue, "the pages are not back yet; run `keelring doctor`");

@@ -12,6 +12,13 @@ use keelring::admin::{self, Configuration};
 /// How long a command waits for another to finish its change of the pool file.
 const LOCK_WAIT_MAX: Duration = Duration::from_secs(10);
 
+/// How many other commands may get to the file first.
+const RECORD_ATTEMPTS_MAX: usize = 1000;
+
+fn inode(meta: Metadata) -> (u64, u64) {
+    (meta.dev(), meta.ino())
+}
+
 #[derive(clap::Args)]
 pub struct PoolFile {
     /// The pool file
@@ -37,10 +44,34 @@ impl PoolFile {
         Ok(pool != before)
     }
 
+    /// Copies something from the pool into the file. If another command has done so since `look` began,
+    /// we look again, so that the file ends with the latest news. No lock is held during a look.
+    pub fn record<T>(
+        &self,
+        look: impl Fn() -> Result<T>,
+        edit: impl Fn(&mut Pool, T),
+    ) -> Result<()> {
+        for _ in 0..RECORD_ATTEMPTS_MAX {
+            // While the file is open, no later file can get its inode.
+            let earlier = File::open(&self.path)?;
+            let news = look()?;
+            let _lock = self.lock()?;
+            if inode(earlier.metadata()?) == inode(self.path.metadata()?) {
+                let before = self.load()?;
+                let mut pool = before.clone();
+                edit(&mut pool, news);
+                // Even a file that stays the same is replaced, so that those with older news notice.
+                let saved = pool.save(&self.path);
+                return if pool == before { Ok(()) } else { Ok(saved?) };
+            }
+        }
+        bail!("other commands keep changing {}; run this again", self.path.display())
+    }
+
     /// Locks the file itself, since only somebody who has the key can hold that lock. Gives `None` if
     /// the file cannot be opened, or if its file system cannot lock it.
     fn lock(&self) -> Result<Option<File>> {
-        let (began, inode) = (Instant::now(), |meta: Metadata| (meta.dev(), meta.ino()));
+        let began = Instant::now();
         while began.elapsed() < LOCK_WAIT_MAX {
             let Ok(file) = File::open(&self.path) else { return Ok(None) };
             match file.try_lock() {

@@ -30,10 +30,23 @@ pub fn run(args: Args) -> Result<()> {
     // No server is touched unless all are fit to be.
     let file = args.servers.pool.load()?;
     check_distinct_nodes(&file).map_err(|error| anyhow!("nothing was formatted: {error}"))?;
-    let (Configuration { pool, .. }, servers) = args.servers.load()?;
+    let (Configuration { pool, settings, missed, .. }, servers) = args.servers.load()?;
     let reference = reference_geometry(&pool, &servers);
     let plans = at_once(servers, |server| Ok((server, args.plan(&pool, server, reference)?)));
     let plans = all(plans, "nothing was formatted")?;
+
+    // A region that is away may come back. The file learns of it first, since we may be killed.
+    let is_away = |at: &usize| {
+        missed.iter().any(|error| matches!(error, Error::Unusable { server, .. } | Error::NoAnswer { server, .. } if server == at))
+    };
+    let away = plans.iter().map(|(server, _)| *server).filter(is_away);
+    let replaced = Vec::from_iter(away.filter_map(|server| settings.format_id(server)));
+    let note = |file: &mut Pool| replaced.iter().for_each(|&id| file.note_replaced(id));
+    if !replaced.is_empty()
+        && let Err(error) = args.servers.pool.update(note)
+    {
+        eprintln!("warning: `server confirm` will not know that a region was replaced: {error:#}");
+    }
     let outcomes = at_once(plans, |(server, format)| {
         admin::format(&pool, server, &format)?;
         let Geometry { pages, seats, .. } = format.geometry;

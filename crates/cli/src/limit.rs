@@ -89,24 +89,35 @@ pub fn run(args: Args) -> Result<()> {
     if is_change {
         saved = in_force(admin::set_limit(&pool, pattern, limit))?;
         // Only this limit is recorded, because the file may have others that the pool has lost.
-        let record = |pool: &mut Pool| match limit {
+        // Another command may have changed it again, so the pool's value counts if that can be had.
+        let latest = || {
+            let now =
+                saved.is_ok().then(|| whole(admin::configuration(&pool).ok()?).ok()).flatten();
+            let find = |it: &Settings| it.limits().find(|(at, _)| *at == pattern).map(|it| it.1);
+            Ok(now.filter(|now| now.is_founded).map_or(limit, |now| find(&now.settings)))
+        };
+        let record = |pool: &mut Pool, limit| match limit {
             Some(limit) => _ = pool.limits.insert(pattern.into(), limit),
             None => _ = pool.limits.remove(pattern),
         };
-        if let Err(error) = args.pool.update(record) {
+        if let Err(error) = args.pool.record(latest, record) {
             eprintln!(
                 "warning: the change is in force, but would not outlast a power cycle: {error:#}"
             );
         }
     }
+    if args.save {
+        args.pool.record(
+            || whole(admin::configuration(&pool)?),
+            |pool, now| {
+                pool.limits = now.settings.limits().map(|(at, it)| (at.into(), it)).collect()
+            },
+        )?;
+    }
     let now = match whole(admin::configuration(&pool)?) {
         Ok(now) => now,
         Err(error) => return saved.map_err(Into::into).and(Err(error)),
     };
-    if args.save {
-        let limits = now.settings.limits().map(|(pattern, limit)| (pattern.into(), limit));
-        args.pool.update(|pool| pool.limits = limits.collect())?;
-    }
 
     let pages = |limit| if let Limit::Pages(pages) = limit { Some(pages) } else { None };
     let limits = now.settings.limits().map(|(pattern, limit)| (pattern, pages(limit)));

@@ -183,14 +183,14 @@ pub fn remove_lost_server(pool: &Pool, server: usize) -> Result<Configuration> {
 /// Clients normally prove that by asking the other servers, and take no new seat on the server
 /// until they have. This call is for when those servers are down. If the server was in fact removed
 /// with [`remove_lost_server`], or has since been formatted on another region, what clients write
-/// there afterwards is lost.
+/// there afterwards is lost. The commands note both in their pool file, so use the latest file.
 ///
 /// # Errors
 ///
 /// Fails with the [errors of all these calls](super#errors), or with [`Invalid::Change`] if the pool
-/// file or a server that answers says that there is no such server.
+/// file or a server that answers says that there is no such server, or that its region was replaced.
 pub fn confirm_server(pool: &Pool, server: usize) -> Result<Configuration> {
-    operate(pool, async |operator| operator.confirm(server).await)
+    operate(pool, async |operator| operator.confirm_unless(server, &pool.replaced).await)
 }
 
 /// Runs a task with an operator of this pool. It must be called inside an event loop.
