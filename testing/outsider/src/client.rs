@@ -76,7 +76,12 @@ pub fn run(shape: Shape, directory: &Path, pool: &Path, id: u16) -> Result<()> {
     thread::scope(|scope| {
         for post in &posts[1..if id == PROBE { 1 } else { shape.threads }] {
             let builder = thread::Builder::new().stack_size(256 << 10);
-            builder.spawn_scoped(scope, || Worker::new(&process, post, false).work())?;
+            let work = || Worker::new(&process, post, false).work();
+            if let Err(error) = builder.spawn_scoped(scope, work) {
+                // The scope would wait for the other workers for ever, and keep the error to itself.
+                eprintln!("client {id} cannot start a worker: {error}");
+                std::process::exit(1);
+            }
         }
         Worker::new(&process, &posts[0], true).work()
     })

@@ -341,9 +341,11 @@ impl Director<'_> {
         let report = client::file(self.fleet.directory(), id, kind);
         let threads = if id == PROBE { 1 } else { self.fleet.shape.threads as u64 };
         while fs::metadata(&report).map_or(0, |file| file.len()) < threads
-            && self.process(Victim::Client(place)).is_some_and(|process| !process.has_ended())
+            && let Some(process) = self.process(Victim::Client(place))
+            && !process.has_ended()
         {
-            ensure!(now() < ordered + 60 * SECOND, "client {id} does not answer");
+            let doing = || witness::describe_threads(process.0.id());
+            ensure!(now() < ordered + 60 * SECOND, "client {id} does not answer: {}", doing());
             self.wait(0.02)?;
         }
         Ok(())

@@ -4,6 +4,7 @@
 //! up in `/proc` what the workers of overdue grabs are doing. One more thread on each core notes
 //! when that core ran nothing of ours, as when a virtual machine's host withholds it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -102,6 +103,17 @@ pub fn watch_grabs(posts: &'static [Post], threads: usize) -> mpsc::Receiver<Sig
         }
     });
     receiver
+}
+
+/// How many of a process's threads are doing what.
+pub fn describe_threads(process: u32) -> String {
+    let tasks = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    let mut counts = BTreeMap::<_, usize>::new();
+    for thread in tasks.filter_map(|task| task.file_name().to_str()?.parse().ok()) {
+        *counts.entry(look_at(thread).map(|(_, doing)| doing).unwrap_or_default()).or_default() +=
+            1;
+    }
+    format!("{counts:?}")
 }
 
 /// A thread's core and state. For one that sleeps, also where in the kernel.

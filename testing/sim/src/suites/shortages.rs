@@ -29,7 +29,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 27 * ROUNDS;
+pub(super) const COUNT: u64 = 28 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -76,6 +76,9 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
         }
         13 => World::run(unchecked(pool(4_096, 16, 64)), traced, flood_past_idle_clients),
         14 => World::run(unchecked(pool(4_096, 16, 64)), traced, flood_behind_stopped_waiters),
+        27 => World::run(unchecked(pool(4_096, 16, 64)), traced, async move |world| {
+            flood_after_a_crowd(world, round >= 4).await;
+        }),
         15 => World::run(unchecked(pool(1_024, 256, 64)), traced, grab_across_a_pause),
         16 => {
             let scenarios = [32, 4_096].map(|pages| unchecked(pool(pages, 8, 16)));
@@ -406,6 +409,29 @@ async fn flood_behind_stopped_waiters(world: &Rc<World>) {
     holder.give_back(&pages);
     holder.flush().await;
     drain_flood(&asker, pages.len(), ms(1)).await;
+}
+
+/// The same, after a crowd has waited. Either that crowd was 20 ms away, as clients on busy machines seem
+/// to be, or its last members leave the list during the flood. Neither is a sign of life of those that stopped.
+async fn flood_after_a_crowd(world: &Rc<World>, is_leaving: bool) {
+    let [holder, asker] = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
+    let pages = grab_all(&holder).await;
+    let add = |offset, count| {
+        let address = world.node.layout.wait_list() + offset;
+        world.node.set_word(address, world.node.word(address) + count);
+    };
+    let crowd = async {
+        world.sleep(ms(500)).await;
+        add(16, if is_leaving { 0 } else { 30 * 20 });
+        world.sleep(ms(600)).await;
+        holder.give_back(&pages);
+        for _ in 0..if is_leaving { 14 } else { 0 } {
+            world.sleep(ms(20)).await;
+            add(8, 1);
+        }
+    };
+    add_stopped_waiters(world, 34);
+    join(drain_flood(&asker, pages.len(), ms(1)), crowd).await;
 }
 
 /// A busy client is paused, and one last grab is refused as it wakes. That is no caller who asks
