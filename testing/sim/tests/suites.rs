@@ -36,11 +36,20 @@ const BY_PARCELS: [&str; 9] = [
 fn passes(name: &str) -> Report {
     let (_, suite) = Suite::ALL.into_iter().find(|(known, _)| *known == name).unwrap();
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let report = suite.run_all(0..suite.usual_seeds(), threads, true);
-    if let Some((seed, how)) = report.failures.first_key_value() {
-        panic!("a promise was broken: {how}\nsee `keelring-lab sim --suite {name} --trace {seed}`");
+    let run = |seeds| {
+        let report = suite.run_all(seeds, threads, true);
+        if let Some((seed, how)) = report.failures.first_key_value() {
+            let command = format!("keelring-lab sim --suite {name} --trace {seed}");
+            panic!("a promise was broken: {how}\nsee `{command}`");
+        }
+        report
+    };
+    // The seed that caught a planted bug last time will probably catch it again.
+    let likely = std::env::var("LIKELY_SEED").ok().and_then(|seed| seed.parse::<u64>().ok());
+    if let Some(seed) = likely.filter(|&seed| seed < suite.usual_seeds()) {
+        run(seed..seed + 1);
     }
-    report
+    run(0..suite.usual_seeds())
 }
 
 #[test]
