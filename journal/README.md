@@ -349,6 +349,9 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Groups that were joined in an outage expired](bug-groups-joined-in-an-outage.md)
 - [Idle clients kept a part of each flood of pages](bug-idle-clients-kept-a-flood.md)
 - [A crowd kept its stopped waiters on the list](bug-crowd-kept-its-stopped-waiters.md)
+- [Repeated outages ended the group of a distant member](bug-outages-ended-a-distant-members-group.md)
+- [Thousands of groups expired under a running member](bug-many-groups-expired-under-a-member.md)
+- [A distant searcher freed nothing](bug-distant-searcher-freed-nothing.md)
 - [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
 - [Many calls at once cost their client its lease](bug-calls-hold-renewals-back.md)
 - [Many deaths in a row make pages late](bug-many-deaths-in-a-row.md)

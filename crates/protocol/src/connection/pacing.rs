@@ -135,11 +135,8 @@ impl Connection {
         if drained_at - since > distance + WINDOW_TIME {
             // The link may have become longer, and not narrower. An empty round trip tells which.
             self.post_at_once(probe()).await?;
-            distance = self.now() - drained_at;
-            if self.link.allowance.get().is_narrow() {
-                // That probe may have waited behind a commit.
-                distance = distance.min(self.link.distance());
-            }
+            // That probe may have waited behind a commit.
+            distance = (self.now() - drained_at).min(self.link.distance());
         }
         let took = (drained_at - since).saturating_sub(distance).max(Duration::from_nanos(1));
         let carried = (bytes as f64 * WINDOW_TIME.div_duration_f64(took)) as usize;

@@ -4,7 +4,7 @@
 //! The root is sealed under the lease that the sealer had there before it sealed any part. So once the
 //! sealer has no seat on that server, the root is either in the table or never will be. A part
 //! without a root is an *orphan*. No reference names it, and a *searcher* frees it. Each warden
-//! is a searcher, and so is the client with the server's highest seat.
+//! is a searcher, and so is the client with the server's highest seat, and any that is nearer than all above it.
 //!
 //! A part is also an orphan once the pool's settings say that its root's format has been replaced. No
 //! client uses that format again, so nobody can read the parcel, and no free can find the part.
@@ -13,11 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures_util::future::try_join;
+
 use super::ending::free_from_any_seat;
 use super::half_freed::{Parent, finish_frees, read_parents};
 use super::strays::{heads, read_table};
 use super::watcher::Role;
-use crate::layout::{ClientId, HolderWord, SealedBy, SeatState};
+use crate::layout::{ClientId, HolderWord, LeaseWord, SealedBy, SeatState, SequenceWord};
 use crate::ring::SlotRef;
 use crate::settings::{self, Revision, Settings};
 use crate::{Connection, Fault, SERVERS_MAX};
@@ -131,8 +133,15 @@ async fn is_searcher(conn: &Connection, role: Role<'_>) -> Result<bool, Fault> {
     if u32::from(own) + 1 + conn.watched_seats.get() < conn.layout.geometry.seats {
         return Ok(false);
     }
-    let words = conn.read_lease_words("orphans").await?;
-    Ok(words.iter().rposition(|word| word.state.is_clients()) == Some(own.into()))
+    let (layout, count) = (&conn.layout, conn.layout.geometry.seats - u32::from(own));
+    let read = |address| conn.read_words("orphans", address, count);
+    let (words, sequences) =
+        try_join(read(layout.lease_word(own)), read(layout.sequence(own))).await?;
+    let distances = words.into_iter().zip(sequences).map(|(word, sequence)| {
+        LeaseWord::from_word(word).state.is_clients().then(|| SequenceWord(sequence).distance())
+    });
+    let distances = Vec::from_iter(distances);
+    Ok(distances[0].is_some_and(|own| distances[1..].iter().flatten().all(|&other| own < other)))
 }
 
 /// The revision of each server's latest format.

@@ -17,6 +17,10 @@ use crate::base::timing::{
 use crate::layout::RelayWord;
 use crate::{Connection, Instant};
 
+/// A scan that takes this much longer than the one before it has met an outage. Our session has survived
+/// that, but the session of a more distant client may not have.
+const STALL: Duration = Duration::from_millis(500);
+
 /// What the reply to one scan says about the server.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Scan {
@@ -43,6 +47,8 @@ pub(crate) struct Evidence {
     served: Duration,
     /// For how long our session has lasted, with those of the watchers that we have relieved.
     pub session_age: Duration,
+    /// How long ago a scan of this session last stalled, if one has. It is zero if that was this scan.
+    pub since_stall: Option<Duration>,
     /// How long the scan itself took.
     round_trip: Duration,
     /// Whether clients were still coming back from a disturbance that also hit us.
@@ -81,6 +87,11 @@ impl Doubt {
 }
 
 impl Evidence {
+    /// Whether this scan has met an outage.
+    pub fn has_stalled(&self) -> bool {
+        self.since_stall == Some(Duration::ZERO)
+    }
+
     /// How much silence to count against a lease of this length.
     pub fn silence(&self, lease: Duration) -> Duration {
         let needed = LEASE_ROUND_TRIPS * self.round_trip;
@@ -97,6 +108,9 @@ pub(crate) struct ServiceHistory {
     session_began_at: Instant,
     /// When a session of ours last began, a scan was slow, or the node was behind.
     disturbed_at: Instant,
+    /// How long this session's last scan took, and when one last stalled.
+    round_trip: Option<Duration>,
+    stalled_at: Option<Instant>,
     /// The server's sum of the absences of clients that have resumed, in milliseconds.
     absences: Option<u64>,
     /// Until when more clients are expected back.
@@ -119,6 +133,7 @@ impl ServiceHistory {
         let counted = std::mem::take(&mut self.in_this_session);
         (self.session_began_at, self.disturbed_at) = (now, now);
         (self.relay, self.relieved) = (None, Duration::ZERO);
+        (self.round_trip, self.stalled_at) = (None, None);
         self.has_seen_a_break = self.absences.is_some();
         if was_brief { counted - counted.div_f64(ADMISSION_SLOWDOWN) } else { Duration::ZERO }
     }
@@ -160,6 +175,9 @@ impl ServiceHistory {
         if round_trip > TICK || is_node_behind {
             self.disturbed_at = now;
         }
+        if self.round_trip.replace(round_trip).is_some_and(|last| round_trip > last + STALL) {
+            self.stalled_at = Some(now);
+        }
         // The clients that resumed since the last scan were kept out along with us only if they
         // had been away since our own disturbance. Others' troubles excuse no silent holder.
         let absent = self.absences.replace(absences).map_or(0, |sum| absences.wrapping_sub(sum));
@@ -175,6 +193,7 @@ impl ServiceHistory {
             elapsed: now - self.scanned_at,
             served: in_session.min(SCAN_WAIT_MAX + round_trip),
             session_age: now - self.session_began_at + self.relieved(),
+            since_stall: self.stalled_at.map(|at| now - at),
             round_trip,
             is_admitting: now < self.admitting_until,
             is_node_behind,

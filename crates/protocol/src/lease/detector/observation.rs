@@ -53,6 +53,9 @@ impl Observation {
     /// This observation, brought up to date after a scan that found `word`.
     pub fn after(mut self, word: LeaseWord, evidence: &Evidence, geometry: &Geometry) -> Self {
         self.tallies = None;
+        if evidence.has_stalled() {
+            self.unproven = Duration::ZERO;
+        }
         let silence = match self.allowed(geometry) {
             // A quarantine only waits for time to pass, whoever was running.
             _ if self.word.state == SeatState::Quarantined => self.silence + evidence.elapsed,
@@ -64,7 +67,8 @@ impl Observation {
         };
         if word.under_suspicion() == self.word.under_suspicion() {
             let is_early = word.state.is_clients()
-                && evidence.session_age < COMEBACK_ROUND_TRIPS * self.distance;
+                && evidence.since_stall.unwrap_or(evidence.session_age)
+                    < COMEBACK_ROUND_TRIPS * self.distance;
             let proven = if is_early { silence.min(self.silence) } else { silence };
             return Observation { word, silence: proven, unproven: silence - proven, ..self };
         }

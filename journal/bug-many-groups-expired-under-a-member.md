@@ -1,0 +1,18 @@
+# Thousands of groups expired under a running member
+
+**Who found it.** An independent tester of groups, on commit ea04bdd8.
+
+**How it showed.** With no fault, an idle member lost its groups if it had 9,000 at a round trip of 0.5 s, 6,000 on a link of 1 Mbit/s, or 700 on 125 kbit/s.
+
+**The cause.** The member read all its entries, and then changed them all, in lists of 4,096 that went one after another. Watchers aged each word between its READ and its CAS, so the CAS lost.
+On a narrow link, one list also took long enough to end the session, and a round of renewals took longer than the keep time.
+
+**The fix.** On a wide link the lists go side by side. On a narrow one, the member reads and renews only as many entries at a time as the link carries in a moment.
+A member of 256 groups or more also times its rounds, and gives its groups a keep time of at least six rounds.
+
+The change shifted seed 60 of `leases` into an older fault. The window for READs grew to its maximum on a link of 10 Mbit/s, because a probe that had waited behind a commit was taken for the link's distance. The guard against that now holds on every link, and not only on narrow ones.
+
+**The tests.** `renew_many`, in [`far_members.rs`](../testing/sim/src/suites/groups/far_members.rs), with the planted bugs `renewals-go-list-by-list`, `long-renewals-on-a-narrow-link` and `groups-expire-between-rounds`.
+
+**The cost.** Such groups keep the longer time for good. It is about 30 s for 700 groups on 125 kbit/s.
+A link that narrows so suddenly that one round outlasts the keep time has cut the member off for that time, and groups are then lost as the documents say.

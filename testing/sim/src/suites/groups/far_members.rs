@@ -1,0 +1,126 @@
+//! Scripts about members that are far away, or that have more groups than their link can renew quickly.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::layout::GroupState;
+
+use super::{HOUR, RECLAIM, Runner, expect_all_back, sealed_pages, snapshot, start_wardens};
+use crate::Outcome;
+use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
+use crate::run::faults::{crash_loop, slow_link};
+use crate::world::World;
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
+
+/// The seeds of these scripts.
+pub(super) const SEEDS: Range<u64> = super::FORGOTTEN.end..super::FORGOTTEN.end + 13;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let case = (seed - SEEDS.start) as usize;
+    let (pages, batch, parcel_slots) = match case {
+        0..7 => (64, 2, 24),
+        7..11 => (4_096, 16, 512),
+        _ => (64, 2, 1 << 16),
+    };
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, pages, batch, 1, 64) };
+    (scenario.geometry.parcel_slots, scenario.drift) = (parcel_slots, true);
+    World::run_pool(vec![scenario], traced, async move |pool| match case {
+        0..6 => {
+            let lives = [(500, 2_600), (500, 3_500), (500, 4_500), (300, 1_500), (300, 2_400)];
+            let (round_trip, up) = lives[case % 5];
+            outlast_restarts(pool, ms(round_trip), ms(up), case == 5).await;
+        }
+        6 => outlast_pauses(pool).await,
+        7..11 => search_from_afar(pool, case % 2).await,
+        11 => renew_many(pool, 9_000, ms(500), None).await,
+        _ => renew_many(pool, 700, ms(0), Some(125)).await,
+    })
+}
+
+/// No life of the node is long enough for a distant member to renew its group. The near watcher is a warden, or
+/// a client in a crowd, which reads only some of the seats. The group must still end when its member does.
+async fn outlast_restarts(
+    pool: &[Rc<World>],
+    round_trip: Duration,
+    up: Duration,
+    is_crowded: bool,
+) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    for _ in 0..if is_crowded { 40 } else { 0 } {
+        Runner::start(pool, ms(0)).await;
+    }
+    (!is_crowded).then(|| start_wardens(pool));
+    let member = runner.join("job", LEASE).await;
+    let parcel = runner.seal(&member, 0, 1).await;
+    slow_link(&runner.client().process, round_trip, ms(80_000));
+    world.sleep(ms(6_000)).await;
+    crash_loop(world, up, ms(100), ms(60_000));
+    world.sleep(ms(80_000)).await;
+    runner.expect(&member, vec![parcel]).await;
+    drop(member);
+    expect_all_back(pool, LEASE + RECLAIM).await;
+}
+
+/// The same with pauses of the server, which break the member's sessions and not the warden's.
+async fn outlast_pauses(pool: &[Rc<World>]) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    start_wardens(pool);
+    let member = runner.join("job", LEASE).await;
+    let parcel = runner.seal(&member, 0, 1).await;
+    slow_link(&runner.client().process, ms(500), ms(70_000));
+    world.sleep(ms(10_000)).await;
+    for _ in 0..15 {
+        runner.suffer(0, Kind::ServerPause, ms(950));
+        runner.suffer(0, Kind::Reset, ms(0));
+        world.sleep(ms(2_900) + world.rng.up_to(ms(250))).await;
+    }
+    world.sleep(ms(20_000)).await;
+    runner.expect(&member, vec![parcel]).await;
+    if runner.client().cache.counters().leases_lost.get() > 0 {
+        world.fail("evicted", "pauses of its server cost a distant client its lease".into());
+    }
+}
+
+/// A sealer dies half-way. There is no warden, and one of the two other clients is far away. Either of them
+/// may have the highest seat, and so be the searcher.
+async fn search_from_afar(pool: &[Rc<World>], far: usize) {
+    let world = &pool[0];
+    let others = [Runner::start(pool, ms(0)).await, Runner::start(pool, ms(0)).await];
+    slow_link(&others[far].client().process, ms(400), HOUR);
+    let victim = Runner::start(pool, ms(0)).await;
+    let (member, pages) = (victim.join("job", HOUR).await, victim.grab(0, 3_000).await);
+    let crash = Injection { kind: Kind::Crash, span: ms(0) };
+    let (crash, process) = (Failpoint::after(3, crash), victim.client().process.clone());
+    world.failpoints.arm(crash.among(vec!["seal.finish"]).only_for(&process));
+    process.spawn(async move { _ = victim.seal_pages(&member, &pages).await });
+    world.sleep(LEASE).await;
+    assert!(sealed_pages(world) > 0, "the sealer has died too soon");
+    world.sleep(RECLAIM).await;
+    if sealed_pages(world) > 0 {
+        world.fail("late_reclaim", "a distant searcher leaves a dead sealer's parts".into());
+    }
+}
+
+/// An idle member of many groups moves far away, or its link narrows to so many kbit/s.
+async fn renew_many(pool: &[Rc<World>], count: usize, round_trip: Duration, rate: Option<u64>) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    let (process, mut members) = (&runner.client().process, Vec::new());
+    start_wardens(pool);
+    for number in 0..count {
+        members.push(runner.join(&format!("job {number}"), LEASE).await);
+    }
+    slow_link(process, round_trip, HOUR);
+    for times in [16, 8, 4, 3, 2, 1] {
+        process.own_link.bytes_per_s.set(rate.map(|rate| 125 * rate * times));
+        world.sleep(ms(2_000)).await;
+    }
+    world.sleep(ms(40_000)).await;
+    let live = snapshot(world).groups.iter().filter(|at| at.state == GroupState::Live).count();
+    if live < count {
+        world.fail("parcel_gone", format!("only {live} of a running member's {count} groups live"));
+    }
+}
