@@ -440,6 +440,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [operators-tools.md](runs/operators-tools.md) | A test of the operator's tools at b976c560 |
 | [clients-and-connectors.md](runs/clients-and-connectors.md) | A test of the client libraries and the connectors |
 | [later-test-of-the-core.md](runs/later-test-of-the-core.md) | A later test of the fixes to the core |
+| [test-of-groups-and-leases.md](runs/test-of-groups-and-leases.md) | A test of groups and leases under faults |
 | [review-of-the-operators-fixes.md](runs/review-of-the-operators-fixes.md) | A test of eight fixes to the operator's tools, at e1170141 |
 | [test-of-the-fixes-to-groups.md](runs/test-of-the-fixes-to-groups.md) | A test of the fixes to groups |
 | [seeds-after-the-testers.md](runs/seeds-after-the-testers.md) | Fresh seeds of the simulator, and the cause of each failure |
