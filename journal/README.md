@@ -424,6 +424,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [history-check-of-216e394.md](runs/history-check-of-216e394.md) | A check of commit 216e394 by its history |
 | [history-check-of-2279c50.md](runs/history-check-of-2279c50.md) | A check of commit 2279c50 by its history |
 | [history-check-of-b976c56.md](runs/history-check-of-b976c56.md) | A check of commit b976c56 by its history |
+| [history-check-of-ea04bdd.md](runs/history-check-of-ea04bdd.md) | A check of commit ea04bdd by its history |
 | [in-turn-with-5e5ad6e.md](runs/in-turn-with-5e5ad6e.md) | In turn with 5e5ad6e |
 | [main-job-final.md](runs/main-job-final.md) | The main job, final runs |
 | [review-of-engines.md](runs/review-of-engines.md) | A review of the fixes to engines and bindings, and of five changes to the simulator |
