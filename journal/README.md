@@ -276,7 +276,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A mark inherited the date of an old mark](bug-mark-inherited-an-old-date.md)
 - [A mark was lost with its server](bug-mark-lost-with-its-server.md)
 - [A mistaken command shut all clients out of a node behind a tunnel](bug-direct-client-renames-a-node.md)
-- [A narrow link to several servers costs a first lease](bug-narrow-link-to-several-servers.md)
+- [A narrow link to several servers cost a first lease](bug-narrow-link-to-several-servers.md)
 - [A new group counted on a closed group's entry](bug-new-group-took-a-closed-groups-entry.md)
 - [A new group seemed to have ended](bug-new-group-has-ended.md)
 - [A node served a region that others could read](bug-region-that-others-could-read.md)

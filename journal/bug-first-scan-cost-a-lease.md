@@ -10,4 +10,4 @@
 
 **The cost.** With the default seats, a client that must watch all of them takes two more round trips, once.
 
-**What is still open.** [With several servers on 250 kbit/s or less](bug-narrow-link-to-several-servers.md), a new client can still lose its first lease.
+[With several servers](bug-narrow-link-to-several-servers.md), the first refills did the same.

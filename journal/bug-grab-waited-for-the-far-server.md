@@ -9,3 +9,15 @@
 **The test.** `near_page_beside_a_slow_link`, in [`shortages.rs`](../testing/sim/src/suites/shortages.rs).
 
 **The cost.** Such a client may take one batch more than it needs.
+
+## A grab that began during the far server's refill
+
+**How it showed.** The simulator found it, as seed 81002401 of `parcels`. A grab got `Busy` after 300 ms, and its client never looked at the near ring, which had two batches.
+
+**The cause.** While a refill from a prompt server is under way, grabs do not wake the background thread, because the end of that refill brings a review. The far server counted as prompt, and its refill took 0.8 s.
+
+**The fix.** Only a refill from a server that is about as fast as the fastest one keeps grabs from waking that thread.
+
+**The test.** `near_page_during_a_slow_refill`, with the planted bug `deaf-during-a-slow-refill`.
+
+**The cost.** The background thread of such a client wakes more often during that refill.

@@ -1,9 +1,26 @@
-# A narrow link to several servers costs a first lease
+# A narrow link to several servers cost a first lease
 
-**How it shows.** An independent tester connected an idle client to two, three and four servers over one link of 125 kbit/s, beside a near warden. The client lost its first lease, although [the promises](../docs/promises.md) say that this rate is enough.
-With four servers it also happened at 160 kbit/s, and in one run of two at 250 kbit/s. No written page was lost in those runs.
-It did not happen with one server at 125 kbit/s, with eight at 1 Mbit/s, or without a warden.
+**How it showed.** An independent tester connected an idle client to two, three and four servers over one link of 125 kbit/s, beside a near warden. The client lost its first lease, although [the promises](../docs/promises.md) say that this rate is enough.
+With four servers it also happened at 160 and 250 kbit/s. No written page was lost in those runs.
 
-**The cause** is not known. [The first scan of the leases](bug-first-scan-cost-a-lease.md) is now paced, which mended the cases of one server and of 1 Mbit/s. That scan cannot be the only cause, because the bug also shows with 256 seats. No further fix has been tried yet.
+**The cause.** There were two.
 
-**The test.** `narrow-link-to-several-servers` in [`narrow_links.py`](../testing/known-issues/narrow_links.py) is expected to fail. It runs in real time, and the bug does not show in every run.
+1. A link counted as wide until it had proved narrow. So a new client asked every server for a whole reserve at once, which is 32 KiB from each, and its renewals waited behind that. The simulator's script had a client without a reserve.
+2. Each session measured the link by itself. It took the other sessions' bytes for distance, and so allowed itself more, and their commits went out together.
+
+**The fix.** A refill or a return may have only eight times as many bytes as any round trip has carried so far. So with the default geometry the first refill is one batch, unless a scan has tried the link already.
+A link *crawls* once two long round trips in a row have shown less than 330 kbit/s. Sessions whose links crawl take turns with their transactions, and with their scans.
+One slow round trip is not enough for that. After a pause of the client, its healthy servers would otherwise wait for a silent one.
+
+**The tests.** Seeds 118 to 125 of the suite `leases` run `run_several_servers`, with the planted bugs `untried-link-is-wide` and `crawling-sessions-overlap`.
+The tester's case lost a lease with real processes on two, three and four servers, and now keeps it.
+
+**The cost.** A new client needs up to two more transactions with each server before those have their full size. Servers whose links all crawl are visited one at a time, even if those are different links.
+
+## What is still open
+
+The tester's link gave each connection its share. The simulator's link has one queue, in which a list waits for all earlier lists of every session.
+A new client's first scans and first batches go out before it knows that the link crawls. Four servers' worth of those take over two seconds at 125 kbit/s, and the sessions then break.
+
+In ten runs of each shape, with 4,096 seats, 125 kbit/s cost a lease once with two servers, six times with three, and always with four. Four servers on 250 kbit/s lost one twice. With 256 seats, only four servers on 125 kbit/s did.
+Taking turns from the start would multiply the time to the first page for every distant client. `narrow-link-to-several-servers`, in `testing/known-issues`, shows the bug.

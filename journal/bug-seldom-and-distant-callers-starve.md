@@ -72,13 +72,27 @@ Every client that is not far counts it as being on the list, and as being ahead 
 
 **The cost.** For up to 2.9 s after a far waiter's last step, in place of 1.5 s, the others leave the ring's last batch alone until it is overdue.
 
+## A far caller that missed seldom returns
+
+**How it showed.** An independent tester's caller was 200 ms away, and a thousand pages came back every 1.7 or 2 s. It waited for up to 14 s with real processes, but never in the simulator.
+
+**The cause.** The simulator's batches had 256 pages, so each return was four batches. With the default 1,024, the caller had one crumb, and one chance at it. That crumb was overdue after 450 ms, and a sweep kept the caller from drawing for longer.
+
+**The fix.** A client that takes a batch out of turn, ahead of a far waiter, keeps only half of it. The rest is left for that waiter again. A far client also joins the list before it sweeps.
+
+**The test.** `far_caller_beside_a_hoarder` with the default geometry, and the planted bug `far-waiter-gets-one-chance`.
+
+**The cost.** While a far waiter runs, the others get the last crumb in parts that are 450 ms apart. A far client finds a skipped batch one round trip later.
+
 ## What is still open
 
 The crumbs cure the simulator's crowd, but `crowd-of-distant-callers-starves`, in `testing/known-issues`, still failed in its one run with real processes. That run had an unoptimised build on overloaded cores, and its cause is not known.
 
-A far caller can still miss a return, because a batch is overdue after 450 ms, and a sweep or a renewal can keep the caller from drawing for that long. If returns are seldom, two misses break the promise.
-With real processes, a caller 200 ms away and a return every 1.7 or 2 s, the longest waits were 7.6 and 13.9 s. The simulator's were under 4.5 s, and we have not found what makes that difference.
-Neither twelve round trips in place of eight nor fewer sweeps cured it. `far_caller_misses_seldom_returns`, in `testing/known-issues`, shows it. Far clients also take no turns among themselves.
+A far caller can still miss a return, while its client spends two seconds on giving pages back and is not on the list. If the next return is 2 s later, its page can come after 5 s.
+That happened in two of twelve simulated runs from 300 ms away, and in none of 36 from 150 or 200 ms. With real processes on overloaded cores, one of 20 waits from 200 ms away still took 5.5 s, and was not traced.
+`far_caller_that_gives_first` and `far_caller_misses_seldom_returns`, in `testing/known-issues`, show these. Far clients also take no turns among themselves.
+
+Beside one rival, the promise is 1 s. A hungry client joins the list, draws, claims and commits, which is four round trips, so from 250 ms away it cannot keep that. Only a reserve for callers that have not asked yet could, and in an exhausted pool that would keep the last pages from those who have. The test is `far_caller_beside_one_rival`.
 
 Each distant caller also keeps a slot of the first lane claimed for three of its round trips. If that lane has fewer slots than there are such callers, givers lap it, and the callers keep meeting each other's claims.
 By default a lane has over 256 slots. With 32 seats and all pages in one batch it has seven, and one of eight callers then waited for over 5 s in three runs of four. `crowd_of_distant_callers_at_a_tiny_ring`, in `testing/known-issues`, shows it.

@@ -44,6 +44,12 @@ def crowd_of_distant_callers_at_a_tiny_ring():
     page within 5 s. This seed runs the script `crowd_at_a_tiny_ring`."""
     require_seed("turns", 2000000000)
 
+@expected_to_fail(r"starved: client \d+ got no page in 1s")
+def far_caller_beside_one_rival():
+    """One busy client keeps grabbing and returning a pool's pages. A caller that is 300 ms away must get one
+    within a second. This seed runs the script `far_caller_beside_one_rival`."""
+    require_seed("turns", 2000000001)
+
 @expected_to_fail(r"waited 9s in vain until every seat is reclaimed")
 def restarts_put_a_reclaim_off():
     """A client dies, and its server's node then lives for 0.8 s at a time. The pages must be back 5 s after
@@ -64,8 +70,8 @@ def long_lease_is_reclaimed_late():
 
 @expected_to_fail(r"late_return: a return took")
 def dead_givers_block_the_ring():
-    """Three clients a second die as they commit a return. Another client's returns must still take under a
-    second. This seed runs the script `givers_die_in_mid_commit`."""
+    """On a node without the keep-alive, three clients a second die as they commit a return. Another client's
+    returns must still take under a second. This seed runs the script `givers_die_in_mid_commit`."""
     require_seed("leases", 2000000003)
 
 @expected_to_fail(r"late_reclaim: 1 groups and 1 pages")
@@ -92,8 +98,14 @@ def close_leaves_an_earlier_run():
     This seed runs the script `close_beside_a_namesake`."""
     require_seed("groups", 2000000103)
 
-@expected_to_fail(r"late_return: .* asked in vain .* is in Some\(Ring\)")
-def grab_waits_for_the_far_server():
-    """A client's refill goes to a server that is 210 ms away, although a near one has a free page. The grab must
-    get that page. This is a random run, and no script shows it yet."""
-    require_seed("parcels", 81002401)
+@expected_to_fail(r"starved: client \d+ got no page in 5s")
+def far_caller_that_gives_first():
+    """A thousand pages come back every 2 s, and a near client wants them all. A caller that is 300 ms away must
+    get each page within 5 s. This seed runs the script `far_caller_that_gives_first`."""
+    require_seed("turns", 2000000002)
+
+@expected_to_fail(r"4 servers on 125 kbit/s cost a lease")
+def narrow_link_to_several_servers():
+    """A new client reaches four servers through one queue of 125 kbit/s, and makes no call. It must keep its
+    leases. This seed runs the script `run_several_servers`."""
+    require_seed("leases", 2000000004)

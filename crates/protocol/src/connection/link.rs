@@ -4,13 +4,15 @@
 //! one of those outlasts the session, and is then sent again. So every round trip is timed against the
 //! bytes that it had to wait for. A wide link never notices: after a stall, two prompt lists lift the bound.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_verbs::WorkList;
 
 use super::Connection;
 use crate::Instant;
+use crate::base::turns::Turns;
 
 /// The allowance is what the link carries in this time.
 const ALLOWANCE_TIME: Duration = Duration::from_millis(200);
@@ -22,6 +24,9 @@ const ALLOWANCE_MAX: usize = 512 << 10;
 
 /// Below this allowance, which is about 5 Mbit/s, a link is narrow.
 const NARROW: usize = 128 << 10;
+
+/// A link *crawls* while it carries less than this in [`ALLOWANCE_TIME`], which is about 330 kbit/s.
+const CRAWL: usize = 8 << 10;
 
 /// A round trip that waited for fewer bytes than this measures only the distance.
 const EMPTY: usize = 1 << 10;
@@ -40,34 +45,65 @@ const PAGE_LEN: usize = 10;
 
 /// What a link has been seen to carry. It outlives sessions, since too much may be what ended one.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Allowance(usize);
+pub(crate) struct Allowance {
+    bytes: usize,
+    /// The most bytes that an answered round trip has waited for.
+    tried: usize,
+    /// How many recent long round trips have crawled, less those that have not, and when the last of
+    /// those ended. Round trips that overlap count once.
+    crawls: (u8, Instant),
+}
 
 impl Default for Allowance {
     fn default() -> Self {
-        Allowance(ALLOWANCE_MAX)
+        Allowance { bytes: ALLOWANCE_MAX, tried: 0, crawls: Default::default() }
     }
 }
 
 impl Allowance {
     pub fn bytes(self) -> usize {
-        self.0
+        self.bytes
     }
 
     pub fn is_narrow(self) -> bool {
-        self.0 < NARROW
+        self.bytes < NARROW
+    }
+
+    /// The most pages that a refill or a return may move, given what has been tried on the link.
+    /// A new link is not known to be narrow, but the first refills of all servers go out at once.
+    pub fn pages_tried(self) -> usize {
+        (GROWTH_MAX * self.tried).max(ALLOWANCE_MIN) / PAGE_LEN
     }
 
     /// The most pages that each of so many seats may move in one transaction.
     pub fn pages_each(self, seats: usize) -> usize {
-        if self.0 == ALLOWANCE_MAX { usize::MAX / 2 } else { self.0 / PAGE_LEN / seats.max(1) }
+        match self.bytes {
+            ALLOWANCE_MAX => usize::MAX / 2,
+            bytes => bytes / PAGE_LEN / seats.max(1),
+        }
     }
 
     /// The allowance after so many bytes have delayed a reply for so long.
     fn after(self, bytes: usize, delay: Duration) -> Allowance {
+        let old = self.bytes;
         let delay = delay.max(Duration::from_nanos(1));
         let carried = (bytes as f64 * ALLOWANCE_TIME.div_duration_f64(delay)) as usize;
-        let least = if bytes < TELLING && delay <= ALLOWANCE_TIME { self.0 } else { ALLOWANCE_MIN };
-        Allowance(carried.clamp(least, self.0.max(GROWTH_MAX * bytes).min(ALLOWANCE_MAX)))
+        let least = if bytes < TELLING && delay <= ALLOWANCE_TIME { old } else { ALLOWANCE_MIN };
+        let bytes = carried.clamp(least, old.max(GROWTH_MAX * bytes).min(ALLOWANCE_MAX));
+        Allowance { bytes, ..self }
+    }
+}
+
+/// The turns of a client's sessions whose links crawl. They may all be one link, on which a commit or a
+/// scan of each at once would outlast a session. Each would also take the others' bytes for distance.
+pub(crate) struct SharedLink {
+    pub scans: Rc<Turns>,
+    pub transactions: Rc<Turns>,
+}
+
+impl Default for SharedLink {
+    fn default() -> Self {
+        SharedLink { scans: Turns::new(1), transactions: Turns::new(1) }
     }
 }
 
@@ -75,6 +111,8 @@ impl Allowance {
 #[derive(Default)]
 pub(crate) struct Link {
     pub allowance: Cell<Allowance>,
+    /// What a client's sessions have in common. A warden's have nothing.
+    pub shared: OnceCell<Rc<SharedLink>>,
     /// How many seats of dead clients are being reclaimed. They share the allowance.
     pub reclaims: Cell<usize>,
     /// The bytes that have been posted, and those of them that are known to have crossed.
@@ -87,6 +125,14 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    /// The turns that this session must take, if its link crawls. One stall is not enough for that, or a
+    /// client that was paused would make its healthy servers wait for a silent one.
+    pub fn turns(&self) -> Option<&SharedLink> {
+        let allowance = self.allowance.get();
+        let crawls = allowance.is_narrow() && allowance.crawls.0 >= 2;
+        self.shared.get().filter(|_| crawls).map(Rc::as_ref)
+    }
+
     /// The last round trip that waited for hardly any bytes.
     pub(super) fn distance(&self) -> Duration {
         self.empty.get()[0]
@@ -95,7 +141,8 @@ impl Link {
     /// Hears of a measurement of the window. A busy link is never idle for long enough to show
     /// otherwise that a stall has passed.
     pub(super) fn has_carried(&self, bytes: usize, took: Duration) {
-        self.allowance.update(|old| Allowance(old.0.max(old.after(bytes, took).0)));
+        let raised = |old: Allowance| old.bytes.max(old.after(bytes, took).bytes);
+        self.allowance.update(|old| Allowance { bytes: raised(old), ..old });
     }
 
     /// Counts a work list that is being posted.
@@ -140,6 +187,7 @@ impl Drop for Crossing<'_> {
         let delay = took.saturating_sub(last.min(before));
         if self.is_answered {
             link.crossed.update(|bytes| bytes.max(self.end));
+            link.allowance.update(|old| Allowance { tried: old.tried.max(self.bytes), ..old });
         }
         if self.bytes < EMPTY && self.is_answered {
             link.empty.set([took, if last.is_zero() { took } else { last }]);
@@ -148,8 +196,16 @@ impl Drop for Crossing<'_> {
             // rises only by what the link has carried since it was idle.
             let (old, (idle_at, idle_end)) = (link.allowance.get(), self.idle);
             let proven = old.after(self.end - idle_end, delay + (self.posted_at - idle_at));
-            let most = if self.is_answered { old.0.max(proven.0) } else { old.0 };
-            link.allowance.set(Allowance(old.after(self.bytes, delay).0.min(most)));
+            let most = if self.is_answered { old.bytes.max(proven.bytes) } else { old.bytes };
+            let bytes = old.after(self.bytes, delay).bytes.min(most);
+            let crawls = match old.crawls {
+                (_, since) if !self.is_answered || self.posted_at < since => old.crawls,
+                (count, _) if delay > ALLOWANCE_TIME.mul_f64(self.bytes as f64 / CRAWL as f64) => {
+                    (count.saturating_add(1), self.conn.now())
+                }
+                (count, since) => (count.min(4).saturating_sub(1), since),
+            };
+            link.allowance.set(Allowance { bytes, crawls, ..old });
         }
     }
 }

@@ -19,6 +19,7 @@ use std::time::Duration;
 use keelring_verbs::WorkList;
 
 use super::seat::Seat;
+use crate::base::turns::Turn;
 use crate::layout::{ClientInfo, Layout, LeaseWord, MOVES_MAX, SeatState};
 use crate::ledger::{Draft, Ledger};
 use crate::ring::{Claims, SlotRef, WantedSlots};
@@ -67,7 +68,7 @@ impl Seat {
         skipped_batches: Vec<SlotRef>,
         is_called_off: Option<&dyn Fn() -> bool>,
     ) -> Result<bool, Fault> {
-        let geometry = &conn.layout.geometry;
+        let (geometry, turn) = (&conn.layout.geometry, self.turn_on_link(conn).await?);
         let short = |leaving: &[u32]| !leaving.is_empty() && geometry.is_short(leaving.len());
         // Short batches in deep lanes would fill the ring.
         let mut has_merged = false;
@@ -100,13 +101,26 @@ impl Seat {
             ..WantedSlots::default()
         };
         self.claim_by_ticket(conn, request).await?;
+        // A new client learns only from its first claims that its link crawls.
+        let _turn = if turn.is_some() { turn } else { self.turn_on_link(conn).await? };
         Ok(self.transaction.has_claims() && self.commit(conn, &[]).await? || has_merged)
+    }
+
+    /// Waits for a client's transactions with other servers, if they may share a link that crawls.
+    async fn turn_on_link(&mut self, conn: &Connection) -> Result<Option<Turn>, Fault> {
+        match conn.link.turns().filter(|_| !self.is_inherited) {
+            Some(turns) => {
+                let turn = async { Ok(Some(turns.transactions.take().await)) };
+                Box::pin(self.keep_during(conn, turn)).await
+            }
+            None => Ok(None),
+        }
     }
 
     /// The most batches that a transaction may move now, each way.
     pub fn batches_allowed(&self, conn: &Connection) -> usize {
         let pages = self.flight.pages_max(conn.now()).min(self.pages_allowed(conn));
-        pages.div_ceil(conn.layout.geometry.batch as usize)
+        pages.div_ceil(conn.layout.geometry.batch as usize).min(conn.batches_allowed())
     }
 
     /// The most pages that the link and the ledger space allow in a transaction, each way.

@@ -1,6 +1,7 @@
 //! The link in front of a node, which all of its clients share. It is perfect unless a run says otherwise.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use crate::base::executor::{Time, ms};
@@ -19,7 +20,7 @@ pub(crate) struct Network {
     pub lost_list: Cell<Option<u64>>,
     /// The node's time for one channel's handshake, which it spends even if the client has left.
     pub handshake: Cell<Duration>,
-    link_free_at: Cell<Time>,
+    link_free_at: RefCell<Rc<Cell<Time>>>,
     node_free_at: Cell<Time>,
 }
 
@@ -28,8 +29,15 @@ impl Network {
     pub fn transmit(&self, now: Time, bytes: usize) -> Time {
         let Some(rate) = self.bytes_per_s.get() else { return now };
         let span = Duration::from_secs_f64(bytes as f64 / rate as f64);
-        self.link_free_at.update(|at| at.max(now) + span);
-        self.link_free_at.get()
+        let free_at = self.link_free_at.borrow();
+        free_at.update(|at| at.max(now) + span);
+        free_at.get()
+    }
+
+    /// Makes this link's bytes wait in the same queue as another's.
+    pub fn share_queue_of(&self, other: &Network) {
+        let queue = other.link_free_at.borrow().clone();
+        self.link_free_at.replace(queue);
     }
 
     /// Queues a channel's handshake, and says when the node is done with it.

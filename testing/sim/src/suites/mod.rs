@@ -157,7 +157,7 @@ impl Suite {
             Suite::Garbage => garbage::CRAMPED_REPAIRS.end,
             Suite::Delays => 2_000,
             Suite::Distances => 1_000,
-            Suite::Leases => leases::SUSPICION + 1,
+            Suite::Leases => leases::DEAD_GIVERS.end,
             Suite::Parcels => 2_000,
             Suite::Groups => groups::USUAL,
             Suite::Handovers => parcels::HANDOVERS.count(),

@@ -88,6 +88,48 @@ async fn start_on_a_narrow_link(world: &Rc<World>) {
     require(world, is_kept && !has_resumed, "a scan broke a session".into());
 }
 
+/// A number of servers, the rate of the link that they share in kbit/s, and the seats of each.
+type Shape = (usize, u64, u32);
+
+/// The shapes in which [`run_several_servers`] must pass.
+pub(super) const SEVERAL_SERVERS: [Shape; 8] = [
+    (2, 250, 4_096),
+    (3, 250, 4_096),
+    (4, 500, 4_096),
+    (2, 125, 256),
+    (3, 125, 256),
+    (2, 250, 256),
+    (3, 250, 256),
+    (4, 250, 256),
+];
+
+/// A new client reaches two to four servers over one narrow link, and fills its reserves. Wardens watch
+/// from the start. No lease may be lost.
+pub(super) fn run_several_servers(shape: Shape, seed: u64, traced: bool) -> Outcome {
+    let (servers, kbit_per_s, seats) = shape;
+    let geometry = Geometry::new(PAGES / 4).with_seats(seats);
+    let scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, 1, 1, 1, 1) };
+    World::run_pool(vec![scenario; servers], traced, async move |pool| {
+        pool.iter().for_each(|world| drop(fleet::start_warden(world)));
+        pool[0].sleep(ms(2_000)).await;
+        let facets = Client::start_on(pool, Policy::default());
+        for link in facets.iter().map(|facet| &facet.process.own_link) {
+            link.bytes_per_s.set(Some(125 * kbit_per_s));
+            link.share_queue_of(&facets[0].process.own_link);
+        }
+        pool[0].sleep(ms(60_000)).await;
+        let are_served = || facets.iter().all(|facet| facet.is_served.get());
+        lifecycle::expect(&pool[0], "every server serves", ms(5_000), are_served).await;
+        let is_kept = facets[0].cache.counters().leases_lost.get() == 0
+            && pool.iter().all(|world| count_seats(world, SeatState::Quarantined) == 0);
+        require(
+            &pool[0],
+            is_kept,
+            format!("{servers} servers on {kbit_per_s} kbit/s cost a lease"),
+        );
+    })
+}
+
 async fn many_lists(client: &Client) {
     let member = client.parcels.join("job", Duration::from_secs(60)).await;
     let Ok(member) = member else { return require(client.world(), false, "no group".into()) };

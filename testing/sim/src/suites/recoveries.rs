@@ -33,6 +33,7 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         scenario.geometry = Geometry::new(1 << 20).with_seats(64);
     }
     scenario.geometry.quarantine = QUARANTINE;
+    scenario.keep_alive = script != 16;
     if script == 13 {
         (scenario.geometry.lease, scenario.geometry.quarantine) = (LONG_LEASE, 2 * LONG_LEASE);
     }
@@ -51,7 +52,8 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         11 => death_before_restarts(world, ms(0), ms(800)).await,
         12 => reclaimers_die_in_a_row(world).await,
         13 => death_under_a_long_lease(world).await,
-        _ => givers_die_in_mid_commit(world).await,
+        14 | 16 => givers_die_in_mid_commit(world).await,
+        _ => givers_die_together(world).await,
     })
 }
 
@@ -172,6 +174,32 @@ async fn givers_die_in_mid_commit(world: &Rc<World>) {
         healthy.flush().await;
         if world.now() > began + ms(1_000) {
             return world.fail("late_return", format!("a return took {:?}", world.now() - began));
+        }
+    }
+}
+
+/// Again and again, twelve clients die together as they commit a return. Their pages must be back in time,
+/// and a healthy client's returns must still be prompt.
+async fn givers_die_together(world: &Rc<World>) {
+    fleet::start_warden(world);
+    let healthy = Client::start(world, Policy::PLAIN);
+    let mut held = healthy.grab_anywhere(100..=100, ms(1_000)).await.expect("the pool is free");
+    for _ in 0..5 {
+        let givers = [(); 12].map(|()| Client::start(world, Policy::PLAIN));
+        let grabs = join_all(givers.iter().map(|giver| giver.grab_anywhere(64..=64, ms(1_000))));
+        for (giver, pages) in givers.iter().zip(grabs.await) {
+            let crash = Injection { kind: Kind::Crash, span: ms(0) };
+            let failpoint = Failpoint::at_step("give.commit", 0, crash);
+            world.failpoints.arm(failpoint.only_for(&giver.process));
+            require(world, pages.is_ok(), "the pages of the dead are not back".into());
+            giver.give_back_anywhere(&pages.unwrap_or_default());
+        }
+        for page in held.split_off(held.len() - 10) {
+            world.sleep(ms(500)).await;
+            let began = world.now();
+            healthy.give_back_anywhere(&[page]);
+            healthy.flush().await;
+            require(world, world.now() < began + ms(1_000), "a return is late".into());
         }
     }
 }

@@ -29,7 +29,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 27 * ROUNDS;
+pub(super) const COUNT: u64 = 29 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -62,8 +62,8 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
             among_busy_clients(world, rivals, seldom_caller(world, ms(gap), ms(limit))).await;
         }),
         8 => World::run(unchecked(pool(256, 256, 32)), traced, async move |world| {
-            among_busy_clients(world, 8, far_caller(world, ms([240, 270, 300, 330][round / 2])))
-                .await;
+            let round_trip = ms([240, 270, 300, 330][round / 2]);
+            among_busy_clients(world, 8, far_caller(world, round_trip, ms(5_000))).await;
         }),
         9 => ordeal(pool(64, 8, 16), traced, caller_that_stays_away),
         10 => ordeal(pool(64, 8, 16), traced, old_batch_behind_a_distant_waiter),
@@ -104,6 +104,15 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
                 far_caller_beside_a_hoarder(world, [own, rival].map(ms), ms(gap)).await;
             })
         }
+        // With the default geometry, each return is a single batch.
+        27 => World::run(unchecked(pool(1 << 18, 1_024, 4_096)), traced, async move |world| {
+            let (own, gap) = [(200, 1_700), (200, 2_000), (240, 1_700), (150, 2_400)][round / 2];
+            far_caller_beside_a_hoarder(world, [own, 0].map(ms), ms(gap)).await;
+        }),
+        28 => {
+            let scenarios = [32, 4_096].map(|pages| unchecked(pool(pages, 8, 16)));
+            World::run_pool(scenarios.into(), traced, near_page_during_a_slow_refill)
+        }
         _ => {
             let scenario = far(ms([1, 2, 5, 20][round / 2]), pool(4_096, 64, 16));
             World::run(scenario, traced, flush_behind_a_claim)
@@ -116,6 +125,28 @@ pub(super) fn crowd_at_a_tiny_ring(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 256, 256, 8, 32) };
     (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
     World::run(scenario, traced, async |world| far_callers_that_keep_asking(world, 16).await)
+}
+
+/// A known issue: beside one rival, a caller that is 300 ms away needs more than the promised second.
+pub(super) fn far_caller_beside_one_rival(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 256, 256, 8, 256) };
+    (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
+    World::run(scenario, traced, async |world| {
+        among_busy_clients(world, 1, far_caller(world, ms(300), ms(1_000))).await;
+    })
+}
+
+/// A known issue: a caller that is 300 ms away misses a return while its client gives pages back. About one
+/// run in six shows that, so this gives the first of many that fails.
+pub(super) fn far_caller_that_gives_first(traced: bool) -> Outcome {
+    let run = |seed, traced| {
+        let mut scenario = Scenario::calm(seed, 1 << 18, 1_024, 1, 4_096);
+        (scenario.checked, scenario.clients, scenario.geometry.segment_len) = (false, 0, 8_192);
+        World::run(scenario, traced, async |world| {
+            far_caller_beside_a_hoarder(world, [300, 0].map(ms), ms(2_000)).await;
+        })
+    };
+    run((0..40).find(|&seed| run(seed, false).violation.is_some()).unwrap_or(0), traced)
 }
 
 /// Fails unless a flush ends within a second.
@@ -327,12 +358,12 @@ async fn seldom_caller(world: &Rc<World>, gap: Duration, limit: Duration) {
 }
 
 /// A caller is almost as far away as a client can be and still get pages.
-async fn far_caller(world: &Rc<World>, round_trip: Duration) {
+async fn far_caller(world: &Rc<World>, round_trip: Duration, limit: Duration) {
     let client = Client::start(world, Policy::default());
     world.sleep(ms(1_000)).await;
     slow_link(&client.process, round_trip, ms(60_000));
     world.sleep(ms(4_000)).await;
-    ask(&client, ms(5_000)).await;
+    ask(&client, limit).await;
 }
 
 /// Some distant callers ask for one page after another, while five near clients keep grabbing and
@@ -440,6 +471,20 @@ async fn near_page_beside_a_slow_link(pool: &[Rc<World>]) {
     world.sleep(ms(3_000) + world.rng.up_to(ms(500))).await;
     if let Err(refusal) = facets[0].grab_anywhere(1..=1, ms(100)).await {
         world.fail("late_return", format!("{refusal:?}, although the near ring has batches"));
+    }
+}
+
+/// The same, but the grab begins while a refill from the far server is under way.
+async fn near_page_during_a_slow_refill(pool: &[Rc<World>]) {
+    let (world, facets) = (&pool[0], Client::start_on(pool, Policy::PLAIN));
+    world.sleep(ms(1_000)).await;
+    slow_link(&facets[1].process, ms(200), ms(60_000));
+    world.sleep(ms(3_000) + world.rng.up_to(ms(500))).await;
+    for _ in 0..2 {
+        if let Err(refusal) = facets[0].grab_anywhere(8..=8, ms(100)).await {
+            world.fail("late_return", format!("{refusal:?}, although the near ring has batches"));
+        }
+        world.sleep(ms(10)).await;
     }
 }
 

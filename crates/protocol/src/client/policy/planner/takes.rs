@@ -34,7 +34,10 @@ impl Planner {
             prompt.clone().filter(|at| at.is_fetching()).map(|at| at.stock.answers_until).min();
         outlook.review_at = outlook.review_at.min(suspect_at.unwrap_or(Instant::NEVER));
         let backoffs = self.sources().filter(|at| at.lends()).map(|source| source.backoff.until());
-        let can_refill = suspect_at.is_none() && backoffs.clone().any(|until| until <= now);
+        // But a grab must not wait for the end of a slow server's refill, if a quick server has pages.
+        let is_quick = self.is_quick();
+        let is_under_way = prompt.clone().any(|at| is_quick(&at) && at.is_fetching());
+        let can_refill = !is_under_way && backoffs.clone().any(|until| until <= now);
         outlook.is_listening = can_refill;
         let in_window = self.in_window();
         if in_window < window.low.max(wanted)
@@ -102,7 +105,13 @@ impl Planner {
         let batch = source.ring.batch();
         source.batch_len = if pages < batch { pages.div_ceil(tried.max(1)) } else { batch };
         source.backoff.reset();
-        let kept = if source.work.is_rationed { pages.min(RATION) } else { pages }.min(keeps);
+        // A far waiter can be too busy to draw until the batch that was left for it is overdue. So half of
+        // such a batch goes back, and is left for that waiter again.
+        let waiting = source.ring.waiting;
+        let is_theirs = waiting.has_far_rival && waiting.before_us() > 0;
+        let share = if is_theirs { pages.div_ceil(2) } else { pages };
+        let kept = if source.work.is_rationed { pages.min(RATION).min(share) } else { pages };
+        let kept = kept.min(keeps);
         // A client that has been served goes to the back of every list.
         self.sources_mut().for_each(|at| at.work.leaves = at.ring.waiting.ahead.is_some());
         kept
