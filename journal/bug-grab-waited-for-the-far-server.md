@@ -18,6 +18,6 @@
 
 **The fix.** Only a refill from a server that is about as fast as the fastest one keeps grabs from waking that thread.
 
-**The test.** `near_page_during_a_slow_refill`, with the planted bug `deaf-during-a-slow-refill`.
+**The test.** The planner's `a_grab_wakes_its_client_while_only_a_slow_server_is_refilling_it`, with the planted bug `deaf-during-a-slow-refill`.
 
 **The cost.** The background thread of such a client wakes more often during that refill.

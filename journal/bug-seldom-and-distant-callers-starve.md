@@ -78,18 +78,18 @@ Every client that is not far counts it as being on the list, and as being ahead 
 
 **The cause.** The simulator's batches had 256 pages, so each return was four batches. With the default 1,024, the caller had one crumb, and one chance at it. That crumb was overdue after 450 ms, and a sweep kept the caller from drawing for longer.
 
-**The fix.** A client that takes a batch out of turn, ahead of a far waiter, keeps only half of it. The rest is left for that waiter again. A far client also joins the list before it sweeps.
+**The fix.** A client that takes a batch out of turn, ahead of a far waiter, keeps only half of it. The rest is left for that waiter again.
 
 **The test.** `far_caller_beside_a_hoarder` with the default geometry, and the planted bug `far-waiter-gets-one-chance`.
 
-**The cost.** While a far waiter runs, the others get the last crumb in parts that are 450 ms apart. A far client finds a skipped batch one round trip later.
+**The cost.** While a far waiter runs, the others get the last crumb in parts that are 450 ms apart.
 
 ## What is still open
 
 The crumbs cure the simulator's crowd, but `crowd-of-distant-callers-starves`, in `testing/known-issues`, still failed in its one run with real processes. That run had an unoptimised build on overloaded cores, and its cause is not known.
 
-A far caller can still miss a return, while its client spends two seconds on giving pages back and is not on the list. If the next return is 2 s later, its page can come after 5 s.
-That happened in two of twelve simulated runs from 300 ms away, and in none of 36 from 150 or 200 ms. With real processes on overloaded cores, one of 20 waits from 200 ms away still took 5.5 s, and was not traced.
+A far caller can still miss a return, while its client spends two seconds on giving pages back, or on a sweep, and is not on the list. If the next return is 2 s later, its page can come after 5 s.
+That happens in some simulated runs from 300 ms away. With real processes on overloaded cores, one of 20 waits from 200 ms away still took 5.5 s, and was not traced.
 `far_caller_that_gives_first` and `far_caller_misses_seldom_returns`, in `testing/known-issues`, show these. Far clients also take no turns among themselves.
 
 Beside one rival, the promise is 1 s. A hungry client joins the list, draws, claims and commits, which is four round trips, so from 250 ms away it cannot keep that. Only a reserve for callers that have not asked yet could, and in an exhausted pool that would keep the last pages from those who have. The test is `far_caller_beside_one_rival`.

@@ -18,7 +18,7 @@ pub(crate) use claim::{Claims, WantedSlots};
 pub(crate) use sweep::{Finding, Sweeper, closed_claims};
 pub(crate) use ticket::Tickets;
 pub use wait_list::Waiting;
-pub(crate) use wait_list::{WaitList, is_outrun, must_join_first};
+pub(crate) use wait_list::{WaitList, is_outrun};
 
 use crate::connection::CasOp;
 use crate::layout::{Layout, Slot, SlotState};

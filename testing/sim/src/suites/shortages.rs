@@ -29,7 +29,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 29 * ROUNDS;
+pub(super) const COUNT: u64 = 28 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -109,10 +109,6 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
             let (own, gap) = [(200, 1_700), (200, 2_000), (240, 1_700), (150, 2_400)][round / 2];
             far_caller_beside_a_hoarder(world, [own, 0].map(ms), ms(gap)).await;
         }),
-        28 => {
-            let scenarios = [32, 4_096].map(|pages| unchecked(pool(pages, 8, 16)));
-            World::run_pool(scenarios.into(), traced, near_page_during_a_slow_refill)
-        }
         _ => {
             let scenario = far(ms([1, 2, 5, 20][round / 2]), pool(4_096, 64, 16));
             World::run(scenario, traced, flush_behind_a_claim)
@@ -136,8 +132,8 @@ pub(super) fn far_caller_beside_one_rival(seed: u64, traced: bool) -> Outcome {
     })
 }
 
-/// A known issue: a caller that is 300 ms away misses a return while its client gives pages back. About one
-/// run in six shows that, so this gives the first of many that fails.
+/// A known issue: a caller that is 300 ms away misses a return while its client gives pages back. Only some
+/// runs show that, so this gives the first of many that fails.
 pub(super) fn far_caller_that_gives_first(traced: bool) -> Outcome {
     let run = |seed, traced| {
         let mut scenario = Scenario::calm(seed, 1 << 18, 1_024, 1, 4_096);
@@ -471,20 +467,6 @@ async fn near_page_beside_a_slow_link(pool: &[Rc<World>]) {
     world.sleep(ms(3_000) + world.rng.up_to(ms(500))).await;
     if let Err(refusal) = facets[0].grab_anywhere(1..=1, ms(100)).await {
         world.fail("late_return", format!("{refusal:?}, although the near ring has batches"));
-    }
-}
-
-/// The same, but the grab begins while a refill from the far server is under way.
-async fn near_page_during_a_slow_refill(pool: &[Rc<World>]) {
-    let (world, facets) = (&pool[0], Client::start_on(pool, Policy::PLAIN));
-    world.sleep(ms(1_000)).await;
-    slow_link(&facets[1].process, ms(200), ms(60_000));
-    world.sleep(ms(3_000) + world.rng.up_to(ms(500))).await;
-    for _ in 0..2 {
-        if let Err(refusal) = facets[0].grab_anywhere(8..=8, ms(100)).await {
-            world.fail("late_return", format!("{refusal:?}, although the near ring has batches"));
-        }
-        world.sleep(ms(10)).await;
     }
 }
 

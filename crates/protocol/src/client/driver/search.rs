@@ -3,7 +3,7 @@
 use crate::base::tuning::{BACKOFF_MAX, TICKET_KEPT_FOR};
 use crate::client::cache::{Availability, Plan};
 use crate::lease::Seat;
-use crate::ring::{Finding, SlotRef, Sweeper, Waiting, is_outrun, must_join_first};
+use crate::ring::{Finding, SlotRef, Sweeper, Waiting, is_outrun};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// The batches that the next transaction tries to take.
@@ -70,7 +70,7 @@ impl Search {
                 let mut found = found.into_iter();
                 self.untried.retain(|slot_ref| found.next() == Some(*slot_ref));
             }
-        } else if is_outrun(conn) || !plan.polls && must_join_first(conn, waiting) {
+        } else if is_outrun(conn) {
             conn.took(Branch::SweepSkipped);
         } else if (plan.may_sweep || must_look) && (distrusts_counters || shows_none) {
             self.sweeper.corrupt.append(&mut seat.corrupt);

@@ -264,6 +264,20 @@ fn workers_do_not_wake_a_client_for_a_refill_that_is_under_way_until_that_is_lat
 }
 
 #[test]
+fn a_grab_wakes_its_client_while_only_a_slow_server_is_refilling_it() {
+    let mut client = Client::new(DRY);
+    client.see(0, |ring| ring.depth = STOCKED);
+    client.stock(0).refill_time = ms(800);
+    let outlook = client.review();
+    assert!(client.source(0).is_prompt);
+    assert_eq!(client.quotas().map(|quota| quota > 0), [true, false, false, false]);
+    assert!(outlook.is_listening);
+    client.demand.waiting = 1;
+    client.review();
+    assert_eq!(client.quotas()[1..].iter().sum::<usize>(), 1);
+}
+
+#[test]
 fn a_failed_take_is_tried_again_after_a_back_off_which_a_success_ends() {
     let mut client = Client::new(STOCKED);
     client.review();
