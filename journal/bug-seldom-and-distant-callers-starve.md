@@ -92,7 +92,7 @@ A far caller can still miss a return, while its client spends two seconds on giv
 That happens in some simulated runs from 300 ms away. With real processes on overloaded cores, one of 20 waits from 200 ms away still took 5.5 s, and was not traced.
 `far_caller_that_gives_first` and `far_caller_misses_seldom_returns`, in `testing/known-issues`, show these. Far clients also take no turns among themselves.
 
-Beside one rival, the promise is 1 s. A hungry client joins the list, draws, claims and commits, which is four round trips, so from 250 ms away it cannot keep that. Only a reserve for callers that have not asked yet could, and in an exhausted pool that would keep the last pages from those who have. The test is `far_caller_beside_one_rival`.
+Beside one rival, the promise is 1 s. At an empty ring, a hungry client joins the list, draws, claims and commits, which is four round trips, so from 250 ms away it cannot keep that. Only a reserve for callers that have not asked yet could, and in an exhausted pool that would keep the last pages from those who have. The test is `far_caller_beside_one_rival`.
 
 Each distant caller also keeps a slot of the first lane claimed for three of its round trips. If that lane has fewer slots than there are such callers, givers lap it, and the callers keep meeting each other's claims.
 By default a lane has over 256 slots. With 32 seats and all pages in one batch it has seven, and one of eight callers then waited for over 5 s in three runs of four. `crowd_of_distant_callers_at_a_tiny_ring`, in `testing/known-issues`, shows it.

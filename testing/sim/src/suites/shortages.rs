@@ -62,8 +62,8 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
             among_busy_clients(world, rivals, seldom_caller(world, ms(gap), ms(limit))).await;
         }),
         8 => World::run(unchecked(pool(256, 256, 32)), traced, async move |world| {
-            let round_trip = ms([240, 270, 300, 330][round / 2]);
-            among_busy_clients(world, 8, far_caller(world, round_trip, ms(5_000))).await;
+            among_busy_clients(world, 8, far_caller(world, ms([240, 270, 300, 330][round / 2])))
+                .await;
         }),
         9 => ordeal(pool(64, 8, 16), traced, caller_that_stays_away),
         10 => ordeal(pool(64, 8, 16), traced, old_batch_behind_a_distant_waiter),
@@ -128,7 +128,18 @@ pub(super) fn far_caller_beside_one_rival(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 256, 256, 8, 256) };
     (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
     World::run(scenario, traced, async |world| {
-        among_busy_clients(world, 1, far_caller(world, ms(300), ms(1_000))).await;
+        let far = async {
+            // The rival has all the pages first.
+            world.sleep(ms(1_000)).await;
+            let client = Client::start(world, Policy::PLAIN);
+            slow_link(&client.process, ms(300), ms(60_000));
+            world.sleep(ms(6_000)).await;
+            for _ in 0..5 {
+                ask(&client, ms(1_000)).await;
+                world.sleep(ms(2_000)).await;
+            }
+        };
+        among_busy_clients(world, 1, far).await;
     })
 }
 
@@ -354,12 +365,12 @@ async fn seldom_caller(world: &Rc<World>, gap: Duration, limit: Duration) {
 }
 
 /// A caller is almost as far away as a client can be and still get pages.
-async fn far_caller(world: &Rc<World>, round_trip: Duration, limit: Duration) {
+async fn far_caller(world: &Rc<World>, round_trip: Duration) {
     let client = Client::start(world, Policy::default());
     world.sleep(ms(1_000)).await;
     slow_link(&client.process, round_trip, ms(60_000));
     world.sleep(ms(4_000)).await;
-    ask(&client, limit).await;
+    ask(&client, ms(5_000)).await;
 }
 
 /// Some distant callers ask for one page after another, while five near clients keep grabbing and
