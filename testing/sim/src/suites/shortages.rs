@@ -29,7 +29,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 28 * ROUNDS;
+pub(super) const COUNT: u64 = 29 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -108,7 +108,7 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
             })
         }
         // With the default geometry, each return is a single batch.
-        27 => World::run(unchecked(pool(1 << 18, 1_024, 4_096)), traced, async move |world| {
+        28 => World::run(unchecked(pool(1 << 18, 1_024, 4_096)), traced, async move |world| {
             let (own, gap) = [(200, 1_700), (200, 2_000), (240, 1_700), (150, 2_400)][round / 2];
             far_caller_beside_a_hoarder(world, [own, 0].map(ms), ms(gap)).await;
         }),
