@@ -29,7 +29,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 28 * ROUNDS;
+pub(super) const COUNT: u64 = 29 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -107,6 +107,11 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
                 far_caller_beside_a_hoarder(world, [own, rival].map(ms), ms(gap)).await;
             })
         }
+        // With the default geometry, each return is a single batch.
+        28 => World::run(unchecked(pool(1 << 18, 1_024, 4_096)), traced, async move |world| {
+            let (own, gap) = [(200, 1_700), (200, 2_000), (240, 1_700), (150, 2_400)][round / 2];
+            far_caller_beside_a_hoarder(world, [own, 0].map(ms), ms(gap)).await;
+        }),
         _ => {
             let scenario = far(ms([1, 2, 5, 20][round / 2]), pool(4_096, 64, 16));
             World::run(scenario, traced, flush_behind_a_claim)
@@ -119,6 +124,39 @@ pub(super) fn crowd_at_a_tiny_ring(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 256, 256, 8, 32) };
     (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
     World::run(scenario, traced, async |world| far_callers_that_keep_asking(world, 16).await)
+}
+
+/// A known issue: beside one rival, a caller that is 300 ms away needs more than the promised second.
+pub(super) fn far_caller_beside_one_rival(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 256, 256, 8, 256) };
+    (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
+    World::run(scenario, traced, async |world| {
+        let far = async {
+            // The rival has all the pages first.
+            world.sleep(ms(1_000)).await;
+            let client = Client::start(world, Policy::PLAIN);
+            slow_link(&client.process, ms(300), ms(60_000));
+            world.sleep(ms(6_000)).await;
+            for _ in 0..5 {
+                ask(&client, ms(1_000)).await;
+                world.sleep(ms(2_000)).await;
+            }
+        };
+        among_busy_clients(world, 1, far).await;
+    })
+}
+
+/// A known issue: a caller that is 300 ms away misses a return while its client gives pages back. Only some
+/// runs show that, so this gives the first of many that fails.
+pub(super) fn far_caller_that_gives_first(traced: bool) -> Outcome {
+    let run = |seed, traced| {
+        let mut scenario = Scenario::calm(seed, 1 << 18, 1_024, 1, 4_096);
+        (scenario.checked, scenario.clients, scenario.geometry.segment_len) = (false, 0, 8_192);
+        World::run(scenario, traced, async |world| {
+            far_caller_beside_a_hoarder(world, [300, 0].map(ms), ms(2_000)).await;
+        })
+    };
+    run((0..40).find(|&seed| run(seed, false).violation.is_some()).unwrap_or(0), traced)
 }
 
 /// Fails unless a flush ends within a second.
