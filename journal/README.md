@@ -379,6 +379,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [The latest Dask fixes broke three kinds of join](bug-dask-fixes-broke-three-joins.md)
 - [The list of surviving parcels named lost parcels](bug-surviving-list-named-lost-parcels.md)
 - [The pages of a dead sealer or freer stayed until the group ended](bug-dead-sealers-and-freers.md)
+- [The second of two killed formats lent at once](bug-second-killed-format-lent-untold.md)
 - [The simulator took a client's word that it had poisoned a server](bug-poisoning-was-not-checked.md)
 - [The wait list counted a waiter that never was](bug-waiter-that-never-was.md)
 - [Three kinds of Dask join broke with the fix of a join's index](bug-dask-key-level-and-its-namesake-column.md)

@@ -20,11 +20,32 @@ After a pause, it allowed a witness one round trip, because it had not noticed y
 Now only an attempt that began after the question counts as a failure, and every witness gets six round trips, within the same 600 ms. The seeds `RECONNECTED` test that, with the planted bugs `age-check-believes-an-old-failure` and `age-check-counts-on-a-session`.
 The cost is that a client which resumes now waits the 250 ms for a server that has long been silent too. `silence_all_witnesses` allowed only 50 ms there, which demanded the first of these bugs.
 
+## No timer until a witness has answered
+
+**How it showed.** An independent tester of those fixes paused a client for 3 s, and got two holders from 70 ms away on busy cores. A link that became slower during the pause did the same from any distance.
+
+**The cause.** The wait was still a timer. It allowed 250 ms and six round trips, and at most 850 ms. A client needs one round trip to find that its session has ended, up to 75 ms of backoff, five round trips to open another, and one to ask.
+From 70 ms away that left about 100 ms for every delay on a busy machine, and from about 110 ms it left nothing.
+
+**The fix.** A server now counts as silent only when an attempt to reach it has failed, and that attempt began after the question. The transports give up only after a second without a byte, which is what the promises call an outage.
+A timer remains only for a server that the client can do without, because [a witness has answered](../docs/protocol.md#a-restored-machine-is-refused). That timer no longer has a bound, and does not count the client's own pauses.
+
+Two more holes showed on the way. The fix's author found the first by reading, and the simulator found the second.
+
+- A client that was paused in the middle of a check used the marks from before that pause. The check now begins again.
+- A client that came back wrote its late mark over the only evidence, and then read it. It now reads each mark that it replaces in the same list, while it has a check to make.
+
+**The tests.** The seeds `SLOW` of `restores`, with the planted bugs `age-check-times-every-witness-out`, `age-check-outlives-a-lapse` and `age-mark-wipes-the-evidence`.
+`silence_all_witnesses` demanded that a client resumes within 300 ms while every witness is silent, which no client can do and hear a slow one. It now allows 2.2 s.
+
+**The cost.** [Grabs can be late beside two silent servers, or in a pool of two.](bug-slow-witness-delays-a-return.md#what-is-still-open)
+
 ## What is still open
 
-A client may lose its sessions with all witnesses just as it meets the restored server, as it does in a long pause. From over about 100 ms away, it cannot open a new one within those 850 ms. It then uses the restored server until a witness answers.
-We tried a wait of six round trips without that bound. Seed 114 of `parcels` then broke promise 5, because a distant witness that is paused looks just the same, and a healthy server's pages came back late.
-Seed 2000000000 of `restores` shows the case.
-On busy cores, an independent tester also saw it in 3 of 23 runs from 70 to 100 ms away. The wait may simply have run out there, but that was not traced.
+The remaining timer can run out on a server that has just become far slower than it last was. That matters only if no server that has answered has the mark, because the mark's writer did not reach it or it has lost its memory.
+The client then uses the restored server until the slow one answers. Seed 2000000000 of `restores` shows the case.
 
-`connect` still waits for its slowest server, for about ten of that server's round trips.
+Until its first reply, such a server looks just like one that has been cut off. Promise 5 makes the others keep serving then, and a client that wakes has 100 ms for that.
+Without the timer, one dead server would stop each client for up to 2 s after every pause and every broken session.
+
+`connect` still waits for its slowest server, for about ten of that server's round trips. A new client needs six of those to hear that server's marks, before it may use any other.

@@ -24,7 +24,7 @@ That takes the segment back too. On RDMA, a copy from after the node's last coun
 **Fix.** That wait had to give up on a silent server anyway, so it bought almost nothing. The copy, an age mark, is now posted behind the commit, and nothing waits for it. Only a new session waits, for 250 ms at most, while it reads the marks.
 Writes between two renewals change no sequence number. So a list of page WRITEs ends with a serial, which a holder checks when it has been away. [The protocol](../docs/protocol.md#a-restored-machine-is-refused) has the steps.
 
-**What that guarantees.** A new or resumed session uses no server that has lost a commit, if a server with that commit's mark answers within 250 ms. A server that answers later has the restored one refused then.
+**What that guarantees.** A new or resumed session uses no server that has lost a commit, if a server with that commit's mark [is not silent](bug-distant-witness-passed-for-silent.md#no-timer-until-a-witness-has-answered). A server that answers later has the restored one refused then.
 A holder that resumes, or whose validity window had ended, reads nothing from a server that has lost its last completed write. That needs the keep-alive, and no other server.
 
 A mark can be missing. Its client may have stopped within a round trip of the commit, or may never have reached another server. Or another seat that shares its place may have written a mark there that is not ahead.
@@ -49,12 +49,15 @@ A session can survive a restore, if it carried nothing in the lost time. [Such a
 What is left is a restore that takes less than that from the snapshot to the next reply, and that undoes only what *another* client did. The surviving client can then take pages that the other holds, or see old parcels.
 That lasts until the other client's next renewal, or until anybody opens a session. The test in `testing/known-issues/restored_machines.py` winds the memory back under a running node.
 
-**No check can close this.** Compare two runs in which client B has an idle session with server S.
+**No check between B and S can close this.** Compare two runs in which client B has an idle session with server S.
 
 1. Client A takes a batch from S. S is restored to the moment before, and is running again after a time *t*.
 2. S pauses for the time *t*, and A does nothing.
 
 The memory of S is the same in both, with its node's clocks, counts and connections. B has seen the same too. In the second run, promise 4 makes B take that batch. So only a word from A or from a third machine can stop B in the first.
+
+That rules out anything that B's connection or requests could carry, such as a nonce, a count or a key. Each is a function of what B and S have seen, and that is the same in both runs.
+A count in the node's private memory would pass our test, which cannot wind that memory back. A real restore does.
 
 | What could carry that word | Why it does not close the gap |
 |---|---|
@@ -63,3 +66,17 @@ The memory of S is the same in both, with its node's clocks, counts and connecti
 | The node's connection with A, which the restore breaks. | The node learns that only from A's next packet, and A may be paused or dead. |
 
 While everybody who knows of the lost time is silent, the same two runs look alike for any *t*. The server must lend within a second, since it may only have paused.
+
+### What is left to try
+
+The gap can be closed only by making the marks synchronous. A taker would WRITE its mark, READ the others' marks and compare them with S, all before it hands a page out. Of two takers, at least one then sees the other.
+Their witnesses must overlap, so each needs answers from more than half of the other servers.
+
+| Servers | What one silent server would then do |
+|---|---|
+| One | There is no witness, so no fix is possible. |
+| Two or three | It would stop every other server, against promise 5. Going on without it reopens the gap. |
+| Four or more | Nothing. But every take, and every read or list of parcels, would get two more round trips in a row, and each seat would need a place of its own for its mark. |
+
+The last row has not been built. The nearest attempt is [the one above](#a-machine-that-is-restored-with-its-ram), which made returns late with only one more round trip.
+It would not save contents either. A can still WRITE to a page that it lost, in the time until it next hears of its seat, because no WRITE is conditional.

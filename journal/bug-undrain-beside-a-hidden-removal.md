@@ -29,7 +29,20 @@
 **The fix.** Nobody believes the removals on a region that may have been replaced. A command first learns the formats from all answers. A warden leaves out the removals on a node that has not caught up.
 A client leaves them out until one other server has answered and knows of no later format, or until it is clear that there is no other server. One is enough, since calling the drain off gave the later format to every server.
 An undrain with `--force` skips the servers that cannot be used, so a reader that hears only from those and from the old region can still be misled.
+That needs a forced removal since the drain, and a skipped server that comes back. The operator who gives `--force` vouches that one of the two is not so, as the refusal says.
 
-**The test.** `bring_a_removal_back` in the same file, with the planted bugs `command-believes-a-replaced-region`, `warden-believes-a-replaced-region` and `client-believes-a-replaced-region`.
+**The test.** `bring_a_removal_back` in the same file, with the planted bugs `command-believes-a-replaced-region`, `warden-believes-a-replaced-region`, `client-believes-a-replaced-region` and `catch-up-believes-*`.
 
 **The cost.** Each attempt to catch a node up needs one more READ. A removal that only a restarted node has reaches a client a few round trips later, and reaches a warden when that node has caught up.
+
+## Commands that only spread what they have read
+
+**How it showed.** The author of that fix suspected this, and a script in the simulator confirmed it. A repeated removal, or a format, heard only from the old region. The other servers were back a moment later, and the command gave them the removal.
+
+**The cause.** A change is refused if only restarted nodes have answered. These commands make no change of the settings, and so skipped that check.
+
+**The fix.** They now make it, if the settings have any removal. So does the first step of `limit`.
+
+**The test.** The same script, with the planted bug `command-spreads-a-replaced-region`.
+
+**The cost.** In a pool that has removed a server, a format needs `server confirm` first if all nodes that answer have restarted and another is silent.

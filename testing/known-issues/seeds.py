@@ -33,9 +33,9 @@ def dead_freer_of_a_damaged_parcel():
     require_seed("groups", 2000000001)
 
 @expected_to_fail(r"double_hold: .* uses a restored server")
-def distant_witnesses_are_cut_off():
-    """A client meets a restored server just as its sessions with the distant other servers break. It must not
-    use that server. This seed runs the script `hear_distant_witnesses`."""
+def only_witness_with_the_mark_slows_down():
+    """A client meets a restored server. One witness answers but lacks the mark, and the other has just become far
+    slower. The client must not use that server. This seed runs the script `hear_the_second_witness`."""
     require_seed("restores", 2000000000)
 
 @expected_to_fail(r"starved: client \d+ got no page in 5 s")
@@ -80,17 +80,17 @@ def removal_of_an_unwatched_server_puts_a_groups_end_off():
     be back 5 s after that time. This seed runs the script `remove_an_unwatched_server`."""
     require_seed("groups", 2000000101)
 
-@expected_to_fail(r"late_return: a page is not back")
-def slow_witnesses_put_a_return_off():
-    """A client returns a page while its server is paused, and is 0.9 s from the other servers. The page must
-    be back a second after the pause. This seed runs the script `return_beside_a_slow_witness`."""
-    require_seed("groups", 2000000102)
+@expected_to_fail(r"waited 1s in vain until the server lends again")
+def silent_witnesses_put_a_grab_off():
+    """A client's session breaks just as all other servers fall silent. It must be served again within a
+    second. This seed runs the script `resume_beside_silent_witnesses`."""
+    require_seed("restores", 2000000001)
 
 @expected_to_fail(r"parcel_gone: a group lists None, and has \[\]")
 def close_leaves_an_earlier_run():
     """A run closes its group beside the remnant of an earlier run's. The next join must get an empty group.
     This seed runs the script `close_beside_a_namesake`."""
-    require_seed("groups", 2000000103)
+    require_seed("groups", 2000000102)
 
 @expected_to_fail(r"late_return: .* asked in vain .* is in Some\(Ring\)")
 def grab_waits_for_the_far_server():

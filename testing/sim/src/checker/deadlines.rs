@@ -3,11 +3,12 @@
 //! A deadline runs only while the promises' own conditions hold: the server is reachable, a
 //! returner keeps running, and some client or warden is there to recover a dead one's pages.
 
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use keelring_protocol::admin::Holder;
 use keelring_protocol::layout::{Slot, SlotState};
+use keelring_verbs::SILENCE_MAX;
 
 use super::{Checker, Ownership, Page, Stage, Verdict};
 use crate::base::executor::{Time, extend, ms};
@@ -139,7 +140,8 @@ impl Checker {
                 Err(("unsound", format!("{who} was told of a corrupt batch")))
             }
             Refusal::Busy if env.now() >= began + REFUSAL_LIMIT => {
-                let settled_at = who.troubled_until().max(env.node.troubled_until()) + RETURN;
+                let healed_at = who.troubled_until().max(env.node.troubled_until());
+                let settled_at = healed_at + RETURN + wait_for_witnesses(client, healed_at);
                 let is_seated = client.opened_at.get().is_some_and(|at| at <= began);
                 let mut owed = self.overdue(env, began).filter(|at| at.2.promise != "false_empty");
                 match owed.next().filter(|_| is_seated && settled_at <= began) {
@@ -162,6 +164,22 @@ impl Checker {
         let is_out = |page: &Page| matches!(page.holder, Some(Holder::Seat(_)));
         !self.pages.iter().any(|page| is_out(page) && matches!(page.ownership, Ownership::Orphaned))
     }
+}
+
+/// How much longer a client that has its server back may wait to hear whether that one was restored.
+/// One silent server costs nothing, unless it is the only other one or has been slow.
+fn wait_for_witnesses(client: &ClientView, healed_at: Time) -> Duration {
+    let others = Vec::from_iter(client.elsewhere.borrow().iter().filter_map(Weak::upgrade));
+    let troubled = Vec::from_iter(others.iter().filter(|it| {
+        let node = &it.env().node;
+        it.process.troubled_until().max(node.troubled_until()) > healed_at || node.header().is_err()
+    }));
+    let has_been_slow = |it: &&Rc<ClientView>| {
+        it.process.slow_link.until().max(it.env().node.slow.until()) > Time::ZERO
+    };
+    let is_due = troubled.len() >= others.len().clamp(1, 2) || troubled.iter().any(has_been_slow);
+    let distance = troubled.iter().map(|it| it.process.delay()).max().unwrap_or_default();
+    if is_due { 2 * SILENCE_MAX + 6 * distance } else { Duration::ZERO }
 }
 
 /// Whether the server is withdrawn from lending, or the client may not know yet that it lends

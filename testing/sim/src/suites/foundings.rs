@@ -57,8 +57,11 @@ const SUCCESSORS: Range<u64> = ABSENCES.end..ABSENCES.end + 16;
 /// The seeds after those, in which some servers have missed a change, or a part of one.
 const HALFWAY: Range<u64> = SUCCESSORS.end..SUCCESSORS.end + 32;
 
-/// The last seeds, in which a replaced region comes back with a removal that no other server has.
-pub(super) const RETURNS: Range<u64> = HALFWAY.end..HALFWAY.end + 24;
+/// The seeds after those, in which a replaced region comes back with a removal that no other server has.
+const RETURNS: Range<u64> = HALFWAY.end..HALFWAY.end + 24;
+
+/// The last seeds, in which a command is repeated beside such a region, or after a killed format.
+pub(super) const REPEATS: Range<u64> = RETURNS.end..RETURNS.end + 24;
 
 /// Ample for clients to find that a server can be used again.
 const PATIENCE: Duration = ms(8_000);
@@ -74,13 +77,13 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         ..Scenario::calm(seed, 12, 1, 1, 16)
     };
     if (REJOINS.start..OUTDATED.end).contains(&seed)
-        || (ABSENCES.start..RETURNS.end).contains(&seed)
+        || (ABSENCES.start..REPEATS.end).contains(&seed)
     {
         scenario.geometry.parcel_slots = 24;
     }
     let servers = match seed {
         _ if MINORITIES.contains(&seed) || SUCCESSORS.contains(&seed) => 3,
-        _ if RETURNS.contains(&seed) => 3,
+        _ if (RETURNS.start..REPEATS.end).contains(&seed) => 3,
         _ if HALFWAY.contains(&seed) => {
             if !matches!(seed % 8, 2 | 3) {
                 3
@@ -122,6 +125,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             _ if SUCCESSORS.contains(&seed) => successors::run(pool, seed % 4).await,
             _ if HALFWAY.contains(&seed) => halfway::run(pool, seed % 8).await,
             _ if RETURNS.contains(&seed) => halfway::bring_a_removal_back(pool, seed % 3).await,
+            _ if REPEATS.contains(&seed) => match seed % 3 {
+                0 => halfway::use_an_untold_format(pool, false, 2).await,
+                command => halfway::bring_a_removal_back(pool, 2 + command).await,
+            },
             0 => serve_a_region_of_a_trial(pool).await,
             1 => serve_an_abandoned_format(pool).await,
             2 => outlive_a_removal(pool).await,

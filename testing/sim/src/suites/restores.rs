@@ -1,6 +1,7 @@
 //! A server's machine is restored with its RAM, so that its node notices nothing, while whoever used the
 //! lost time is away. The other servers must keep everybody from it, and must do that to no other server.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use keelring_protocol::admin::{Format, Operator};
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::{Handle, Refusal};
 use keelring_protocol::client::parcels::{Failure, Member, ParcelRef, end_group};
-use keelring_protocol::layout::{FORMAT_WORD, FormatWord, PAGE_SIZE};
+use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout, PAGE_SIZE};
 use keelring_protocol::{Policy, Runtime, ServerSet, tell_witnesses};
 use keelring_verbs::SILENCE_MAX;
 
@@ -42,11 +43,17 @@ pub(super) const RECONNECTED: Range<u64> = ENDED.end..ENDED.end + 24;
 /// In these, only one of the checks stands between a client and the restored server.
 pub(super) const UNNOTICED: Range<u64> = RECONNECTED.end..RECONNECTED.end + 32;
 
-/// This seed shows a known issue.
+/// In these, the witnesses answer later than any timer would allow.
+pub(super) const SLOW: Range<u64> = UNNOTICED.end..UNNOTICED.end + 80;
+
+/// This seed and the next show known issues.
 const OPEN: u64 = 2_000_000_000;
 
 /// The server that is restored.
 const OLD: usize = 1;
+
+/// A server's seats share so many places for their marks.
+const PLACES: u16 = 11;
 
 const PAGES: usize = 16;
 const HOUR: Duration = Duration::from_secs(3_600);
@@ -56,7 +63,12 @@ type Facets = Vec<Rc<Client>>;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let (rng, is_odd) = (Rng::new(seed), seed / COUNT % 2 == 1);
-    let script = if UNNOTICED.contains(&seed) { COUNT + seed % 4 } else { seed % COUNT };
+    let script = match seed {
+        _ if UNNOTICED.contains(&seed) => COUNT + seed % 4,
+        _ if SLOW.contains(&seed) => COUNT + 4 + seed % 8,
+        OPEN => 22,
+        _ => seed % COUNT,
+    };
     let mut scenario = Scenario {
         keep_alive: matches!(script, 11 | 14 | 16 | 17) || rng.percent(70),
         rdma: rng.percent(50),
@@ -67,7 +79,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         ..Scenario::calm(seed, PAGES as u32, 2, 1, rng.pick(&[4, 16, 40]))
     };
     scenario.geometry.parcel_slots = 24;
-    let servers = if script == 2 { rng.within(3..=5) } else { rng.within(2..=4) };
+    let servers = match script {
+        22 if seed == OPEN => 3,
+        2 | 22 | 23 | 27 => rng.within(3..=5),
+        _ => rng.within(2..=4),
+    };
     let mut scenarios = vec![scenario; servers];
     if script == 0
         && !DISTANT.contains(&seed)
@@ -76,10 +92,13 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     {
         scenarios[OLD].geometry.seats = 1;
     }
+    if script == 26 {
+        scenarios[OLD].geometry.seats = 22;
+    }
     World::run_pool(scenarios, traced, async move |pool| {
         pool[0].sleep(ms(1_000)).await;
         match script {
-            _ if seed == OPEN => hear_distant_witnesses(pool, true, true).await,
+            _ if seed == OPEN + 1 => resume_beside_silent_witnesses(pool).await,
             _ if DISTANT.contains(&seed) => {
                 hear_distant_witnesses(pool, seed % 2 == 1, false).await
             }
@@ -103,7 +122,15 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             15 => wake_far_from_the_witnesses(pool, is_odd).await,
             16 | 17 => undo_a_write(pool, script == 16, false).await,
             18 => post_into_a_cut(pool).await,
-            _ => wake_with_a_question(pool).await,
+            19 => wake_with_a_question(pool).await,
+            20 => hear_distant_witnesses(pool, true, true).await,
+            21 => wake_on_a_slower_link(pool).await,
+            22 => hear_the_second_witness(pool, seed == OPEN).await,
+            23 => wake_beside_a_silent_server(pool).await,
+            24 => pause_in_the_check(pool).await,
+            25 => close_in_the_check(pool).await,
+            26 => overwrite_the_evidence(pool).await,
+            _ => meet_the_second_witness(pool).await,
         }
     })
 }
@@ -249,6 +276,139 @@ async fn lose_every_session(pool: &[Rc<World>], is_asleep: bool) {
     if is_used() {
         world.fail("double_hold", format!("{} uses a restored server", client[OLD].process));
     }
+}
+
+/// Demands that the server is poisoned in the end, and that this client has not been served before.
+async fn expect_late_refusal(client: &Facets) {
+    let (client, world) = (&client[OLD], client[OLD].world());
+    let opened_at = client.opened_at.get();
+    let is_decided = || is_poisoned(world) || client.opened_at.get() > opened_at;
+    lifecycle::expect(world, "the client has decided", ms(8_000), is_decided).await;
+    if client.opened_at.get() > opened_at {
+        world.fail("double_hold", format!("{} uses a restored server", client.process));
+    }
+}
+
+/// Pauses a client for so long. Meanwhile another takes a page and dies, and the server forgets that.
+async fn sleep_through_a_restore(pool: &[Rc<World>], client: &Facets, span: Duration) {
+    let (world, wakes_at) = (&pool[OLD], pool[OLD].now() + span);
+    suffer(&client[0], Kind::Pause, span);
+    world.sleep(ms(200)).await;
+    let (copy, holder) = (save(pool), start(pool).await);
+    grab(&holder, 1).await;
+    world.sleep(ms(100)).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    world.executor.sleep_until(wakes_at - ms(1)).await;
+    restore(world, copy);
+}
+
+/// A client sleeps through the end of its sessions. The witnesses were near, and are far when it wakes.
+async fn wake_on_a_slower_link(pool: &[Rc<World>]) {
+    let (client, distance) = (start(pool).await, ms(pool[0].rng.pick(&[70, 300, 900])));
+    sleep_through_a_restore(pool, &client, ms(3_300)).await;
+    for facet in &client {
+        suffer(facet, Kind::Reset, ms(0));
+    }
+    witnesses(&client).for_each(|facet| slow_link(&facet.process, distance, HOUR));
+    expect_late_refusal(&client).await;
+}
+
+/// The first witness is near, but has lost its marks. The others are far, and must be heard all the same,
+/// whether the client must reach them again, or has sessions that have just become much slower.
+async fn hear_the_second_witness(pool: &[Rc<World>], is_connected: bool) {
+    let (client, first) = (start(pool).await, &pool[OLD + 1]);
+    let far = || witnesses(&client).filter(|facet| facet.world().index != first.index);
+    far().for_each(|facet| slow_link(&facet.process, ms(if is_connected { 0 } else { 300 }), HOUR));
+    first.sleep(ms(4_000)).await;
+    let marks = Layout::AGE_MARKS.start as usize..Layout::AGE_MARKS.end as usize;
+    sleep_through_a_restore(pool, &client, ms(1_800)).await;
+    first.node.memory.borrow_mut()[marks].fill(0);
+    suffer(&client[OLD], Kind::Reset, ms(0));
+    match is_connected {
+        true => far().for_each(|facet| slow_link(&facet.process, ms(900), HOUR)),
+        false => far().for_each(|facet| suffer(facet, Kind::Reset, ms(0))),
+    }
+    expect_late_refusal(&client).await;
+}
+
+/// The same for a new client, which cannot know yet how far away they are.
+async fn meet_the_second_witness(pool: &[Rc<World>]) {
+    forget_a_holder(pool).await;
+    let marks = Layout::AGE_MARKS.start as usize..Layout::AGE_MARKS.end as usize;
+    pool[OLD + 1].node.memory.borrow_mut()[marks].fill(0);
+    let client = Client::start_on(pool, Policy::PLAIN);
+    let far = witnesses(&client).filter(|facet| facet.world().index != OLD + 1);
+    far.for_each(|facet| slow_link(&facet.process, ms(900), HOUR));
+    expect_late_refusal(&client).await;
+}
+
+/// A client is paused, and its link to one server is cut before or meanwhile. The others must serve it at once.
+async fn wake_beside_a_silent_server(pool: &[Rc<World>]) {
+    let (client, world) = (start(pool).await, &pool[OLD]);
+    let (cut, lead) = (&client[world.rng.pick(&[0, OLD + 1])], world.rng.pick(&[0, 5_000]));
+    suffer(cut, Kind::CutBoth, HOUR);
+    world.sleep(ms(lead)).await;
+    suffer(&client[0], Kind::Pause, ms(1_900));
+    world.sleep(ms(1_900 + 60)).await;
+    if !client[0].cache.is_valid(world.id(), client[0].process.now()) {
+        world.fail("stuck", "a silent server keeps a client from the others".into());
+    }
+}
+
+/// A client comes back with marks that it has yet to deliver. Their place has the only evidence, which is
+/// the mark of a holder whose seat shares that place.
+async fn overwrite_the_evidence(pool: &[Rc<World>]) {
+    let (world, mut by_place) = (&pool[OLD], BTreeMap::new());
+    let (client, holder) = loop {
+        let new = start(pool).await;
+        let seats = lifecycle::snapshot(world).expect("it is formatted").seats;
+        let seat = seats.iter().find(|it| it.id == new[0].process.id()).expect("there is room");
+        if let Some(earlier) = by_place.insert(seat.seat % PLACES, new.clone()) {
+            break (earlier, new);
+        }
+    };
+    witnesses(&client).for_each(|facet| suffer(facet, Kind::CutBoth, ms(2_500)));
+    world.sleep(ms(1_500)).await;
+    grab(&client, 1).await;
+    suffer(&client[OLD], Kind::CutBoth, ms(1_700));
+    world.sleep(ms(10)).await;
+    let copy = save(pool);
+    grab(&holder, 1).await;
+    world.sleep(ms(10)).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    by_place
+        .values()
+        .filter(|it| !it[0].process.life.is_dead())
+        .for_each(|it| suffer(&it[0], Kind::Crash, ms(0)));
+    restore(world, copy);
+    expect_late_refusal(&client).await;
+}
+
+/// A client that resumes has read the marks, and is paused before it hears of them. Its session survives.
+async fn pause_in_the_check(pool: &[Rc<World>]) {
+    let (client, world) = (start(pool).await, &pool[OLD]);
+    witnesses(&client).for_each(|facet| slow_link(&facet.process, ms(200), HOUR));
+    world.sleep(ms(3_000)).await;
+    suffer(&client[OLD], Kind::Reset, ms(0));
+    while client[OLD].is_served.get() {
+        world.sleep(ms(1)).await;
+    }
+    world.sleep(ms(190)).await;
+    sleep_through_a_restore(pool, &client, ms(1_800)).await;
+    expect_late_refusal(&client).await;
+}
+
+/// A client closes while it waits for witnesses that have just fallen silent. Its page goes back at once.
+async fn close_in_the_check(pool: &[Rc<World>]) {
+    let (client, world) = (start(pool).await, &pool[OLD]);
+    let pages = grab(&client, 1).await;
+    witnesses(pool).for_each(|at| at.node.away.begin(at.now(), ms(5_000)));
+    suffer(&client[OLD], Kind::Reset, ms(0));
+    client[0].give_back_anywhere(&pages);
+    client[0].close();
+    let is_back =
+        || lifecycle::snapshot(world).is_some_and(|it| it.seats.iter().all(|seat| seat.held == 0));
+    lifecycle::expect(world, "the client has left", ms(900), is_back).await;
 }
 
 /// A job frees one parcel, seals another and exits. Its next run must not get the list from before that.
@@ -451,7 +611,7 @@ async fn leave_it_to_a_warden(pool: &[Rc<World>], are_witnesses_late: bool) {
 }
 
 /// Nobody can tell the restore from a pause, so the server must lend as soon as the newcomer has found the
-/// witnesses silent. It is refused as soon as a witness answers. A client that resumes waits only briefly,
+/// witnesses silent. It is refused as soon as a witness answers. A client that resumes waits only until a new attempt has failed,
 /// whether the witnesses have been silent for long or have just fallen silent.
 async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
     if is_restored {
@@ -473,10 +633,20 @@ async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
         lifecycle::expect(&pool[OLD], "the client has resumed", limit, is_served).await;
     };
     pool[0].sleep(ms(1_000)).await;
-    resume_within(ms(300)).await;
+    resume_within(2 * SILENCE_MAX + ms(200)).await;
     pool[0].sleep(ms(4_000)).await;
     witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(3_000)));
-    resume_within(ms(300)).await;
+    resume_within(2 * SILENCE_MAX + ms(200)).await;
+}
+
+/// A session breaks just as the witnesses fall silent. They might only be slow, so the client waits too long.
+async fn resume_beside_silent_witnesses(pool: &[Rc<World>]) {
+    let client = start(pool).await;
+    witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(5_000)));
+    suffer(&client[OLD], Kind::Reset, ms(0));
+    let opened_at = client[OLD].opened_at.get();
+    let is_served = || client[OLD].opened_at.get() > opened_at;
+    lifecycle::expect(&pool[OLD], "the server lends again", ms(1_000), is_served).await;
 }
 
 /// The holder reaches no witness until long after its last commit.

@@ -6,20 +6,21 @@
 //! second. Those numbers only rise, so a mark that is ahead proves a rollback.
 //!
 //! A mark that is lost, late, torn or overwritten can only hide a rollback. So no commit waits for its
-//! mark, and a session waits only briefly for a server that may have some.
+//! mark. A session waits until each other server has answered, or a new attempt to reach it has failed.
+//! One silent server must not stop the others, so a timer can end the wait for it once the rest have answered.
 
+use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::{pending, ready};
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{join_all, select, try_join, try_join_all};
-use keelring_verbs::WorkList;
+use futures_util::future::{Either, join_all, select, try_join, try_join_all, try_maybe_done};
+use keelring_verbs::{SILENCE_MAX, Silence, WorkList};
 
 use crate::base::notify::Notify;
-use crate::base::timing::{LEASE, SILENT_AFTER, TICK};
+use crate::base::timing::{LEASE, PROBE_AFTER, SILENT_AFTER, TICK};
 use crate::client::parcels::Role;
 use crate::client::servers::KnownPool;
 use crate::layout::{AgeMark, Layout, SequenceWord};
@@ -28,16 +29,8 @@ use crate::{Connection, Fault, Instant, SERVERS_MAX, Server};
 /// How many servers get each mark. One of them may be silent when the mark is needed.
 const WITNESSES: usize = 2;
 
-/// Opening a session with a witness and reading its marks takes fewer round trips than this.
-const ROUND_TRIPS_TO_ASK: u32 = 6;
-
-/// The most that a witness's distance adds to the wait for it. That witness may be silent, and a server's
-/// pages are due within a second of its return.
-const SLACK_MAX: Duration = Duration::from_millis(600);
-
-/// The same for a witness with which we have no session, if we have one with another. That one has the marks
-/// too, and finding that our own server is back may have taken a quarter of the second.
-const SPARE_SLACK_MAX: Duration = Duration::from_millis(450);
+/// To notice that a session has ended, and to open another, takes no more round trips than this.
+const ROUND_TRIPS_TO_RECONNECT: u32 = 6;
 
 /// The numbers of the other servers, beginning with the next.
 fn others(server: usize) -> impl Iterator<Item = usize> {
@@ -69,11 +62,27 @@ async fn deliver(conn: &Connection, pool: &KnownPool) -> Result<Infallible, Faul
             witness.marks_added.notified().await;
             continue;
         }
+        // A client that has been away must not wipe out the evidence of what it has missed. So while a
+        // check may need the marks that ours replace, we read those first.
+        let is_checked = |at| pool.session(at).is_some_and(|it| it.is_age_checked.get());
+        let place = |mark: &AgeMark| Layout::age_mark(mark.server, mark.seat);
         let mut work = WorkList::labelled("age.mark");
-        for mark in marks.values() {
-            work.write(Layout::age_mark(mark.server, mark.seat), &mark.encode());
+        let wary = marks.values().filter(|it| !is_checked(it.server) || !is_checked(conn.server));
+        let reads = Vec::from_iter(wary.map(|mark| (mark, work.read(place(mark), AgeMark::LEN))));
+        if !reads.is_empty() {
+            work.fence();
         }
-        conn.post(work).await?;
+        for mark in marks.values() {
+            work.write(place(mark), &mark.encode());
+        }
+        let replies = conn.post(work).await?;
+        for (ours, read) in reads {
+            let bytes = replies.bytes(read).try_into().expect("the READ has the length of a mark");
+            let theirs = AgeMark::decode(bytes, ours.server, ours.format_id);
+            if let Some(theirs) = theirs.filter(|theirs| theirs.seat != ours.seat) {
+                pool.servers[ours.server].displaced.borrow_mut().insert(conn.server, theirs);
+            }
+        }
         witness.unsent_marks.borrow_mut().retain(|server, mark| marks.get(server) != Some(mark));
     }
 }
@@ -85,7 +94,11 @@ async fn read_marks(conn: &Connection, witness: &Connection) -> Option<Vec<AgeMa
     let replies = witness.post(work).await.ok()?;
     let places = replies.bytes(read).as_chunks().0.iter();
     let marks = places.filter_map(|at| AgeMark::decode(*at, conn.server, conn.layout.format_id));
-    Some(marks.filter(|mark| u32::from(mark.seat) < conn.layout.geometry.seats).collect())
+    Some(marks.filter(|mark| is_of(conn, mark)).collect())
+}
+
+fn is_of(conn: &Connection, mark: &AgeMark) -> bool {
+    mark.format_id == conn.layout.format_id && u32::from(mark.seat) < conn.layout.geometry.seats
 }
 
 /// Poisons the server if it is behind one of these marks, which were read before this call.
@@ -106,11 +119,20 @@ pub(crate) async fn compare(conn: &Connection, marks: &[AgeMark]) -> Result<(), 
     }
 }
 
+/// Who has answered in one check.
+#[derive(Default)]
+struct Heard {
+    count: Cell<usize>,
+    /// Once one of the witnesses has, since when we have had our session with that one.
+    witness: Cell<Option<Instant>>,
+}
+
 /// A client's check of one session's server.
 pub(super) struct AgeCheck<'a> {
     conn: &'a Connection,
     pool: &'a KnownPool,
     passed: Notify,
+    has_passed: Cell<bool>,
 }
 
 impl<'a> AgeCheck<'a> {
@@ -119,7 +141,7 @@ impl<'a> AgeCheck<'a> {
         let known = Rc::downgrade(pool);
         let on_mark = move |mark| known.upgrade().iter().for_each(|pool| record(pool, mark));
         conn.on_mark.get_or_init(|| Box::new(on_mark));
-        AgeCheck { conn, pool, passed: Notify::default() }
+        AgeCheck { conn, pool, passed: Notify::default(), has_passed: Cell::new(false) }
     }
 
     /// Waits until the session may be used.
@@ -130,14 +152,42 @@ impl<'a> AgeCheck<'a> {
         Ok(())
     }
 
-    /// Lets the session be used, unless a server that answers in time knows of a later state. Gives the
-    /// servers that have not answered. The first questions run beside `learning`, which may add servers.
+    /// Lets the session be used, unless a server that answers knows of a later state. Gives the servers
+    /// that are silent. The first questions run beside `learning`, which may add servers.
     pub async fn admit(
         &self,
         learning: impl Future<Output = Result<(), Fault>>,
     ) -> Result<Vec<usize>, Fault> {
-        let (conn, known) = (self.conn, self.peers());
-        let ask = async |other| (other, self.ask_in_time(other).await);
+        let (conn, mut learning) = (self.conn, pin!(try_maybe_done(learning)));
+        loop {
+            // Marks that were read before a lapse say nothing of the time that it may have lost.
+            let lapses = conn.lapses.get();
+            let has_lapsed = || conn.lapses.get() != lapses;
+            let in_use = pin!(async {
+                while !has_lapsed() {
+                    conn.sleep(SILENT_AFTER).await;
+                    conn.read_counters().await?;
+                }
+                Ok(Vec::new())
+            });
+            let checking = pin!(self.check(learning.as_mut()));
+            let silent = select(checking, in_use).await.factor_first().0?;
+            if !has_lapsed() {
+                conn.is_age_checked.set(true);
+                conn.age_checked.notify();
+                self.has_passed.set(true);
+                self.passed.notify();
+                return Ok(silent);
+            }
+        }
+    }
+
+    async fn check(
+        &self,
+        learning: impl Future<Output = Result<(), Fault>>,
+    ) -> Result<Vec<usize>, Fault> {
+        let (known, heard) = (self.peers(), Heard::default());
+        let ask = async |other| (other, self.ask_unless_silent(other, &heard).await);
         let early = join_all(known.iter().copied().map(ask)).map(Ok);
         let ((), mut answers) = try_join(learning, early).await?;
         let added = self.peers().into_iter().filter(|other| !known.contains(other));
@@ -147,11 +197,18 @@ impl<'a> AgeCheck<'a> {
             silent.extend(answer.is_none().then_some(other));
             marks.extend(answer.into_iter().flatten());
         }
-        compare(conn, &marks).await?;
-        conn.is_age_checked.set(true);
-        conn.age_checked.notify();
-        self.passed.notify();
-        Ok(silent)
+        self.compare(&marks).await.map(|()| silent)
+    }
+
+    /// Compares the server with these marks, and with those that ours had replaced before these were read.
+    async fn compare(&self, marks: &[AgeMark]) -> Result<(), Fault> {
+        compare(self.conn, marks).await?;
+        let displaced = &self.pool.servers[self.conn.server].displaced;
+        let seen = displaced.borrow().clone();
+        let marks = Vec::from_iter(seen.values().copied().filter(|mark| is_of(self.conn, mark)));
+        compare(self.conn, &marks).await?;
+        displaced.borrow_mut().retain(|witness, mark| seen.get(witness) != Some(mark));
+        Ok(())
     }
 
     /// Delivers marks, and hears each of the `silent` servers when it answers at last. Without those,
@@ -159,7 +216,7 @@ impl<'a> AgeCheck<'a> {
     pub async fn run(&self, silent: Option<Vec<usize>>) -> Result<Infallible, Fault> {
         let hear = async |other| {
             let marks = self.ask(other, None).await;
-            compare(self.conn, &marks.unwrap_or_default()).await
+            self.compare(&marks.unwrap_or_default()).await
         };
         let checking = async {
             let mut unheard = match silent {
@@ -181,35 +238,49 @@ impl<'a> AgeCheck<'a> {
         others(self.conn.server).filter(is_driven).collect()
     }
 
-    /// Reads another server's marks, unless it is silent. A distant server must not pass for a silent one,
-    /// so we first let our first attempt to reach it end, which tells us its distance.
-    async fn ask_in_time(&self, other: usize) -> Option<Vec<AgeMark>> {
-        let (conn, record) = (self.conn, &self.pool.servers[other]);
+    /// Reads another server's marks, unless it is silent.
+    async fn ask_unless_silent(&self, other: usize, heard: &Heard) -> Option<Vec<AgeMark>> {
         // An attempt that failed earlier says nothing, since our own network may have just come back.
-        let since = record.round_trip.get().map_or(Instant::default(), |_| conn.now());
-        let measured = pin!(async {
-            while record.round_trip.get().is_none() {
-                record.attempted[conn.server].notified().await;
+        // A first attempt counts if it has hardly begun, or `connect` would wait twice for a silent server.
+        let is_first = self.pool.servers[other].round_trip.get().is_none();
+        let lead = if is_first { SILENT_AFTER.as_nanos() as u64 } else { 0 };
+        let since = Instant(self.conn.now().0.saturating_sub(lead));
+        let (asking, spare) = (pin!(self.ask(other, Some(since))), pin!(self.spare(other, heard)));
+        let Either::Left((Some(marks), _)) = select(asking, spare).await else { return None };
+        heard.count.update(|count| count + 1);
+        if self.peers().into_iter().take(WITNESSES).any(|witness| witness == other) {
+            heard.witness.update(|first| first.or(self.pool.session(other).map(|it| it.opened_at)));
+        }
+        Some(marks)
+    }
+
+    /// Ends when we can do without a server that has not answered. Either it has left the pool, or a witness
+    /// has answered, and this server is overdue and is the last one or is known to have fallen silent.
+    async fn spare(&self, other: usize, heard: &Heard) {
+        let (conn, record) = (self.conn, &self.pool.servers[other]);
+        let (asked_at, mut silence) = (conn.now(), Silence::new(conn.now(), 2 * PROBE_AFTER));
+        // If our session is new, the others may be between two attempts. After a lapse, work is waiting.
+        let patience = if self.has_passed.get() { PROBE_AFTER } else { SILENT_AFTER };
+        loop {
+            conn.sleep(PROBE_AFTER / 3).await;
+            let peers = self.peers();
+            if !peers.contains(&other) || !record.is_driven.get() {
+                return;
             }
-        });
-        // Our own session must not lapse meanwhile, or the check would begin again.
-        let until = conn.now() + LEASE;
-        let in_use = pin!(async {
-            conn.sleep(SILENT_AFTER).await;
-            while conn.now() < until && conn.read_counters().await.is_ok() {
-                conn.sleep(SILENT_AFTER).await;
+            let (session, waited) = (self.pool.session(other), silence.look(conn.now()));
+            let is_back = session.as_ref().is_some_and(|it| it.opened_at > asked_at);
+            let Some(network_works_since) = heard.witness.get().filter(|_| !is_back) else {
+                continue;
+            };
+            let distance = session.map(|it| it.round_trips.get().shortest());
+            let distance = distance.or(record.round_trip.get()).unwrap_or(SILENCE_MAX);
+            let needed = ROUND_TRIPS_TO_RECONNECT * distance;
+            let has_fallen_silent = record.failed_at.get() > Some(network_works_since);
+            let is_last = heard.count.get() + 1 >= peers.len();
+            if (is_last || has_fallen_silent) && waited >= patience + needed {
+                return;
             }
-        });
-        select(measured, in_use).await;
-        // A session that we still have may turn out to have ended.
-        let present = self.pool.session(other).map(|it| it.round_trips.get().shortest());
-        let needed = ROUND_TRIPS_TO_ASK * present.or(record.round_trip.get()).unwrap_or_default();
-        let mut witnesses = self.peers().into_iter().take(WITNESSES);
-        let is_spare = present.is_none() && witnesses.any(|at| self.pool.session(at).is_some());
-        let needed = if is_spare { needed.min(SPARE_SLACK_MAX) } else { needed };
-        let slack = conn.round_trips.get().shortest() + needed.min(SLACK_MAX);
-        let time_out = conn.runtime.sleep_until(conn.now() + SILENT_AFTER + slack).map(|()| None);
-        select(pin!(self.ask(other, Some(since))), time_out).await.factor_first().0
+        }
     }
 
     /// Reads another server's marks. With `since`, this ends when an attempt that began so late has failed.

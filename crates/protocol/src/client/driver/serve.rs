@@ -51,10 +51,22 @@ struct Announcer<'a> {
     path: Arc<DataPath>,
     /// The renewal that workers were last told of.
     announced: Cell<Instant>,
+    /// Whether workers have been given the path.
+    is_open: Cell<bool>,
 }
 
 impl Announcer<'_> {
+    /// Gives workers the path, as soon as the server's age is checked. Our own seat shows no rollback if
+    /// we were away for all the time that was lost. Until then the service only gives.
+    fn open(&self) {
+        if self.conn.is_age_checked.get() && !self.is_open.replace(true) {
+            self.driver.prober.path.replace(Some(self.path.clone()));
+            self.driver.listener.opened(self.path.clone());
+        }
+    }
+
     fn announce(&self, renewed_at: Instant) {
+        self.open();
         self.announced.set(renewed_at);
         self.path.renewed(renewed_at);
         self.path.answered(self.conn);
@@ -79,7 +91,8 @@ impl Announcer<'_> {
 impl<'a> Service<'a> {
     pub fn new(driver: &'a Driver, conn: &'a Connection, seat: &'a mut Seat) -> Self {
         let path = DataPath::new(conn, seat.write_serials(conn));
-        let announcer = Announcer { driver, conn, path: path.clone(), announced: Cell::default() };
+        let (announced, is_open) = Default::default();
+        let announcer = Announcer { driver, conn, path: path.clone(), announced, is_open };
         Service {
             refiller: &driver.refiller,
             parcel_queue: driver.membership.parcels.queue(driver.number()),
@@ -102,8 +115,7 @@ impl<'a> Service<'a> {
     pub async fn run(mut self, age_check: &AgeCheck<'_>) -> Result<(), Fault> {
         let conn = self.conn;
         self.seat.renew(conn).await?;
-        self.driver.prober.path.replace(Some(self.path.clone()));
-        self.driver.listener.opened(self.path.clone());
+        self.parcel_queue.resume(conn, self.seat, self.refiller);
         let announcer = self.announcer.clone();
         select(pin!(self.serve(age_check)), pin!(announcer.run())).await.factor_first().0?;
 
@@ -121,7 +133,8 @@ impl<'a> Service<'a> {
 
     async fn serve(&mut self, age_check: &AgeCheck<'_>) -> Result<(), Fault> {
         loop {
-            if !self.parcel_queue.is_idle() && !self.must_give_first() {
+            self.announcer.open();
+            if self.has_parts_to_move() && !self.must_give_first() {
                 self.move_parts().await?;
             }
             self.hand_over();
@@ -130,6 +143,11 @@ impl<'a> Service<'a> {
             }
             self.step(age_check).await?;
         }
+    }
+
+    /// Seals and frees wait for the check of a new session.
+    fn has_parts_to_move(&self) -> bool {
+        !self.parcel_queue.is_idle() && self.announcer.is_open.get()
     }
 
     /// Whether the server lends nothing more, and every page that we had of it is back in its ring.
@@ -195,7 +213,7 @@ impl<'a> Service<'a> {
             self.seat.compact(conn).await
         } else {
             // A search has taken time and changed the plan, so we wait only if there was none.
-            if !is_search && !plan.leaves && self.parcel_queue.is_idle() {
+            if !is_search && !plan.leaves && !self.has_parts_to_move() {
                 let wake_at = renew_at.min(give_at);
                 self.refiller.expect_reply(self.server, wake_at);
                 let work = select(self.refiller.work(self.server), self.parcel_queue.work());

@@ -164,6 +164,12 @@ impl PartQueue {
         self.waiting.borrow().is_empty() && self.begun.borrow().is_empty()
     }
 
+    /// Ends the requests that a broken session has left. The resume has decided them.
+    pub fn resume(&self, conn: &Connection, seat: &Seat, refiller: &Refiller) {
+        self.doubt_counts();
+        self.settle(conn, seat, refiller);
+    }
+
     /// Whether a seal will put its root here. Without our seat, its parts would pass for orphans.
     pub fn awaits_root(&self) -> bool {
         Rc::strong_count(&self.awaited_roots) > 1
@@ -176,9 +182,6 @@ impl PartQueue {
         seat: &mut Seat,
         refiller: &Refiller,
     ) -> Result<(), Fault> {
-        // If a broken session has left requests, the resume has decided them.
-        self.doubt_counts();
-        self.settle(conn, seat, refiller);
         self.begin(conn, refiller);
         let begun = self.begun.borrow().clone();
         match begun.first().map(|first| first.group()) {

@@ -22,7 +22,7 @@ use crate::run::faults::restore;
 pub(super) async fn run(pool: &[Rc<World>], script: u64) {
     let has_warden = script % 2 == 1;
     match script {
-        0 | 1 => use_an_untold_format(pool, has_warden).await,
+        0 | 1 => use_an_untold_format(pool, has_warden, 1).await,
         2 | 3 => miss_the_end_of_an_addition(pool, has_warden).await,
         4 => undrain_beside_a_hidden_removal(pool).await,
         5 => add_beside_an_unheard_of_server(pool).await,
@@ -38,24 +38,27 @@ async fn catch_up(pool: &[Rc<World>], server: usize) {
     _ = operator::start(pool, catch_up).outcome().await;
 }
 
-/// A format of server 2 is killed before it has told the others. A client uses the new region, and the
-/// node is then started on the earlier one.
-async fn use_an_untold_format(pool: &[Rc<World>], has_warden: bool) {
+/// So many formats of server 2 are killed before they have told the others. A client uses the new region,
+/// and the node is then started on the earlier one.
+pub(super) async fn use_an_untold_format(pool: &[Rc<World>], has_warden: bool, formats: usize) {
     let (world, earlier) = (&pool[2], memory(&pool[2]));
     restart_blank(world, ms(0));
-    let (format, formatted) = (format(world, false), world.clone());
-    let command = operator::start(pool, async move |it: &Operator| {
-        let dial = |server, address: &str| match (it.dial)(server, address) {
-            node if formatted.node.header().is_err() => node,
-            node => {
-                let fabric = Box::new(HeldUp { fabric: node.fabric, resume: Rc::default() });
-                Server { fabric, ..node }
-            }
-        };
-        format(&Operator { dial: &dial, ..*it }).await
-    });
-    world.sleep(PATIENCE).await;
-    assert!(command.kill().is_none(), "the command is held up");
+    let format_id = |world: &World| world.node.header().ok().map(|header| header.format_id);
+    for _ in 0..formats {
+        let (format, formatted, before) = (format(world, false), world.clone(), format_id(world));
+        let command = operator::start(pool, async move |it: &Operator| {
+            let dial = |server, address: &str| match (it.dial)(server, address) {
+                node if format_id(&formatted).is_none_or(|id| Some(id) == before) => node,
+                node => {
+                    let fabric = Box::new(HeldUp { fabric: node.fabric, resume: Rc::default() });
+                    Server { fabric, ..node }
+                }
+            };
+            format(&Operator { dial: &dial, ..*it }).await
+        });
+        world.sleep(PATIENCE).await;
+        assert!(command.kill().is_none(), "the command is held up");
+    }
     if has_warden {
         catch_up(pool, 2).await;
     }
@@ -157,6 +160,17 @@ pub(super) async fn bring_a_removal_back(pool: &[Rc<World>], reader: u64) {
                     async move { match run_warden(&server, |_| None, exchange, |_| {}).await {} };
                 select(pin!(warden), pin!(world.sleep(ms(1_000)))).await;
             }
+        }
+        // These commands hear only that region. The other servers are back in time to be told.
+        3.. => {
+            pool[1..].iter().for_each(|world| world.node.away.begin(world.now(), ms(1_500)));
+            let format = format(&pool[0], false);
+            let command = async move |it: &Operator| match reader {
+                3 => it.remove(2, true).await,
+                _ => format(it).await,
+            };
+            _ = operator::start(pool, command).outcome().await;
+            pool[0].sleep(PATIENCE).await;
         }
         _ => {
             pool[1..].iter().for_each(|world| pause(world));

@@ -25,7 +25,7 @@ use crate::world::injection::{Injection, Kind};
 pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 44;
 
 /// These seeds show known issues.
-pub(super) const OPEN: Range<u64> = 2_000_000_100..2_000_000_104;
+pub(super) const OPEN: Range<u64> = 2_000_000_100..2_000_000_103;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
@@ -40,8 +40,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     World::run_pool(vec![scenario; servers], traced, async move |pool| match case {
         _ if seed == OPEN.start => expire_beside_a_silent_server(pool).await,
         _ if seed == OPEN.start + 1 => remove_an_unwatched_server(pool).await,
-        _ if seed == OPEN.start + 2 => return_beside_a_slow_witness(pool).await,
-        _ if seed == OPEN.start + 3 => close_beside_a_namesake(pool, false).await,
+        _ if seed == OPEN.start + 2 => close_beside_a_namesake(pool, false).await,
         0 | 43 => close_after_the_next_run_has_the_remnant(pool, case == 0).await,
         1 => close_beside_a_namesake(pool, true).await,
         case @ 2..6 => link_a_dead_creators_entry(pool, case % 2 == 1).await,
@@ -53,7 +52,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         34 => damage_an_open_parcel(pool).await,
         35..39 => extend_to_a_dead_creators_entry(pool, ms(1_080 + 30 * (case - 35))).await,
         39..42 => pass_a_mark_to_an_unwatched_server(pool, ms(1_200 + 300 * (case - 39))).await,
-        42 => return_beside_a_silent_witness(pool).await,
+        42 => {
+            return_beside_a_silent_witness(pool).await;
+            return_beside_a_slow_witness(pool).await;
+        }
         case => recount_a_busy_group(pool, 20 + 5 * case).await,
     })
 }
@@ -291,8 +293,8 @@ async fn remove_an_unwatched_server(pool: &[Rc<World>]) {
     expect_all_back(&pool[..1], due - world.now()).await;
 }
 
-/// A client returns a page while its server is paused. The other servers are far, and it must ask them
-/// whether that server was restored before it gives the page back.
+/// A client returns a page while its server is paused. The other servers are far, and the return must
+/// not wait to hear from them whether that server was restored.
 async fn return_beside_a_slow_witness(pool: &[Rc<World>]) {
     return_in_pauses(pool, |runner| {
         runner.0.0[1..].iter().for_each(|far| slow_link(&far.process, ms(900), ms(8_000)));
