@@ -31,7 +31,8 @@ A client leaves them out until one other server has answered and knows of no lat
 An undrain with `--force` skips the servers that cannot be used, so a reader that hears only from those and from the old region can still be misled.
 That needs a forced removal since the drain, and a skipped server that comes back. The operator who gives `--force` vouches that one of the two is not so, as the refusal says.
 
-**The test.** `bring_a_removal_back` in the same file, with the planted bugs `command-believes-a-replaced-region`, `warden-believes-a-replaced-region`, `client-believes-a-replaced-region` and `catch-up-believes-*`.
+**The test.** `bring_a_removal_back` in the same file, with the planted bugs `command-believes-a-replaced-region`, `warden-believes-a-replaced-region`, `client-believes-a-replaced-region` and `catch-up-believes-a-replaced-region`.
+No script reaches the client's check of the first answer, because the driver of the server that gives that answer learns of the later format sooner.
 
 **The cost.** Each attempt to catch a node up needs one more READ. A removal that only a restarted node has reaches a client a few round trips later, and reaches a warden when that node has caught up.
 
