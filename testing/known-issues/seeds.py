@@ -26,12 +26,6 @@ def short_lived_clients_end_a_group_late():
     after its keep time of 200 s. This seed runs the script `watch_briefly`."""
     require_seed("groups", 2000000002)
 
-@expected_to_fail(r"late_reclaim: 1 pages are sealed")
-def dead_freer_of_a_damaged_parcel():
-    """A repair has discarded a parcel's first leaf, and a client dies while it frees the rest. Those pages
-    must come back. This seed runs the script `die_in_the_free_of_a_damaged_parcel`."""
-    require_seed("groups", 2000000001)
-
 @expected_to_fail(r"double_hold: .* uses a restored server")
 def distant_witnesses_are_cut_off():
     """A client meets a restored server just as its sessions with the distant other servers break. It must not
@@ -85,12 +79,6 @@ def slow_witnesses_put_a_return_off():
     """A client returns a page while its server is paused, and is 0.9 s from the other servers. The page must
     be back a second after the pause. This seed runs the script `return_beside_a_slow_witness`."""
     require_seed("groups", 2000000102)
-
-@expected_to_fail(r"parcel_gone: a group lists None, and has \[\]")
-def close_leaves_an_earlier_run():
-    """A run closes its group beside the remnant of an earlier run's. The next join must get an empty group.
-    This seed runs the script `close_beside_a_namesake`."""
-    require_seed("groups", 2000000103)
 
 @expected_to_fail(r"late_return: .* asked in vain .* is in Some\(Ring\)")
 def grab_waits_for_the_far_server():

@@ -337,7 +337,8 @@ enum keelring_status keelring_join_group(const struct keelring_client *client,
 enum keelring_status keelring_leave_group(struct keelring_group *group);
 
 // Ends the group for all its members, and gives every parcel's pages back. Closing it again does
-// no harm. Call keelring_leave_group() afterwards.
+// no harm. Call keelring_leave_group() afterwards. KEELRING_GONE means that the group has ended, but
+// what is left of an earlier group still has its name, so the next join gets that one.
 enum keelring_status keelring_close_group(const struct keelring_group *group);
 
 // Calls `visit` for each of the group's parcels, in the order of their keys. It fails, and visits

@@ -161,7 +161,8 @@ pub unsafe extern "C" fn keelring_leave_group(group: *mut Group) -> Status {
 }
 
 /// Ends the group for all its members, and gives every parcel's pages back. Closing it again does
-/// no harm. Call keelring_leave_group() afterwards.
+/// no harm. Call keelring_leave_group() afterwards. KEELRING_GONE means that the group has ended, but
+/// what is left of an earlier group still has its name, so the next join gets that one.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_close_group(group: *const Group) -> Status {
     // SAFETY: the header's rules for pointers.

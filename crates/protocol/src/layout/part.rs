@@ -24,6 +24,9 @@ const ENTRY_BITS: u32 = 14;
 /// next search, and a small share of the uses after which a stamp comes round.
 const DISCARD_USES: u32 = 1 << 12;
 
+/// The bits of the checksum that are flipped in a root that [is abandoned](Part::is_abandoned).
+const ABANDONED: u32 = 0x5a3c_96e1;
+
 impl Stamp {
     /// The most groups that stamps can tell apart.
     pub(super) const GROUPS_MAX: u32 = 1 << ENTRY_BITS;
@@ -140,6 +143,8 @@ pub struct Part {
     pub key: Option<Vec<u8>>,
     /// How to find the root. The root itself has none.
     pub origin: Option<SealedBy>,
+    /// Whether this root's parcel had lost its first leaf when somebody began to free it.
+    pub is_abandoned: bool,
     /// Further parts.
     pub links: Vec<Link>,
     /// The pages that this part holds.
@@ -214,6 +219,7 @@ impl Layout {
         put_ids(&mut body, &part.pages);
         assert!(body.len() <= Part::LEN, "a part must fit its slot");
         let sum = checksum([self.format_id, slot.into(), stamp.0.into()], &body[4..]);
+        let sum = if part.is_abandoned { sum ^ ABANDONED } else { sum };
         body[..4].copy_from_slice(&sum.to_le_bytes());
         body
     }
@@ -225,17 +231,20 @@ impl Layout {
         let &[is_root, key_len] = reader.bytes(2)? else { return None };
         let (runs, links, pages) = (reader.u16()?, reader.u16()?, reader.u16()?);
         let key = reader.bytes(key_len.into())?;
-        let part = Part {
+        let mut part = Part {
             nonce,
             len,
             key: (is_root == 1).then(|| key.to_vec()),
             origin: Head::decode(body).origin,
+            is_abandoned: false,
             runs: (0..runs).map(|_| reader.u32().zip(reader.u16())).collect::<Option<_>>()?,
             links: (0..links).map(|_| Link::decode(&mut reader)).collect::<Option<_>>()?,
             pages: reader.ids(pages.into(), self.geometry.pages)?,
         };
         let covered = &body[4..body.len() - reader.0.len()];
-        (sum == checksum([self.format_id, slot.into(), stamp.0.into()], covered)).then_some(part)
+        let flipped = sum ^ checksum([self.format_id, slot.into(), stamp.0.into()], covered);
+        part.is_abandoned = flipped == ABANDONED && part.key.is_some() && links > 0;
+        (flipped == 0 || part.is_abandoned).then_some(part)
     }
 }
 

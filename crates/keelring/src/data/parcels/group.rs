@@ -261,6 +261,9 @@ impl Group {
     /// [`Error::Busy`](crate::Error::Busy) if a server is silent. The group has then ended on the
     /// others. On that server it ends when this is called again, when a member or
     /// a joiner sees the close, or else after its keep time.
+    ///
+    /// [`PartlyLost`](crate::ParcelError::PartlyLost) if this call has ended the group, but what is left
+    /// of an earlier group still has its name. The next join gets that group, and can close it too.
     pub fn close(&self) -> Result<()> {
         let shared = self.client().get()?;
         let until = clock::now() + shared.io.deadline;

@@ -24,6 +24,8 @@ pub enum ParcelError {
     /// The group lives, but a list could lack parcels. A server has lost its memory, was removed by force
     /// or was repaired, or no member reached it for the keep time. Or an earlier group of this name had
     /// parcels on a server that was silent when this group was made.
+    ///
+    /// From a close, this means that the group has ended, but such an earlier group still has the name.
     #[error(
         "server {server} has lost its share of the group, so a list could lack parcels; list the \
          surviving ones, or close the group and start again"

@@ -2,22 +2,49 @@
 //!
 //! The first link of a part leads to a part on the same server. A free begins with the leaf at the end of
 //! the root's first links, and ends with the root. So the root's server alone shows that a free has begun.
+//! If a repair has discarded that leaf, the freer first marks the root as abandoned.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use futures_util::future::join_all;
 
 use super::directory::read_records;
 use super::ending::free_from_any_seat;
 use super::entries::read_range;
-use super::manifest::LEVELS_MAX;
-use super::sessions::READS_MAX;
+use super::manifest::{LEVELS_MAX, read_parts};
+use super::sessions::{READS_MAX, SILENCE_MAX};
 use super::strays::find_strays;
 use super::watcher::Role;
+use super::{Failure, ParcelRef, Parcels};
+use crate::connection::CasOp;
 use crate::layout::{Link, ServerState, SlotState};
 use crate::ring::{SlotRef, closed_claims};
 use crate::settings::Settings;
 use crate::{Connection, Fault, SERVERS_MAX};
+
+impl Parcels {
+    /// Marks some roots as abandoned. A crash after that leaves the rest of their frees to a searcher.
+    pub(super) async fn abandon(&self, roots: &[ParcelRef]) -> Result<(), Failure> {
+        for root in read_parts(&*self.sessions, roots).await?.into_iter().flatten() {
+            // The word has a checksum and half a nonce, so a late CAS loses to the slot's next part.
+            let (slot, stamp) = (root.link.slot, root.link.sealed().stamp);
+            let [from, to] = [false, true].map(|is_abandoned| {
+                let mut part = root.part.clone();
+                part.is_abandoned = is_abandoned;
+                let body = root.layout.encode_part(slot, stamp, &part);
+                u64::from_le_bytes(*body.first_chunk().expect("a body has a header"))
+            });
+            let mark = async |conn: &Rc<Connection>| {
+                let cas = CasOp { step: "free.abandon", address: root.layout.part(slot), from, to };
+                let is_same_format = conn.layout.format_id == root.layout.format_id;
+                conn.cas_all(is_same_format.then_some(cas).as_slice()).await
+            };
+            self.sessions.on_server(root.link.server.into(), SILENCE_MAX, mark).await?;
+        }
+        Ok(())
+    }
+}
 
 /// A part that has links.
 pub(super) struct Parent {
@@ -73,7 +100,11 @@ pub(super) async fn finish_frees(
     let begun = parents.iter().filter(|it| it.is_root && nonces.contains(&it.nonce));
     for Parent { at, nonce, .. } in begun {
         // A repair also takes parts away, but notes a loss first, and changes the slot's stamp as no free
-        // does. The rest of such a parcel stays.
+        // does. The rest of such a parcel stays until it is abandoned.
+        if !freed.contains(nonce) {
+            let root = conn.read_parts("orphans", &[*at]).await?.pop().flatten();
+            freed.extend(root.filter(|it| it.is_abandoned).map(|it| it.nonce));
+        }
         let number = u32::from(at.word.stamp.group());
         let entry = read_range(conn, number..number + 1).await?;
         let group = read_records(conn, &entry).await?.pop();

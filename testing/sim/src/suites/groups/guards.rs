@@ -25,7 +25,7 @@ use crate::world::injection::{Injection, Kind};
 pub(super) const SEEDS: Range<u64> = super::wiped::SEEDS.end..super::wiped::SEEDS.end + 44;
 
 /// These seeds show known issues.
-pub(super) const OPEN: Range<u64> = 2_000_000_100..2_000_000_104;
+pub(super) const OPEN: Range<u64> = 2_000_000_100..2_000_000_103;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
@@ -41,7 +41,6 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if seed == OPEN.start => expire_beside_a_silent_server(pool).await,
         _ if seed == OPEN.start + 1 => remove_an_unwatched_server(pool).await,
         _ if seed == OPEN.start + 2 => return_beside_a_slow_witness(pool).await,
-        _ if seed == OPEN.start + 3 => close_beside_a_namesake(pool, false).await,
         0 | 43 => close_after_the_next_run_has_the_remnant(pool, case == 0).await,
         1 => close_beside_a_namesake(pool, true).await,
         case @ 2..6 => link_a_dead_creators_entry(pool, case % 2 == 1).await,
@@ -59,11 +58,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
 }
 
 /// A group survives only on server 2, and the job's next run makes a new one without that server. The newer
-/// group's close must free the name, but the older one's must leave the newer group alone.
-async fn close_beside_a_namesake(pool: &[Rc<World>], is_older_closed: bool) {
+/// group's close must say that the name is still taken. Neither close may touch the other group.
+pub(super) async fn close_beside_a_namesake(pool: &[Rc<World>], is_older_closed: bool) {
     let (world, (first, second)) = (&pool[0], start_two(pool).await);
     let old = first.join("job", HOUR).await;
-    first.seal(&old, 2, 1).await;
+    let kept = [first.seal(&old, 2, 1).await];
     second.suffer(2, Kind::CutBoth, KEEP);
     (0..2).for_each(|server| first.suffer(server, Kind::CutBoth, KEEP));
     let old = is_older_closed.then_some(old);
@@ -78,7 +77,15 @@ async fn close_beside_a_namesake(pool: &[Rc<World>], is_older_closed: bool) {
         first.close(&old).await.expect("every server answers");
         return second.expect_loss(&member, &parcels).await;
     }
+    let outcome = second.close(&member).await;
+    if !matches!(outcome, Err(Failure::Parcel(ParcelError::PartlyLost { .. }))) {
+        return world
+            .fail("parcel_gone", format!("the name is taken, but a close gives {outcome:?}"));
+    }
     second.close(&member).await.expect("every server answers");
+    let earlier = second.join("job", HOUR).await;
+    second.expect_loss(&earlier, &kept).await;
+    second.close(&earlier).await.expect("every server answers");
     let next = second.join("job", HOUR).await;
     second.expect(&next, vec![]).await;
     let parcel = second.seal(&next, 2, 1).await;

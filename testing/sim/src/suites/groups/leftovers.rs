@@ -38,7 +38,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         24..26 => (2, 64, 2, 3, 24),
         26..29 => (2, 40_960, 256, 16, 256),
         29 => (1, 12_288, 256, 64, 16_384),
-        35 | 42..51 | 101 => (3, 64, 2, 16, 24),
+        35 | 42..51 => (3, 64, 2, 16, 24),
         _ => (2, 64, 2, 16, 24),
     };
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, pages, batch, 1, seats) };
@@ -60,9 +60,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         52 => restart_under_a_mark(pool, false).await,
         53..55 => watch_briefly(pool, LEASE, ms(800), 2).await,
         55..57 => watch_briefly(pool, ms(20_000), ms(2_500), 1).await,
-        102 => watch_briefly(pool, ms(200_000), ms(1_600), 4).await,
         100 => die_before_the_date(pool).await,
-        _ => die_in_the_free_of_a_damaged_parcel(pool).await,
+        _ => watch_briefly(pool, ms(200_000), ms(1_600), 4).await,
     })
 }
 
@@ -109,7 +108,7 @@ async fn damage_a_parcel(pool: &[Rc<World>], writer: Runner, pages: &[Handle]) -
 }
 
 /// The freer of such a parcel dies when it has freed a page on server 1, and not yet the page on server 2.
-async fn die_in_the_free_of_a_damaged_parcel(pool: &[Rc<World>]) {
+pub(super) async fn die_in_the_free_of_a_damaged_parcel(pool: &[Rc<World>]) {
     let writer = Runner::start(pool, ms(0)).await;
     let pages = [writer.grab_on_both(0).await, writer.grab(2, 1).await].concat();
     let parcel = damage_a_parcel(pool, writer, &pages).await;
@@ -124,6 +123,27 @@ async fn die_in_the_free_of_a_damaged_parcel(pool: &[Rc<World>]) {
     victim.suffer(0, Kind::Crash, ms(0));
     pool[0].sleep(LEASE + RECLAIM).await;
     expect_sealed(pool, 0);
+}
+
+/// Such a freer dies after so many verbs on server 0. The remains must then stay whole, or all come back.
+pub(super) async fn die_at_each_verb_of_such_a_free(pool: &[Rc<World>], place: usize) {
+    let writer = Runner::start(pool, ms(0)).await;
+    let pages = [writer.grab_on_both(0).await, writer.grab(2, 1).await].concat();
+    let parcel = damage_a_parcel(pool, writer, &pages).await;
+    start_watchers(pool, place % 2 == 1).await;
+    let victim = Runner::start(pool, ms(0)).await;
+    pool[0].sleep(RECLAIM).await;
+    expect_sealed(pool, 2);
+    let (process, crash) = (victim.client().process.clone(), Kind::Crash);
+    let crash = Failpoint::after(place / 2 + 1, Injection { kind: crash, span: ms(0) });
+    let crash = crash.among(vec!["free.abandon", "free.claim", "free.commit"]).only_for(&process);
+    let until = process.now() + HOUR;
+    process.spawn(async move { _ = victim.client().parcels.free(&[parcel], until).await });
+    pool[0].failpoints.spring(crash).await;
+    pool[0].sleep(LEASE + RECLAIM).await;
+    if pool.iter().map(|at| sealed_pages(at)).sum::<u64>() != 2 {
+        expect_sealed(pool, 0);
+    }
 }
 
 /// A repair discards the first leaf of one parcel, whose other page must stay. A client then dies in the

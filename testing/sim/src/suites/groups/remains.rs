@@ -1,0 +1,23 @@
+//! What is left of a damaged parcel, or of an earlier run's group.
+
+use std::ops::Range;
+
+use super::guards::close_beside_a_namesake;
+use super::leftovers::die_in_the_free_of_a_damaged_parcel;
+use crate::Outcome;
+use crate::base::scenario::Scenario;
+use crate::world::World;
+
+/// The seeds of these scripts.
+pub(super) const SEEDS: Range<u64> = super::FORGOTTEN.end..super::FORGOTTEN.end + 10;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let case = seed - SEEDS.start;
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    (scenario.geometry.parcel_slots, scenario.drift) = (24, case > 0);
+    World::run_pool(vec![scenario; 3], traced, async move |pool| match case {
+        0 => close_beside_a_namesake(pool, false).await,
+        1 => die_in_the_free_of_a_damaged_parcel(pool).await,
+        _ => super::leftovers::die_at_each_verb_of_such_a_free(pool, case as usize - 2).await,
+    })
+}
