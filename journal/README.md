@@ -235,17 +235,19 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)
 - [A broken session left a group's count too low](bug-broken-session-miscounts-a-group.md)
 - [A C++ page that was destroyed during a submitted transfer was never returned](bug-cpp-page-destroyed-in-a-transfer.md)
+- [A change in place on one side of a Dask join reached the other side](bug-dask-change-in-place.md)
 - [A change that only one server had stored was confirmed](bug-one-copy-was-confirmed.md)
 - [A client kept a page for a store that it had refused](bug-refused-store-kept-a-page.md)
 - [A client's first scan cost its lease](bug-first-scan-cost-a-lease.md)
-- [A close leaves an earlier run's group to the next join](bug-close-left-an-earlier-run.md)
 - [A close missed a new entry](bug-close-misses-a-new-entry.md)
+- [A close succeeded, but left an earlier run's group to the next join](bug-close-left-an-earlier-run.md)
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
 - [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
 - [A crowd read the whole ring as it ran dry](bug-crowd-read-the-whole-ring.md)
 - [A damaged parcel was called gone](bug-damaged-open-parcel-was-gone.md)
 - [A Dask join saw two runs of a source that both sides share](bug-dask-join-ran-a-shared-source-twice.md)
 - [A Dask outer join with a column of categories raised](bug-dask-unknown-categories.md)
+- [A Dask shuffle lost and repeated rows beside another job on the same random input](bug-dask-took-another-jobs-results.md)
 - [A distant creator lost claim after claim](bug-distant-creator-loses.md)
 - [A distant removal lost its own sessions](bug-removal-lost-its-sessions.md)
 - [A distant warden gave a large ledger back late](bug-distant-warden-reclaims-late.md)
@@ -285,6 +287,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A node with stuck threads evicted idle clients](bug-stuck-listener-evicts-clients.md)
 - [A paced read ignored its first pieces until its last was answered](bug-paced-pieces-left-unpolled.md)
 - [A paused client looked like a caller that asks seldom](bug-pause-looked-like-a-seldom-caller.md)
+- [A persisted Dask input lost and repeated rows after a worker's death](bug-dask-persisted-input-of-two-runs.md)
 - [A quoted key, terminal escapes, and a lock that anybody could hold](bug-three-small-leaks.md)
 - [A reboot split a job into two groups](bug-reboot-splits-a-job.md)
 - [A recount missed two moves that cancel out](bug-recount-missed-two-moves.md)
@@ -339,7 +342,9 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Connections from port 0 took a node down](bug-connections-from-port-zero.md)
 - [Copies of a client's first message kept a node busy](bug-replayed-hello-stalls-a-node.md)
 - [Crashes of busy clients used up the ledger space](bug-crashes-fill-the-ledger-space.md)
+- [Dask calls in several threads turned objects into text](bug-dask-threads-turned-objects-into-text.md)
 - [Dask joins of unlike categories raised errors that pandas does not](bug-dask-join-of-unlike-categories.md)
+- [Dask joins of unlike categories raised the errors of pandas, and some rounded ids](bug-dask-categories-that-pandas-cannot-join.md)
 - [Dask joins of unlike keys changed labels, and confused large ids](bug-dask-join-changed-its-keys.md)
 - [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
 - [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)

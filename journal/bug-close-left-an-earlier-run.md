@@ -1,6 +1,6 @@
-# A close leaves an earlier run's group to the next join
+# A close succeeded, but left an earlier run's group to the next join
 
-**How it shows.** An independent tester of parcels let a group expire on all servers but a paused one. The next run got `PartlyLost`, and closed its group as the guide says. Its next join got the old remnant, with the same error and the earlier run's parcels. A second close frees the name.
+**How it showed.** An independent tester of parcels let a group expire on all servers but a paused one. The next run got `PartlyLost`, and closed its group as the guide says. Its next join got the old remnant, with the same error and the earlier run's parcels. A second close frees the name.
 
 **The cause.** A close ends only the entries of the closer's own record.
 
@@ -8,7 +8,13 @@
 The remnant is the older group only while the closer's own group lives. Once that has ended, the job's next run joins the remnant, and seals parcels into it.
 A repeated close then destroyed those parcels. So did the first close of a member whose group had expired.
 
-**Why it is open.** We undid the fix, because an error and a second close do less harm than lost parcels. Ending the remnant first, from a fresh survey, would only narrow the race, since a closer can stall between the survey and its CAS.
+**Why no close may end the remnant.** The remnant's own job may be only paused or cut off, and within its keep time. The pool then looks exactly as it does when that job is dead. Its parcels must last until their group ends, and nobody has closed that group.
+Nor may a join pass the remnant over. The joiner may be that job after a restart, and must find its parcels. So the name cannot be freed safely, and the bug was that the close said it had been.
 
-**The tests.** The known issue is `close-leaves-an-earlier-run` in [`seeds.py`](../testing/known-issues/seeds.py).
-The script `close_after_the_next_run_has_the_remnant` in the simulator's suite `groups` runs both ways in which the attempt lost data. It fails with the attempt, and passes without it.
+**The fix.** The close that ends a member's own group looks for a live namesake that has lost an entry where the closer's group had one. If there is one, it gives `PartlyLost`. The closer's group has ended all the same, and no other group is touched. The caller can then join the earlier group, and close it if nobody needs it.
+A close of a group that the member already knows to have ended does not look, because a later run may have the name by then. So a repeated close still succeeds.
+
+**The tests.** The script `close_beside_a_namesake`, in the simulator's suite `groups`, demands the error, the earlier run's parcel, and a free name after a close of that group. The planted bug is `close-hides-an-earlier-run`.
+The script `close_after_the_next_run_has_the_remnant` runs both ways in which the first attempt lost data.
+
+**The cost.** A close has a new error, and freeing such a name takes a second join and close. No verb was added.

@@ -15,6 +15,6 @@ For the second error, the adapter finds the unit and the zone of times by an out
 
 **A third error.** A reviewer found the `TypeError` again with ordered categories that differ only in the width of their integers. pandas calls those dtypes equal. The adapter now compares the dtypes of the categories too, and widens the categories in a join of two plain indexes as well. The test is `test_ordered_categories_of_two_widths_join`.
 
-**What is left.** An outer join of unlike categories of integers can still raise the error of pandas, as it does without the adapter.
+Outer joins of unlike categories of integers [were fixed later](bug-dask-categories-that-pandas-cannot-join.md).
 
 **The cost.** Such a key has lost its order after the join, as it has in most joins of pandas.

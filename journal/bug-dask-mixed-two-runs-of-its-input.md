@@ -16,8 +16,4 @@ Dask's own shuffle, which takes over from a full or absent pool, is lazy and can
 Such a call also asks the scheduler twice for the count, and leaves the plugin there.
 If it fell back, any lost worker makes its data frame raise until the call is made again.
 
-## What is still open
-
-If a persisted data frame was mixed at random and loses some of its partitions, Dask makes those from a second run. The data frame itself is then wrong, for every reader.
-The loss may come before the adapter is first called, and neither the graph nor the rows show it.
-`test_a_persisted_frame_that_was_mixed_at_random_survives_a_partial_loss` shows this, and is expected to fail. It needs Dask, so `scripts/python` runs it.
+A persisted input that Dask itself has mixed is [refused](bug-dask-persisted-input-of-two-runs.md).

@@ -17,6 +17,10 @@ A repair can also take a first leaf away, and the rest of that parcel must stay.
 
 **The cost.** A free of a parcel with several parts takes one more commit for each level of links. On a server that has had a group, about sixteen clients read the lease words once a second. One of them also reads the holder words, reads the table after each change of the seats, and keeps some tens of bytes for each part.
 
-**What is left.** If a repair has discarded a parcel's own first leaf, a free of that parcel leaves no sign on the root's server. If that freer dies, the remains stay until the next free or the group's end. That is a known issue. Without a warden, the searching client must also reach the parcel's other servers.
+**A parcel without its first leaf.** If a repair had discarded that leaf, a free of the parcel left no sign on the root's server. A dead freer's remains then stayed until the group ended.
+A freer that finds the first leaf gone now marks the root as *abandoned* before it frees anything else, and a searcher takes that mark for the sign. The mark is a CAS that flips fixed bits of the root's checksum. Its word also has half of the nonce, so a late CAS cannot hit another part.
+`die_in_the_free_of_a_damaged_parcel` and `die_at_each_verb_of_such_a_free` test this, and the planted bug is `damaged-parcel-is-not-abandoned`. Such a free takes two more round trips. In the format, a root with links now has two valid checksums.
+
+**What is left.** Without a warden, the searching client must also reach the parcel's other servers.
 
 [Two other delays of the search](bug-searchers-waited.md) have been fixed.

@@ -32,4 +32,4 @@ The changes only add cases, stop Dask from giving up a restarted worker, and end
 No test used a paused worker or a fallback from a full pool.
 Objects of a class that the main script defines cannot be pickled for a shuffle, with either commit. Dask's default shuffle fails on them too, so that is not counted as a find.
 
-Three of these bugs [have since been fixed](../bug-dask-fixes-broke-three-joins.md).
+Three of these bugs [have since been fixed](../bug-dask-fixes-broke-three-joins.md), and so have [the first](../bug-dask-change-in-place.md) and [the last](../bug-dask-categories-that-pandas-cannot-join.md).

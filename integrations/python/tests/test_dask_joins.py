@@ -8,6 +8,7 @@ import distributed
 import numpy as np
 import pandas as pd
 import pytest
+from dask.dataframe.utils import clear_known_categories
 
 import keelring
 from keelring.dask import Exchange, FallbackWarning
@@ -416,13 +417,6 @@ def test_a_shuffle_adds_no_category(exchanges, way):
             assert set(shuffled.compute().l.cat.categories) == set(categories)
 
 
-class KnownIssue(Exception):
-    """The symptom of a known issue. Any other error fails its test."""
-
-
-known_issue = pytest.mark.xfail(raises=KnownIssue, strict=True, reason="see the README")
-
-
 def with_unknown_categories(keys, side):
     frame = lazy(keyed(keys.astype("category"), side, "columns"))
     return frame.assign(key=frame.key.cat.as_unknown())
@@ -444,13 +438,52 @@ def test_an_outer_join_of_categories_of_arrow_integers_takes_a_missing_key(excha
     assert len(joined.compute()) == 41
 
 
-@known_issue
+@pytest.mark.parametrize("kind", THREE_KINDS)
+@pytest.mark.parametrize(
+    "dtypes",
+    ["int64? UInt64?", "uint64? Int64!", "M8[ns]! M8[us]", "uint8 Int32"],
+)
+def test_an_outer_join_takes_keys_on_which_pandas_fails(exchanges, dtypes, kind):
+    """A question mark stands for unknown categories, and an exclamation mark for known ones."""
+    keys = [3, *range(2**60 + 1, 2**60 + 6)] if "64" in dtypes else list(range(6))
+    keys = list(pd.date_range("2020", periods=6)) if "M8" in dtypes else keys
+
+    def side(name, dtype, keys):
+        values = pd.Series(keys, dtype=dtype.rstrip("?!"))
+        frame = keyed(values.astype("category") if dtype[-1] in "?!" else values, name, kind)
+        meta = clear_known_categories(frame.iloc[:0]) if "?" in dtype else frame.iloc[:0]
+        return dd.from_map(
+            lambda at: frame.iloc[at::2], range(2), meta=meta, enforce_metadata=False
+        )
+
+    sides = map(side, "lr", dtypes.split(), (keys[:-1], keys[1:]))
+    joined = merge(exchanges["pool"], *sides, how="outer", **KINDS[kind][2])
+    assert matches(joined.compute()) == expected_matches(keys, "outer")
+
+
 def test_an_outer_join_of_columns_takes_unlike_categories_of_plain_integers(exchanges):
     left = with_unknown_categories(pd.Series(range(30)), "l")
     right = with_unknown_categories(pd.Series(range(10, 40)), "r")
-    try:
-        rows = merge(exchanges["pool"], left, right, how="outer", on="key").compute()
-    except AssertionError as error:
-        assert "Something has gone wrong" in str(error)
-        raise KnownIssue from error
+    rows = merge(exchanges["pool"], left, right, how="outer", on="key").compute()
     assert sorted(rows.key) == list(range(40))
+
+
+@pytest.mark.parametrize("is_left", [True, False])
+def test_categories_beside_a_key_of_another_name_are_not_rounded(exchanges, is_left):
+    ids = list(range(2**60 + 1, 2**60 + 6))
+    keys = pd.Categorical.from_codes([0, 1, 2, 3, -1], ids), ids[1:]
+    left, right = map(pd.DataFrame, ({"a": keys[not is_left]}, {"b": keys[is_left]}))
+    options = dict(how="outer", left_on="a", right_on="b")
+    rows = merge(exchanges["pool"], lazy(left), lazy(right), **options).compute()
+    assert set(map(int, [*rows.a.dropna(), *rows.b.dropna()])) == set(ids)
+
+
+def test_a_call_changes_no_setting_of_dask_that_other_threads_would_see(exchanges, monkeypatch):
+    def noting(self, settings=None, *args, **options):
+        names.extend(settings or ())
+        change(self, settings, *args, **options)
+
+    names, change = [], dask.config.set.__init__
+    monkeypatch.setattr(dask.config.set, "__init__", noting)
+    exchanges["pool"].shuffle(lazy(LEFT), "key")
+    assert "dataframe.convert-string" not in names

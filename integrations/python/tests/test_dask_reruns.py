@@ -6,6 +6,7 @@ import signal
 import time
 
 import dask
+import dask.array as da
 import dask.dataframe as dd
 import distributed
 import numpy as np
@@ -163,47 +164,130 @@ def test_after_a_fallback_a_death_raises_only_if_the_rows_have_changed(cluster, 
         assert len(os.listdir(tmp_path / "random")) > 2
 
 
-class WrongRows(Exception):
-    """The symptom of a known issue. Any other error fails its test."""
-
-
-@pytest.mark.xfail(raises=WrongRows, strict=True, reason="a known issue; see the README")
-def test_a_persisted_frame_that_was_mixed_at_random_survives_a_partial_loss(pool):
-    options = dict(threads_per_worker=1, dashboard_address="127.0.0.1:0")
+@pytest.fixture(scope="module")
+def threads():
+    """Workers in this process start quickly."""
+    options = dict(processes=False, threads_per_worker=1, dashboard_address="127.0.0.1:0")
     with (
-        dask.config.set({"distributed.deploy.lost-worker-timeout": "1h"}),
         dask.config.set({"distributed.scheduler.active-memory-manager.start": False}),
-        distributed.Client(n_workers=2, silence_logs=logging.CRITICAL, **options) as pair,
-        Exchange(pool.pool_file, fall_back=False) as exchange,
+        distributed.Client(n_workers=1, set_as_default=False, **options) as threads,
     ):
-        frame = mixed("tasks").persist()
-        distributed.wait(frame)
-        # Exactly one partition is lost, and a second run all but never gives it the same rows.
-        lost, *kept = distributed.futures_of(frame)
-        holders = list(pair.who_has([lost])[lost.key])
-        pair.replicate(kept)
-        pair.restart_workers(holders)
-        if sorted(exchange.shuffle(frame, "id").compute().id) != list(range(ROWS)):
-            raise WrongRows
+        yield threads
 
 
-@pytest.mark.xfail(raises=WrongRows, strict=True, reason="a known issue; see the README")
-def test_a_change_in_place_on_one_side_of_a_join_does_not_reach_the_other(cluster, pool):
+def lose(client, future):
+    """Moves one result to a new worker, which then leaves and takes it along."""
+
+    async def on_scheduler(scheduler):
+        task = scheduler.tasks[future.key]
+        holders = [holder.address for holder in task.who_has]
+        async with distributed.Worker(scheduler.address, nthreads=1) as worker:
+            await scheduler.gather_on_worker(worker.address, {task.key: holders})
+            for holder in holders:
+                await scheduler.delete_worker_data(holder, [task.key], "test")
+            await scheduler.remove_worker(worker.address, stimulus_id="test")
+
+    client.sync(on_scheduler, client.cluster.scheduler)
+
+
+def persist(client, frame):
+    distributed.wait(frame := frame.persist(scheduler=client))
+    return frame
+
+
+def ids(client, frame):
+    return sorted(frame.compute(scheduler=client).id)
+
+
+@pytest.mark.filterwarnings("ignore::keelring.dask.FallbackWarning")
+@pytest.mark.parametrize("method", ["tasks", "p2p"])
+def test_a_persisted_frame_of_two_runs_is_refused(threads, pool, method):
+    def refused(frame):
+        for exchange in exchanges:
+            with pytest.raises(RuntimeError, match="persist it anew"):
+                exchange.shuffle(frame, "id")
+
+    with (
+        threads.as_current(),
+        Exchange(pool.pool_file, client=threads) as with_pool,
+        Exchange("/missing/pool.toml", client=threads) as without,
+    ):
+        exchanges, frame = (with_pool, without), persist(threads, mixed(method))
+        lose(threads, distributed.futures_of(frame)[0])
+        refused(frame)  # Dask may still be at work.
+        derived = persist(threads, frame.assign(more=1))
+        threads.cluster.scheduler._broker.truncate()
+        refused(frame)
+        refused(derived)
+
+
+@pytest.mark.parametrize("method", ["tasks", "p2p"])
+def test_a_stage_takes_no_result_that_another_job_holds(threads, pool, method):
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        frame = mixed(method).optimize()
+        graph, keys = dict(frame.dask), frame.__dask_keys__()[:3]
+        if method == "tasks":  # Dask fuses the last step of this shuffle with the map task.
+            keys = [source for key in keys for source in get_dependencies(graph, key)]
+        held = threads.get(graph, keys, sync=False)
+        distributed.wait(held)
+        assert ids(threads, exchange.shuffle(frame, "id")) == list(range(ROWS))
+
+
+def test_an_input_may_come_from_a_peer_to_peer_shuffle_of_an_array(threads, pool):
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        array = (da.arange(60, chunks=20) + 0).rechunk(25, method="p2p") + 0
+        frame = dd.from_dask_array(array, columns=["id"])
+        assert ids(threads, exchange.shuffle(frame, "id")) == list(range(60))
+
+
+def test_persisted_frames_that_cannot_be_mixed_are_taken(threads, pool):
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        # Each partition has a source of its own.
+        lose(threads, distributed.futures_of(apart := persist(threads, drawn()))[0])
+        assert ids(threads, exchange.shuffle(apart, "id")) == list(range(ROWS))
+        # A source is run again for other reasons than a loss.
+        source = (
+            numbers().assign(rest=lambda rows: rows.id % 7).shuffle("rest", shuffle_method="tasks")
+        )
+        sides = [persist(threads, source.assign(side=side)) for side in range(2)]
+        source.compute(scheduler=threads)
+        assert ids(threads, exchange.merge(*sides, on="id")) == list(range(ROWS))
+
+
+def test_two_persisted_halves_of_a_random_frame_are_refused_if_one_has_lost_a_part(threads, pool):
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        frame = drawn().assign(more=2)
+        halves = dask.persist(frame[frame.lot < 0.5], frame[frame.lot >= 0.5], scheduler=threads)
+        distributed.wait(halves)
+        assert not ids(threads, exchange.merge(*halves, on="id"))
+        lose(threads, distributed.futures_of(halves[0])[0])
+        with pytest.raises(RuntimeError, match="persist it anew"):
+            exchange.merge(*halves, on="id")
+
+
+@pytest.mark.filterwarnings("ignore::keelring.dask.FallbackWarning")
+@pytest.mark.parametrize("way", ["pool", "fallback"])
+def test_a_change_in_place_on_one_side_of_a_join_does_not_reach_the_other(cluster, pool, way):
     def double(rows):
         rows["value"] *= 2
+        rows.tags.iloc[0].append(1)
         return rows
 
     def twice(rows):
         return double(rows)
 
-    # Both sides make the change, so whichever runs second on the one thread sees the other's.
-    source = dd.from_map(lambda at: pd.DataFrame({"id": [at], "value": 1}), range(PARTITIONS))
+    def make(at):
+        return pd.DataFrame({"id": [at], "value": 1, "tags": [[]]})
+
+    # Both sides make the change, so whichever runs second on the one thread would see the other's.
+    with dask.config.set({"dataframe.convert-string": False}):
+        source = dd.from_map(make, range(PARTITIONS))
     sides = [source.map_partitions(step, meta=source._meta.copy()) for step in (double, twice)]
-    with Exchange(pool.pool_file, fall_back=False) as exchange:
+    with Exchange(pool.pool_file if way == "pool" else "/missing/pool.toml") as exchange:
         joined = exchange.merge(*sides, on="id").compute()
     assert sorted(joined.id) == list(range(PARTITIONS))
-    if {*joined.value_x, *joined.value_y} != {2}:
-        raise WrongRows
+    assert {*joined.value_x, *joined.value_y} == {2}
+    assert [*joined.tags_x, *joined.tags_y] == [[1]] * 2 * PARTITIONS
 
 
 def test_a_sorted_frame_can_be_joined_with_a_repartition_of_itself(cluster, pool):

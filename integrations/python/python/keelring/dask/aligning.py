@@ -18,11 +18,15 @@ class Pair:
     """A key of each side. `assumed` is the dtype that each one's unknown categories must get.
 
     `are_blended` says that one column of the result has the unmatched keys of both sides.
+    `get_gaps` says of each key that it stays a column of its own, which unmatched rows leave empty.
+    `are_unknown` says that Dask knows neither side's categories.
     """
 
     keys: tuple[Hashable, Hashable]
     assumed: tuple[Any, Any]
     are_blended: bool
+    get_gaps: tuple[bool, bool]
+    are_unknown: bool
 
     @classmethod
     def of(cls, metas: tuple[Any, Any], keys: tuple[Hashable, Hashable], how: str) -> Self:
@@ -31,24 +35,31 @@ class Pair:
 
         def assumed(dtype: Any, other: Any) -> Any:
             is_text = partitioning.kind(other) == partitioning.TEXT
-            return other if is_unknown(dtype) and not (is_text or _is_category(other)) else None
+            return _bare(other) if is_unknown(dtype) and not is_text else None
 
         has_level = any(isinstance(key, partitioning.Level) for key in keys)
         are_blended = how == "outer" and (has_level or keys[0] == keys[1])
-        return cls(keys, (assumed(ours, theirs), assumed(theirs, ours)), are_blended)
+        are_unknown = is_unknown(ours) and is_unknown(theirs)
+        are_apart = not has_level and keys[0] != keys[1]
+        gaps = are_apart and how in ("right", "outer"), are_apart and how in ("left", "outer")
+        dtypes = assumed(ours, theirs), assumed(theirs, ours)
+        return cls(keys, dtypes, are_blended, gaps, are_unknown)
 
     def align(self, sides: list[Any]) -> list[Any]:
         """Returns both sides, with these keys converted if they need it."""
         before = list(map(partitioning.key_values, sides, self.keys))
         ours, theirs = (
-            values if dtype is None else _assuming(values, dtype)
+            values if dtype is None else _with_categories_of(values, dtype)
             for values, dtype in zip(before, self.assumed, strict=True)
         )
         ours, theirs = _signed(ours, theirs), _signed(theirs, ours)
-        if all(isinstance(key, partitioning.Level) for key in self.keys):
+        are_levels = all(isinstance(key, partitioning.Level) for key in self.keys)
+        if are_levels:
             ours, theirs = _missing_as(ours, theirs), _missing_as(theirs, ours)
-        if self.are_blended:
-            ours, theirs = _plain(ours, theirs), _plain(theirs, ours)
+        if self.are_unknown:
+            ours, theirs = _united(ours, theirs, self.are_blended)
+        if self.are_blended or not are_levels:
+            ours, theirs = self._plain(0, ours, theirs), self._plain(1, theirs, ours)
         # pandas keeps the order of equal categories only if they have one dtype too.
         are_ordered = getattr(ours.dtype, "ordered", False) and ours.dtype == theirs.dtype
         if are_ordered and _bare(ours.dtype) != _bare(theirs.dtype):
@@ -57,6 +68,23 @@ class Pair:
             side if new is old else _with_key(side, key, new)
             for side, key, old, new in zip(sides, self.keys, before, (ours, theirs), strict=True)
         ]
+
+    def _plain(self, side: int, values: Any, other: Any) -> Any:
+        """Decodes categories that pandas would round, or could not join with the other key."""
+        categories = [it for it in (values, other) if _is_category(it.dtype)]
+        is_same_kind = partitioning.kind(values.dtype) == partitioning.kind(other.dtype)
+        if not (categories and is_same_kind) or values.dtype == other.dtype:
+            return values
+        ours, theirs = (_bare(it.dtype).kind for it in (values, other))
+        if ours in "iu" and theirs in "iu":
+            is_unsafe = (
+                self.are_blended or any(self.get_gaps) or any(it.hasnans for it in categories)
+            )
+        else:
+            is_unsafe = ours in "mM" or (ours in "iu" and values.hasnans)
+        if is_unsafe and _is_category(values.dtype):
+            values = decoded(values)
+        return _nullable(values) if is_unsafe and self.get_gaps[side] else values
 
 
 def align(pairs: list[Pair], left: Any, right: Any) -> list[Any]:
@@ -75,10 +103,7 @@ def is_unknown(dtype: Any) -> bool:
 def decoded(values: Any) -> Any:
     """Turns categories into plain values. Beside a missing one, integers become nullable."""
     categories = pd.Series(values.cat.categories, name=values.name)
-    is_nullable = isinstance(categories.dtype, pd.api.extensions.ExtensionDtype)
-    if categories.dtype.kind in "iu" and values.hasnans and not is_nullable:
-        categories = categories.convert_dtypes()
-    return categories.reindex(values.cat.codes)
+    return (_nullable(categories) if values.hasnans else categories).reindex(values.cat.codes)
 
 
 def with_levels(frame: Any, levels: list[Any]) -> Any:
@@ -102,22 +127,25 @@ def _bare(dtype: Any) -> Any:
     return dtype.categories.dtype if _is_category(dtype) else dtype
 
 
-def _assuming(values: Any, dtype: Any) -> Any:
-    values = _with_categories_of(values, dtype)
-    # pandas refuses to join categories with plain times.
-    return values.astype(dtype) if dtype.kind in "mM" else values
+def _nullable(values: Any) -> Any:
+    is_nullable = isinstance(values.dtype, pd.api.extensions.ExtensionDtype)
+    return values.convert_dtypes() if values.dtype.kind in "iu" and not is_nullable else values
 
 
-def _plain(values: Any, other: Any) -> Any:
-    """pandas blends plain integers with categories of integers as floats, which rounds ids."""
-    are_integers = all(_bare(it.dtype).kind in "iu" for it in (values, other))
-    if not (are_integers and _is_category(values.dtype)):
-        return values
-    # It does the same with unlike categories, if a key is missing.
-    may_round = not _is_category(other.dtype) or (
-        values.dtype != other.dtype and (values.hasnans or other.hasnans)
-    )
-    return decoded(values) if may_round else values
+def _united(ours: Any, theirs: Any, are_blended: bool) -> tuple[Any, Any]:
+    """Gives both keys all the categories, so that the joined key has those in every partition."""
+    if not (_is_category(ours.dtype) and _is_category(theirs.dtype)) or ours.dtype == theirs.dtype:
+        return ours, theirs
+    one, other = ours.cat.categories, theirs.cat.categories
+    kinds = {one.dtype.kind, other.dtype.kind}
+    is_same_kind = partitioning.kind(one.dtype) == partitioning.kind(other.dtype)
+    if kinds <= {"i", "u"} or kinds in ({"m"}, {"M"}):
+        both = one.union(other)
+    elif are_blended and is_same_kind and one.dtype != other.dtype and len(one) and len(other):
+        both = pd.Index(list(dict.fromkeys([*one.tolist(), *other.tolist()])), object)
+    else:
+        return ours, theirs
+    return ours.cat.set_categories(both, False), theirs.cat.set_categories(both, False)
 
 
 def _missing_as(values: Any, other: Any) -> Any:
@@ -128,14 +156,19 @@ def _missing_as(values: Any, other: Any) -> Any:
 
 
 def _signed(values: Any, other: Any) -> Any:
-    """pandas compares `uint64` with signed integers as floats, and so matches unequal ids."""
-    dtype = _bare(values.dtype)
-    if not (dtype.kind == "u" and dtype.itemsize == 8 and _bare(other.dtype).kind == "i"):
+    """pandas compares `uint64` with signed integers as floats, and so matches unequal ids.
+
+    With narrower ones it fails if the other key is nullable and has no value.
+    """
+    dtype, theirs = _bare(values.dtype), _bare(other.dtype)
+    is_nullable = isinstance(theirs, pd.api.extensions.ExtensionDtype)
+    if not (dtype.kind == "u" and theirs.kind == "i" and (dtype.itemsize == 8 or is_nullable)):
         return values
     signed = str(dtype).replace("uint", "int").replace("UInt", "Int")
+    signed = signed.replace(str(8 * dtype.itemsize), str(min(16 * dtype.itemsize, 64)))
     if _is_category(values.dtype):
         return _with_categories_of(values, pd.api.types.pandas_dtype(signed))
-    if (values > 2**63 - 1).any():
+    if dtype.itemsize == 8 and (values > 2**63 - 1).any():
         raise _unfit(values, signed)
     return values.astype(signed)
 

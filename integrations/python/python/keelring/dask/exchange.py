@@ -12,6 +12,7 @@ If the pool cannot take the rows, the driver frees what was stored, and `fallbac
 """
 
 import contextlib
+import functools
 import os
 import threading
 import uuid
@@ -27,7 +28,7 @@ import pandas as pd
 from dask.dataframe.utils import make_meta
 
 import keelring
-from keelring.dask import aligning, fallback, joining, partitioning, reruns, tasks
+from keelring.dask import aligning, fallback, joining, partitioning, persisted, reruns, tasks
 
 Columns = Hashable | list[Hashable]
 
@@ -224,6 +225,8 @@ class Exchange:
             for side, (frame, keys) in enumerate(sides)
         )
         losses = reruns.count(self._dask) if reruns.share_work(map_tasks) else None
+        if losses is not None:
+            persisted.check(self._dask, map_tasks)
         # Even a spoilt stage runs to its end. Dask then has no result left that it could reuse.
         outputs = self._collect(map_tasks)
         if losses is not None and losses != reruns.count(self._dask):
@@ -290,8 +293,11 @@ def _as_list(columns: Any) -> list[Hashable]:
 
 
 def _from_reduce_tasks(task: Any, count: int, meta: Any) -> Any:
-    # Dask would turn every column of Python objects into strings.
-    with dask.config.set({"dataframe.convert-string": False}):
-        return dd.from_map(
-            task, range(count), meta=meta, label="keelring-read", enforce_metadata=False
-        )
+    # `from_map` would turn every column of Python objects into strings, so it only counts.
+    numbers = dd.from_map(pd.Series, range(count), meta=pd.Series([0]), label="keelring-count")
+    read = functools.partial(_reduce, task)
+    return numbers.map_partitions(read, meta=meta, enforce_metadata=False, token="keelring-read")
+
+
+def _reduce(task: Any, number: Any) -> Any:
+    return task(int(number.item()))

@@ -26,16 +26,17 @@ def shuffle(
     method: str | None = None,
 ) -> Any:
     """Places each side's rows by its keys, and combines the sides of each partition. It is lazy."""
-    metas, packed = [make_meta(frame) for frame, _ in sides], []
+    metas, steps = [make_meta(frame) for frame, _ in sides], []
     call = uuid.uuid4().hex
     for number, (frame, keys) in enumerate(sides):
         pack = functools.partial(_pack, number, keys, npartitions)
-        checked = functools.partial(_checked, call, number, pack)
+        steps.append((frame, functools.partial(_checked, call, number, pack)))
         schema = pack(metas[number])
-        packed.append(frame.map_partitions(checked, meta=schema, enforce_metadata=False))
     # All sides share one shuffle. If the result had two sources, Dask would doubt that its columns
     # belong together, and would align them by their index for every `assign`.
-    blocks = dd.concat([side.clear_divisions() for side in packed], ignore_unknown_divisions=True)
+    packed = reruns.in_one_graph(steps, schema)
+    graph, outputs = packed[0].dask, [task.key for task in packed]
+    blocks = dd.from_graph(graph, schema, (None,) * (len(packed) + 1), outputs, "keelring-pack")
     placed = blocks.set_index("target", divisions=[*range(npartitions + 1)], shuffle_method=method)
     unpack = functools.partial(_unpack, metas, combine)
     return placed.map_partitions(unpack, meta=meta, clear_divisions=True, enforce_metadata=False)

@@ -17,10 +17,13 @@ from typing import Any
 import dask.dataframe as dd
 import distributed
 import pandas as pd
+from dask._task_spec import convert_legacy_graph
 from dask.core import get_dependencies
 from dask.delayed import Delayed
-from dask.task_spec import Alias, DataNode
+from dask.task_spec import DataNode
 from distributed.utils import sync
+
+from keelring.dask import isolating, persisted
 
 _MAY_BE_MIXED = (
     "a worker was lost while the pool could not take the rows, so rows may be missing; "
@@ -28,28 +31,30 @@ _MAY_BE_MIXED = (
 )
 
 
-def in_one_graph(steps: Iterable[tuple[Any, Callable[[Any], Any]]]) -> list[Any]:
+def in_one_graph(steps: Iterable[tuple[Any, Callable[[Any], Any]]], meta: Any = None) -> list[Any]:
     """Returns delayed tasks that apply each function to the partitions of its data frame.
 
-    Each function returns a series of bytes. If Dask planned the data frames one by one, it would
-    compute a source that they share once for each, and the two runs might differ.
+    Each function's result is like `meta`, by default a series of bytes. If Dask planned the data
+    frames one by one, it would compute a source that they share once for each, and the two runs
+    might differ.
     """
-    meta = pd.Series([], dtype="uint8")
-    sides = [frame.map_partitions(step, meta=meta).clear_divisions() for frame, step in steps]
+    options = dict(meta=pd.Series([], dtype="uint8") if meta is None else meta)
+    options.update(enforce_metadata=False)
+    sides = [frame.map_partitions(step, **options).clear_divisions() for frame, step in steps]
     # Dask would otherwise divide a sorted side inside `concat`, under a lock its scheduler needs.
     for side in sides:
         side.optimize()
     stacked = dd.concat(sides, ignore_unknown_divisions=True).to_delayed()
-    graph = dict(stacked[0].dask)
-
-    def target(key: Any) -> Any:
-        """`concat` adds an alias of each task, which would wait its turn and delay the result."""
-        node = graph[key]
-        if isinstance(node, Alias):
-            return node.target
-        return node if isinstance(node, tuple) and isinstance(node[0], str) else key
-
-    return [Delayed(target(task.key), graph) for task in stacked]
+    nodes = dict(stacked[0].dask)
+    futures = {key: node for key, node in nodes.items() if isinstance(node, distributed.Future)}
+    graph = convert_legacy_graph(nodes)
+    # `concat` adds an alias of each task, which would wait its turn and delay the result.
+    keys = [getattr(graph[task.key], "target", task.key) for task in stacked]
+    isolating.copy_shared_results(graph, keys)
+    if share_work([Delayed(key, graph) for key in keys]):
+        graph, keys = isolating.renamed(graph, keys)
+    graph |= futures
+    return [Delayed(key, graph) for key in keys]
 
 
 def share_work(map_tasks: list[Any]) -> bool:
@@ -85,8 +90,9 @@ def guarded(combine: Callable[..., Any], frames: list[Any], client: Any) -> Call
     """
     losses = count(client)
     steps = [(frame, functools.partial(_stand_in, side)) for side, frame in enumerate(frames)]
-    if not share_work(in_one_graph(steps)):
+    if not share_work(map_tasks := in_one_graph(steps)):
         return combine
+    persisted.check(client, map_tasks)
     return functools.partial(_unless_lost, losses, combine)
 
 

@@ -1,0 +1,90 @@
+"""Keeps a map stage apart from other jobs, and the two sides of a join from each other."""
+
+import contextlib
+import copy
+import dataclasses
+import uuid
+from collections import Counter, defaultdict
+from typing import Any
+
+import pandas as pd
+from dask.task_spec import Task, TaskRef
+from distributed.shuffle._core import P2PBarrierTask
+
+
+def renamed(graph: dict[Any, Any], outputs: list[Any]) -> tuple[dict[Any, Any], list[Any]]:
+    """Gives every task a new key, and every peer-to-peer shuffle a new id.
+
+    Dask would otherwise take the results that another job still holds, and compute the others
+    from a second run of their source.
+    """
+    salt = uuid.uuid4().hex
+
+    def salted(key: Any) -> Any:
+        return (salted(key[0]), *key[1:]) if isinstance(key, tuple) else f"{key}-{salt}"
+
+    keys = {key: salted(key) for key in graph}
+    barriers = {key: node for key, node in graph.items() if isinstance(node, P2PBarrierTask)}
+    ids = {node.spec.id: salted(node.spec.id) for node in barriers.values()}
+    senders = {key for node in barriers.values() for key in node.dependencies}
+    senders |= {getattr(graph[key], "target", key) for key in senders}  # Fusion leaves aliases.
+    new = {}
+    for key, node in graph.items():
+        if key in barriers or key in senders or not node.dependencies.isdisjoint(barriers):
+            node = _with_ids(node, ids)
+        new[keys[key]] = node.substitute(keys, key=keys[key])
+    return new, [keys[key] for key in outputs]
+
+
+def _with_ids(value: Any, ids: dict[str, str]) -> Any:
+    if isinstance(value, str):
+        return ids.get(value, value)
+    if type(value) is dict:  # Tasks that Dask has fused.
+        return {key: _with_ids(each, ids) for key, each in value.items()}
+    if type(value) not in (Task, P2PBarrierTask):
+        return value
+    options = _with_ids(value.kwargs, ids)
+    if isinstance(value, P2PBarrierTask):
+        options["spec"] = dataclasses.replace(value.spec, id=ids[value.spec.id])
+    return type(value)(value.key, value.func, *(_with_ids(it, ids) for it in value.args), **options)
+
+
+def copy_shared_results(graph: dict[Any, Any], outputs: list[Any]) -> None:
+    """Has each task of only one side copy what it takes from a task of both.
+
+    On one worker the sides would get the very same object, and a function may change its input.
+    The keys of each side's outputs have one name.
+    """
+    sides = defaultdict(list)
+    for key in outputs:
+        sides[key[0]].append(key)
+    if len(sides) < 2:
+        return
+    users = Counter(key for keys in sides.values() for key in _needed(graph, keys))
+    for key in [key for key in graph if users[key] == 1]:
+        shared = (source for source in graph[key].dependencies if users[source] > 1)
+        if copies := {source: Task(None, _copied, TaskRef(source)) for source in shared}:
+            graph[key] = graph[key].substitute(copies, key=key)
+
+
+def _needed(graph: dict[Any, Any], keys: list[Any]) -> set[Any]:
+    needed, pending = set(keys), list(keys)
+    while pending:
+        if (key := pending.pop()) in graph:
+            pending += (new := graph[key].dependencies - needed)
+            needed |= new
+    return needed
+
+
+def _copied(value: Any) -> Any:
+    """pandas' own copy would share the objects in the cells, such as lists."""
+    if not isinstance(value, pd.DataFrame | pd.Series):
+        return value
+    value = value.copy()
+    columns = [value] if value.ndim == 1 else (column for _, column in value.items())
+    for number, column in enumerate(columns):
+        if column.dtype == object and pd.api.types.infer_dtype(column).startswith("mixed"):
+            with contextlib.suppress(Exception):  # Some objects, such as locks, cannot be copied.
+                place = slice(None) if value.ndim == 1 else (slice(None), number)
+                value.iloc[place] = copy.deepcopy(column.to_numpy())
+    return value
