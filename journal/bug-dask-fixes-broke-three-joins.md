@@ -9,6 +9,11 @@
 | Unknown categories of pyarrow integers raised a `TypeError` if a key was missing. | Only the partition with that key became `Int64`. | Integers that are nullable already keep their dtype. |
 
 **The tests.** `test_a_sorted_frame_can_be_joined_with_a_repartition_of_itself`, `test_a_join_of_columns_keeps_none_in_a_key_of_objects` and `test_an_outer_join_of_categories_of_arrow_integers_takes_a_missing_key` failed before the fixes.
-The tester wrote the fixes, and nobody else has tried to break them.
+The tester wrote the fixes. An independent tester of the clients then found that Dask fails to optimise some sides alone, so an error of that step is now ignored. `test_sides_that_dask_can_plan_only_together_are_joined` fails without that.
 
 **The cost.** Each side's plan is optimised once more, which was not measured.
+
+## What is still open
+
+The tester of the clients also found that Dask cannot plan `frame.optimize()` together with `frame`, and raises "Cannot fuse tasks". Planning the sides apart would [run their source twice](bug-dask-join-ran-a-shared-source-twice.md), so the error stays.
+`test_an_optimised_frame_can_be_joined_with_its_source` is expected to fail.

@@ -6,7 +6,6 @@ import signal
 import time
 
 import dask
-import dask.array as da
 import dask.dataframe as dd
 import distributed
 import numpy as np
@@ -235,9 +234,33 @@ def test_a_stage_takes_no_result_that_another_job_holds(threads, pool, method):
 
 def test_an_input_may_come_from_a_peer_to_peer_shuffle_of_an_array(threads, pool):
     with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
-        array = (da.arange(60, chunks=20) + 0).rechunk(25, method="p2p") + 0
+        array = (numbers().to_dask_array(lengths=True) + 0).rechunk((300, 1), method="p2p") + 0
         frame = dd.from_dask_array(array, columns=["id"])
-        assert ids(threads, exchange.shuffle(frame, "id")) == list(range(60))
+        assert ids(threads, exchange.shuffle(frame, "id")) == list(range(ROWS))
+
+
+class CannotFuse(Exception):
+    """The symptom of a known issue. Any other error fails its test."""
+
+
+@pytest.mark.xfail(raises=CannotFuse, strict=True, reason="a known issue; see the README")
+def test_an_optimised_frame_can_be_joined_with_its_source(threads, pool):
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        frame = numbers().assign(more=3).drop_duplicates()
+        try:
+            joined = exchange.merge(frame.optimize(), frame, on="id")
+        except ValueError as error:
+            assert "Cannot fuse tasks" in str(error)
+            raise CannotFuse from error
+        assert ids(threads, joined) == list(range(ROWS))
+
+
+def test_sides_that_dask_can_plan_only_together_are_joined(threads, pool):
+    rows = dd.from_pandas(pd.DataFrame({"id": range(90), "v": np.arange(90) * 11 % 97}), 4)
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        sums = rows.groupby("id").v.sum(split_out=2).reset_index()
+        joined = exchange.merge(sums[sums.id % 3 > 0], sums.sort_values("v"), on="id")
+        assert ids(threads, joined) == [at for at in range(90) if at % 3]
 
 
 def test_persisted_frames_that_cannot_be_mixed_are_taken(threads, pool):

@@ -8,6 +8,7 @@ and some come twice.
 Dask's own shuffle is such shared work too, so its map tasks check that they repeat themselves.
 """
 
+import contextlib
 import functools
 import hashlib
 import pickle
@@ -43,7 +44,8 @@ def in_one_graph(steps: Iterable[tuple[Any, Callable[[Any], Any]]], meta: Any = 
     sides = [frame.map_partitions(step, **options).clear_divisions() for frame, step in steps]
     # Dask would otherwise divide a sorted side inside `concat`, under a lock its scheduler needs.
     for side in sides:
-        side.optimize()
+        with contextlib.suppress(Exception):  # Dask can plan some sides only together.
+            side.optimize()
     stacked = dd.concat(sides, ignore_unknown_divisions=True).to_delayed()
     nodes = dict(stacked[0].dask)
     futures = {key: node for key, node in nodes.items() if isinstance(node, distributed.Future)}
