@@ -353,6 +353,10 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Grabs were refused beside the backlog of a slow server](bug-backlog-of-a-slow-server.md)
 - [Groups that were joined in an outage expired](bug-groups-joined-in-an-outage.md)
 - [Idle clients kept a part of each flood of pages](bug-idle-clients-kept-a-flood.md)
+- [A crowd kept its stopped waiters on the list](bug-crowd-kept-its-stopped-waiters.md)
+- [Repeated outages ended the group of a distant member](bug-outages-ended-a-distant-members-group.md)
+- [Thousands of groups expired under a running member](bug-many-groups-expired-under-a-member.md)
+- [A distant searcher freed nothing](bug-distant-searcher-freed-nothing.md)
 - [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
 - [Many calls at once cost their client its lease](bug-calls-hold-renewals-back.md)
 - [Many deaths in a row make pages late](bug-many-deaths-in-a-row.md)
@@ -429,6 +433,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [history-check-of-216e394.md](runs/history-check-of-216e394.md) | A check of commit 216e394 by its history |
 | [history-check-of-2279c50.md](runs/history-check-of-2279c50.md) | A check of commit 2279c50 by its history |
 | [history-check-of-b976c56.md](runs/history-check-of-b976c56.md) | A check of commit b976c56 by its history |
+| [history-check-of-ea04bdd.md](runs/history-check-of-ea04bdd.md) | A check of commit ea04bdd by its history |
 | [in-turn-with-5e5ad6e.md](runs/in-turn-with-5e5ad6e.md) | In turn with 5e5ad6e |
 | [main-job-final.md](runs/main-job-final.md) | The main job, final runs |
 | [review-of-engines.md](runs/review-of-engines.md) | A review of the fixes to engines and bindings, and of five changes to the simulator |
@@ -445,6 +450,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [operators-tools.md](runs/operators-tools.md) | A test of the operator's tools at b976c560 |
 | [clients-and-connectors.md](runs/clients-and-connectors.md) | A test of the client libraries and the connectors |
 | [later-test-of-the-core.md](runs/later-test-of-the-core.md) | A later test of the fixes to the core |
+| [test-of-groups-and-leases.md](runs/test-of-groups-and-leases.md) | A test of groups and leases under faults |
 | [review-of-the-operators-fixes.md](runs/review-of-the-operators-fixes.md) | A test of eight fixes to the operator's tools, at e1170141 |
 | [test-of-the-fixes-to-groups.md](runs/test-of-the-fixes-to-groups.md) | A test of the fixes to groups |
 | [seeds-after-the-testers.md](runs/seeds-after-the-testers.md) | Fresh seeds of the simulator, and the cause of each failure |

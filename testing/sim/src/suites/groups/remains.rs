@@ -9,7 +9,8 @@ use crate::base::scenario::Scenario;
 use crate::world::World;
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::FORGOTTEN.end..super::FORGOTTEN.end + 10;
+pub(super) const SEEDS: Range<u64> =
+    super::far_members::SEEDS.end..super::far_members::SEEDS.end + 10;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = seed - SEEDS.start;
