@@ -26,12 +26,6 @@ def short_lived_clients_end_a_group_late():
     after its keep time of 200 s. This seed runs the script `watch_briefly`."""
     require_seed("groups", 2000000002)
 
-@expected_to_fail(r"late_reclaim: 1 pages are sealed")
-def dead_freer_of_a_damaged_parcel():
-    """A repair has discarded a parcel's first leaf, and a client dies while it frees the rest. Those pages
-    must come back. This seed runs the script `die_in_the_free_of_a_damaged_parcel`."""
-    require_seed("groups", 2000000001)
-
 @expected_to_fail(r"double_hold: .* uses a restored server")
 def only_witness_with_the_mark_slows_down():
     """A client meets a restored server. One witness answers but lacks the mark, and the other has just become far
@@ -91,12 +85,6 @@ def silent_witnesses_put_a_grab_off():
     """A client's session breaks just as all other servers fall silent. It must be served again within a
     second. This seed runs the script `resume_beside_silent_witnesses`."""
     require_seed("restores", 2000000001)
-
-@expected_to_fail(r"parcel_gone: a group lists None, and has \[\]")
-def close_leaves_an_earlier_run():
-    """A run closes its group beside the remnant of an earlier run's. The next join must get an empty group.
-    This seed runs the script `close_beside_a_namesake`."""
-    require_seed("groups", 2000000102)
 
 @expected_to_fail(r"starved: client \d+ got no page in 5s")
 def far_caller_that_gives_first():
