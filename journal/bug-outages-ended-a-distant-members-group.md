@@ -10,7 +10,7 @@ With pauses of the node in place of restarts, it lost its lease too, even from 5
 1. [The allowance for a holder's distance](bug-restarts-evict-a-distant-client.md) covered seats, and not groups. Every session of over a second counted against a group in full, although the member could not come back in it.
 2. That allowance began again only with a new session. A near watcher's session survives a pause of about a second, which ends the session of a more distant client.
 
-**The fix.** A scan that takes 0.5 s longer than the one before it now counts as an outage, for seats and for groups.
+**The fix.** A scan that takes 0.5 s longer than the watcher's quickest now counts as an outage, for seats and for groups. So does any scan of 0.5 s while the node says that it is behind. Comparing it with the scan before it was not enough, because every scan may meet a pause.
 After any outage, a watcher neither ages nor ends a live entry until sixteen round trips of the farthest client have passed. If another outage comes first, it forgets what it has counted.
 A watcher that does not read every seat cannot know the farthest client, and takes it to be 0.5 s away.
 
@@ -18,4 +18,4 @@ A watcher that does not read every seat cannot know the farthest client, and tak
 `brief-sessions-add-up-against-a-group`, `unseen-members-are-near` and `stall-is-no-outage`.
 
 **The cost.** A group whose time is up just after an outage ends up to 8 s after that outage if a client is 0.5 s away, or if the fleet is large and has no warden. While outages keep coming more often than that, it does not end.
-A stalled scan also puts the reclaim of a dead client off by up to ten of its round trips.
+A stalled scan also puts the reclaim of a dead client off by up to ten of its round trips, and while all scans are that slow, a client that was over 20 ms away is not reclaimed.

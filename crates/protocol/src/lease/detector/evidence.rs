@@ -17,7 +17,7 @@ use crate::base::timing::{
 use crate::layout::RelayWord;
 use crate::{Connection, Instant};
 
-/// A scan that takes this much longer than the one before it has met an outage. Our session has survived
+/// A scan that takes this much longer than our quickest has met an outage. Our session has survived
 /// that, but the session of a more distant client may not have.
 const STALL: Duration = Duration::from_millis(500);
 
@@ -108,8 +108,8 @@ pub(crate) struct ServiceHistory {
     session_began_at: Instant,
     /// When a session of ours last began, a scan was slow, or the node was behind.
     disturbed_at: Instant,
-    /// How long this session's last scan took, and when one last stalled.
-    round_trip: Option<Duration>,
+    /// How long our quickest scan took, and when one of this session last stalled.
+    quickest: Option<Duration>,
     stalled_at: Option<Instant>,
     /// The server's sum of the absences of clients that have resumed, in milliseconds.
     absences: Option<u64>,
@@ -133,7 +133,7 @@ impl ServiceHistory {
         let counted = std::mem::take(&mut self.in_this_session);
         (self.session_began_at, self.disturbed_at) = (now, now);
         (self.relay, self.relieved) = (None, Duration::ZERO);
-        (self.round_trip, self.stalled_at) = (None, None);
+        self.stalled_at = None;
         self.has_seen_a_break = self.absences.is_some();
         if was_brief { counted - counted.div_f64(ADMISSION_SLOWDOWN) } else { Duration::ZERO }
     }
@@ -175,7 +175,9 @@ impl ServiceHistory {
         if round_trip > TICK || is_node_behind {
             self.disturbed_at = now;
         }
-        if self.round_trip.replace(round_trip).is_some_and(|last| round_trip > last + STALL) {
+        let quickest = self.quickest.insert(self.quickest.unwrap_or(round_trip).min(round_trip));
+        // A detector that has begun among stalls knows no quick scan, but the node tells it of those.
+        if round_trip > STALL + if is_node_behind { Duration::ZERO } else { *quickest } {
             self.stalled_at = Some(now);
         }
         // The clients that resumed since the last scan were kept out along with us only if they

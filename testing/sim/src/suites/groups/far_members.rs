@@ -17,12 +17,12 @@ use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::FORGOTTEN.end..super::FORGOTTEN.end + 13;
+pub(super) const SEEDS: Range<u64> = super::FORGOTTEN.end..super::FORGOTTEN.end + 16;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = (seed - SEEDS.start) as usize;
     let (pages, batch, parcel_slots) = match case {
-        0..7 => (64, 2, 24),
+        0..7 | 13.. => (64, 2, 24),
         7..11 => (4_096, 16, 512),
         _ => (64, 2, 1 << 16),
     };
@@ -34,10 +34,13 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             let (round_trip, up) = lives[case % 5];
             outlast_restarts(pool, ms(round_trip), ms(up), case == 5).await;
         }
-        6 => outlast_pauses(pool).await,
+        6 => outlast_pauses(pool, ms(500), [950, 2_000]).await,
+        13 => outlast_pauses(pool, ms(200), [900, 20]).await,
         7..11 => search_from_afar(pool, case % 2).await,
-        11 => renew_many(pool, 9_000, ms(500), None).await,
-        _ => renew_many(pool, 700, ms(0), Some(125)).await,
+        11 => renew_many(pool, 16_000, ms(500), None).await,
+        12 => renew_many(pool, 700, ms(0), Some(125)).await,
+        14 => outlast_pauses(pool, ms(50), [980, 5]).await,
+        _ => die_after_restarts(pool).await,
     })
 }
 
@@ -65,18 +68,34 @@ async fn outlast_restarts(
     expect_all_back(pool, LEASE + RECLAIM).await;
 }
 
-/// The same with pauses of the server, which break the member's sessions and not the warden's.
-async fn outlast_pauses(pool: &[Rc<World>]) {
+/// The distant member dies as the restarts end. They must not have used its group's keep time up.
+async fn die_after_restarts(pool: &[Rc<World>]) {
+    let (world, runner, keep) = (&pool[0], Runner::start(pool, ms(0)).await, ms(20_000));
+    start_wardens(pool);
+    let member = runner.join("job", keep).await;
+    let parcel = runner.seal(&member, 0, 1).await;
+    slow_link(&runner.client().process, ms(500), HOUR);
+    world.sleep(ms(6_000)).await;
+    crash_loop(world, ms(2_600), ms(100), ms(40_000));
+    world.sleep(ms(40_000)).await;
+    runner.suffer(0, Kind::Crash, ms(0));
+    world.sleep(keep - LEASE).await;
+    let second = Runner::start(pool, ms(0)).await;
+    second.expect(&*second.join("job", keep).await, vec![parcel]).await;
+}
+
+/// A distant member must also outlast pauses of the server, which break the member's sessions and not the warden's.
+async fn outlast_pauses(pool: &[Rc<World>], round_trip: Duration, [pause, gap]: [u64; 2]) {
     let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
     start_wardens(pool);
     let member = runner.join("job", LEASE).await;
     let parcel = runner.seal(&member, 0, 1).await;
-    slow_link(&runner.client().process, ms(500), ms(70_000));
+    slow_link(&runner.client().process, round_trip, ms(135_000));
     world.sleep(ms(10_000)).await;
-    for _ in 0..15 {
-        runner.suffer(0, Kind::ServerPause, ms(950));
+    while world.now() < ms(130_000) {
+        runner.suffer(0, Kind::ServerPause, ms(pause));
         runner.suffer(0, Kind::Reset, ms(0));
-        world.sleep(ms(2_900) + world.rng.up_to(ms(250))).await;
+        world.sleep(ms(pause + gap) + world.rng.up_to(ms(gap / 8))).await;
     }
     world.sleep(ms(20_000)).await;
     runner.expect(&member, vec![parcel]).await;
