@@ -26,16 +26,10 @@ def short_lived_clients_end_a_group_late():
     after its keep time of 200 s. This seed runs the script `watch_briefly`."""
     require_seed("groups", 2000000002)
 
-@expected_to_fail(r"late_reclaim: 1 pages are sealed")
-def dead_freer_of_a_damaged_parcel():
-    """A repair has discarded a parcel's first leaf, and a client dies while it frees the rest. Those pages
-    must come back. This seed runs the script `die_in_the_free_of_a_damaged_parcel`."""
-    require_seed("groups", 2000000001)
-
 @expected_to_fail(r"double_hold: .* uses a restored server")
-def distant_witnesses_are_cut_off():
-    """A client meets a restored server just as its sessions with the distant other servers break. It must not
-    use that server. This seed runs the script `hear_distant_witnesses`."""
+def only_witness_with_the_mark_slows_down():
+    """A client meets a restored server. One witness answers but lacks the mark, and the other has just become far
+    slower. The client must not use that server. This seed runs the script `hear_the_second_witness`."""
     require_seed("restores", 2000000000)
 
 @expected_to_fail(r"starved: client \d+ got no page in 5 s")
@@ -43,6 +37,12 @@ def crowd_of_distant_callers_at_a_tiny_ring():
     """Sixteen callers that are 300 ms away share a ring whose lanes have seven slots. Each must get every
     page within 5 s. This seed runs the script `crowd_at_a_tiny_ring`."""
     require_seed("turns", 2000000000)
+
+@expected_to_fail(r"starved: client \d+ got no page in 1s")
+def far_caller_beside_one_rival():
+    """One busy client keeps grabbing and returning a pool's pages. A caller that is 300 ms away must get one
+    within a second. This seed runs the script `far_caller_beside_one_rival`."""
+    require_seed("turns", 2000000001)
 
 @expected_to_fail(r"waited 9s in vain until every seat is reclaimed")
 def restarts_put_a_reclaim_off():
@@ -64,8 +64,8 @@ def long_lease_is_reclaimed_late():
 
 @expected_to_fail(r"late_return: a return took")
 def dead_givers_block_the_ring():
-    """Three clients a second die as they commit a return. Another client's returns must still take under a
-    second. This seed runs the script `givers_die_in_mid_commit`."""
+    """On a node without the keep-alive, three clients a second die as they commit a return. Another client's
+    returns must still take under a second. This seed runs the script `givers_die_in_mid_commit`."""
     require_seed("leases", 2000000003)
 
 @expected_to_fail(r"late_reclaim: 1 groups and 1 pages")
@@ -80,20 +80,20 @@ def removal_of_an_unwatched_server_puts_a_groups_end_off():
     be back 5 s after that time. This seed runs the script `remove_an_unwatched_server`."""
     require_seed("groups", 2000000101)
 
-@expected_to_fail(r"late_return: a page is not back")
-def slow_witnesses_put_a_return_off():
-    """A client returns a page while its server is paused, and is 0.9 s from the other servers. The page must
-    be back a second after the pause. This seed runs the script `return_beside_a_slow_witness`."""
-    require_seed("groups", 2000000102)
+@expected_to_fail(r"waited 1s in vain until the server lends again")
+def silent_witnesses_put_a_grab_off():
+    """A client's session breaks just as all other servers fall silent. It must be served again within a
+    second. This seed runs the script `resume_beside_silent_witnesses`."""
+    require_seed("restores", 2000000001)
 
-@expected_to_fail(r"parcel_gone: a group lists None, and has \[\]")
-def close_leaves_an_earlier_run():
-    """A run closes its group beside the remnant of an earlier run's. The next join must get an empty group.
-    This seed runs the script `close_beside_a_namesake`."""
-    require_seed("groups", 2000000103)
+@expected_to_fail(r"starved: client \d+ got no page in 5s")
+def far_caller_that_gives_first():
+    """A thousand pages come back every 2 s, and a near client wants them all. A caller that is 300 ms away must
+    get each page within 5 s. This seed runs the script `far_caller_that_gives_first`."""
+    require_seed("turns", 2000000002)
 
-@expected_to_fail(r"late_return: .* asked in vain .* is in Some\(Ring\)")
-def grab_waits_for_the_far_server():
-    """A client's refill goes to a server that is 210 ms away, although a near one has a free page. The grab must
-    get that page. This is a random run, and no script shows it yet."""
-    require_seed("parcels", 81002401)
+@expected_to_fail(r"4 servers on 125 kbit/s cost a lease")
+def narrow_link_to_several_servers():
+    """A new client reaches four servers through one queue of 125 kbit/s, and makes no call. It must keep its
+    leases. This seed runs the script `run_several_servers`."""
+    require_seed("leases", 2000000004)
