@@ -10,7 +10,7 @@ With pauses of the node in place of restarts, it lost its lease too, even from 5
 1. [The allowance for a holder's distance](bug-restarts-evict-a-distant-client.md) covered seats, and not groups. Every session of over a second counted against a group in full, although the member could not come back in it.
 2. That allowance began again only with a new session. A near watcher's session survives a pause of about a second, which ends the session of a more distant client.
 
-**The fix.** A scan that takes 0.5 s longer than the watcher's quickest now counts as an outage, for seats and for groups. So does any scan of 0.5 s while the node says that it is behind. Comparing it with the scan before it was not enough, because every scan may meet a pause.
+**The fix.** A scan that takes 0.5 s longer than the watcher's quickest now counts as an outage, for seats and for groups. So does any scan of 0.5 s while the node says that it is behind, and such an outage lasts until the node stops saying so. Comparing it with the scan before it was not enough, because every scan may meet a pause.
 After any outage, a watcher neither ages nor ends a live entry until sixteen round trips of the farthest client have passed. If another outage comes first, it forgets what it has counted.
 A watcher that does not read every seat cannot know the farthest client, and takes it to be 0.5 s away.
 

@@ -137,7 +137,8 @@ impl Session for Handle {
 
     fn is_node_behind(&self) -> bool {
         let world = &self.0.ends.world;
-        world.scenario.has_running_node() && world.now() < world.node.deaf.until()
+        world.scenario.has_running_node()
+            && world.now() < world.node.deaf.until().max(world.node.behind_until.get())
     }
 
     fn token(&self) -> KeepAliveToken {

@@ -177,7 +177,10 @@ impl ServiceHistory {
         }
         let quickest = self.quickest.insert(self.quickest.unwrap_or(round_trip).min(round_trip));
         // A detector that has begun among stalls knows no quick scan, but the node tells it of those.
-        if round_trip > STALL + if is_node_behind { Duration::ZERO } else { *quickest } {
+        let has_stalled =
+            round_trip > STALL + if is_node_behind { Duration::ZERO } else { *quickest };
+        // The stall lasts for as long as the node is behind, since a scan may come just as a pause ends.
+        if has_stalled || is_node_behind && self.stalled_at == Some(self.scanned_at) {
             self.stalled_at = Some(now);
         }
         // The clients that resumed since the last scan were kept out along with us only if they

@@ -95,6 +95,10 @@ async fn outlast_pauses(pool: &[Rc<World>], round_trip: Duration, [pause, gap]: 
     while world.now() < ms(130_000) {
         runner.suffer(0, Kind::ServerPause, ms(pause));
         runner.suffer(0, Kind::Reset, ms(0));
+        // Without the node's word, a scan that comes just before a pause ends could not tell it from a calm.
+        if gap < 10 {
+            world.node.behind_until.set(world.now() + ms(pause + 500));
+        }
         world.sleep(ms(pause + gap) + world.rng.up_to(ms(gap / 8))).await;
     }
     world.sleep(ms(20_000)).await;
