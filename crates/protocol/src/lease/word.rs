@@ -12,12 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use keelring_verbs::{Replies, WorkList};
+use keelring_verbs::{Replies, SILENCE_MAX, WorkList};
 
 use super::serials::WriteSerials;
 use crate::base::timing::{
     PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX,
 };
+use crate::connection::probe;
 use crate::layout::{AgeMark, HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord};
 use crate::{Branch, Connection, Fault, Instant};
 
@@ -127,7 +128,9 @@ impl Lease {
         };
         let tick = conn.runtime.next_tick(self.renewed_at + RENEWAL_GAP_MIN, period);
         let tick = if period == RENEWAL { conn.due_at(self.renewed_at, tick) } else { tick };
-        tick.max(self.confirmed_at + RENEWAL_GAP_MIN)
+        // A reply that late has waited out a pause of ours, and the next pause may be near.
+        let was_paused = self.confirmed_at - self.renewed_at > SILENCE_MAX;
+        if was_paused { tick } else { tick.max(self.confirmed_at + RENEWAL_GAP_MIN) }
     }
 
     /// Posts `work`, and behind it a CAS that changes the lease word to `to`.
@@ -220,6 +223,10 @@ impl Lease {
             // The token is at most a prompt reply newer than this renewal, so the session dies
             // before the lease does.
             conn.session.ack(if now - posted_at <= PROMPT_REPLY { newer_token } else { token });
+            // An acknowledgement travels with the next request, and another pause may come before that.
+            if was_away {
+                drop(conn.session.post(probe()));
+            }
             conn.renewed_at.set(posted_at);
             conn.renewed.notify();
             if let Some(on_mark) = conn.on_mark.get().filter(|_| is_marked) {

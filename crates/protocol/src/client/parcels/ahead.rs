@@ -18,7 +18,7 @@ use super::entries::{Entry, read_entries, read_names, still_in, update};
 use super::removals::is_removed;
 use super::survey::Found;
 use super::watcher::Role;
-use crate::base::timing::{PAUSE, RENEWAL, SCAN_PERIOD, with_drift};
+use crate::base::timing::{PAUSE, RENEWAL, SCAN_PERIOD, VALIDITY_WINDOW, with_drift};
 use crate::connection::CasOp;
 use crate::layout::{CaughtUpWord, Deadline, GroupRecord, GroupState, GroupWord};
 use crate::settings::Settings;
@@ -33,8 +33,8 @@ pub(super) const LOOK_TIME: Duration = PAUSE;
 /// A watcher's count is this far behind the clocks in ordinary running.
 const UNCOUNTED_MAX: Duration = SCAN_PERIOD.saturating_mul(2);
 
-/// A watcher that is paused for no longer than is promised has at most this long between two scans.
-const SCAN_GAP_MAX: Duration = PAUSE.saturating_add(SCAN_PERIOD.saturating_mul(2));
+/// A join can still miss a server for this long after its return, since clients must connect again.
+const RETURN_TIME: Duration = PAUSE;
 
 /// A watcher writes its count into a word so often, so a word can show this much more time than is left.
 const LAG_MAX: Duration = PAUSE.saturating_add(RENEWAL);
@@ -205,43 +205,46 @@ pub(super) struct Cleared {
     pub entries: RefCell<BTreeSet<(u16, u16)>>,
     /// Since when the watcher has seen that its server lets members in.
     since: Cell<Instant>,
-    /// Whether the watcher has seen an outage before then.
+    /// By when those members have had the time to get in.
+    members_back_at: Cell<Instant>,
+    /// Whether the watcher has seen an outage before `since`.
     saw_outage: Cell<bool>,
-    was_held_up: Cell<bool>,
+    scanned_at: Cell<Instant>,
 }
 
 impl Cleared {
-    pub fn new(conn: &Connection, saw_outage: bool) -> Cleared {
-        let (entries, was_held_up) = Default::default();
+    pub fn new(now: Instant, saw_outage: bool) -> Cleared {
         Cleared {
-            entries,
-            since: conn.opened_at.into(),
+            entries: RefCell::default(),
+            since: now.into(),
+            members_back_at: (now + RETURN_TIME).into(),
             saw_outage: saw_outage.into(),
-            was_held_up,
+            scanned_at: now.into(),
         }
     }
 
-    /// Hears of the time between two scans. A session can outlast a pause of its server if the watcher is
-    /// paused too, so we then start over. A watcher whose scans are always slow must still end groups, so
-    /// the next long gap is only cut short.
-    pub fn scanned(&self, conn: &Connection, elapsed: Duration, can_join: bool) {
-        let excess = elapsed.min(conn.now() - conn.opened_at).saturating_sub(SCAN_GAP_MAX);
-        let was_held_up = self.was_held_up.replace(!excess.is_zero());
-        if !can_join || !excess.is_zero() && !was_held_up {
+    /// Hears of a scan. A pause of the server can end a joiner's session and not ours, so we start over after
+    /// any gap in which that may have happened. That includes our own pauses, which the server may have shared.
+    pub fn scanned(&self, conn: &Connection, can_join: bool, awaits_members: bool) {
+        let now = conn.now();
+        let gap = now - self.scanned_at.replace(now);
+        if !can_join || gap > VALIDITY_WINDOW + conn.round_trips.get().shortest() {
             self.entries.borrow_mut().clear();
-            self.since.set(conn.now());
+            self.since.set(now);
+            self.members_back_at.set(now + RETURN_TIME);
             self.saw_outage.set(true);
-        } else {
-            self.since.update(|since| since + excess);
+        } else if awaits_members {
+            self.members_back_at.update(|at| at.max(now));
         }
     }
 }
 
 /// Clears those of some entries, whose time is nearly up, that cannot be behind their groups.
 ///
-/// An entry is cleared if its server has answered us for its keep time. A join that missed it while the server
-/// was away has then had all its time. Otherwise every other server must answer, and have no
-/// marked entry of the group. Nor may a mark that still matters have been lost with a server's memory.
+/// An entry is cleared if its server has answered us for its keep time, and members have had time to return
+/// before that. A join that missed it while the server was away has then had all its time.
+/// Otherwise every other server must answer, and have no marked entry of the group.
+/// Nor may a mark that still matters have been lost with a server's memory.
 pub(super) async fn clear_for_ending(
     conn: &Connection,
     role: Role<'_>,
@@ -259,7 +262,8 @@ pub(super) async fn clear_for_ending(
     let keep_time = |at: &Namesake| at.facts().keep.max(conn.layout.geometry.lease);
     let is_safe = |at: &mut Namesake| {
         let keep = keep_time(at);
-        conn.now() - cleared.since.get() >= with_drift(keep) || others(at).next().is_none()
+        conn.now() >= cleared.members_back_at.get() + with_drift(keep)
+            || others(at).next().is_none()
     };
     let mut doubtful = read_records(conn, &entries).await?;
     doubtful.extract_if(.., is_safe).for_each(|at| clear(&at));
@@ -297,7 +301,7 @@ pub(super) async fn clear_for_ending(
             None if settings.is_latest_format_retired(server) => return false,
             None => Duration::MAX,
         };
-        own_service.min(loss_age_min) < with_drift(keep_time(at))
+        own_service.saturating_sub(RETURN_TIME).min(loss_age_min) < with_drift(keep_time(at))
     };
     // A group may have reached a silent server while ours was away.
     let is_silent = |server| server != conn.server && !answered.contains(&server);

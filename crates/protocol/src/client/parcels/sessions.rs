@@ -83,6 +83,20 @@ impl Sessions {
         }
     }
 
+    /// Waits for those of some servers that answer, but whose age is being checked. Says whether any of the
+    /// servers can be used now. A check can follow a pause that is too brief for any watcher to notice.
+    pub async fn await_age_checks(&self, servers: &[usize]) -> bool {
+        let is_being_checked = |server: &&usize| {
+            let session = self.known.session(**server);
+            session.is_some_and(|conn| conn.has_caught_up() && !conn.is_age_checked.get())
+        };
+        let mut waited = self.silence();
+        while let Some(&server) = servers.iter().find(is_being_checked)
+            && self.pause(server, &mut waited, SILENCE_MAX).await.is_ok()
+        {}
+        servers.iter().any(|&server| self.conn(server).is_some_and(|conn| conn.has_caught_up()))
+    }
+
     /// Begins to count the time for [`pause`](Self::pause).
     pub fn silence(&self) -> Silence<Instant> {
         Silence::new(self.runtime.now(), RECONNECT)
