@@ -1,9 +1,12 @@
 //! `keelring group end` ends a group, and gives its parcels' pages back.
 
-use anyhow::{Result, bail, ensure};
-use keelring::admin::{self, Observer};
+use std::collections::BTreeMap;
 
-use crate::evict::is_confirmed;
+use anyhow::{Result, anyhow, bail, ensure};
+use keelring::admin::{self, GroupState, Observer};
+use keelring::{Options, Warden};
+
+use crate::evict::{is_confirmed, outlast_helpers};
 use crate::flags::PoolFile;
 use crate::output::{pages_text, say, table};
 use crate::parallel::at_once;
@@ -43,13 +46,15 @@ pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Resul
     };
     let look =
         |server| Ok::<_, keelring::Error>((server, Observer::connect(pool, server)?.snapshot()?));
-    let (mut rows, mut problems) = (Vec::new(), Vec::new());
+    let (mut rows, mut problems, mut shown) = (Vec::new(), Vec::new(), BTreeMap::new());
     for outcome in at_once(servers(), look) {
-        let Ok((server, snapshot)) = outcome.map_err(|error| problems.push(error)) else {
+        let Ok((server, snapshot)) = outcome.map_err(|error| problems.push(anyhow!(error))) else {
             continue;
         };
-        let shares = snapshot.groups.into_iter().filter(|group| group.name == name);
-        rows.extend(shares.map(|it| vec![it.name, server.to_string(), pages_text(it.pages)]));
+        let shares = Vec::from_iter(snapshot.groups.into_iter().filter(|it| it.name == name));
+        let row = |pages| vec![name.clone(), server.to_string(), pages_text(pages)];
+        rows.extend(shares.iter().map(|it| row(it.pages)));
+        shown.insert(server, shares);
     }
     if rows.is_empty() {
         expect_no_refusal()?;
@@ -62,10 +67,19 @@ pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Resul
         "the group was not ended; add --yes to go on without a question"
     );
 
-    for outcome in at_once(servers(), |server| admin::end_group(pool, server, &name)) {
-        if let Err(error) = outcome {
-            bail!("{error}. The group has ended on the servers that answer; run this again later");
-        }
+    // Whoever began to end the group may have been killed, and only a watcher can undo its half-done frees.
+    let is_resumed = shown.values().flatten().any(|it| it.state == GroupState::Ending);
+    let _warden = is_resumed.then(|| Warden::start(pool, Options::default())).transpose()?;
+    // The job may begin its next group before we have reached every server, so the name will not do.
+    let end = |server| {
+        admin::end_groups(pool, server, &shown[&server])?;
+        let is_back = !is_resumed || outlast_helpers(pool, server)?;
+        ensure!(is_back, "some pages of server {server} are not back yet");
+        Ok(())
+    };
+    problems.extend(at_once(shown.keys().copied(), end).into_iter().filter_map(Result::err));
+    if let Some(error) = problems.first() {
+        bail!("{error}. The group has ended on the servers that answer; run this again later");
     }
     expect_no_refusal()?;
     say("The group has ended, and its pages are back.");

@@ -90,7 +90,7 @@ impl Search {
             conn.took(Branch::SweepSkipped);
         }
         let count = plan.takes.min(self.found(conn.now()));
-        let count = count.min(conn.pages_allowed().div_ceil(conn.layout.geometry.batch as usize));
+        let count = count.min(conn.batches_allowed());
         let may_draw = seat.batches_in_sight(conn) > 0 || is_outrun(conn);
         // An outrun client must not spend a whole transaction on a give while its grabs wait.
         let draws = plan.takes.max((plan.polls && is_outrun(conn)).into());

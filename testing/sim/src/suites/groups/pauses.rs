@@ -16,8 +16,7 @@ use crate::world::World;
 use crate::world::injection::Kind;
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> =
-    super::far_members::SEEDS.end..super::far_members::SEEDS.end + 84;
+pub(super) const SEEDS: Range<u64> = super::remains::SEEDS.end..super::remains::SEEDS.end + 84;
 
 /// The seed of a known issue.
 pub(super) const OPEN: u64 = 2_000_000_200;
