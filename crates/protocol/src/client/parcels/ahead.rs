@@ -34,7 +34,8 @@ pub(super) const LOOK_TIME: Duration = PAUSE;
 const UNCOUNTED_MAX: Duration = SCAN_PERIOD.saturating_mul(2);
 
 /// A join can still miss a server for this long after its return, since clients must connect again.
-const RETURN_TIME: Duration = PAUSE;
+/// That is an attempt that was already lost, and a new one from half a second away.
+const RETURN_TIME: Duration = Duration::from_secs(3);
 
 /// A watcher writes its count into a word so often, so a word can show this much more time than is left.
 const LAG_MAX: Duration = PAUSE.saturating_add(RENEWAL);
@@ -205,8 +206,6 @@ pub(super) struct Cleared {
     pub entries: RefCell<BTreeSet<(u16, u16)>>,
     /// Since when the watcher has seen that its server lets members in.
     since: Cell<Instant>,
-    /// By when those members have had the time to get in.
-    members_back_at: Cell<Instant>,
     /// Whether the watcher has seen an outage before `since`.
     saw_outage: Cell<bool>,
     scanned_at: Cell<Instant>,
@@ -217,7 +216,6 @@ impl Cleared {
         Cleared {
             entries: RefCell::default(),
             since: now.into(),
-            members_back_at: (now + RETURN_TIME).into(),
             saw_outage: saw_outage.into(),
             scanned_at: now.into(),
         }
@@ -225,16 +223,13 @@ impl Cleared {
 
     /// Hears of a scan. A pause of the server can end a joiner's session and not ours, so we start over after
     /// any gap in which that may have happened. That includes our own pauses, which the server may have shared.
-    pub fn scanned(&self, conn: &Connection, can_join: bool, awaits_members: bool) {
+    pub fn scanned(&self, conn: &Connection, can_join: bool) {
         let now = conn.now();
         let gap = now - self.scanned_at.replace(now);
         if !can_join || gap > VALIDITY_WINDOW + conn.round_trips.get().shortest() {
             self.entries.borrow_mut().clear();
             self.since.set(now);
-            self.members_back_at.set(now + RETURN_TIME);
             self.saw_outage.set(true);
-        } else if awaits_members {
-            self.members_back_at.update(|at| at.max(now));
         }
     }
 }
@@ -262,7 +257,7 @@ pub(super) async fn clear_for_ending(
     let keep_time = |at: &Namesake| at.facts().keep.max(conn.layout.geometry.lease);
     let is_safe = |at: &mut Namesake| {
         let keep = keep_time(at);
-        conn.now() >= cleared.members_back_at.get() + with_drift(keep)
+        conn.now() >= cleared.since.get() + RETURN_TIME + with_drift(keep)
             || others(at).next().is_none()
     };
     let mut doubtful = read_records(conn, &entries).await?;

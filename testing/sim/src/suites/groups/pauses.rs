@@ -4,9 +4,6 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join;
-
-use super::identity::{take_down, vouch_for};
 use super::{HOUR, RECLAIM, Runner, expect_all_back, sealed_pages, start_wardens};
 use crate::Outcome;
 use crate::base::executor::ms;
@@ -42,8 +39,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     };
     World::run_pool((0..count).map(server).collect(), traced, async move |pool| match case {
         0..48 => join_in_a_pause(pool, ms(300 + 150 * (case % 8))).await,
-        48..54 => join_after_a_return(pool, ms(200), ms(300) * (case as u32 - 47)).await,
-        54 => join_after_a_return(pool, ms(500), ms(3_500)).await,
+        48..55 => join_after_a_return(pool, ms(200) * (case as u32 - 45)).await,
         55 => join_beside_a_longer_lease(pool).await,
         56..60 => pause_often(pool, ms(100), (ms(1_200), ms(70)), false).await,
         60..64 => pause_often(pool, ms(100), (ms(1_550), ms(70)), false).await,
@@ -83,14 +79,12 @@ async fn join_in_a_pause(pool: &[Rc<World>], span: Duration) {
     expect_all_back(&pool[..1], RECLAIM).await;
 }
 
-/// The joiner has a slow link to server 0, which has been back from a restart for so long.
-async fn join_after_a_return(pool: &[Rc<World>], round_trip: Duration, wait: Duration) {
+/// The joiner is far from server 0, which has been back from a restart for so long.
+async fn join_after_a_return(pool: &[Rc<World>], wait: Duration) {
     let runner = leave_a_parcel(pool).await;
-    slow_link(&runner.client().process, round_trip, HOUR);
-    pool[0].sleep(ms(3_000)).await;
-    take_down(&pool[0], ms(500)).await;
-    pool[0].sleep(ms(500)).await;
-    join(vouch_for(pool, 0), pool[0].sleep(wait)).await;
+    slow_link(&runner.client().process, ms(500), HOUR);
+    pool[0].node.restart(pool[0].now(), ms(500));
+    pool[0].sleep(ms(500) + wait).await;
     join_and_lose_the_mark(pool, &runner).await;
 }
 
@@ -115,6 +109,8 @@ async fn pause_often(
     start_wardens(pool);
     let member = runner.join("job", ms(0)).await;
     runner.seal(&member, 0, 1).await;
+    // A group's renewals would carry the acknowledgements that an idle client must send too.
+    let _member = (!is_about_lease).then_some(member);
     slow_link(&runner.client().process, round_trip, HOUR);
     world.sleep(ms(5_000) + world.rng.up_to(ms(450))).await;
     for _ in 0..40 {
