@@ -391,6 +391,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [The checkers excused more than the promises do](bug-checks-that-excused-too-much.md)
 - [The commands believed a restored server](bug-commands-believed-a-restored-server.md)
 - [The date of a mark could end a group too early](bug-dated-marks-ended-groups.md)
+- [A brief pause of a server could end a group within its keep time](bug-brief-pause-ended-a-group.md)
+- [A train of pauses cost a client its lease or its group](bug-trains-of-pauses.md)
 - [The latest Dask fixes broke three kinds of join](bug-dask-fixes-broke-three-joins.md)
 - [The list of surviving parcels named lost parcels](bug-surviving-list-named-lost-parcels.md)
 - [The pages of a dead sealer or freer stayed until the group ended](bug-dead-sealers-and-freers.md)
