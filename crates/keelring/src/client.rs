@@ -57,8 +57,8 @@ impl Client {
     /// # Errors
     ///
     /// - [`Error::Invalid`]: the pool or the policy has a bad value, or too many clients are open.
-    /// - [`Error::Unusable`]: a server has another key or belongs to another pool, or servers
-    ///   answer and none of them can be used.
+    /// - [`Error::Unusable`]: a server belongs to another pool, or servers answer and none of them
+    ///   can be used, as when they have another key.
     /// - [`Error::Io`]: this machine has no thread or file descriptor to spare.
     ///
     /// # Examples
@@ -116,9 +116,8 @@ impl Client {
         }
         let none_works =
             !self.cache.server_numbers().any(|at| self.cache.is_valid(at, clock::now()));
-        self.shared.first_unusable(|reason| {
-            none_works || matches!(reason, Unusable::Refused(_) | Unusable::Foreign { .. })
-        })
+        // A refused handshake proves nothing, since a stranger may have a stopped node's port.
+        self.shared.first_unusable(|why| none_works || matches!(why, Unusable::Foreign { .. }))
     }
 
     /// Grabs a page, within the deadline in the [`Options`].

@@ -289,6 +289,26 @@ fn a_forced_format_ends_the_lease_and_the_client_rejoins() {
     assert_eq!((pages.len(), fixture.audit(0).held), (500, 500));
 }
 
+/// Whoever has a stopped node's port can refuse a handshake in each of these ways.
+#[test]
+fn a_stranger_on_one_servers_port_keeps_no_client_out() {
+    use std::io::{Read, Write};
+    let fixture = Fixture::new(2, small(100));
+    let wrong_proof = [&b"KEELWIRE\x06"[..], &[0; 57]].concat();
+    for answer in [&wrong_proof[..], b"KEELWIRE\x06\xff", b"KEELWIRE\x09", b"SSH-2.0-OpenSSH"] {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (mut pool, answer) = (fixture.pool.clone(), answer.to_vec());
+        pool.servers[1] = listener.local_addr().unwrap().to_string();
+        std::thread::spawn(move || {
+            for mut client in listener.incoming().flatten().take(100) {
+                _ = client.read(&mut [0; 1024]).and_then(|_| client.write_all(&answer));
+            }
+        });
+        let client = Client::connect(&pool, Options::default()).unwrap();
+        client.grab_within(TIMEOUT).unwrap();
+    }
+}
+
 #[test]
 fn a_pool_that_cannot_be_used_says_why() {
     let reason = |pool: &Pool| match Client::connect(pool, Options::default()) {

@@ -94,6 +94,8 @@ pub struct Admitted {
     /// This is there unless the connection is direct. Its peer may then be a stranger who has passed
     /// the handshake on, so no request may be executed without the client's signature.
     pub signer: Option<Signer>,
+    /// This signs the verdict, on every connection.
+    pub seal: Signer,
 }
 
 impl Listener {
@@ -181,18 +183,21 @@ impl Listener {
                 server.address
             );
             if purpose != Purpose::Report {
-                _ = handshake::answer(&mut stream, Verdict::WrongServer).await;
+                _ = handshake::answer(&mut stream, &proof.signer, Verdict::WrongServer).await;
             }
             return None;
         };
         self.handshakes.known.borrow_mut().insert(peer.ip().into());
         let credential = self.credentials.record(&proof, peer.ip(), recognition);
         if purpose != Purpose::Report {
-            let signer = (!is_direct).then_some(proof.signer);
-            return Some((Admitted { stream, hello: proof.hello, credential, signer }, ticket));
+            let (hello, seal) = (proof.hello, proof.signer);
+            let signer = (!is_direct).then(|| seal.clone());
+            return Some((Admitted { stream, hello, credential, signer, seal }, ticket));
         }
         drop(credential);
-        _ = stream.write_all(&self.report(&proof, region).encode()).await;
+        _ = stream
+            .write_all(&proof.signer.signed_answer(&self.report(&proof, region).encode()))
+            .await;
         None
     }
 

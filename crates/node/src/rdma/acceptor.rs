@@ -174,13 +174,13 @@ impl RdmaAcceptor {
 
     /// Serves one session, from its server hello to its end.
     async fn attend(self: Rc<Self>, client: Admitted) {
-        let Admitted { mut stream, hello, credential, signer } = client;
+        let Admitted { mut stream, hello, credential, signer, seal } = client;
         if hello.purpose != Purpose::Rdma {
-            _ = handshake::answer(&mut stream, Verdict::WrongTransport).await;
+            _ = handshake::answer(&mut stream, &seal, Verdict::WrongTransport).await;
             return;
         }
         if signer.is_some() {
-            _ = handshake::answer(&mut stream, Verdict::NotDirect).await;
+            _ = handshake::answer(&mut stream, &seal, Verdict::NotDirect).await;
             return;
         }
         let token = KeepAliveToken(now());
@@ -195,7 +195,7 @@ impl RdmaAcceptor {
         });
         let Some(replaced) = self.sessions.borrow_mut().admit(hello.session, session.clone())
         else {
-            _ = handshake::answer(&mut stream, Verdict::Stale).await;
+            _ = handshake::answer(&mut stream, &seal, Verdict::Stale).await;
             return;
         };
         // This session falls due after those that it replaces. So if it is replaced in its turn
@@ -206,7 +206,7 @@ impl RdmaAcceptor {
                 self.kept_out.during(self.revoker.until_clear(due)).await;
             }
             let server_hello = crate::region::with_clocks(self.server_hello, self.started);
-            handshake::answer(&mut stream, Verdict::Welcome(server_hello, token)).await?;
+            handshake::answer(&mut stream, &seal, Verdict::Welcome(server_hello, token)).await?;
             stream.write_all(self.responder.offer.as_bytes()).await?;
             self.converse(&mut stream, &session, answers_to_send).await
         };

@@ -98,7 +98,7 @@ impl Acceptor {
 
     /// An answer always fits the empty send buffer, so no client can hold up the next one here.
     async fn admit(&mut self, client: Admitted) -> io::Result<()> {
-        let Admitted { mut stream, hello, credential, signer } = client;
+        let Admitted { mut stream, hello, credential, signer, seal } = client;
         let token = KeepAliveToken(now());
         let session = match hello.purpose {
             Purpose::TcpControl => self.begin(hello, token),
@@ -106,14 +106,14 @@ impl Acceptor {
                 let session = self.session_table.get(hello.session);
                 session.filter(|session| self.has_room_for_channel(session)).cloned()
             }
-            _ => return handshake::answer(&mut stream, Verdict::WrongTransport).await,
+            _ => return handshake::answer(&mut stream, &seal, Verdict::WrongTransport).await,
         };
         let Some(session) = session else {
-            return handshake::answer(&mut stream, Verdict::Stale).await;
+            return handshake::answer(&mut stream, &seal, Verdict::Stale).await;
         };
         let server_hello = crate::region::with_clocks(self.server_hello, self.started);
         let welcome = if signer.is_some() { Verdict::WelcomeSigned } else { Verdict::Welcome };
-        handshake::answer(&mut stream, welcome(server_hello, token)).await?;
+        handshake::answer(&mut stream, &seal, welcome(server_hello, token)).await?;
         let socket = stream.into_std()?;
         let channel = |socket, session, credential, signer| {
             let counted = self.channel_count.clone();

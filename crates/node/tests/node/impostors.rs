@@ -29,7 +29,7 @@ use crate::TcpFixture;
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The lengths of a handshake's four messages.
-const LENS: [usize; 4] = [167, 66, 96, 64];
+const LENS: [usize; 4] = [167, 66, 96, 64 + Signer::LEN];
 
 async fn receive(stream: &mut TcpStream, len: usize) -> Option<Vec<u8>> {
     let mut bytes = vec![0; len];
@@ -158,6 +158,61 @@ fn a_handshake_for_one_server_opens_no_session_on_another() {
     run(async {
         assert!(relay_as(1, fixture.config.listen).await.is_none());
         assert!(relay_as(0, fixture.config.listen).await.is_some());
+    });
+}
+
+/// Listens where a client expects server 1, and passes each handshake on to the node. The client
+/// then gets whatever `forge` makes of the node's last word, which has `len` bytes.
+async fn forger(node: SocketAddr, len: usize, forge: fn(Option<Vec<u8>>) -> Vec<u8>) -> Dialer {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let dialer = Dialer::new(listener.local_addr().unwrap().to_string(), KEY).for_server(1);
+    spawn_local(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut node = TcpStream::connect(node).await.unwrap();
+            let (mut from, mut to) = (&mut client, &mut node);
+            for len in &LENS[..3] {
+                _ = to.write_all(&receive(from, *len).await.unwrap_or_default()).await;
+                (from, to) = (to, from);
+            }
+            _ = client.write_all(&forge(receive(&mut node, len).await)).await;
+        }
+    });
+    dialer
+}
+
+/// The length of a signed report that names no peer.
+const REPORT_LEN: usize = 27 + Signer::LEN;
+
+fn assert_forged<T>(outcome: Result<T, ConnectError>) {
+    let Err(ConnectError::Unreachable(why)) = outcome else { panic!("the client believed it") };
+    assert!(why.contains("without the key"), "{why}");
+}
+
+#[test]
+fn a_stranger_cannot_play_a_server_with_another_nodes_proof() {
+    let fixture = TcpFixture::with(|config| config.number.set(Some(0)));
+    run(async {
+        let dialer = forger(fixture.config.listen, LENS[3], |_| vec![0; LENS[3]]).await;
+        assert_forged(dialer.dial(Purpose::TcpControl, dialer.next_session()).await);
+        assert_forged(dialer.report().await);
+    });
+}
+
+#[test]
+fn a_relay_can_alter_neither_a_verdict_nor_a_report() {
+    let fixture = TcpFixture::with(|config| config.number.set(Some(1)));
+    let node = fixture.config.listen;
+    let alter = |answer: Option<Vec<u8>>| {
+        let mut answer = answer.unwrap_or(vec![0; LENS[3]]);
+        answer[16] ^= 1;
+        answer
+    };
+    run(async {
+        let dial = async |it: Dialer| it.dial(Purpose::TcpControl, it.next_session()).await;
+        assert!(dial(forger(node, LENS[3], Option::unwrap_or_default).await).await.is_ok());
+        assert!(forger(node, REPORT_LEN, Option::unwrap).await.report().await.is_ok());
+        assert_forged(dial(forger(node, LENS[3], alter).await).await);
+        assert_forged(forger(node, REPORT_LEN, alter).await.report().await);
     });
 }
 

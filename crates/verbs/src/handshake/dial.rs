@@ -228,8 +228,8 @@ impl Dialer {
         let socket = ClientSocket::of(&*stream, stream.local_addr()?)?;
         patiently(async {
             let greeting = Greeting::send(&mut *stream, &self.keyring, hello, socket).await?;
-            greeting.challenge(&mut *stream).await?.prove(&mut *stream).await?;
-            Ok(NodeReport::receive(&mut *stream).await?)
+            let signer = greeting.challenge(&mut *stream).await?.prove(&mut *stream).await?;
+            Ok(NodeReport::receive(&mut *stream, &signer).await?)
         })
         .await?
     }

@@ -5,7 +5,7 @@
 //!   preamble, hello, nonce, tags    ->
 //!                                   <-       preamble, which key, nonce, age, proof
 //!   mark, sealed secret, proof      ->
-//!                                   <-       verdict, server hello, token
+//!                                   <-       verdict, server hello, token, signature
 //! ```
 //!
 //! A tag is an HMAC of the hello under one of the client's keys. It lets the node tell a client
@@ -21,6 +21,9 @@
 //! hello names the server that it is for, and a node refuses another server's. A stranger could
 //! also keep a client's connection until that very node is back. So the node says for how long it
 //! has listened, and the client proves nothing on a connection that may be older than that.
+//!
+//! A node proves the key before it looks at the server's name, so a stranger can borrow any node's
+//! proof. Only the node's last word shows that it is the right one, so that word is always signed.
 //!
 //! The mark and the sealed secret let a process move its connections to a new key; see [`Mark`].
 
@@ -289,6 +292,7 @@ pub(crate) async fn receive_verdict(
     signer: Signer,
 ) -> Result<Welcome, ConnectError> {
     let verdict: [u8; 64] = receive(stream).await?;
+    signer.check_answer(&verdict, receive(stream).await?)?;
     let word = |index: usize| u64::from_le_bytes(verdict.as_chunks().0[index]);
     match word(0) {
         kind @ (0 | WELCOME_SIGNED) => {
@@ -457,7 +461,11 @@ fn refusal(why: &str) -> io::Error {
 }
 
 /// The node's last word. Before a welcome, the sessions that this one replaces must have ended.
-pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), verdict: Verdict) -> io::Result<()> {
+pub async fn answer(
+    stream: &mut (impl AsyncWrite + Unpin),
+    signer: &Signer,
+    verdict: Verdict,
+) -> io::Result<()> {
     let words = match verdict {
         Verdict::Welcome(server_hello, token) | Verdict::WelcomeSigned(server_hello, token) => [
             if matches!(verdict, Verdict::Welcome(..)) { 0 } else { WELCOME_SIGNED },
@@ -475,7 +483,7 @@ pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), verdict: Verdict) ->
         Verdict::WrongServer => [3, 0, 0, 0, 0, 0, 0, 0],
         Verdict::NotDirect => [4, 0, 0, 0, 0, 0, 0, 0],
     };
-    stream.write_all(words.map(u64::to_le_bytes).as_flattened()).await
+    stream.write_all(&signer.signed_answer(words.map(u64::to_le_bytes).as_flattened())).await
 }
 
 fn dated_nonce() -> u128 {

@@ -5,6 +5,8 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use super::Signer;
+
 /// What a node tells an operator about its storage and its keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NodeReport {
@@ -42,7 +44,10 @@ impl NodeReport {
         bytes
     }
 
-    pub(crate) async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+    pub(crate) async fn receive(
+        stream: &mut (impl AsyncRead + Unpin),
+        signer: &Signer,
+    ) -> io::Result<Self> {
         let mut report = NodeReport {
             allocated: stream.read_u64_le().await?,
             available: stream.read_u64_le().await?,
@@ -54,6 +59,7 @@ impl NodeReport {
         for _ in 0..stream.read_u8().await? {
             report.old_key_peers.push(Ipv6Addr::from(stream.read_u128().await?).to_canonical());
         }
+        signer.check_answer(&report.encode(), super::receive(stream).await?)?;
         Ok(report)
     }
 }

@@ -3,11 +3,16 @@
 //! A node cannot tell the operator's relay from a stranger's, which would keep the connection after
 //! the handshake. But only the two ends can work out the connection's own key. So a request counts
 //! only with a signature under that key, which also covers the request's place in the stream.
+//!
+//! On every connection, the node signs the last word of the handshake under the same key.
+
+use std::io;
 
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 
 /// One end's means to make or to check the signatures of a connection's requests, in their order.
+#[derive(Clone)]
 pub struct Signer {
     keyed: Hmac<Sha256>,
     count: u64,
@@ -30,6 +35,22 @@ impl Signer {
     pub fn accepts(&mut self, signature: &[u8], request: &[u8]) -> bool {
         signature.len() == Self::LEN
             && self.next(&[request]).verify_truncated_left(signature).is_ok()
+    }
+
+    /// The node's verdict or report, followed by its signature.
+    pub fn signed_answer(&self, answer: &[u8]) -> Vec<u8> {
+        [answer, &self.of_answer(answer).finalize().into_bytes()[..Self::LEN]].concat()
+    }
+
+    /// Fails unless the node has signed this verdict or report, for this connection.
+    pub(super) fn check_answer(&self, answer: &[u8], signature: [u8; Self::LEN]) -> io::Result<()> {
+        let forged = |_| io::Error::other("somebody without the key answers in the node's place");
+        self.of_answer(answer).verify_truncated_left(&signature).map_err(forged)
+    }
+
+    /// The node's answer has the number 0, which no request has.
+    fn of_answer(&self, answer: &[u8]) -> Hmac<Sha256> {
+        self.keyed.clone().chain_update(0u64.to_le_bytes()).chain_update(answer)
     }
 
     fn next(&mut self, parts: &[&[u8]]) -> Hmac<Sha256> {
