@@ -279,6 +279,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
 - [A late WRITE of a name hid a group](bug-late-name-hid-a-group.md)
 - [A limit that failed could beat a later one](bug-failed-limit-beats-a-later-one.md)
+- [The operators' clocks ordered drains](bug-clocks-ordered-drains.md)
 - [A list ended a live group](bug-list-ends-a-live-group.md)
 - [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
 - [A long queue at the node cost its last clients their leases](bug-slow-admission-evicts.md)
@@ -323,6 +324,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A slower server with all the free pages was not kept in reserve](bug-slower-server-not-in-reserve.md)
 - [A Spark driver whose group had ended did not join again](bug-spark-driver-does-not-rejoin.md)
 - [A stranger got a session by passing on a client's handshake](bug-relayed-handshake.md)
+- [A stranger played a stopped server](bug-stranger-played-a-server.md)
 - [A stray region spoke for its server](bug-stray-region-spoke-for-its-server.md)
 - [A stray unfinished format ended leases, and a slow clock spoiled a format](bug-stray-format-ended-leases.md)
 - [A test of the Dask adapter could wait for ever for its only worker](bug-dask-test-lost-its-only-worker.md)

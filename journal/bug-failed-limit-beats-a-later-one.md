@@ -16,7 +16,7 @@ So every later change that is confirmed has seen the reservation, and passes it.
 Its revision is just above the limits that it can see, and so below the next reservation. A pool of two skips step 2, because a confirmed change there has read both servers.
 
 **The same flaw in `server add`.** Reading the code showed that a command which calls a drain off, and is killed, could beat a later drain in the same way. If all servers answer, it now gives them all the drain first, and then takes the very next revision.
-A drain wins a tie. With `--force` beside a silent server, the time of day must still order the two, since neither needs a majority.
+A drain wins a tie. [A later fix](bug-clocks-ordered-drains.md) covers silent servers.
 
 **The tests.** The scripts in [`clocks.rs`](../testing/sim/src/suites/foundings/clocks.rs) catch the planted bugs `limit-without-a-reservation`, `limit-by-a-blind-author`, `wiped-server-confirms-a-limit` and `killed-undrain-beats-a-later-drain`.
 

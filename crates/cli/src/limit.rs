@@ -28,7 +28,7 @@ pub struct Args {
     /// Remove the default limit, or with --client, that exception
     #[arg(long, conflicts_with = "amount")]
     unset: bool,
-    /// Set each limit that the pool file has, and unset those that came only from an older file
+    /// Set each limit that the pool file has, and name those that came only from another file
     #[arg(long, conflicts_with_all = ["amount", "client", "unset"])]
     restore: bool,
     /// Replace the pool file's limits with the pool's
@@ -66,8 +66,27 @@ fn whole(mut now: Configuration) -> Result<Configuration> {
              again when more servers are back"
         ),
         Some(error) => Err(error.into()),
+        None if !now.has_every_limit => bail!(
+            "the servers' copies of the settings are corrupt, and may have lost limits. Run \
+             `keelring limit --restore`, or set a limit"
+        ),
         None => Ok(now),
     }
+}
+
+/// Fails if the pool was formatted with limits that this file lacks. Either file may be the older one,
+/// since each records only its own user's changes, so only the operator can say whether they are wanted.
+fn expect_no_other_files_limits(pool: &Pool) -> Result<()> {
+    let settings = whole(admin::configuration(pool)?)?.settings;
+    let others = settings.founding_limits().filter(|it| !pool.limits.contains_key(*it));
+    let lines =
+        String::from_iter(others.map(|it| format!("\n  keelring limit --unset --client '{it}'")));
+    ensure!(
+        lines.is_empty(),
+        "this file's limits are set, but the pool was formatted with others too, which stay in force. \
+         Keep them with `keelring limit --save`, or unset them:{lines}"
+    );
+    Ok(())
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -80,10 +99,7 @@ pub fn run(args: Args) -> Result<()> {
         saved = saved.and(in_force(admin::set_limit(&pool, pattern, Some(limit)))?);
     }
     if args.restore {
-        let settings = whole(admin::configuration(&pool)?)?.settings;
-        for pattern in settings.founding_limits().filter(|it| !pool.limits.contains_key(*it)) {
-            saved = saved.and(in_force(admin::set_limit(&pool, pattern, None))?);
-        }
+        expect_no_other_files_limits(&pool)?;
     }
     let limit = args.amount.map(|amount| amount.0);
     if is_change {

@@ -67,7 +67,11 @@ pub fn in_force(
             warn_of_missed(&now);
             Ok(Ok(()))
         }
-        Err(error @ keelring::Error::Invalid(keelring::Invalid::NotSaved { .. })) => Ok(Err(error)),
+        Err(
+            error @ keelring::Error::Invalid(
+                keelring::Invalid::NotSaved { .. } | keelring::Invalid::NotConfirmed,
+            ),
+        ) => Ok(Err(error)),
         Err(error) => Err(error),
     }
 }

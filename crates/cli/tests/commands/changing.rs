@@ -150,6 +150,22 @@ fn settings_outlive_a_killed_writer_a_corrupt_copy_and_the_loss_of_each_server()
 }
 
 #[test]
+fn corrupt_settings_do_not_erase_the_pool_files_limits() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    succeeds(&file, "limit 55");
+    for serial in 0..SettingsWord::BUFFERS {
+        let copy = Layout::new(spec(1).geometry(), 0).settings(serial);
+        tamper(cluster.pool(), 0, |work| work.write(copy, &[0xff; 8]));
+    }
+    for line in ["limit", "limit --save"] {
+        fails(&file, line, "are corrupt");
+    }
+    succeeds(&file, "limit --restore");
+    assert_eq!(json(&file, "limit")["default"], 55);
+}
+
+#[test]
 fn an_evicted_writer_is_told_and_stays_out_and_its_pages_wait_a_lease() {
     let cluster = cluster(&spec(2));
     let file = cluster.pool_file();
@@ -396,6 +412,32 @@ fn a_spare_node_in_an_edited_file_replaces_a_silent_server_only_by_force() {
     succeeds(&edited, "format --server 2 --force");
 }
 
+/// The server has moved, and another node has got the address under which it joined.
+#[test]
+fn a_spare_node_in_an_edited_file_replaces_a_moved_server_only_by_force() {
+    let mut cluster = cluster(&spec(3));
+    let (file, edited) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "edited"));
+    let (_node, address) = spare_node(&cluster, "spare");
+    let mut pool = Pool::load(&file).unwrap();
+    let first = std::mem::replace(&mut pool.servers[2], address);
+    pool.save(&edited).unwrap();
+    cluster.kill(2);
+    let region = cluster.region(2).with_extension("other");
+    let line = format!("memnode --listen {first} --size 64MiB --region {}", region.display());
+    let _other = start(command(&file, &line));
+    fails(&edited, "format --server 2", "may still have its pages");
+}
+
+#[test]
+fn half_of_the_servers_confirm_neither_a_drain_nor_its_end() {
+    let mut cluster = cluster(&spec(4));
+    let (file, address) = (cluster.pool_file(), cluster.pool().servers[3].clone());
+    (0..2).for_each(|server| cluster.kill(server));
+    for line in ["server drain 3", &format!("server add {address} --force")] {
+        fails(&file, line, "in force but not confirmed");
+    }
+}
+
 /// The command's own check for two names of one node passes over a node that is paused.
 #[test]
 fn a_forced_addition_does_not_format_a_member_under_another_name() {
@@ -431,7 +473,7 @@ fn a_node_that_has_missed_a_limit_neither_shows_nor_saves_the_old_one() {
 }
 
 #[test]
-fn a_restore_unsets_the_limits_of_an_older_file_but_no_later_one() {
+fn a_restore_names_the_limits_of_another_file_and_unsets_none() {
     let mut cluster = cluster(&spec(1));
     let file = cluster.pool_file();
     succeeds(&file, "limit 10 --client gone");
@@ -442,6 +484,9 @@ fn a_restore_unsets_the_limits_of_an_older_file_but_no_later_one() {
     cluster.restart(0).unwrap();
     succeeds(&old_file, &format!("format --seats 16 --pages {PAGES}"));
     succeeds(&old_file, "limit 20 --client later");
+    fails(&file, "limit --restore", "keelring limit --unset --client 'gone'");
+    assert_eq!(json(&file, "limit")["exceptions"], serde_json::json!({ "gone": 10, "later": 20 }));
+    succeeds(&file, "limit --unset --client gone");
     succeeds(&file, "limit --restore");
     assert_eq!(json(&file, "limit")["exceptions"], serde_json::json!({ "later": 20 }));
 }

@@ -136,14 +136,16 @@ pub fn request_key_reload(pool: &Pool) -> Result<Configuration> {
 ///
 /// Fails as [`format()`] does, or with [`Invalid::Change`] if the pool is full, or if the node is
 /// new and any server of the pool cannot be used. Unless forced, a drain is not called off while a
-/// server cannot be used, because that server may alone know of an interrupted removal.
+/// server cannot be used, because that server may alone know of an interrupted removal. For a
+/// member, it fails with [`Invalid::NotConfirmed`] unless more than half of the servers can be used.
 pub fn add_server(pool: &Pool, address: &str, format: &Format) -> Result<Configuration> {
     format.geometry.check().map_err(Invalid::Geometry)?;
     pool.with_servers(vec![address.into()]).check()?;
-    operate(pool, async |operator| {
+    let now = run(pool, async |operator| {
         outrank_for_format();
         operator.add(address, format).await
-    })
+    })?;
+    confirm(pool, now)
 }
 
 /// Makes a server lend nothing more. Those who hold its pages keep them.
@@ -152,6 +154,8 @@ pub fn add_server(pool: &Pool, address: &str, format: &Format) -> Result<Configu
 ///
 /// Fails with the [errors of all these calls](super#errors), or with [`Invalid::Change`] if no
 /// other server lends pages, or if `pool` has an earlier machine's address for this number.
+/// Unless more than half of the servers can be used, the drain is stored, and the call fails with
+/// [`Invalid::NotSaved`] or [`Invalid::NotConfirmed`].
 pub fn drain_server(pool: &Pool, server: usize) -> Result<Configuration> {
     save(pool, async |operator| operator.drain(server).await)
 }
@@ -224,8 +228,12 @@ fn save(
     let now = run(pool, task)?;
     match now.sole_keeper() {
         Some(server) => Err(Invalid::NotSaved { server }.into()),
-        None => Ok(describe(pool, now)),
+        None => confirm(pool, now),
     }
+}
+
+fn confirm(pool: &Pool, now: PoolSettings) -> Result<Configuration> {
+    if now.is_unconfirmed { Err(Invalid::NotConfirmed.into()) } else { Ok(describe(pool, now)) }
 }
 
 fn operate(

@@ -48,6 +48,13 @@ pub enum Invalid {
         /// The one server that has stored the change.
         server: usize,
     },
+    /// A drain was set or called off, but an earlier change on the other servers may beat that.
+    #[error(
+        "the change is in force but not confirmed: too few servers have answered and caught up, and \
+         an earlier drain or `server add` that only the others know of may undo it. Run this again \
+         when more than half of the servers are back, or remove those that are gone"
+    )]
+    NotConfirmed,
     /// A server cannot be removed yet.
     #[error(
         "{clients} clients still use the server; wait for them to return its pages, or evict \

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_protocol::admin::Operator;
+use keelring_protocol::admin::{Format, Operator};
 use keelring_protocol::layout::ServerState;
 use keelring_protocol::settings::Limit;
 
@@ -20,7 +20,10 @@ pub(super) async fn run(pool: &[Rc<World>], seed: u64) {
     match seed % 5 {
         0 => set_limits_beside_a_wiped_server(pool).await,
         1 => drain_after_interrupted_undrains(pool).await,
-        _ => set_limits_in_turn(pool).await,
+        _ => {
+            set_limits_in_turn(pool).await;
+            drain_in_turn(pool).await;
+        }
     }
 }
 
@@ -104,5 +107,38 @@ async fn set_limits_in_turn(pool: &[Rc<World>]) {
     }
     if confirmed == 0 {
         world.fail("stuck", "no limit was confirmed".into());
+    }
+}
+
+/// In each round, a few commands drain the last server or call that off, while some servers are paused.
+/// Each has a clock that is up to a day ahead. If the last command is confirmed, it must be in force.
+async fn drain_in_turn(pool: &[Rc<World>]) {
+    let (world, last) = (&pool[0], pool.len() - 1);
+    for _ in 0..10 {
+        let mut confirmed = None;
+        for _ in 0..4 {
+            let state = world.rng.pick(&[ServerState::Draining, ServerState::Active]);
+            let ahead = world.rng.up_to(Duration::from_micros(DAY)).as_micros() as u64;
+            let address = operator::address(&pool[last]);
+            let shape = Format { force: true, ..lifecycle::shape(world) };
+            let set = async move |it: &Operator| {
+                let it = Operator { clock: it.clock + ahead, ..*it };
+                match state {
+                    ServerState::Draining => it.drain(last).await,
+                    _ => it.add(&address, &shape).await,
+                }
+            };
+            for paused in pool.iter().filter(|_| world.rng.percent(40)) {
+                let span = world.rng.pick(&[ms(1_500), ms(3_000), ms(20_000)]);
+                paused.node.away.begin(world.now(), span);
+            }
+            let outcome = operator::start(pool, set).outcome().await;
+            confirmed = outcome.is_ok_and(|now| !now.is_unconfirmed).then_some(state);
+            world.sleep(ms(20_000)).await;
+        }
+        let found = read(pool).await.settings.server_state(last);
+        if confirmed.is_some_and(|state| state != found) {
+            world.fail("guessed", format!("an earlier command has left the server {found:?}"));
+        }
     }
 }
