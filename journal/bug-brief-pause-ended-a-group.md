@@ -16,14 +16,14 @@ But a join could miss a server in three ways that the watcher took for good serv
 
 1. A watcher starts over after a stalled scan, and after any gap of over 0.7 s and a round trip. The exception for watchers that are always held up is gone.
 2. A join that has missed an entry waits for up to 2 s for a server whose age is being checked.
-3. The server must have answered for 3 s longer than the keep time.
+3. The server must have answered for 2 s longer than the keep time.
 
 We did not remove the rule itself. Without it, one dead server would keep every group on the other servers from ending.
 
 **The tests** are `join_in_a_pause` and `join_after_a_return`, in [`pauses.rs`](../testing/sim/src/suites/groups/pauses.rs). Their planted bugs are
 `brief-pause-counts-as-service`, `join-skips-a-lapsed-server` and `members-return-at-once`.
 
-**The cost.** A group [whose time is up while another server is silent](bug-end-waits-for-a-silent-server.md) can end 3 s later than before. It also waits for a keep time after any hiccup of its own server.
+**The cost.** A group [whose time is up while another server is silent](bug-end-waits-for-a-silent-server.md) can end 2 s later than before. It also waits for a keep time after any hiccup of its own server.
 While such hiccups keep coming, it ends only when the other server answers. A join can take 2 s longer.
 
 ## Servers with different leases

@@ -30,4 +30,4 @@
 
 **The tests** are `wait_for_both_servers`, `pass_on_a_mark_that_lags`, `pass_on_a_spent_mark` and `pause_the_wardens_too` in `suites/groups/leftovers.rs`, and `remove_a_spent_mark` and `pause_with_the_warden` in `suites/groups/outages.rs`.
 
-**The cost.** Behind a mark that had no watcher for a while, a group ends later by that while, unless its other servers have had a watcher for the keep time. A watcher whose scans are always that slow must still end groups. So of several such pauses in a row, each but the first counts for 2.9 s.
+**The cost.** Behind a mark that had no watcher for a while, a group ends later by that while, unless its other servers have had a watcher for the keep time. A watcher whose scans are always that slow must still end groups. So of several such pauses in a row, each but the first counted for 2.9 s, until [a later fix](bug-brief-pause-ended-a-group.md) made every gap start the span again.

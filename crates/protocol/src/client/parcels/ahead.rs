@@ -34,8 +34,8 @@ pub(super) const LOOK_TIME: Duration = PAUSE;
 const UNCOUNTED_MAX: Duration = SCAN_PERIOD.saturating_mul(2);
 
 /// A join can still miss a server for this long after its return, since clients must connect again.
-/// That is an attempt that was already lost, and a new one from half a second away.
-const RETURN_TIME: Duration = Duration::from_secs(3);
+/// That takes four round trips, of up to half a second each.
+const RETURN_TIME: Duration = Duration::from_secs(2);
 
 /// A watcher writes its count into a word so often, so a word can show this much more time than is left.
 const LAG_MAX: Duration = PAUSE.saturating_add(RENEWAL);

@@ -243,8 +243,7 @@ async fn pause_with_the_warden(pool: &[Rc<World>], is_twice: bool) {
         world.sleep(ms(20)).await;
     }
     runner.suffer(0, Kind::Crash, ms(0));
-    // The second pause counts for as much as a watcher's own pause may.
-    expect_page_until(world, world.now() + KEEP - if is_twice { LEASE } else { ms(0) }).await;
+    expect_page_until(world, world.now() + KEEP).await;
 }
 
 /// A creator dies before it has linked its entries, which have no label. A member of one group is about to link
