@@ -10,7 +10,7 @@
 2. A client rested for 50 ms after each renewal's reply. If that reply had waited out a pause, the next renewal left so late that its reply met the next pause.
 3. A group's renewal took one run for its READ, one for its CAS, and one to wait for the next scan. The CAS often lost, since a watcher had aged the word during the pause.
 
-**The fix.** After a renewal that follows an absence, a client posts a probe that carries the acknowledgement. It does not rest after a reply that took over a second.
+**The fix.** After a prompt renewal that follows an absence, a client posts a probe that carries the acknowledgement. It does not rest after a reply that took over a second.
 A member that was held up between its READ and its CAS tries every age that the word may have, and begins its next round at once.
 
 **The test** is `pause_often`, in [`pauses.rs`](../testing/sim/src/suites/groups/pauses.rs). Its planted bugs are `ack-waits-for-a-request`, `paused-client-rests` and `paused-member-takes-its-time`.

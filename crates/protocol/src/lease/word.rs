@@ -224,7 +224,8 @@ impl Lease {
             // before the lease does.
             conn.session.ack(if now - posted_at <= PROMPT_REPLY { newer_token } else { token });
             // An acknowledgement travels with the next request, and another pause may come before that.
-            if was_away {
+            // A slow renewal has nothing new to acknowledge, and its link may have no room for a probe.
+            if was_away && now - posted_at <= PROMPT_REPLY {
                 drop(conn.session.post(probe()));
             }
             conn.renewed_at.set(posted_at);
