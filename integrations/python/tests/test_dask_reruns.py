@@ -288,6 +288,34 @@ def test_two_persisted_halves_of_a_random_frame_are_refused_if_one_has_lost_a_pa
             exchange.merge(*halves, on="id")
 
 
+class MixedRows(Exception):
+    """The symptom of a known issue. Any other error fails its test."""
+
+
+@pytest.mark.xfail(raises=MixedRows, strict=True, reason="a known issue; see the README")
+@pytest.mark.parametrize("cover", ["two frames", "third run"])
+def test_a_mix_is_refused_after_the_loss_has_left_the_log(threads, pool, cover):
+    # A second run all but never puts the same 2,000 ids in the first half.
+    source = dask.delayed(lambda: pd.DataFrame({"id": np.random.default_rng().permutation(ROWS)}))()
+    halves = [source[: ROWS // 2], source[ROWS // 2 :]]
+    groups = [halves[:1], halves[1:]] if cover == "two frames" else [halves]
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        frames = [dd.from_delayed(group, meta={"id": "int64"}) for group in groups]
+        distributed.wait(frames := dask.persist(*frames, scheduler=threads))
+        lose(threads, distributed.futures_of(frames[0])[0])
+        frames[0].compute(scheduler=threads)
+        if cover == "third run":
+            source.compute(scheduler=threads)
+        threads.cluster.scheduler._broker.truncate()
+        try:
+            shuffled = exchange.shuffle(dd.concat(list(frames)), "id")
+        except RuntimeError as error:
+            assert "persist it anew" in str(error)
+            return
+        if ids(threads, shuffled) != list(range(ROWS)):
+            raise MixedRows
+
+
 @pytest.mark.filterwarnings("ignore::keelring.dask.FallbackWarning")
 @pytest.mark.parametrize("way", ["pool", "fallback"])
 def test_a_change_in_place_on_one_side_of_a_join_does_not_reach_the_other(cluster, pool, way):
