@@ -464,3 +464,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [last-test-of-the-fixes.md](runs/last-test-of-the-fixes.md) | A last test of the fixes |
 | [test-of-the-fixes-to-connectors.md](runs/test-of-the-fixes-to-connectors.md) | A test of the fixes to the connectors |
 | [later-test-of-the-dask-fixes.md](runs/later-test-of-the-dask-fixes.md) | A later test of the fixes to the Dask adapter |
+| [test-of-the-check-for-restores.md](runs/test-of-the-check-for-restores.md) | A test of the check for restored servers |
