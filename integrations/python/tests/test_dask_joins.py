@@ -487,3 +487,19 @@ def test_a_call_changes_no_setting_of_dask_that_other_threads_would_see(exchange
     monkeypatch.setattr(dask.config.set, "__init__", noting)
     exchanges["pool"].shuffle(lazy(LEFT), "key")
     assert "dataframe.convert-string" not in names
+
+
+@pytest.mark.parametrize("how", ["inner", "left", "right"])
+def test_an_index_of_categories_with_a_missing_label_is_not_rounded(exchanges, how):
+    ids = [2**60 + at for at in (2, 1, 3, 2)]
+    labels = pd.Categorical.from_codes([-1, 1, 0, 2, 1], sorted(set(ids)))
+    left, right = pd.DataFrame({"l": [0, *ids]}, labels), pd.DataFrame({"r": ids}, ids)
+    left, right = (side % 2**60 for side in (left, right))
+    sides = [
+        dd.from_map(side.take, [range(len(side))], meta=side.iloc[:0], enforce_metadata=False)
+        for side in (left, right)
+    ]
+    joined = exchanges["pool"].merge(*sides, how, left_index=True, right_index=True)
+    rows = joined.compute().dropna()
+    assert sorted(rows.l) == [1, 2, 2, 2, 2, 3]
+    assert list(rows.l) == list(rows.r) == [int(label) - 2**60 for label in rows.index]

@@ -1,5 +1,6 @@
 """A worker's death must not mix two runs of an input that places its rows at random."""
 
+import gc
 import logging
 import os
 import signal
@@ -220,6 +221,18 @@ def test_a_persisted_frame_of_two_runs_is_refused(threads, pool, method):
         refused(derived)
 
 
+@pytest.mark.filterwarnings("ignore::keelring.dask.FallbackWarning")
+@pytest.mark.parametrize("method", ["tasks", "p2p"])
+def test_a_repeatable_persisted_frame_is_taken_after_a_loss(threads, pool, method):
+    with threads.as_current():
+        source = numbers().assign(rest=lambda rows: rows.id % 101)
+        frame = persist(threads, source.shuffle("rest", shuffle_method=method))
+        lose(threads, distributed.futures_of(frame)[0])
+        for pool_file in pool.pool_file, "/missing/pool.toml":
+            with Exchange(pool_file, client=threads) as exchange:
+                assert ids(threads, exchange.shuffle(frame, "id")) == list(range(ROWS))
+
+
 @pytest.mark.parametrize("method", ["tasks", "p2p"])
 def test_a_stage_takes_no_result_that_another_job_holds(threads, pool, method):
     with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
@@ -237,6 +250,17 @@ def test_an_input_may_come_from_a_peer_to_peer_shuffle_of_an_array(threads, pool
         array = (numbers().to_dask_array(lengths=True) + 0).rechunk((300, 1), method="p2p") + 0
         frame = dd.from_dask_array(array, columns=["id"])
         assert ids(threads, exchange.shuffle(frame, "id")) == list(range(ROWS))
+
+
+def test_a_fallback_keeps_the_futures_of_its_input(threads):
+    with threads.as_current(), Exchange("/missing/pool.toml", client=threads) as exchange:
+        futures = threads.map(lambda at: pd.DataFrame({"id": [at]}), range(3), pure=False)
+        with pytest.warns(FallbackWarning):
+            shuffled = exchange.shuffle(dd.from_delayed(futures, meta={"id": "int64"}), "id")
+        del futures
+        gc.collect()
+        threads.submit(int, pure=False).result()  # The scheduler has heard of every release.
+        assert ids(threads, shuffled) == list(range(3))
 
 
 class CannotFuse(Exception):
@@ -288,11 +312,6 @@ def test_two_persisted_halves_of_a_random_frame_are_refused_if_one_has_lost_a_pa
             exchange.merge(*halves, on="id")
 
 
-class MixedRows(Exception):
-    """The symptom of a known issue. Any other error fails its test."""
-
-
-@pytest.mark.xfail(raises=MixedRows, strict=True, reason="a known issue; see the README")
 @pytest.mark.parametrize("cover", ["two frames", "third run"])
 def test_a_mix_is_refused_after_the_loss_has_left_the_log(threads, pool, cover):
     # A second run all but never puts the same 2,000 ids in the first half.
@@ -307,13 +326,8 @@ def test_a_mix_is_refused_after_the_loss_has_left_the_log(threads, pool, cover):
         if cover == "third run":
             source.compute(scheduler=threads)
         threads.cluster.scheduler._broker.truncate()
-        try:
-            shuffled = exchange.shuffle(dd.concat(list(frames)), "id")
-        except RuntimeError as error:
-            assert "persist it anew" in str(error)
-            return
-        if ids(threads, shuffled) != list(range(ROWS)):
-            raise MixedRows
+        with pytest.raises(RuntimeError, match="persist it anew"):
+            exchange.shuffle(dd.concat(list(frames)), "id")
 
 
 @pytest.mark.filterwarnings("ignore::keelring.dask.FallbackWarning")
@@ -339,6 +353,20 @@ def test_a_change_in_place_on_one_side_of_a_join_does_not_reach_the_other(cluste
     assert sorted(joined.id) == list(range(PARTITIONS))
     assert {*joined.value_x, *joined.value_y} == {2}
     assert [*joined.tags_x, *joined.tags_y] == [[1]] * 2 * PARTITIONS
+
+
+def test_a_change_in_place_does_not_reach_the_other_side_through_a_container(threads, pool):
+    def add(tables, amount):
+        rows = tables["all"][0]
+        rows["value"] += amount
+        return rows
+
+    source = dask.delayed(lambda: {"all": (pd.DataFrame({"id": [0], "value": 0}),)})()
+    meta = {"id": "int64", "value": "int64"}
+    sides = [dd.from_delayed([dask.delayed(add)(source, at)], meta=meta) for at in (1, 2)]
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        joined = exchange.merge(*sides, on="id").compute(scheduler=threads)
+    assert joined.to_numpy().tolist() == [[0, 1, 2]]
 
 
 def test_a_sorted_frame_can_be_joined_with_a_repartition_of_itself(cluster, pool):

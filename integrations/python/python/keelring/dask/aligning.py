@@ -60,6 +60,9 @@ class Pair:
             ours, theirs = _united(ours, theirs, self.are_blended)
         if self.are_blended or not are_levels:
             ours, theirs = self._plain(0, ours, theirs), self._plain(1, theirs, ours)
+        elif _may_round(ours, theirs):
+            ours, theirs = self._plain(0, ours, theirs), self._plain(1, theirs, ours)
+            ours, theirs = _signed(ours, theirs), _signed(theirs, ours)
         # pandas keeps the order of equal categories only if they have one dtype too.
         are_ordered = getattr(ours.dtype, "ordered", False) and ours.dtype == theirs.dtype
         if are_ordered and _bare(ours.dtype) != _bare(theirs.dtype):
@@ -130,6 +133,14 @@ def _bare(dtype: Any) -> Any:
 def _nullable(values: Any) -> Any:
     is_nullable = isinstance(values.dtype, pd.api.extensions.ExtensionDtype)
     return values.convert_dtypes() if values.dtype.kind in "iu" and not is_nullable else values
+
+
+def _may_round(*indexes: Any) -> bool:
+    """pandas compares two indexes as floats if categories of integers have a missing label."""
+    integers = [it for it in indexes if _bare(it.dtype).kind in "iu"]
+    if not any(_is_category(it.dtype) and it.hasnans for it in integers):
+        return False
+    return any((it.dropna().astype("float64").abs() >= 2**53).any() for it in integers)
 
 
 def _united(ours: Any, theirs: Any, are_blended: bool) -> tuple[Any, Any]:

@@ -28,7 +28,7 @@ import pandas as pd
 from dask.dataframe.utils import make_meta
 
 import keelring
-from keelring.dask import aligning, fallback, joining, partitioning, persisted, reruns, tasks
+from keelring.dask import aligning, fallback, joining, partitioning, reruns, tasks
 
 Columns = Hashable | list[Hashable]
 
@@ -226,7 +226,7 @@ class Exchange:
         )
         losses = reruns.count(self._dask) if reruns.share_work(map_tasks) else None
         if losses is not None:
-            persisted.check(self._dask, map_tasks)
+            reruns.check_persisted(self._dask, map_tasks)
         # Even a spoilt stage runs to its end. Dask then has no result left that it could reuse.
         outputs = self._collect(map_tasks)
         if losses is not None and losses != reruns.count(self._dask):

@@ -7,6 +7,7 @@ parts some keys that pandas matches, such as equal times in different units.
 import functools
 import pickle
 import uuid
+import weakref
 from collections.abc import Callable, Hashable, Sequence
 from typing import Any
 
@@ -37,6 +38,8 @@ def shuffle(
     packed = reruns.in_one_graph(steps, schema)
     graph, outputs = packed[0].dask, [task.key for task in packed]
     blocks = dd.from_graph(graph, schema, (None,) * (len(packed) + 1), outputs, "keelring-pack")
+    # The graph has only the keys of some futures, and Dask drops data whose futures are gone.
+    weakref.finalize(blocks.expr, id, sides)
     placed = blocks.set_index("target", divisions=[*range(npartitions + 1)], shuffle_method=method)
     unpack = functools.partial(_unpack, metas, combine)
     return placed.map_partitions(unpack, meta=meta, clear_divisions=True, enforce_metadata=False)

@@ -78,6 +78,10 @@ def _needed(graph: dict[Any, Any], keys: list[Any]) -> set[Any]:
 
 def _copied(value: Any) -> Any:
     """pandas' own copy would share the objects in the cells, such as lists."""
+    if type(value) in (tuple, list):
+        return type(value)(map(_copied, value))
+    if type(value) is dict:
+        return {key: _copied(each) for key, each in value.items()}
     if not isinstance(value, pd.DataFrame | pd.Series):
         return value
     value = value.copy()

@@ -12,6 +12,7 @@ import contextlib
 import functools
 import hashlib
 import pickle
+import uuid
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -21,7 +22,7 @@ import pandas as pd
 from dask._task_spec import convert_legacy_graph
 from dask.core import get_dependencies
 from dask.delayed import Delayed
-from dask.task_spec import DataNode
+from dask.task_spec import DataNode, Task, TaskRef
 from distributed.utils import sync
 
 from keelring.dask import isolating, persisted
@@ -29,6 +30,10 @@ from keelring.dask import isolating, persisted
 _MAY_BE_MIXED = (
     "a worker was lost while the pool could not take the rows, so rows may be missing; "
     "call `shuffle` or `merge` again"
+)
+_MIXED = (
+    "some partitions of a persisted input were computed again and others were not, as after the "
+    "loss of a worker, so rows may be missing; drop the persisted data frame and persist it anew"
 )
 
 
@@ -94,8 +99,24 @@ def guarded(combine: Callable[..., Any], frames: list[Any], client: Any) -> Call
     steps = [(frame, functools.partial(_stand_in, side)) for side, frame in enumerate(frames)]
     if not share_work(map_tasks := in_one_graph(steps)):
         return combine
-    persisted.check(client, map_tasks)
+    check_persisted(client, map_tasks)
     return functools.partial(_unless_lost, losses, combine)
+
+
+def check_persisted(client: Any, map_tasks: list[Any]) -> None:
+    """Raises if these tasks' persisted data may be a mix of two runs, and a new run differs."""
+    if not (suspects := persisted.suspects(client, map_tasks)):
+        return
+    for _ in range(4):
+        losses, (graph, new) = count(client), isolating.renamed(*suspects)
+        name, keys = f"keelring-digest-{uuid.uuid4().hex}", [*suspects[1], *new]
+        tasks = [Task((name, at), _digest, TaskRef(key)) for at, key in enumerate(keys)]
+        digests = client.get(graph | {it.key: it for it in tasks}, [it.key for it in tasks])
+        if losses == count(client):  # Otherwise the new run may be a mix too.
+            if digests[: len(new)] == digests[len(new) :]:
+                return
+            break
+    raise RuntimeError(_MIXED)
 
 
 def check_repeated(side: int, rows: Any) -> None:
