@@ -177,7 +177,12 @@ fn wait_for_witnesses(client: &ClientView, healed_at: Time) -> Duration {
     let has_been_slow = |it: &&Rc<ClientView>| {
         it.process.slow_link.until().max(it.env().node.slow.until()) > Time::ZERO
     };
-    let is_due = troubled.len() >= others.len().clamp(1, 2) || troubled.iter().any(has_been_slow);
+    // A server that has left the pool answers, but is no witness.
+    let has_left = |it: &&Rc<ClientView>| {
+        it.env().is_removed.get() && !troubled.iter().any(|other| Rc::ptr_eq(it, other))
+    };
+    let witnesses = others.len() - others.iter().filter(has_left).count();
+    let is_due = troubled.len() >= witnesses.clamp(1, 2) || troubled.iter().any(has_been_slow);
     let distance = troubled.iter().map(|it| it.process.delay()).max().unwrap_or_default();
     if is_due { 2 * SILENCE_MAX + 6 * distance } else { Duration::ZERO }
 }
