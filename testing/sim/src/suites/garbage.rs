@@ -143,6 +143,9 @@ fn corrupt(world: &Rc<World>, scribble: &[u8; SCRIBBLE_LEN], guarded: bool) {
     let word = |first: u64, end: u64| first as usize + 8 * place % (end - first) as usize;
     let among_infos = word(layout.client_info(0), layout.slot(0));
     let serials = layout.write_serials(0)..layout.write_serials(layout.geometry.seats as u16);
+    if guarded && part % 4 == 3 && serials.contains(&(among_infos as u64)) {
+        world.checker(|checker| checker.expect_damaged_serials());
+    }
 
     let mut memory = world.node.memory.borrow_mut();
     let field = |at: usize| u32::from_le_bytes(*memory[at..].first_chunk().expect("in range"));
@@ -154,8 +157,6 @@ fn corrupt(world: &Rc<World>, scribble: &[u8; SCRIBBLE_LEN], guarded: bool) {
         0 => xor(word(layout.body(0), layout.body(layout.slots()))),
         1 => xor(word(layout.segment(0), layout.segment(layout.segments))),
         2 => xor(record + place % 56),
-        // A write serial has no checksum. A damaged one looks like a WRITE that a restore has undone.
-        3 if guarded && serials.contains(&(among_infos as u64)) => {}
         3 => xor(among_infos),
         4 => xor(word(FORMAT_WORD + 8, layout.head(layout.geometry.lanes))),
         5 => xor(layout.lease_word(seat) as usize),

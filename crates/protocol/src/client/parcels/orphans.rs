@@ -27,6 +27,9 @@ use crate::{Connection, Fault, SERVERS_MAX};
 /// How often a searcher looks whether a client has left.
 const PERIOD: Duration = Duration::from_secs(1);
 
+/// About how many clients with lower seats look, in each period, whether they should search.
+const PICKED: usize = 16;
+
 /// Each seat's last client, and whether that seat may still commit a move or have one unfinished.
 #[derive(Default, PartialEq, Eq)]
 struct Seats(Vec<(HolderWord, bool)>);
@@ -61,9 +64,11 @@ pub(crate) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<In
     let (mut seats, mut seen, mut suspects) = (Seats::default(), BTreeMap::new(), Vec::new());
     let (mut rest, mut known, mut copy_read) = (PERIOD, Settings::default(), None);
     let (mut parents, mut is_unfinished) = (Vec::<Parent>::new(), false);
+    let mut is_searching = false;
     loop {
         conn.runtime.sleep_until(conn.runtime.next_tick(conn.now() + rest, PERIOD)).await;
-        if conn.groups_used() == 0 || !is_searcher(conn, role).await? {
+        is_searching = conn.groups_used() > 0 && is_searcher(conn, role, is_searching).await?;
+        if !is_searching {
             continue;
         }
         let began = conn.now();
@@ -124,13 +129,16 @@ pub(crate) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<In
     }
 }
 
-/// Whether we search now. Of the clients, only the few whose failure detectors watch the last seat must
-/// read the seats to know that.
-async fn is_searcher(conn: &Connection, role: Role<'_>) -> Result<bool, Fault> {
+/// Whether we search now. Only a few clients read the seats to know that: those whose failure detectors
+/// watch the last seat, those that `were` searching, and some others that are picked at random.
+async fn is_searcher(conn: &Connection, role: Role<'_>, were: bool) -> Result<bool, Fault> {
     let (Role::Client(_), Some(own)) = (role, conn.own_seat.get()) else {
         return Ok(matches!(role, Role::Warden(_)));
     };
-    if u32::from(own) + 1 + conn.watched_seats.get() < conn.layout.geometry.seats {
+    let is_high = u32::from(own) + 1 + conn.watched_seats.get() >= conn.layout.geometry.seats;
+    let is_picked =
+        || !conn.link.allowance.get().is_narrow() && conn.pick(conn.clients.get().max(1)) < PICKED;
+    if !is_high && !were && !is_picked() {
         return Ok(false);
     }
     let (layout, count) = (&conn.layout, conn.layout.geometry.seats - u32::from(own));

@@ -21,6 +21,10 @@ use crate::{Connection, Instant};
 /// that, but the session of a more distant client may not have.
 const STALL: Duration = Duration::from_millis(500);
 
+/// The quickest scan rises by this share of the time that passes. So a server that stays slow is at last
+/// taken to be slow, and no longer to stall.
+const FORGETTING: u32 = 100;
+
 /// What the reply to one scan says about the server.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Scan {
@@ -175,7 +179,10 @@ impl ServiceHistory {
         if round_trip > TICK || is_node_behind {
             self.disturbed_at = now;
         }
-        let quickest = self.quickest.insert(self.quickest.unwrap_or(round_trip).min(round_trip));
+        let forgotten =
+            if is_node_behind { Duration::ZERO } else { (now - self.scanned_at) / FORGETTING };
+        let remembered = self.quickest.map_or(round_trip, |quickest| quickest + forgotten);
+        let quickest = self.quickest.insert(remembered.min(round_trip));
         // A detector that has begun among stalls knows no quick scan, but the node tells it of those.
         let has_stalled =
             round_trip > STALL + if is_node_behind { Duration::ZERO } else { *quickest };

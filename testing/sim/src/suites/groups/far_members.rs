@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::layout::GroupState;
 
@@ -18,6 +19,9 @@ use crate::world::injection::{Injection, Kind};
 
 /// The seeds of these scripts.
 pub(super) const SEEDS: Range<u64> = super::FORGOTTEN.end..super::FORGOTTEN.end + 16;
+
+/// The seeds of the scripts that came later.
+pub(super) const FURTHER: Range<u64> = super::pauses::SEEDS.end..super::pauses::SEEDS.end + 12;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = (seed - SEEDS.start) as usize;
@@ -36,7 +40,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         }
         6 => outlast_pauses(pool, ms(500), [950, 2_000]).await,
         13 => outlast_pauses(pool, ms(200), [900, 20]).await,
-        7..11 => search_from_afar(pool, case % 2).await,
+        7..11 => search_from_afar(pool, Some(case % 2)).await,
         11 => renew_many(pool, 16_000, ms(500), None).await,
         12 => renew_many(pool, 700, ms(0), Some(125)).await,
         14 => outlast_pauses(pool, ms(50), [980, 5]).await,
@@ -109,11 +113,16 @@ async fn outlast_pauses(pool: &[Rc<World>], round_trip: Duration, [pause, gap]: 
 }
 
 /// A sealer dies half-way. There is no warden, and one of the two other clients is far away. Either of them
-/// may have the highest seat, and so be the searcher.
-async fn search_from_afar(pool: &[Rc<World>], far: usize) {
+/// may have the highest seat, and so be the searcher. If neither is `far`, a crowd is, and one client is near.
+async fn search_from_afar(pool: &[Rc<World>], far: Option<usize>) {
     let world = &pool[0];
     let others = [Runner::start(pool, ms(0)).await, Runner::start(pool, ms(0)).await];
-    slow_link(&others[far].client().process, ms(400), HOUR);
+    slow_link(&others[far.unwrap_or(0)].client().process, ms(400), HOUR);
+    if far.is_none() {
+        join_all((0..40).map(|_| Runner::start(pool, ms(400)))).await;
+        others[1].join("earlier job", HOUR).await;
+        world.sleep(ms(20_000)).await;
+    }
     let victim = Runner::start(pool, ms(0)).await;
     let (member, pages) = (victim.join("job", HOUR).await, victim.grab(0, 3_000).await);
     let crash = Injection { kind: Kind::Crash, span: ms(0) };
@@ -122,7 +131,8 @@ async fn search_from_afar(pool: &[Rc<World>], far: usize) {
     process.spawn(async move { _ = victim.seal_pages(&member, &pages).await });
     world.sleep(LEASE).await;
     assert!(sealed_pages(world) > 0, "the sealer has died too soon");
-    world.sleep(RECLAIM).await;
+    // In a crowd, the dead sealer's own seat may have only distant watchers.
+    world.sleep(if far.is_some() { RECLAIM } else { 4 * RECLAIM }).await;
     if sealed_pages(world) > 0 {
         world.fail("late_reclaim", "a distant searcher leaves a dead sealer's parts".into());
     }
@@ -142,8 +152,75 @@ async fn renew_many(pool: &[Rc<World>], count: usize, round_trip: Duration, rate
         world.sleep(ms(2_000)).await;
     }
     world.sleep(ms(40_000)).await;
+    expect_live(world, count);
+}
+
+fn expect_live(world: &World, count: usize) {
     let live = snapshot(world).groups.iter().filter(|at| at.state == GroupState::Live).count();
     if live < count {
         world.fail("parcel_gone", format!("only {live} of a running member's {count} groups live"));
     }
+}
+
+pub(super) fn run_further(seed: u64, traced: bool) -> Outcome {
+    let case = seed - FURTHER.start;
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 4_096, 16, 1, 128) };
+    (scenario.geometry.parcel_slots, scenario.drift) = (if case < 2 { 1 << 14 } else { 512 }, true);
+    World::run_pool(vec![scenario], traced, async move |pool| match case {
+        0..2 => {
+            renew_many_through(pool, [Kind::ServerPause, Kind::ServerRestart][case as usize]).await
+        }
+        2 => outlast_resets_among_brief_watchers(pool).await,
+        3 => die_on_a_slow_server(pool).await,
+        _ => search_from_afar(pool, None).await,
+    })
+}
+
+/// One brief outage must not make a distant member's wide link pass for a narrow one.
+async fn renew_many_through(pool: &[Rc<World>], outage: Kind) {
+    let (world, runner, mut members) = (&pool[0], Runner::start(pool, ms(0)).await, Vec::new());
+    start_wardens(pool);
+    for number in 0..4_000 {
+        members.push(runner.join(&format!("job {number}"), LEASE).await);
+    }
+    slow_link(&runner.client().process, ms(500), HOUR);
+    for _ in 0..3 {
+        world.sleep(ms(15_000) + world.rng.up_to(ms(1_000))).await;
+        runner.suffer(0, outage, ms(350));
+    }
+    world.sleep(ms(20_000)).await;
+    expect_live(world, members.len());
+    drop(members);
+    expect_all_back(pool, 3 * LEASE + RECLAIM).await;
+}
+
+/// The node runs throughout, but keeps dropping every connection. Each watcher is new since the last time.
+async fn outlast_resets_among_brief_watchers(pool: &[Rc<World>]) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    let member = runner.join("job", LEASE).await;
+    let parcel = runner.seal(&member, 0, 1).await;
+    slow_link(&runner.client().process, ms(500), ms(80_000));
+    world.sleep(ms(10_000)).await;
+    while world.now() < ms(70_000) {
+        runner.suffer(0, Kind::Reset, ms(0));
+        let watcher = Runner::start(pool, ms(0)).await;
+        world.sleep(ms(1_400)).await;
+        watcher.client().close();
+        world.sleep(ms(100)).await;
+    }
+    world.sleep(ms(20_000)).await;
+    runner.expect(&member, vec![parcel]).await;
+}
+
+/// The server becomes 0.7 s slow for everybody, and stays so. A member that dies then must be reclaimed.
+async fn die_on_a_slow_server(pool: &[Rc<World>]) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    start_wardens(pool);
+    let member = runner.join("job", LEASE).await;
+    runner.seal(&member, 0, 1).await;
+    world.sleep(ms(2_000)).await;
+    world.node.slow.begin(world.now(), ms(700), HOUR);
+    world.sleep(ms(10_000)).await;
+    runner.suffer(0, Kind::Crash, ms(0));
+    expect_all_back(pool, ms(120_000)).await;
 }
