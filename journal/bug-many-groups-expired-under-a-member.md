@@ -7,12 +7,13 @@
 **The cause.** The member read all its entries, and then changed them all, in lists of 4,096 that went one after another. Watchers aged each word between its READ and its CAS, so the CAS lost.
 On a narrow link, one list also took long enough to end the session, and a round of renewals took longer than the keep time.
 
-**The fix.** On a wide link the lists go side by side. On a narrow one, the member reads and renews only as many entries at a time as the link carries in a moment.
-A member of 256 groups or more also times its rounds, and gives its groups a keep time of at least six rounds.
+**The fix.** The lists go side by side. A member of 256 groups or more times its renewals. If they are slow twice in a row, it renews only as many entries at a time as the link carries in 0.6 s. It also gives its groups a keep time of at least six rounds.
+
+Our first version sized those turns by the session's general estimate of the link, which one late reply can shrink. A second independent tester then lost most of 4,000 groups by one pause of 0.35 s, which the old code had survived.
 
 The change shifted seed 60 of `leases` into an older fault. The window for READs grew to its maximum on a link of 10 Mbit/s, because a probe that had waited behind a commit was taken for the link's distance. The guard against that now holds on every link, and not only on narrow ones.
 
-**The tests.** `renew_many`, in [`far_members.rs`](../testing/sim/src/suites/groups/far_members.rs), with the planted bugs `renewals-go-list-by-list`, `long-renewals-on-a-narrow-link` and `groups-expire-between-rounds`.
+**The tests.** `renew_many` and `renew_many_through`, in [`far_members.rs`](../testing/sim/src/suites/groups/far_members.rs), with the planted bugs `renewals-go-list-by-list`, `long-renewals-on-a-narrow-link`, `one-slow-turn-narrows-the-link` and `groups-expire-between-rounds`.
 
-**The cost.** Such groups keep the longer time for good. It is about 30 s for 700 groups on 125 kbit/s.
+**The cost.** Such groups keep the longer time for good. It is about 30 s for 700 groups on 125 kbit/s, and 6 s or more for a member that is 0.5 s away.
 A link that narrows so suddenly that one round outlasts the keep time has cut the member off for that time, and groups are then lost as the documents say.

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use keelring_protocol::base::timing::LEASE;
-use keelring_protocol::layout::GroupState;
+use keelring_protocol::layout::{GroupState, SeatState};
 
 use super::{HOUR, RECLAIM, Runner, expect_all_back, sealed_pages, snapshot, start_wardens};
 use crate::Outcome;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::run::faults::{crash_loop, slow_link};
+use crate::run::lifecycle;
+use crate::suites::leases::count_seats;
 use crate::world::World;
 use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
@@ -131,8 +133,12 @@ async fn search_from_afar(pool: &[Rc<World>], far: Option<usize>) {
     process.spawn(async move { _ = victim.seal_pages(&member, &pages).await });
     world.sleep(LEASE).await;
     assert!(sealed_pages(world) > 0, "the sealer has died too soon");
-    // In a crowd, the dead sealer's own seat may have only distant watchers.
-    world.sleep(if far.is_some() { RECLAIM } else { 4 * RECLAIM }).await;
+    if far.is_none() {
+        // In a crowd, the dead sealer's own seat may have only distant watchers.
+        let is_reclaimed = || count_seats(world, SeatState::Quarantined) > 0;
+        lifecycle::expect(world, "the sealer is reclaimed", ms(60_000), is_reclaimed).await;
+    }
+    world.sleep(RECLAIM).await;
     if sealed_pages(world) > 0 {
         world.fail("late_reclaim", "a distant searcher leaves a dead sealer's parts".into());
     }
