@@ -329,6 +329,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [An entry that was a little behind ended early](bug-entry-a-little-behind.md)
 - [An evicted client was told to try again](bug-evicted-client-joins.md)
 - [An idle client kept the last page](bug-idle-client-keeps-the-last-page.md)
+- [A watcher that was paused or distant stopped watching](bug-slow-scans-passed-for-a-busy-link.md)
 - [Below 1 Mbit/s, a client's own work cost its lease](bug-very-narrow-links.md)
 - [Brief watchers did not reclaim a distant client](bug-brief-watchers-and-a-distant-holder.md)
 - [Callers starved that asked seldom, or from far away](bug-seldom-and-distant-callers-starve.md)
@@ -449,6 +450,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [review-of-the-operators-fixes.md](runs/review-of-the-operators-fixes.md) | A test of eight fixes to the operator's tools, at e1170141 |
 | [test-of-the-fixes-to-groups.md](runs/test-of-the-fixes-to-groups.md) | A test of the fixes to groups |
 | [seeds-after-the-testers.md](runs/seeds-after-the-testers.md) | Fresh seeds of the simulator, and the cause of each failure |
+| [seeds-of-ea04bdd.md](runs/seeds-of-ea04bdd.md) | 257,448 fresh seeds at ea04bdd8, and the cause of each failure |
 | [last-test-of-the-fixes.md](runs/last-test-of-the-fixes.md) | A last test of the fixes |
 | [test-of-the-fixes-to-connectors.md](runs/test-of-the-fixes-to-connectors.md) | A test of the fixes to the connectors |
 | [later-test-of-the-dask-fixes.md](runs/later-test-of-the-dask-fixes.md) | A later test of the fixes to the Dask adapter |

@@ -75,6 +75,11 @@ impl Allowance {
         (GROWTH_MAX * self.tried).max(ALLOWANCE_MIN) / PAGE_LEN
     }
 
+    /// For how long so many bytes can keep the link busy. The least allowance overstates the narrowest links.
+    pub fn longest_for(self, bytes: usize) -> Duration {
+        2 * ALLOWANCE_TIME.mul_f64(bytes as f64 / self.bytes as f64)
+    }
+
     /// The most pages that each of so many seats may move in one transaction.
     pub fn pages_each(self, seats: usize) -> usize {
         match self.bytes {

@@ -26,6 +26,7 @@ mod recoveries;
 mod removals;
 mod restores;
 mod shortages;
+mod slow_scans;
 mod stores;
 mod storms;
 mod turns;
@@ -157,7 +158,7 @@ impl Suite {
             Suite::Garbage => garbage::CRAMPED_REPAIRS.end,
             Suite::Delays => 2_000,
             Suite::Distances => 1_000,
-            Suite::Leases => leases::DEAD_GIVERS.end,
+            Suite::Leases => leases::SLOW_SCANS.end,
             Suite::Parcels => 2_000,
             Suite::Groups => groups::USUAL,
             Suite::Handovers => parcels::HANDOVERS.count(),

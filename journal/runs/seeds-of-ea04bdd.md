@@ -1,0 +1,47 @@
+# Fresh seeds at commit ea04bdd8
+
+The simulator ran 257,448 fresh seeds, in six ranges that begin at 100000000, 100100000 and so on. Twelve failed.
+None lost data or gave a page to two holders. Each was traced on that commit, with `keelring-lab sim --suite SUITE --trace SEED`.
+
+## The failures
+
+| Seed | How it showed | Cause | State |
+|---|---|---|---|
+| `garbage` 100100440, 100100568, 100200316, 100401020 and 100401908 | A client poisoned a server that had not been restored. | In each run, the suite had just overwritten a write serial. That word has no checksum, so the damage looks like a WRITE that a restore has undone. | The suite's checked runs now spare those words. Such damage still gets a server refused. |
+| `parcels` 100503540 | A dead client's pages were late. | [The only watcher rested for 7 s after two pauses](../bug-slow-scans-passed-for-a-busy-link.md). | Fixed |
+| `leases` 100500078 | A dead client's pages were not back within the script's limit. | [A distant warden rested until its session ended](../bug-slow-scans-passed-for-a-busy-link.md), three times. Its returns slowed the other warden's count down. | Fixed |
+| `parcels` 100101475, 100102995 and 100301405 | A returned page was not back a second after an outage. | The client had resumed its seat, and [waited for a witness](../bug-slow-witness-delays-a-return.md) whose round trip was 0.55 s or more. | A known issue at that commit. A client now gives pages back during that wait. |
+| `parcels` 100003471 | A grab got `Busy` after 300 ms, although a near server had two batches. | [The grab woke nobody during a far server's refill](../bug-grab-waited-for-the-far-server.md#a-grab-that-began-during-the-far-servers-refill). | A known issue at that commit, and since fixed |
+| `parcels` 100402268 | A group ended late. | A member renewed a marked entry on a server that had no warden. That server paused 3 ms later, and the member died [before it had dated the mark](../bug-late-behind-an-unwatched-mark.md#what-is-still-open). A warden that came late passed a whole keep time on. | A known issue |
+
+No checker was changed for these.
+
+## The seeds
+
+| Suite | Seeds | Failures |
+|---|---|---|
+| `additions` | 3,000 | 0 |
+| `crowds` | 48 | 0 |
+| `delays` | 24,000 | 0 |
+| `distances` | 12,000 | 0 |
+| `foundings` | 1,200 | 0 |
+| `garbage` | 12,000 | 5 |
+| `grabs` | 1,800 | 0 |
+| `groups` | 1,800 | 0 |
+| `hazards` | 6,000 | 0 |
+| `hiccups` | 600 | 0 |
+| `last-pages` | 1,800 | 0 |
+| `leases` | 1,800 | 1 |
+| `links` | 300 | 0 |
+| `operations` | 6,000 | 0 |
+| `operators` | 1,200 | 0 |
+| `parcels` | 24,000 | 6 |
+| `pools` | 9,000 | 0 |
+| `preemptions` | 24,000 | 0 |
+| `reboots` | 1,200 | 0 |
+| `removals` | 1,200 | 0 |
+| `restores` | 1,200 | 0 |
+| `stores` | 1,200 | 0 |
+| `storms` | 120,000 | 0 |
+| `transfers` | 1,800 | 0 |
+| `turns` | 300 | 0 |
