@@ -231,21 +231,29 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 
 - [`audit --repair` could wait for ever in silence](bug-repair-waits-for-ever.md)
 - [`evict` said that the pages were back although a server did not answer](bug-evict-beside-a-silent-server.md)
+- [`group end` also ended the job's next group](bug-group-end-struck-the-next-run.md)
+- [`limit` believed a node that had missed a change](bug-limit-believed-a-stale-node.md)
+- [Two commands that were killed could not be run again](bug-killed-commands-needed-a-warden.md)
+- [Running programs took another pool's key](bug-key-of-a-namesake-pool.md)
+- [Two commands destroyed a server that they knew by another address](bug-member-under-another-address.md)
+- [A power cut undid a change of the pool file](bug-pool-file-lost-in-a-power-cut.md)
 - [`keelring up` wrote its key into another user's file](bug-planted-pool-file.md)
 - [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)
 - [A broken session left a group's count too low](bug-broken-session-miscounts-a-group.md)
 - [A C++ page that was destroyed during a submitted transfer was never returned](bug-cpp-page-destroyed-in-a-transfer.md)
+- [A change in place on one side of a Dask join reached the other side](bug-dask-change-in-place.md)
 - [A change that only one server had stored was confirmed](bug-one-copy-was-confirmed.md)
 - [A client kept a page for a store that it had refused](bug-refused-store-kept-a-page.md)
 - [A client's first scan cost its lease](bug-first-scan-cost-a-lease.md)
-- [A close leaves an earlier run's group to the next join](bug-close-left-an-earlier-run.md)
 - [A close missed a new entry](bug-close-misses-a-new-entry.md)
+- [A close succeeded, but left an earlier run's group to the next join](bug-close-left-an-earlier-run.md)
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
 - [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
 - [A crowd read the whole ring as it ran dry](bug-crowd-read-the-whole-ring.md)
 - [A damaged parcel was called gone](bug-damaged-open-parcel-was-gone.md)
 - [A Dask join saw two runs of a source that both sides share](bug-dask-join-ran-a-shared-source-twice.md)
 - [A Dask outer join with a column of categories raised](bug-dask-unknown-categories.md)
+- [A Dask shuffle lost and repeated rows beside another job on the same random input](bug-dask-took-another-jobs-results.md)
 - [A distant creator lost claim after claim](bug-distant-creator-loses.md)
 - [A distant removal lost its own sessions](bug-removal-lost-its-sessions.md)
 - [A distant warden gave a large ledger back late](bug-distant-warden-reclaims-late.md)
@@ -267,7 +275,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A killed removal struck after the drain had been called off](bug-undrain-beside-a-hidden-removal.md)
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
 - [A late WRITE of a name hid a group](bug-late-name-hid-a-group.md)
-- [A limit that failed can beat a later one](bug-failed-limit-beats-a-later-one.md)
+- [A limit that failed could beat a later one](bug-failed-limit-beats-a-later-one.md)
 - [A list ended a live group](bug-list-ends-a-live-group.md)
 - [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
 - [A long queue at the node cost its last clients their leases](bug-slow-admission-evicts.md)
@@ -285,6 +293,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A node with stuck threads evicted idle clients](bug-stuck-listener-evicts-clients.md)
 - [A paced read ignored its first pieces until its last was answered](bug-paced-pieces-left-unpolled.md)
 - [A paused client looked like a caller that asks seldom](bug-pause-looked-like-a-seldom-caller.md)
+- [A persisted Dask input lost and repeated rows after a worker's death](bug-dask-persisted-input-of-two-runs.md)
 - [A quoted key, terminal escapes, and a lock that anybody could hold](bug-three-small-leaks.md)
 - [A reboot split a job into two groups](bug-reboot-splits-a-job.md)
 - [A recount missed two moves that cancel out](bug-recount-missed-two-moves.md)
@@ -340,7 +349,9 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Connections from port 0 took a node down](bug-connections-from-port-zero.md)
 - [Copies of a client's first message kept a node busy](bug-replayed-hello-stalls-a-node.md)
 - [Crashes of busy clients used up the ledger space](bug-crashes-fill-the-ledger-space.md)
+- [Dask calls in several threads turned objects into text](bug-dask-threads-turned-objects-into-text.md)
 - [Dask joins of unlike categories raised errors that pandas does not](bug-dask-join-of-unlike-categories.md)
+- [Dask joins of unlike categories raised the errors of pandas, and some rounded ids](bug-dask-categories-that-pandas-cannot-join.md)
 - [Dask joins of unlike keys changed labels, and confused large ids](bug-dask-join-changed-its-keys.md)
 - [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
 - [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
@@ -384,6 +395,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [The latest Dask fixes broke three kinds of join](bug-dask-fixes-broke-three-joins.md)
 - [The list of surviving parcels named lost parcels](bug-surviving-list-named-lost-parcels.md)
 - [The pages of a dead sealer or freer stayed until the group ended](bug-dead-sealers-and-freers.md)
+- [The second of two killed formats lent at once](bug-second-killed-format-lent-untold.md)
 - [The simulator took a client's word that it had poisoned a server](bug-poisoning-was-not-checked.md)
 - [The wait list counted a waiter that never was](bug-waiter-that-never-was.md)
 - [Three kinds of Dask join broke with the fix of a join's index](bug-dask-key-level-and-its-namesake-column.md)

@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
+use keelring::admin::{Observer, SeatSnapshot};
 use keelring::{Busy, Client, Error, Options, Page, Pool};
-use keelring_harness::{Process, free_address};
+use keelring_harness::{Process, Relay, free_address};
 use keelring_lab::Cluster;
 use keelring_protocol::layout::{CaughtUpWord, FORMAT_WORD, Layout, SETTINGS_WORD, SettingsWord};
 
@@ -221,6 +222,28 @@ fn a_change_that_only_one_server_has_stored_is_not_confirmed() {
     succeeds(&file, "limit 56");
 }
 
+/// While one node of two is down, the default limit is unset, and a scheduler sets and unsets a limit
+/// for each of 300 jobs, which may be refused. When the node is back, the default stays unset.
+#[test]
+fn an_unset_on_one_server_is_not_confirmed_and_yet_outlasts_the_outage() {
+    let mut cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    let _warden = start(command(&file, "warden"));
+    succeeds(&file, "limit 10");
+    cluster.kill(1);
+    fails(&file, "limit --unset", NOT_SAVED);
+    for job in 0..300 {
+        for change in ["1GiB", "--unset"] {
+            command(&file, &format!("limit {change} --client job-{job}")).output().unwrap();
+        }
+    }
+    std::thread::sleep(Duration::from_secs(1));
+    cluster.restart(1).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    connect(&file, "greedy").grab_exact(100, Duration::from_secs(2), &mut Vec::new()).unwrap();
+    assert!(json(&file, "limit")["default"].is_null());
+}
+
 #[test]
 fn evict_does_not_say_that_the_pages_of_a_silent_server_are_back() {
     let mut cluster = cluster(&spec(3));
@@ -253,6 +276,138 @@ fn an_operator_ends_one_group_under_its_member_and_its_pages_come_back() {
     let status = json(&file, "status");
     let sealed = |server: usize| status["servers"][server]["sealed"].as_u64().unwrap();
     assert_eq!(sealed(0) + sealed(1), 768);
+}
+
+/// The job begins its next run as soon as the near servers have ended its group.
+#[test]
+fn ending_a_group_from_afar_spares_the_next_run() {
+    let cluster = cluster(&spec(3));
+    let (file, week) = (cluster.pool_file(), Duration::from_secs(7 * 86_400));
+    let (mut pool, far_file) = (Pool::load(&file).unwrap(), copy_of(&file, "far"));
+    let relay = Relay::start(&pool.servers[2]);
+    relay.delay(Duration::from_millis(100));
+    pool.servers[2] = relay.address().into();
+    pool.save(&far_file).unwrap();
+    let client = connect(&file, "engine");
+    let first = client.join_group("job", week).unwrap();
+    let lost = first.put(b"", b"first").unwrap();
+    let (_second, kept) = std::thread::scope(|scope| {
+        scope.spawn(|| succeeds(&far_file, "group end job --yes"));
+        eventually(|| client.read_parcel(&lost, 0, &mut [0; 5]).err());
+        _ = first.close();
+        let second = eventually(|| client.join_group("job", week).ok());
+        let kept = second.put(b"", b"later").unwrap();
+        (second, kept)
+    });
+    let status = json(&file, "status");
+    assert_eq!(status["groups"][0]["ending"], false, "{status}");
+    client.read_parcel(&kept, 0, &mut [0; 5]).unwrap();
+}
+
+/// Runs a command from afar, and kills it when a seat of server 0 is as `is_due` wants it. Then runs
+/// it again, which must succeed although no warden runs.
+fn kill_and_repeat(cluster: &Cluster, line: &str, is_due: impl Fn(&SeatSnapshot) -> bool) {
+    let (mut pool, far_file) = (cluster.pool().clone(), copy_of(&cluster.pool_file(), "far"));
+    let relay = Relay::start(&pool.servers[0]);
+    relay.delay(Duration::from_millis(20));
+    pool.servers[0] = relay.address().into();
+    pool.save(&far_file).unwrap();
+    let spawn = |file: &Path| command(file, line).stdout(Stdio::null()).spawn().unwrap();
+    let (mut first, mut observer) =
+        (spawn(&far_file), Observer::connect(cluster.pool(), 0).unwrap());
+    let began = Instant::now();
+    while !observer.snapshot().unwrap().seats.iter().any(&is_due) && began.elapsed() < TIMEOUT {}
+    first.kill().unwrap();
+    assert!(first.wait().unwrap().code().is_none(), "the command has ended by itself");
+
+    let mut second = spawn(&cluster.pool_file());
+    while second.try_wait().unwrap().is_none() && began.elapsed() < 2 * TIMEOUT {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    second.kill().unwrap();
+    assert!(second.wait().unwrap().success());
+    assert_eq!(json(&cluster.pool_file(), "audit")["servers"][0]["free"], PAGES);
+}
+
+#[test]
+fn a_killed_repair_can_be_run_again_without_a_warden() {
+    let (cluster, layout) = (cluster(&spec(1)), Layout::new(spec(1).geometry(), 0));
+    let (slot, _) = layout.locate(0, 20);
+    tamper(cluster.pool(), 0, |batch| batch.write(layout.body(slot) + 16, &[0xff; 4]));
+    kill_and_repeat(&cluster, "audit --repair", |seat| seat.name == "repair");
+}
+
+#[test]
+fn a_killed_end_of_a_group_can_be_run_again_without_a_warden() {
+    let cluster = cluster(&spec(1));
+    let client = connect(&cluster.pool_file(), "engine");
+    let job = client.join_group("job", Duration::from_secs(600)).unwrap();
+    (0..100).for_each(|_| _ = job.put(b"", &[7; 5000]).unwrap());
+    drop(job);
+    client.close().unwrap();
+    kill_and_repeat(&cluster, "group end job --yes", |seat| seat.name != "engine" && seat.held > 0);
+}
+
+#[test]
+fn a_spare_node_in_an_edited_file_does_not_replace_a_running_server() {
+    let cluster = cluster(&spec(2));
+    let (file, edited) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "edited"));
+    let (_node, address) = spare_node(&cluster, "spare");
+    let mut pool = Pool::load(&file).unwrap();
+    pool.servers[1] = address;
+    pool.save(&edited).unwrap();
+    fails(&edited, "format --server 1", "server 1 is running at");
+    succeeds(&file, "audit");
+}
+
+/// The command's own check for two names of one node passes over a node that is paused.
+#[test]
+fn a_forced_addition_does_not_format_a_member_under_another_name() {
+    let cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    let pool = Pool::load(&file).unwrap();
+    let (host, port) = pool.servers[1].rsplit_once(':').unwrap();
+    let format =
+        keelring::admin::Format { geometry: spec(2).geometry(), shuffle: None, force: true };
+    let outcome = keelring::admin::add_server(&pool, &format!("{host}:0{port}"), &format);
+    succeeds(&file, "audit");
+    assert!(outcome.unwrap_err().to_string().contains("is server 1"));
+}
+
+#[test]
+fn a_node_that_has_missed_a_limit_neither_shows_nor_saves_the_old_one() {
+    let mut cluster = cluster(&spec(3));
+    let file = cluster.pool_file();
+    succeeds(&file, "limit 900");
+    cluster.kill(0);
+    succeeds(&file, "limit 100");
+    assert_eq!(json(&file, "limit")["default"], 100);
+    let before = fs::read_to_string(&file).unwrap();
+    cluster.kill(1);
+    cluster.kill(2);
+    cluster.restart(0).unwrap();
+    for line in ["limit", "limit --save"] {
+        fails(&file, line, "may have missed a change");
+    }
+    assert_eq!(fs::read_to_string(&file).unwrap(), before);
+    (1..3).for_each(|server| cluster.restart(server).unwrap());
+    assert_eq!(json(&file, "limit")["default"], 100);
+}
+
+#[test]
+fn a_restore_unsets_the_limits_of_an_older_file_but_no_later_one() {
+    let mut cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    succeeds(&file, "limit 10 --client gone");
+    let old_file = copy_of(&file, "old");
+    succeeds(&file, "limit --unset --client gone");
+    cluster.kill(0);
+    fs::remove_file(cluster.region(0)).unwrap();
+    cluster.restart(0).unwrap();
+    succeeds(&old_file, &format!("format --seats 16 --pages {PAGES}"));
+    succeeds(&old_file, "limit 20 --client later");
+    succeeds(&file, "limit --restore");
+    assert_eq!(json(&file, "limit")["exceptions"], serde_json::json!({ "later": 20 }));
 }
 
 #[test]
