@@ -14,7 +14,9 @@ None lost data or gave a page to two holders. Each was traced on that commit, wi
 | `parcels` 100003471 | A grab got `Busy` after 300 ms, although a near server had two batches. | [The grab woke nobody during a far server's refill](../bug-grab-waited-for-the-far-server.md#a-grab-that-began-during-the-far-servers-refill). | A known issue at that commit, and since fixed |
 | `parcels` 100402268 | A group ended late. | A member renewed a marked entry on a server that had no warden. That server paused 3 ms later, and the member died [before it had dated the mark](../bug-late-behind-an-unwatched-mark.md#what-is-still-open). A warden that came late passed a whole keep time on. | A known issue |
 
-No checker was changed for these.
+No checker was changed for these. Two more seeds failed in later runs, on 99f6a9bd with the first fix to the rest between scans and also without it.
+In `parcels` 110000858, a mark had no date, as in 100402268. In `hazards` 110000479, a dead client's pages were late while a client that had met a stray region refused their server for 11 s.
+The checker seems to count that client as a watcher. That was not traced to the end.
 
 ## The seeds
 

@@ -127,6 +127,8 @@ pub(crate) struct Link {
     idle: Cell<(Instant, usize)>,
     /// The last two round trips that waited for hardly any bytes.
     empty: Cell<[Duration; 2]>,
+    /// If only short lists have lowered the allowance: what it was before, and the longest that one took.
+    lowered: Cell<Option<(usize, Duration)>>,
 }
 
 impl Link {
@@ -196,6 +198,13 @@ impl Drop for Crossing<'_> {
         }
         if self.bytes < EMPTY && self.is_answered {
             link.empty.set([took, if last.is_zero() { took } else { last }]);
+            // If empty lists are now as slow as those short ones, the link has become longer and not narrower.
+            if let Some((bytes, slowest)) = link.lowered.get()
+                && slowest <= took.min(last) + ALLOWANCE_TIME / 4
+            {
+                link.lowered.set(None);
+                link.allowance.update(|old| Allowance { bytes: old.bytes.max(bytes), ..old });
+            }
         } else if self.bytes >= EMPTY && (self.is_answered || delay > ALLOWANCE_TIME) {
             // Most of the bytes ahead of ours may have crossed before we posted. So the allowance
             // rises only by what the link has carried since it was idle.
@@ -203,6 +212,11 @@ impl Drop for Crossing<'_> {
             let proven = old.after(self.end - idle_end, delay + (self.posted_at - idle_at));
             let most = if self.is_answered { old.bytes.max(proven.bytes) } else { old.bytes };
             let bytes = old.after(self.bytes, delay).bytes.min(most);
+            link.lowered.update(|before| match before {
+                _ if !self.is_answered || self.bytes >= ALLOWANCE_MIN => None,
+                Some((bytes, slowest)) => Some((bytes, slowest.max(took))),
+                None => (bytes < old.bytes).then_some((old.bytes, took)),
+            });
             let crawls = match old.crawls {
                 (_, since) if !self.is_answered || self.posted_at < since => old.crawls,
                 (count, _) if delay > ALLOWANCE_TIME.mul_f64(self.bytes as f64 / CRAWL as f64) => {

@@ -2,11 +2,14 @@
 
 use std::rc::Rc;
 
+use keelring_protocol::Policy;
 use keelring_protocol::layout::SeatState;
 
 use super::leases::{count_seats, inject, start_holder};
 use super::links::require;
+use super::ordeals::grab_all;
 use crate::Outcome;
+use crate::actors::client::Client;
 use crate::actors::fleet;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
@@ -18,9 +21,15 @@ use crate::world::injection::Kind;
 const SEATS: [u32; 3] = [128, 512, 4_096];
 
 /// The number of scripts.
-pub(super) const COUNT: u64 = 2 * SEATS.len() as u64;
+pub(super) const COUNT: u64 = 2 * SEATS.len() as u64 + 1;
 
 pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
+    if script == COUNT - 1 {
+        let mut scenario =
+            Scenario { checked: false, ..Scenario::calm(seed, 10_000, 1_000, 2, 128) };
+        scenario.geometry.segment_len = 8_192;
+        return World::run(scenario, traced, ledger_is_read_from_afar);
+    }
     let is_distant = script.is_multiple_of(2);
     let calm = Scenario::calm(seed, 64, 2, 2, SEATS[script as usize / 2]);
     // The keep-alive would end a paused watcher's session.
@@ -56,4 +65,15 @@ async fn watcher_is_paused_twice(world: &Rc<World>) {
     inject(world, Kind::Crash, 0, &victim.process);
     let is_back = || count_seats(world, SeatState::Quarantined) == 1;
     lifecycle::expect(world, "the seat is reclaimed", ms(9_000), is_back).await;
+}
+
+/// A warden moves away, and a client dies. The warden must not go on taking its link for a narrow one.
+async fn ledger_is_read_from_afar(world: &Rc<World>) {
+    let (warden, victim) = (fleet::start_warden(world), Client::start(world, Policy::PLAIN));
+    grab_all(&victim).await;
+    inject(world, Kind::Crash, 0, &victim.process);
+    faults::slow_link(&warden, ms(900), ms(120_000));
+    let is_in = |state| move || count_seats(world, state) == 1;
+    lifecycle::expect(world, "the seat is fenced", ms(60_000), is_in(SeatState::Fenced)).await;
+    lifecycle::expect(world, "the ledger is read", ms(9_000), is_in(SeatState::Reclaiming)).await;
 }
