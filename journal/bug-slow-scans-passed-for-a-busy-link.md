@@ -18,8 +18,9 @@ The rest then repeated the pause, or doubled the round trip. A warden posts litt
 
 **The cause.** A list of about 1 KiB was under way when the round trip grew. The whole increase was put down to its bytes, and no later list was long enough to correct that.
 
-**The fix.** If only short lists have lowered the allowance, and two empty lists are then as slow, the allowance is put back. None of the 120 seeds fails now.
+**The fix.** If only short lists have lowered a warden's allowance, and two empty lists are then as slow, the allowance is put back. None of the 120 seeds fails now.
 
 **The test** is `ledger_is_read_from_afar`, with the planted bug `longer-link-passes-for-narrow`. The ledger takes 6.8 s to read, and 10.8 s without the fix.
 
 **The cost.** On a narrow link that other sessions keep full, an empty list can be that slow too. The link then counts as wide until the next long list has been timed.
+A client could lose its lease that way, so a client keeps the lower allowance until a long list has been prompt.

@@ -199,7 +199,9 @@ impl Drop for Crossing<'_> {
         if self.bytes < EMPTY && self.is_answered {
             link.empty.set([took, if last.is_zero() { took } else { last }]);
             // If empty lists are now as slow as those short ones, the link has become longer and not narrower.
+            // But a client's empty lists may wait behind its other sessions' bytes, and it has a lease to lose.
             if let Some((bytes, slowest)) = link.lowered.get()
+                && link.shared.get().is_none()
                 && slowest <= took.min(last) + ALLOWANCE_TIME / 4
             {
                 link.lowered.set(None);
