@@ -244,6 +244,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)
 - [A broken session left a group's count too low](bug-broken-session-miscounts-a-group.md)
 - [A C++ page that was destroyed during a submitted transfer was never returned](bug-cpp-page-destroyed-in-a-transfer.md)
+- [A change in place crossed a Dask join inside a tuple, list or dictionary](bug-dask-change-in-place-in-a-container.md)
 - [A change in place on one side of a Dask join reached the other side](bug-dask-change-in-place.md)
 - [A change that only one server had stored was confirmed](bug-one-copy-was-confirmed.md)
 - [A client kept a page for a store that it had refused](bug-refused-store-kept-a-page.md)
@@ -286,6 +287,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A lost entry hid a silent one](bug-lost-entry-hid-a-silent-one.md)
 - [A mark inherited the date of an old mark](bug-mark-inherited-an-old-date.md)
 - [A mark was lost with its server](bug-mark-lost-with-its-server.md)
+- [A missing label rounded the large ids in a Dask join of two indexes](bug-dask-missing-label-rounded-an-index.md)
+- [A mixed persisted Dask input passed once the scheduler's log had forgotten the death](bug-dask-mix-outlived-the-log.md)
 - [A mistaken command shut all clients out of a node behind a tunnel](bug-direct-client-renames-a-node.md)
 - [A narrow link to several servers cost a first lease](bug-narrow-link-to-several-servers.md)
 - [A new group counted on a closed group's entry](bug-new-group-took-a-closed-groups-entry.md)
@@ -329,6 +332,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A test of the Dask adapter sometimes waited for the loss of a lease that did not exist](bug-dask-test-had-no-lease-to-lose.md)
 - [A tombstone went before anybody had heard of it](bug-tombstone-went-untold.md)
 - [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
+- [A worker's death failed Dask jobs whose persisted input was repeatable](bug-dask-refused-repeatable-inputs.md)
 - [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
 - [A wipe split a founding in two](bug-wipe-splits-a-founding.md)
 - [A wiped server voted for a new group](bug-wiped-server-voted-for-a-new-group.md)
@@ -356,6 +360,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Dask joins of unlike categories raised the errors of pandas, and some rounded ids](bug-dask-categories-that-pandas-cannot-join.md)
 - [Dask joins of unlike keys changed labels, and confused large ids](bug-dask-join-changed-its-keys.md)
 - [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
+- [Dask's fallback lost an input that was made of futures](bug-dask-fallback-lost-its-futures.md)
 - [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
 - [First messages from before a restart kept clients out of a busy node](bug-old-first-messages-fill-a-node.md)
 - [Flushes starved a waiting grab](bug-flushes-starve-a-waiting-grab.md)

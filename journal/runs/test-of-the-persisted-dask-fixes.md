@@ -21,4 +21,4 @@ The three tests that had been expected to fail all fail on the control. Those fo
 
 The adapter learned of a lost partition from the last 1,000 events of Dask's scheduler, and each collected result can be one event. After that, two kinds of mix passed without an error. Two persisted halves of one random data frame had 371 of 4,000 ids in common. A persisted data frame whose random source had run a third time had only 3,233 of its 4,000 ids. Both were refused while the log still had the loss.
 
-`test_a_mix_is_refused_after_the_loss_has_left_the_log` shows both. [A forgotten departure now counts as a loss](../bug-dask-persisted-input-of-two-runs.md).
+`test_a_mix_is_refused_after_the_loss_has_left_the_log` shows both. [A forgotten departure now counts as a loss](../bug-dask-mix-outlived-the-log.md).

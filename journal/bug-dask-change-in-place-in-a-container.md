@@ -1,0 +1,13 @@
+# A change in place crossed a Dask join inside a tuple, list or dictionary
+
+**Who found it.** [An independent tester](runs/test-of-the-persisted-dask-fixes.md) of the Dask fixes.
+
+**How it showed.** A task that both sides share returned its data frame inside a tuple. One side changed a column in place, and the other side got the changed values.
+
+**The cause.** [The earlier fix](bug-dask-change-in-place.md) copied only bare data frames and series.
+
+**The fix.** [`isolating.py`](../integrations/python/python/keelring/dask/isolating.py) also copies plain tuples, lists and dictionaries, and the data frames in them. Any other object, such as an array or an instance of the user's own class, is shared as in Dask's own join.
+
+**The test.** `test_a_change_in_place_does_not_reach_the_other_side_through_a_container`.
+
+**The cost.** Each task that takes such a container from a task of both sides copies all of it.

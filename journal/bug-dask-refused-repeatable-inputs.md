@@ -1,0 +1,13 @@
+# A worker's death failed Dask jobs whose persisted input was repeatable
+
+**Who found it.** [An independent tester](runs/test-of-the-persisted-dask-fixes.md) of the Dask fixes.
+
+**How it showed.** One of three workers was killed. `shuffle` then raised a `RuntimeError` for a persisted `set_index`, `groupby` or repartitioned file, whose rows were right.
+
+**The cause.** [The fix for mixed persisted inputs](bug-dask-persisted-input-of-two-runs.md) refused any input whose shared source had run twice.
+
+**The fix.** `check_persisted`, in [`reruns.py`](../integrations/python/python/keelring/dask/reruns.py), computes such an input once more under new keys. It accepts the input if each partition has the same digest in both runs.
+
+**The test.** `test_a_repeatable_persisted_frame_is_taken_after_a_loss`, behind both kinds of shuffle.
+
+**The cost.** After such a loss, every call computes the input once more, until it is persisted anew. Its sources must still exist, and any side effect of its tasks happens again. An input that differs harmlessly from run to run, as by a timestamp, is still refused.
