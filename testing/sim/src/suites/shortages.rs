@@ -29,7 +29,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 29 * ROUNDS;
+pub(super) const COUNT: u64 = 30 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -76,6 +76,7 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
         }
         13 => World::run(unchecked(pool(4_096, 16, 64)), traced, flood_past_idle_clients),
         14 => World::run(unchecked(pool(4_096, 16, 64)), traced, flood_behind_stopped_waiters),
+        29 => World::run(unchecked(pool(256, 256, 32)), traced, crumb_for_a_distant_waiter),
         27 => World::run(unchecked(pool(4_096, 16, 64)), traced, async move |world| {
             flood_after_a_crowd(world, round >= 4).await;
         }),
@@ -670,6 +671,26 @@ async fn caller_that_stays_away(world: &Rc<World>) {
     holder.flush().await;
     world.sleep(ms(300)).await;
     ask(&asker, ms(1_200)).await;
+}
+
+/// A distant waiter keeps the batch that it takes from everybody else for seconds. So pages that come back to
+/// an empty ring while it waits must come as two batches.
+async fn crumb_for_a_distant_waiter(world: &Rc<World>) {
+    let (holder, node) = (Client::start(world, Policy::PLAIN), &world.node);
+    let pages = grab_all(&holder).await;
+    world.sleep(ms(2_000)).await;
+    add_stopped_waiters(world, 1);
+    let trips = node.layout.wait_list() + 16;
+    node.set_word(trips, node.word(trips) + 100 + (1 << 52));
+    world.sleep(ms(460)).await;
+    let tails = || (0..node.layout.geometry.lanes).map(|lane| node.word(node.layout.tail(lane)));
+    let before = Vec::from_iter(tails());
+    holder.give_back(&pages[..200]);
+    holder.flush().await;
+    let batches: u64 = tails().zip(before).map(|(tail, before)| tail.wrapping_sub(before)).sum();
+    if batches != 2 {
+        world.fail("starved", format!("a distant waiter's rivals share {batches} batches with it"));
+    }
 }
 
 /// The ring's only batch has been there for seconds, when a distant waiter appears on the list. That
