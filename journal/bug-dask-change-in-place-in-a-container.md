@@ -6,8 +6,10 @@
 
 **The cause.** [The earlier fix](bug-dask-change-in-place.md) copied only bare data frames and series.
 
-**The fix.** [`isolating.py`](../integrations/python/python/keelring/dask/isolating.py) also copies plain tuples, lists and dictionaries, and the data frames in them. Any other object, such as an array or an instance of the user's own class, is shared as in Dask's own join.
+**The fix.** [`isolating.py`](../integrations/python/python/keelring/dask/isolating.py) also copies plain tuples, lists and dictionaries, and the data frames in them. Any other object, such as an array, an instance of the user's own class or a container that contains itself, is shared as in Dask's own join.
 
 **The test.** `test_a_change_in_place_does_not_reach_the_other_side_through_a_container`.
 
-**The cost.** Each task that takes such a container from a task of both sides copies all of it.
+**What the fix broke.** [Another independent tester](runs/test-of-the-five-dask-patches.md) found that every task copied a shared lookup table, and that a table that contained itself raised a `RecursionError`. A result that several tasks of a side take is now copied once for that side, by a task of its own. The test is `test_a_table_of_both_sides_is_copied_once_for_each`.
+
+**The cost.** A worker may hold such a result once for each side, besides the original.

@@ -10,4 +10,6 @@
 
 **The test.** `test_a_mix_is_refused_after_the_loss_has_left_the_log`, which had been expected to fail.
 
-**The cost.** A forgotten worker counts even if it was retired and took nothing along. From then on, a persisted input whose shared source has run again is computed once more, and is refused if it differs. The adapter uses one more private name of Dask.
+**What the fix broke.** [Another independent tester](runs/test-of-the-five-dask-patches.md) retired an idle worker. After 1,000 events, healthy inputs were refused. A plugin now remembers what each worker has taken along. It starts from the scheduler's logs, including each worker's own, which lasts an hour. The test is `test_a_worker_that_took_none_of_an_input_along_does_not_count`.
+
+**The cost.** A worker that all those logs had forgotten before the plugin was added counts even if it was retired and took nothing along. From then on, a persisted input whose shared source has run again is computed once more, and is refused if it differs. The adapter uses one more private name of Dask.

@@ -233,6 +233,37 @@ def test_a_repeatable_persisted_frame_is_taken_after_a_loss(threads, pool, metho
                 assert ids(threads, exchange.shuffle(frame, "id")) == list(range(ROWS))
 
 
+def test_a_loss_does_not_count_against_the_other_side_of_a_join(threads, pool):
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        repeatable = persist(threads, numbers().shuffle("id", shuffle_method="tasks"))
+        random = persist(threads, drawn())
+        lose(threads, distributed.futures_of(repeatable)[0])
+        assert ids(threads, exchange.merge(repeatable, random, on="id")) == list(range(ROWS))
+
+
+@pytest.mark.parametrize("is_same", [True, False])
+def test_dictionaries_in_a_persisted_frame_are_compared_by_value(threads, pool, tmp_path, is_same):
+    def rows():
+        is_first = not os.listdir(tmp_path)
+        (tmp_path / "ran").touch()
+        cells = [{"a": 1}] * 4 if is_first else [{"a": 1 if is_same else 2} for _ in range(4)]
+        return pd.DataFrame({"id": range(4), "cell": cells})
+
+    source, meta = dask.delayed(rows)(), {"id": "int64", "cell": "object"}
+    with (
+        dask.config.set({"dataframe.convert-string": False}),
+        threads.as_current(),
+        Exchange(pool.pool_file, client=threads) as exchange,
+    ):
+        frame = persist(threads, dd.from_delayed([source[:2], source[2:]], meta=meta))
+        lose(threads, distributed.futures_of(frame)[0])
+        if is_same:
+            assert ids(threads, exchange.shuffle(frame, "id")) == list(range(4))
+        else:
+            with pytest.raises(RuntimeError, match="persist it anew"):
+                exchange.shuffle(frame, "id")
+
+
 @pytest.mark.parametrize("method", ["tasks", "p2p"])
 def test_a_stage_takes_no_result_that_another_job_holds(threads, pool, method):
     with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
@@ -312,8 +343,37 @@ def test_two_persisted_halves_of_a_random_frame_are_refused_if_one_has_lost_a_pa
             exchange.merge(*halves, on="id")
 
 
+@pytest.fixture
+def new_threads():
+    """This scheduler has none of the adapter's plugins yet, and no worker has left it."""
+    options = dict(processes=False, threads_per_worker=1, dashboard_address="127.0.0.1:0")
+    with (
+        dask.config.set({"distributed.scheduler.active-memory-manager.start": False}),
+        distributed.Client(n_workers=1, set_as_default=False, **options) as threads,
+    ):
+        yield threads
+
+
+@pytest.mark.parametrize("is_watched", [False, True])
+def test_a_worker_that_took_none_of_an_input_along_does_not_count(new_threads, pool, is_watched):
+    threads, source = new_threads, dask.delayed(lambda: pd.DataFrame({"id": range(ROWS)}))()
+    halves = source[: ROWS // 2], source[ROWS // 2 :]
+    parts = [half.assign(lot=dask.delayed(os.urandom)(8).hex()) for half in halves]
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        frame = persist(threads, dd.from_delayed(parts, meta={"id": "int64", "lot": "str"}))
+        if is_watched:
+            exchange.shuffle(frame, "id")
+        distributed.wait(other := threads.submit(int))
+        lose(threads, other)
+        source.compute(scheduler=threads)
+        threads.cluster.scheduler._broker.truncate(None if is_watched else "all")
+        assert ids(threads, exchange.shuffle(frame, "id")) == list(range(ROWS))
+
+
+@pytest.mark.parametrize("is_watched", [False, True])
 @pytest.mark.parametrize("cover", ["two frames", "third run"])
-def test_a_mix_is_refused_after_the_loss_has_left_the_log(threads, pool, cover):
+def test_a_mix_is_refused_after_the_loss_has_left_the_log(new_threads, pool, cover, is_watched):
+    threads = new_threads
     # A second run all but never puts the same 2,000 ids in the first half.
     source = dask.delayed(lambda: pd.DataFrame({"id": np.random.default_rng().permutation(ROWS)}))()
     halves = [source[: ROWS // 2], source[ROWS // 2 :]]
@@ -321,6 +381,8 @@ def test_a_mix_is_refused_after_the_loss_has_left_the_log(threads, pool, cover):
     with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
         frames = [dd.from_delayed(group, meta={"id": "int64"}) for group in groups]
         distributed.wait(frames := dask.persist(*frames, scheduler=threads))
+        if is_watched:
+            exchange.shuffle(frames[0], "id")
         lose(threads, distributed.futures_of(frames[0])[0])
         frames[0].compute(scheduler=threads)
         if cover == "third run":
@@ -367,6 +429,24 @@ def test_a_change_in_place_does_not_reach_the_other_side_through_a_container(thr
     with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
         joined = exchange.merge(*sides, on="id").compute(scheduler=threads)
     assert joined.to_numpy().tolist() == [[0, 1, 2]]
+
+
+@pytest.mark.parametrize("is_cyclic", [False, True])
+def test_a_table_of_both_sides_is_copied_once_for_each(threads, pool, is_cyclic):
+    def table():
+        entries = {}
+        entries["next"] = entries if is_cyclic else None
+        return entries
+
+    def mark(rows, entries):
+        return rows.assign(copy=entries.setdefault("copy", os.urandom(8).hex()))
+
+    shared, meta = dask.delayed(table)(), {"id": "int64", "copy": "str"}
+    frames = (dd.from_pandas(pd.DataFrame({"id": range(8)}), count) for count in (4, 8))
+    sides = [frame.map_partitions(mark, shared, meta=meta) for frame in frames]
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        joined = exchange.merge(*sides, on="id").compute(scheduler=threads)
+    assert (len(joined), joined.copy_x.nunique(), joined.copy_y.nunique()) == (8, 1, 1)
 
 
 def test_a_sorted_frame_can_be_joined_with_a_repartition_of_itself(cluster, pool):

@@ -50,7 +50,7 @@ def _with_ids(value: Any, ids: dict[str, str]) -> Any:
 
 
 def copy_shared_results(graph: dict[Any, Any], outputs: list[Any]) -> None:
-    """Has each task of only one side copy what it takes from a task of both.
+    """Gives each side a copy of what it takes from a task of both.
 
     On one worker the sides would get the very same object, and a function may change its input.
     The keys of each side's outputs have one name.
@@ -60,11 +60,22 @@ def copy_shared_results(graph: dict[Any, Any], outputs: list[Any]) -> None:
         sides[key[0]].append(key)
     if len(sides) < 2:
         return
-    users = Counter(key for keys in sides.values() for key in _needed(graph, keys))
-    for key in [key for key in graph if users[key] == 1]:
-        shared = (source for source in graph[key].dependencies if users[source] > 1)
-        if copies := {source: Task(None, _copied, TaskRef(source)) for source in shared}:
-            graph[key] = graph[key].substitute(copies, key=key)
+    needs = [_needed(graph, keys) for keys in sides.values()]
+    users = Counter(key for needed in needs for key in needed)
+    for needed in needs:
+        own = [key for key in needed if users[key] == 1 and key in graph]
+        takers = Counter(it for key in own for it in graph[key].dependencies if users[it] > 1)
+        name, copies = f"keelring-copy-{uuid.uuid4().hex}", dict[Any, Any]()
+        for number, (source, count) in enumerate(takers.items()):
+            # Many tasks may take one large table, but those behind a barrier must stay next to it.
+            if count > 1 and not isinstance(graph.get(source), P2PBarrierTask):
+                copies[source] = name, number
+                graph[name, number] = Task((name, number), _copied, TaskRef(source))
+            else:
+                copies[source] = Task(None, _copied, TaskRef(source))
+        for key in own:
+            if taken := {it: copies[it] for it in graph[key].dependencies if it in copies}:
+                graph[key] = graph[key].substitute(taken, key=key)
 
 
 def _needed(graph: dict[Any, Any], keys: list[Any]) -> set[Any]:
@@ -77,11 +88,18 @@ def _needed(graph: dict[Any, Any], keys: list[Any]) -> set[Any]:
 
 
 def _copied(value: Any) -> Any:
+    try:
+        return _copy(value)
+    except RecursionError:  # A container may contain itself.
+        return value
+
+
+def _copy(value: Any) -> Any:
     """pandas' own copy would share the objects in the cells, such as lists."""
     if type(value) in (tuple, list):
-        return type(value)(map(_copied, value))
+        return type(value)(map(_copy, value))
     if type(value) is dict:
-        return {key: _copied(each) for key, each in value.items()}
+        return {key: _copy(each) for key, each in value.items()}
     if not isinstance(value, pd.DataFrame | pd.Series):
         return value
     value = value.copy()

@@ -14,15 +14,45 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from dask.task_spec import Alias, GraphNode, Task
+from distributed import SchedulerPlugin
 from distributed.protocol.pickle import dumps
 
 
+class Departures(SchedulerPlugin):  # type: ignore[misc]
+    """Remembers what workers have taken along, for longer than the scheduler's logs do."""
+
+    name = "keelring-departures"
+
+    def __init__(self, scheduler: Any) -> None:
+        self.lost: set[Any] = set()
+        logged = set()
+        # A departure is among the last 1,000 events of all, and for an hour in its worker's log.
+        for topic, events in scheduler.get_events().items():
+            for event in (event for _, event in events if _is_departure(event)):
+                logged.add((event.get("worker", topic), event.get("stimulus_id")))
+                self.log_event(topic, event)
+        # A worker that the logs have forgotten may have taken anything along.
+        self.are_unknown = len(logged) < scheduler._workers_removed_total
+
+    def log_event(self, topic: str, msg: Any) -> None:
+        if _is_departure(msg):
+            self.lost.update(msg["lost-computed-tasks"])
+
+    def transition(self, key: Any, start: str, end: str, **_: Any) -> None:
+        if end == "forgotten":
+            self.lost.discard(key)
+
+
+def _is_departure(event: Any) -> bool:
+    return isinstance(event, dict) and "lost-computed-tasks" in event
+
+
 def suspects(client: Any, map_tasks: list[Any]) -> tuple[dict[Any, Any], list[Any]] | None:
-    """The graph and the keys of the persisted data that these tasks read, if it may be a mix."""
+    """The graph and the keys of such persisted data of these tasks as may be a mix, if any."""
     nodes = map_tasks[0].dask
     graph = {key: node for key, node in nodes.items() if isinstance(node, GraphNode)}
     keys = list({key for node in graph.values() for key in node.dependencies if key not in graph})
-    if not (keys and client.run_on_scheduler(_is_mixed, keys)):
+    if not (keys := keys and client.run_on_scheduler(_mixed, keys)):
         return None
     graph = pickle.loads(client.run_on_scheduler(_graph, keys))
     return graph, [key for key in keys if key in graph]
@@ -34,22 +64,28 @@ def _graph(keys: list[Any], dask_scheduler: Any) -> bytes:
     return bytes(dumps(graph))
 
 
-def _is_mixed(keys: list[Any], dask_scheduler: Any) -> bool:
+def _mixed(keys: list[Any], dask_scheduler: Any) -> list[Any]:
+    """The keys that come from a task of two runs. The others need not be repeatable."""
     held = [dask_scheduler.tasks[key] for key in keys if key in dask_scheduler.tasks]
-    events = [event for _, event in dask_scheduler.get_events("all") if isinstance(event, dict)]
-    lost = {key for event in events for key in event.get("lost-computed-tasks", ())}
     uses = _uses(held)
-    # The log is short, and a worker that it has forgotten may have taken anything along.
-    logged = sum(event.get("action") == "remove-worker" for event in events)
-    if logged < dask_scheduler._workers_removed_total or any(task.key in lost for task in uses):
+    pending = _run_twice(held, uses, dask_scheduler.plugins[Departures.name])
+    reached = set(pending)
+    while pending:
+        pending += (new := {it for it in pending.pop().dependents if it in uses} - reached)
+        reached |= new
+    return [task.key for task in held if task in reached]
+
+
+def _run_twice(held: list[Any], uses: dict[Any, Any], departures: Departures) -> list[Any]:
+    if departures.are_unknown or any(task.key in departures.lost for task in uses):
         # Only a task's latest run has a number, so two uses before that may have seen two runs.
-        return any(first < min(run, last) for first, run, last in _computed(uses))
+        return [task for task, first, run, last in _computed(uses) if first < min(run, last)]
     # Without a loss, two data frames may have been persisted apart.
     frames = defaultdict(list)
     for task in held:
         frames[task.group.name].append(task)
     spans = (span for frame in frames.values() for span in _computed(_uses(frame)))
-    return any(first < run <= last for first, run, last in spans)
+    return [task for task, first, run, last in spans if first < run <= last]
 
 
 def _uses(held: Iterable[Any]) -> dict[Any, tuple[float, float]]:
@@ -69,11 +105,11 @@ def _uses(held: Iterable[Any]) -> dict[Any, tuple[float, float]]:
     return uses
 
 
-def _computed(uses: dict[Any, tuple[float, float]]) -> Iterator[tuple[float, float, float]]:
-    """The first use, the latest run and the last use of each task that is not data or an alias."""
+def _computed(uses: dict[Any, tuple[float, float]]) -> Iterator[tuple[Any, float, float, float]]:
+    """Each task that is not data or an alias, with its first use, latest run and last use."""
     for task, (first, last) in uses.items():
         if isinstance(task.run_spec, Task):
-            yield first, _run(task), last
+            yield task, first, _run(task), last
 
 
 def _run(task: Any) -> float:

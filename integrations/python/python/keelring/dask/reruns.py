@@ -11,6 +11,7 @@ Dask's own shuffle is such shared work too, so its map tasks check that they rep
 import contextlib
 import functools
 import hashlib
+import io
 import pickle
 import uuid
 from collections.abc import Callable, Iterable
@@ -129,10 +130,23 @@ def check_repeated(side: int, rows: Any) -> None:
 
 def _digest(rows: Any) -> str:
     """The order of the rows does not count, because it moves no row to another partition."""
-    try:
+    with contextlib.suppress(Exception):  # pandas cannot hash every dtype, and fails in many ways.
         return str(pd.util.hash_pandas_object(rows).to_numpy().sum())
-    except Exception:  # pandas cannot hash every dtype, and fails in many ways.
-        return hashlib.sha256(pickle.dumps(rows)).hexdigest()
+    with contextlib.suppress(Exception):
+        cells = rows.apply(_hashable) if rows.ndim == 2 else _hashable(rows)
+        return str(pd.util.hash_pandas_object(cells).to_numpy().sum())
+    return hashlib.sha256(pickle.dumps(rows)).hexdigest()
+
+
+def _hashable(column: Any) -> Any:
+    return column.map(_cell_digest) if column.dtype == object else column
+
+
+def _cell_digest(value: Any) -> str:
+    pickler = pickle.Pickler(file := io.BytesIO())
+    pickler.fast = True  # A pickle otherwise depends on which equal objects are the same object.
+    pickler.dump(value)
+    return hashlib.sha256(file.getvalue()).hexdigest()
 
 
 def _worker() -> Any:
@@ -155,6 +169,7 @@ def _unless_lost(losses: int, combine: Callable[..., Any], *sides: Any) -> Any:
 
 def _count(dask_scheduler: Any) -> int:
     if _Losses.name not in dask_scheduler.plugins:
+        dask_scheduler.add_plugin(persisted.Departures(dask_scheduler))
         dask_scheduler.add_plugin(plugin := _Losses())
         dask_scheduler.handlers["keelring_losses"] = lambda: plugin.count
         dask_scheduler.handlers["keelring_repeats"] = plugin.repeats
