@@ -365,6 +365,9 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A crowd kept its stopped waiters on the list](bug-crowd-kept-its-stopped-waiters.md)
 - [Repeated outages ended the group of a distant member](bug-outages-ended-a-distant-members-group.md)
 - [Thousands of groups expired under a running member](bug-many-groups-expired-under-a-member.md)
+- [A check gave up on a witness that it had not dialled](bug-check-outran-the-backoff.md)
+- [A close abandoned a healthy server in the middle of its release](bug-close-abandoned-an-unchecked-server.md)
+- [A return ahead of the check wiped out the evidence of a restore](bug-early-return-wiped-the-evidence.md)
 - [A distant searcher freed nothing](bug-distant-searcher-freed-nothing.md)
 - [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
 - [Many calls at once cost their client its lease](bug-calls-hold-renewals-back.md)

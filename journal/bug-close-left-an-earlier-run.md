@@ -12,9 +12,22 @@ A repeated close then destroyed those parcels. So did the first close of a membe
 Nor may a join pass the remnant over. The joiner may be that job after a restart, and must find its parcels. So the name cannot be freed safely, and the bug was that the close said it had been.
 
 **The fix.** The close that ends a member's own group looks for a live namesake that has lost an entry where the closer's group had one. If there is one, it gives `PartlyLost`. The closer's group has ended all the same, and no other group is touched. The caller can then join the earlier group, and close it if nobody needs it.
-A close of a group that the member already knows to have ended does not look, because a later run may have the name by then. So a repeated close still succeeds.
+A close that finishes an earlier, failed close looks too. Any other close of a group that has ended does not, because a later run may have the name by then. So a close that follows a finished one still succeeds.
 
 **The tests.** The script `close_beside_a_namesake`, in the simulator's suite `groups`, demands the error, the earlier run's parcel, and a free name after a close of that group. The planted bug is `close-hides-an-earlier-run`.
 The script `close_after_the_next_run_has_the_remnant` runs both ways in which the first attempt lost data.
 
 **The cost.** A close has a new error, and freeing such a name takes a second join and close. No verb was added.
+
+## The report was missed, or went to the wrong member
+
+**How it showed.** An independent tester of that fix closed a group while the remnant's server was still paused, and repeated the close as documented. That succeeded, and the next join got the remnant.
+The same tester let a member sleep through the end of its group. Its close then called the job's *next* run an earlier group, once that had lost an entry. Whoever followed the advice would have closed a live group.
+
+**The cause.** The close decided whether to look before its survey, from what the member had known until then.
+
+**The fix.** It looks only if the survey shows its own group as closed, and not expired. It also looks if it is the close that removes that group's tombstones.
+
+**The tests.** The scripts in `suites/groups/namesakes.rs`, with the planted bugs `repeated-close-hides-an-earlier-run` and `close-blames-a-later-run`.
+
+**The cost.** None. A repeated close reports nothing if its own group has lost an entry, or if the tombstones are gone by then. The next run's list still gives `PartlyLost`.

@@ -24,3 +24,20 @@ A new client's first scans and first batches go out before it knows that the lin
 
 In ten runs of each shape, with 4,096 seats, 125 kbit/s cost a lease once with two servers, six times with three, and always with four. Four servers on 250 kbit/s lost one twice. With 256 seats, only four servers on 125 kbit/s did.
 Taking turns from the start would multiply the time to the first page for every distant client. `narrow-link-to-several-servers`, in `testing/known-issues`, shows the bug.
+
+The eight shapes of the tests are not safe either. In a thousand fresh seeds, 31 lost a lease or a session, all with three or four servers as far as we looked.
+
+### Returns wait for a turn
+
+An independent tester of that fix gave a client 250 kbit/s to each of three servers, and paused one. A confirmed return to another then took 1.4 to 3.3 s, because the paused server kept the turn until its session broke.
+On one shared link it took up to 7 s without any fault, and once over 10 s. We tried these remedies in the simulator.
+
+| Transactions wait for their turn | Runs with a late return, of 40 | Runs that lose a lease or a session |
+|---|---|---|
+| without a bound, as now | 40 | 31 of 1,000, and 10 of the first 400 |
+| not at all | 8 | 53 of 1,000, and 14 of the first 400 |
+| for 50, 100 or 150 ms | 14, 22 or 26 | 22, 17 or 15 of those 400 |
+| unless they give at most one batch | 40 | 29 of 1,000 |
+| unless a confirmed return has paused the takes | 24 | not measured in these shapes |
+
+None makes every return prompt, and a lost lease is worse than a late return. So the turns stay. Seed 2000000005 of `leases` shows the delay, among the known issues.

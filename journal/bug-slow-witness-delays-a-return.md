@@ -27,3 +27,6 @@ Grabs, transfers and calls on parcels must wait for the check, since [a slow wit
 
 The last two rows break promise 5. About one in a hundred random runs on several servers met them, so the simulator's checker now excuses refusals for that long in those two cases.
 Seed 2000000001 of `restores` shows the third row, among the known issues.
+
+Each lapse begins the check again. So in the third row, a client that keeps pausing gets no page at all if it runs for only a second in between. An independent tester showed that, and so does seed 2000000002.
+An attempt that began before the pause cannot count as a failure, because it may have been lost while our own network was down. Counting it would let the client use a restored server beside a witness that is up.

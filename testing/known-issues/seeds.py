@@ -86,6 +86,18 @@ def silent_witnesses_put_a_grab_off():
     second. This seed runs the script `resume_beside_silent_witnesses`."""
     require_seed("restores", 2000000001)
 
+@expected_to_fail(r"waited 1s in vain until the woken client is served")
+def pauses_beside_a_silent_witness():
+    """In a pool of two with one silent server, a client is paused for 0.8 s. The other server must serve it
+    within a second. This seed runs the script `pause_often_beside_a_silent_witness`."""
+    require_seed("restores", 2000000002)
+
+@expected_to_fail(r"late_return: a return took")
+def return_waits_for_a_paused_servers_turn():
+    """A client has 250 kbit/s to each server, and one server is paused. A return to another must take under a
+    second. This seed runs the script `run_return_beside_a_paused_server`."""
+    require_seed("leases", 2000000005)
+
 @expected_to_fail(r"starved: client \d+ got no page in 5s")
 def far_caller_that_gives_first():
     """A thousand pages come back every 2 s, and a near client wants them all. A caller that is 300 ms away must

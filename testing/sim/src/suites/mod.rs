@@ -165,7 +165,7 @@ impl Suite {
             Suite::Removals => removals::MAJORITIES.end,
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
-            Suite::Restores => restores::SLOW.end,
+            Suite::Restores => restores::HURRIED.end,
             Suite::Foundings => foundings::CLOCKS.end,
             Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,

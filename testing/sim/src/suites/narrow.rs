@@ -130,6 +130,39 @@ pub(super) fn run_several_servers(shape: Shape, seed: u64, traced: bool) -> Outc
     })
 }
 
+/// A known issue: a client has a link of 250 kbit/s to each of three servers. One is paused in the middle of
+/// a return. A return to another must take under a second.
+pub(super) fn run_return_beside_a_paused_server(seed: u64, traced: bool) -> Outcome {
+    let geometry = Geometry::new(1 << 16).with_seats(256);
+    let scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, 1, 1, 1, 1) };
+    World::run_pool(vec![scenario; 3], traced, async move |pool| {
+        let (world, facets) = (&pool[0], Client::start_on(pool, Policy::default()));
+        for link in facets.iter().map(|facet| &facet.process.own_link) {
+            link.bytes_per_s.set(Some(125 * 250));
+        }
+        let mut held = [Vec::new(), Vec::new(), Vec::new()];
+        while held.iter().any(|pages| pages.len() < 2_100) {
+            match facets[0].grab_anywhere(1..=1_024, ms(500)).await {
+                Ok(pages) => pages.into_iter().for_each(|it| held[it.server().get()].push(it)),
+                Err(_) => world.sleep(ms(10)).await,
+            }
+        }
+        for _ in 0..3 {
+            world.sleep(ms(6_000)).await;
+            pool[1].node.away.begin(world.now(), ms(3_000));
+            let [ours, theirs] = [0, 1].map(|server| held[server].pop().expect("there are many"));
+            facets[0].give_back_anywhere(&[theirs]);
+            select(Box::pin(facets[1].flush()), Box::pin(world.sleep(ms(100)))).await;
+            let began = world.now();
+            facets[0].give_back_anywhere(&[ours]);
+            facets[0].flush().await;
+            if world.now() > began + ms(1_000) {
+                world.fail("late_return", format!("a return took {:?}", world.now() - began));
+            }
+        }
+    })
+}
+
 async fn many_lists(client: &Client) {
     let member = client.parcels.join("job", Duration::from_secs(60)).await;
     let Ok(member) = member else { return require(client.world(), false, "no group".into()) };

@@ -46,7 +46,10 @@ pub(super) const UNNOTICED: Range<u64> = RECONNECTED.end..RECONNECTED.end + 32;
 /// In these, the witnesses answer later than any timer would allow.
 pub(super) const SLOW: Range<u64> = UNNOTICED.end..UNNOTICED.end + 80;
 
-/// This seed and the next show known issues.
+/// In these, a client closes before its check has ended, or must dial a witness during that check.
+pub(super) const HURRIED: Range<u64> = SLOW.end..SLOW.end + 48;
+
+/// This seed and the next two show known issues.
 const OPEN: u64 = 2_000_000_000;
 
 /// The server that is restored.
@@ -66,6 +69,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let script = match seed {
         _ if UNNOTICED.contains(&seed) => COUNT + seed % 4,
         _ if SLOW.contains(&seed) => COUNT + 4 + seed % 8,
+        _ if HURRIED.contains(&seed) => COUNT + 12 + seed % 4,
         OPEN => 22,
         _ => seed % COUNT,
     };
@@ -80,7 +84,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     };
     scenario.geometry.parcel_slots = 24;
     let servers = match script {
+        _ if seed == OPEN + 2 => 2,
         22 if seed == OPEN => 3,
+        28..=31 => 3,
         2 | 22 | 23 | 27 => rng.within(3..=5),
         _ => rng.within(2..=4),
     };
@@ -92,13 +98,14 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     {
         scenarios[OLD].geometry.seats = 1;
     }
-    if script == 26 {
+    if matches!(script, 26 | 28) {
         scenarios[OLD].geometry.seats = 22;
     }
     World::run_pool(scenarios, traced, async move |pool| {
         pool[0].sleep(ms(1_000)).await;
         match script {
             _ if seed == OPEN + 1 => resume_beside_silent_witnesses(pool).await,
+            _ if seed == OPEN + 2 => pause_often_beside_a_silent_witness(pool).await,
             _ if DISTANT.contains(&seed) => {
                 hear_distant_witnesses(pool, seed % 2 == 1, false).await
             }
@@ -130,6 +137,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             24 => pause_in_the_check(pool).await,
             25 => close_in_the_check(pool).await,
             26 => overwrite_the_evidence(pool).await,
+            28 => close_over_the_evidence(pool).await,
+            29 => wake_after_a_witness_has_restarted(pool).await,
+            30 => close_before_the_check(pool).await,
+            31 => mark_after_the_check(pool).await,
             _ => meet_the_second_witness(pool).await,
         }
     })
@@ -382,6 +393,86 @@ async fn overwrite_the_evidence(pool: &[Rc<World>]) {
         .for_each(|it| suffer(&it[0], Kind::Crash, ms(0)));
     restore(world, copy);
     expect_late_refusal(&client).await;
+}
+
+/// A client returns a page to the restored server and closes, before it has heard the witnesses. The mark of
+/// that return would replace the only evidence, and the next client needs that.
+async fn close_over_the_evidence(pool: &[Rc<World>]) {
+    let (world, mut by_place) = (&pool[OLD], BTreeMap::new());
+    let (client, holder) = loop {
+        let new = start(pool).await;
+        let seats = lifecycle::snapshot(world).expect("it is formatted").seats;
+        let seat = seats.iter().find(|it| it.id == new[0].process.id()).expect("there is room");
+        if let Some(earlier) = by_place.insert(seat.seat % PLACES, new.clone()) {
+            break (earlier, new);
+        }
+    };
+    let others = by_place.values().filter(|it| !Rc::ptr_eq(&it[0], &holder[0]));
+    others.for_each(|it| it[0].close());
+    let pages = grab(&client, 1).await;
+    witnesses(&client).for_each(|facet| slow_link(&facet.process, ms(50), HOUR));
+    world.sleep(ms(1_000)).await;
+    suffer(&client[OLD], Kind::CutBoth, ms(1_500));
+    world.sleep(ms(10)).await;
+    let copy = save(pool);
+    grab(&holder, 1).await;
+    world.sleep(ms(10)).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    world.sleep(ms(1)).await;
+    restore(world, copy);
+    client[0].give_back_anywhere(&pages);
+    client[OLD].flush().await;
+    client[0].close();
+    world.sleep(ms(500)).await;
+    expect_refusal(&Client::start_on(pool, Policy::PLAIN)).await;
+}
+
+/// A sleeper's session with the restored server survives. Only one witness has the mark. That one is near,
+/// but its session has ended, and the pause before a new attempt is longer than the check's patience.
+async fn wake_after_a_witness_has_restarted(pool: &[Rc<World>]) {
+    let (client, world) = (start(pool).await, &pool[OLD]);
+    sleep_through_a_restore(pool, &client, ms(1_500)).await;
+    let marks = Layout::AGE_MARKS.start as usize..Layout::AGE_MARKS.end as usize;
+    pool[OLD + 1].node.memory.borrow_mut()[marks].fill(0);
+    suffer(&client[0], Kind::Reset, ms(0));
+    let until = world.now() + ms(500);
+    while world.now() < until {
+        if client[0].cache.is_valid(world.id(), client[0].process.now()) {
+            world.fail("double_hold", format!("{} uses a restored server", client[0].process));
+        }
+        world.sleep(us(200)).await;
+    }
+    expect_poison(world, ms(0)).await;
+}
+
+/// A client closes just as a session breaks, so its check never ends. A close gives up on a server after a
+/// second, unless it hears that the server is taking pages back.
+async fn close_before_the_check(pool: &[Rc<World>]) {
+    let (client, world) = (start(pool).await, &pool[OLD]);
+    grab(&client, PAGES).await;
+    suffer(&client[OLD], Kind::Reset, ms(0));
+    while client[OLD].is_served.get() {
+        world.sleep(ms(1)).await;
+    }
+    client[0].close();
+    let is_heard = || client[OLD].is_served.get() || client[OLD].has_released.get();
+    lifecycle::expect(world, "the close hears of the server", ms(500), is_heard).await;
+}
+
+/// A client's last commit is a return that it makes during a check. The mark must follow when that has passed.
+async fn mark_after_the_check(pool: &[Rc<World>]) {
+    let (client, world) = (start(pool).await, &pool[OLD]);
+    let pages = grab(&client, 1).await;
+    witnesses(&client).for_each(|facet| slow_link(&facet.process, ms(200), HOUR));
+    world.sleep(ms(3_000)).await;
+    let copy = save(pool);
+    suffer(&client[OLD], Kind::Reset, ms(0));
+    client[0].give_back_anywhere(&pages);
+    world.sleep(ms(2_000)).await;
+    suffer(&client[0], Kind::Crash, ms(0));
+    world.sleep(ms(1)).await;
+    restore(world, copy);
+    expect_refusal(&Client::start_on(pool, Policy::PLAIN)).await;
 }
 
 /// A client that resumes has read the marks, and is paused before it hears of them. Its session survives.
@@ -647,6 +738,19 @@ async fn resume_beside_silent_witnesses(pool: &[Rc<World>]) {
     let opened_at = client[OLD].opened_at.get();
     let is_served = || client[OLD].opened_at.get() > opened_at;
     lifecycle::expect(&pool[OLD], "the server lends again", ms(1_000), is_served).await;
+}
+
+/// The only witness is silent, and a client keeps pausing. Each lapse begins the check again.
+async fn pause_often_beside_a_silent_witness(pool: &[Rc<World>]) {
+    let (client, world) = (start(pool).await, &pool[OLD]);
+    pool[0].node.away.begin(world.now(), HOUR);
+    world.sleep(ms(3_000)).await;
+    for _ in 0..3 {
+        suffer(&client[0], Kind::Pause, ms(800));
+        world.sleep(ms(801)).await;
+        let is_valid = || client[0].cache.is_valid(world.id(), client[0].process.now());
+        lifecycle::expect(world, "the woken client is served", ms(1_000), is_valid).await;
+    }
 }
 
 /// The holder reaches no witness until long after its last commit.

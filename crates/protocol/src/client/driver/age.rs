@@ -40,6 +40,10 @@ fn others(server: usize) -> impl Iterator<Item = usize> {
 /// Hands a mark to the sessions with its witnesses. A server that is passed over for want of a session
 /// gets the mark when it has one.
 fn record(pool: &KnownPool, mark: AgeMark) {
+    // It could replace the only evidence of a restore, and we may be gone before our check ends.
+    if pool.session(mark.server).is_some_and(|conn| !conn.is_age_checked.get()) {
+        return pool.servers[mark.server].held_mark.set(Some(mark));
+    }
     let mut lacking = WITNESSES;
     for other in others(mark.server).filter(|&other| pool.has(other)) {
         let witness = &pool.servers[other];
@@ -174,6 +178,8 @@ impl<'a> AgeCheck<'a> {
             let silent = select(checking, in_use).await.factor_first().0?;
             if !has_lapsed() {
                 conn.is_age_checked.set(true);
+                let held = self.pool.servers[conn.server].held_mark.take();
+                held.filter(|it| is_of(conn, it)).into_iter().for_each(|it| record(self.pool, it));
                 conn.age_checked.notify();
                 self.has_passed.set(true);
                 self.passed.notify();
@@ -260,7 +266,8 @@ impl<'a> AgeCheck<'a> {
         let (conn, record) = (self.conn, &self.pool.servers[other]);
         let (asked_at, mut silence) = (conn.now(), Silence::new(conn.now(), 2 * PROBE_AFTER));
         // If our session is new, the others may be between two attempts. After a lapse, work is waiting.
-        let patience = if self.has_passed.get() { PROBE_AFTER } else { SILENT_AFTER };
+        let mut patience = if self.has_passed.get() { PROBE_AFTER } else { SILENT_AFTER };
+        let mut has_hurried = false;
         loop {
             conn.sleep(PROBE_AFTER / 3).await;
             let peers = self.peers();
@@ -268,6 +275,11 @@ impl<'a> AgeCheck<'a> {
                 return;
             }
             let (session, waited) = (self.pool.session(other), silence.look(conn.now()));
+            // A server that we are not even dialling is not silent.
+            if record.is_pausing.get() && !std::mem::replace(&mut has_hurried, true) {
+                record.wanted.notify();
+                patience = patience.max(waited + PROBE_AFTER);
+            }
             let is_back = session.as_ref().is_some_and(|it| it.opened_at > asked_at);
             let Some(network_works_since) = heard.witness.get().filter(|_| !is_back) else {
                 continue;

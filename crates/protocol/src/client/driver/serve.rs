@@ -119,6 +119,9 @@ impl<'a> Service<'a> {
         let announcer = self.announcer.clone();
         select(pin!(self.serve(age_check)), pin!(announcer.run())).await.factor_first().0?;
 
+        if self.refiller.cache().is_closing() {
+            self.driver.listener.releasing();
+        }
         self.seat.wait_list.leave(conn).await?;
         // A write that is still on its way must land before its page changes hands.
         self.path.end();
