@@ -27,7 +27,8 @@ The same tester let a member sleep through the end of its group. Its close then 
 **The cause.** The close decided whether to look before its survey, from what the member had known until then.
 
 **The fix.** It looks only if the survey shows its own group as closed, and not expired. It also looks if it is the close that removes that group's tombstones.
+Such a repeated close reports nothing if the namesake's lost entry has been replaced, because a later run has then joined that group.
 
-**The tests.** The scripts in `suites/groups/namesakes.rs`, with the planted bugs `repeated-close-hides-an-earlier-run` and `close-blames-a-later-run`.
+**The tests.** The scripts in `suites/groups/namesakes.rs`, with the planted bugs `repeated-close-hides-an-earlier-run` and `close-blames-a-later-run`. The script `close_after_the_next_run_has_the_remnant` catches `repeated-close-blames-a-later-run`.
 
 **The cost.** None. A repeated close reports nothing if its own group has lost an entry, or if the tombstones are gone by then. The next run's list still gives `PartlyLost`.
