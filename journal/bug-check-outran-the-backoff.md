@@ -11,3 +11,8 @@
 **The test.** `wake_after_a_witness_has_restarted` in the suite `restores`, with the planted bug `age-check-outruns-the-backoff`.
 
 **The cost.** Each check can cause one early attempt to reach each other server, and can wait up to 30 ms longer for a silent one.
+
+## A long attempt counted for nothing
+
+With that fix, seed 187 of the simulator's suite `parcels` met two silent servers. An attempt to reach one of them had begun just before the question, and took 4.5 s to fail. The check then waited for another.
+An attempt now also counts if it fails 2 s or more after the question, since its silence then followed the question. That seed is the test.

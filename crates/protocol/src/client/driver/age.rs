@@ -306,6 +306,12 @@ impl<'a> AgeCheck<'a> {
                     }
                 }
                 None if since.is_some() && record.failed_at.get() >= since => return None,
+                // An attempt can last for many seconds. This one has failed in a silence that followed the question.
+                None if record.failed_at.get().is_some()
+                    && since.is_some_and(|it| self.conn.now() >= it + 2 * SILENCE_MAX) =>
+                {
+                    return None;
+                }
                 None => {}
             }
             record.attempted[self.conn.server].notified().await;

@@ -14,7 +14,8 @@ use crate::world::World;
 use crate::world::injection::Kind;
 
 /// The seeds of these scripts.
-pub(super) const SEEDS: Range<u64> = super::pauses::SEEDS.end..super::pauses::SEEDS.end + 4;
+pub(super) const SEEDS: Range<u64> =
+    super::far_members::FURTHER.end..super::far_members::FURTHER.end + 4;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
