@@ -22,8 +22,10 @@ Grabs, transfers and calls on parcels must wait for the check, since [a slow wit
 |---|---|
 | a node that is down, on a machine that refuses connections | for one attempt, which is up to 75 ms. |
 | one silent server that was near, in a pool of three or more | 250 ms, or 30 ms after a lapse. |
-| two silent servers, or one in a pool of two | up to about 2 s, for the attempt that is under way and for a new one. |
+| two silent servers, one in a pool of two, or one beside a node that is down or blank | up to about 2 s, for the attempt that is under way and for a new one. |
 | a slow server | up to six of its round trips, and a new client joins and watches that much later. |
 
 The last two rows break promise 5. About one in a hundred random runs on several servers met them, so the simulator's checker now excuses refusals for that long in those two cases.
-Seed 2000000001 of `restores` shows the third row, among the known issues.
+It does so only after a new session or a lapse, and only for servers that are silent or slow since then.
+A wider excuse had hidden that one silent server is enough beside a node that is down or blank. Such a node never counts as heard, so the timer does not end the wait. Seeds 72 and 493 of `pools` showed that, and so did 1 and 488 of `parcels`.
+Seeds 2000000001 and 2000000002 of `restores` show the third row, among the known issues.

@@ -86,6 +86,12 @@ def silent_witnesses_put_a_grab_off():
     second. This seed runs the script `resume_beside_silent_witnesses`."""
     require_seed("restores", 2000000001)
 
+@expected_to_fail(r"waited 1s in vain until the server lends again")
+def one_silent_witness_puts_a_grab_off():
+    """A client's session breaks just as one other server falls silent, while the third one's node is down. It must
+    be served again within a second. This seed runs the script `resume_beside_silent_witnesses`."""
+    require_seed("restores", 2000000002)
+
 @expected_to_fail(r"starved: client \d+ got no page in 5s")
 def far_caller_that_gives_first():
     """A thousand pages come back every 2 s, and a near client wants them all. A caller that is 300 ms away must

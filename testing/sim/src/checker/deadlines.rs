@@ -15,6 +15,7 @@ use crate::base::executor::{Time, extend, ms};
 use crate::base::orders::NOTICE;
 use crate::checker::client_view::{ClientView, Refusal};
 use crate::machines::environment::Environment;
+use crate::machines::process::Process;
 
 /// A page that is grabbable goes to a client that asks for this long, unless another gets it.
 pub(crate) const REFUSAL_LIMIT: Duration = ms(300);
@@ -167,19 +168,23 @@ impl Checker {
 }
 
 /// How much longer a client that has its server back may wait to hear whether that one was restored.
-/// One silent server costs nothing, unless it is the only other one or has been slow.
+/// It asks that only in a new session or after a lapse, and only silent or slow servers keep it waiting.
+/// One silent server costs nothing, unless it is the only other one, or a second cannot answer either.
 fn wait_for_witnesses(client: &ClientView, healed_at: Time) -> Duration {
+    let asked_at = client.process.back_in_touch_at.get();
+    let since = healed_at.max(asked_at);
     let others = Vec::from_iter(client.elsewhere.borrow().iter().filter_map(Weak::upgrade));
-    let troubled = Vec::from_iter(others.iter().filter(|it| {
-        let node = &it.env().node;
-        it.process.troubled_until().max(node.troubled_until()) > healed_at || node.header().is_err()
-    }));
-    let has_been_slow = |it: &&Rc<ClientView>| {
-        it.process.slow_link.until().max(it.env().node.slow.until()) > Time::ZERO
+    let others = || others.iter().map(|it| &it.process).filter(|it| !it.env.is_removed.get());
+    let is_silent = |it: &Rc<Process>| it.silent_until() > since;
+    let lacking = others().filter(|it| is_silent(it) || it.env.node.refuses_after(since)).count();
+    let is_held_up = others().any(is_silent) && lacking >= others().count().min(2);
+    let slow = others().filter(|it| it.slow_until() > since);
+    let wait = match slow.map(|it| it.delay()).max() {
+        Some(distance) => 2 * SILENCE_MAX + 6 * distance,
+        None if is_held_up => 2 * SILENCE_MAX,
+        None => Duration::ZERO,
     };
-    let is_due = troubled.len() >= others.len().clamp(1, 2) || troubled.iter().any(has_been_slow);
-    let distance = troubled.iter().map(|it| it.process.delay()).max().unwrap_or_default();
-    if is_due { 2 * SILENCE_MAX + 6 * distance } else { Duration::ZERO }
+    wait.saturating_sub(since - asked_at)
 }
 
 /// Whether the server is withdrawn from lending, or the client may not know yet that it lends

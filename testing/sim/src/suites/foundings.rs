@@ -64,8 +64,11 @@ const RETURNS: Range<u64> = HALFWAY.end..HALFWAY.end + 24;
 /// The seeds after those, in which a command is repeated beside such a region, or after a killed format.
 const REPEATS: Range<u64> = RETURNS.end..RETURNS.end + 24;
 
-/// The last seeds, in which operators whose clocks disagree change one setting in turn.
-pub(super) const CLOCKS: Range<u64> = REPEATS.end..REPEATS.end + 200;
+/// The seeds after those, in which operators whose clocks disagree change one setting in turn.
+const CLOCKS: Range<u64> = REPEATS.end..REPEATS.end + 200;
+
+/// The last seeds, in which servers fall silent in the middle of a change.
+pub(super) const DROPOUTS: Range<u64> = CLOCKS.end..CLOCKS.end + 24;
 
 /// Ample for clients to find that a server can be used again.
 const PATIENCE: Duration = ms(8_000);
@@ -89,6 +92,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if MINORITIES.contains(&seed) || SUCCESSORS.contains(&seed) => 3,
         _ if (RETURNS.start..REPEATS.end).contains(&seed) => 3,
         _ if CLOCKS.contains(&seed) => clocks::servers(seed),
+        _ if DROPOUTS.contains(&seed) => 3 + seed as usize % 3,
         _ if HALFWAY.contains(&seed) => {
             if !matches!(seed % 8, 2 | 3) {
                 3
@@ -131,6 +135,10 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             _ if HALFWAY.contains(&seed) => halfway::run(pool, seed % 8).await,
             _ if RETURNS.contains(&seed) => halfway::bring_a_removal_back(pool, seed % 3).await,
             _ if CLOCKS.contains(&seed) => clocks::run(pool, seed).await,
+            _ if DROPOUTS.contains(&seed) => {
+                let kept = if seed % 8 < 4 { 1 } else { pool.len() / 2 };
+                clocks::lose_the_majority_after_the_read(pool, kept, 2 + seed % 4).await
+            }
             _ if REPEATS.contains(&seed) => match seed % 3 {
                 0 => halfway::use_an_untold_format(pool, false, 2).await,
                 command => halfway::bring_a_removal_back(pool, 2 + command).await,

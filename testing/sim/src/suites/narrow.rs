@@ -106,6 +106,15 @@ pub(super) const SEVERAL_SERVERS: [Shape; 8] = [
 /// A new client reaches two to four servers over one narrow link, and fills its reserves. Wardens watch
 /// from the start. No lease may be lost.
 pub(super) fn run_several_servers(shape: Shape, seed: u64, traced: bool) -> Outcome {
+    run_on_one_link(shape, false, seed, traced)
+}
+
+/// The same on a link that has a queue for each server, and gives each an equal share of its rate.
+pub(super) fn run_on_a_divided_link(seed: u64, traced: bool) -> Outcome {
+    run_on_one_link((2, 125, 4_096), true, seed, traced)
+}
+
+fn run_on_one_link(shape: Shape, is_divided: bool, seed: u64, traced: bool) -> Outcome {
     let (servers, kbit_per_s, seats) = shape;
     let geometry = Geometry::new(PAGES / 4).with_seats(seats);
     let scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, 1, 1, 1, 1) };
@@ -114,12 +123,18 @@ pub(super) fn run_several_servers(shape: Shape, seed: u64, traced: bool) -> Outc
         pool[0].sleep(ms(2_000)).await;
         let facets = Client::start_on(pool, Policy::default());
         for link in facets.iter().map(|facet| &facet.process.own_link) {
-            link.bytes_per_s.set(Some(125 * kbit_per_s));
-            link.share_queue_of(&facets[0].process.own_link);
+            let queues = if is_divided { servers as u64 } else { 1 };
+            link.bytes_per_s.set(Some(125 * kbit_per_s / queues));
+            if !is_divided {
+                link.share_queue_of(&facets[0].process.own_link);
+            }
         }
         pool[0].sleep(ms(60_000)).await;
         let are_served = || facets.iter().all(|facet| facet.is_served.get());
-        lifecycle::expect(&pool[0], "every server serves", ms(5_000), are_served).await;
+        // Half of the least rate that is promised does not always serve a client so soon.
+        if !is_divided {
+            lifecycle::expect(&pool[0], "every server serves", ms(5_000), are_served).await;
+        }
         let is_kept = facets[0].cache.counters().leases_lost.get() == 0
             && pool.iter().all(|world| count_seats(world, SeatState::Quarantined) == 0);
         require(

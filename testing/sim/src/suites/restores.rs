@@ -46,7 +46,7 @@ pub(super) const UNNOTICED: Range<u64> = RECONNECTED.end..RECONNECTED.end + 32;
 /// In these, the witnesses answer later than any timer would allow.
 pub(super) const SLOW: Range<u64> = UNNOTICED.end..UNNOTICED.end + 80;
 
-/// This seed and the next show known issues.
+/// This seed and the next two show known issues.
 const OPEN: u64 = 2_000_000_000;
 
 /// The server that is restored.
@@ -80,7 +80,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     };
     scenario.geometry.parcel_slots = 24;
     let servers = match script {
-        22 if seed == OPEN => 3,
+        _ if seed == OPEN || seed == OPEN + 2 => 3,
         2 | 22 | 23 | 27 => rng.within(3..=5),
         _ => rng.within(2..=4),
     };
@@ -98,7 +98,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     World::run_pool(scenarios, traced, async move |pool| {
         pool[0].sleep(ms(1_000)).await;
         match script {
-            _ if seed == OPEN + 1 => resume_beside_silent_witnesses(pool).await,
+            _ if seed == OPEN + 1 => resume_beside_silent_witnesses(pool, false).await,
+            _ if seed == OPEN + 2 => resume_beside_silent_witnesses(pool, true).await,
             _ if DISTANT.contains(&seed) => {
                 hear_distant_witnesses(pool, seed % 2 == 1, false).await
             }
@@ -617,7 +618,9 @@ async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
     if is_restored {
         forget_a_holder(pool).await;
     }
-    witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(3_000)));
+    // The silence must outlast the first resume.
+    let silence = ms(if is_restored { 3_000 } else { 6_000 });
+    witnesses(pool).for_each(|world| world.node.away.begin(world.now(), silence));
     let newcomer = Client::start_on(pool, Policy::PLAIN);
     let is_served = || newcomer[OLD].is_served.get();
     pool[0].sleep(SILENCE_MAX).await;
@@ -634,14 +637,19 @@ async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
     };
     pool[0].sleep(ms(1_000)).await;
     resume_within(2 * SILENCE_MAX + ms(200)).await;
-    pool[0].sleep(ms(4_000)).await;
+    pool[0].executor.sleep_until(pool[0].node.away.until() + ms(3_000)).await;
     witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(3_000)));
     resume_within(2 * SILENCE_MAX + ms(200)).await;
 }
 
 /// A session breaks just as the witnesses fall silent. They might only be slow, so the client waits too long.
-async fn resume_beside_silent_witnesses(pool: &[Rc<World>]) {
+/// One is enough for that, if the other's node has been down for a while.
+async fn resume_beside_silent_witnesses(pool: &[Rc<World>], is_one_down: bool) {
     let client = start(pool).await;
+    if is_one_down {
+        pool[0].node.restart(pool[0].now(), HOUR);
+        pool[0].sleep(ms(3_000)).await;
+    }
     witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(5_000)));
     suffer(&client[OLD], Kind::Reset, ms(0));
     let opened_at = client[OLD].opened_at.get();

@@ -1,5 +1,6 @@
 //! A confirmed change beats every earlier one, whatever the operators' clocks say.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -43,6 +44,41 @@ async fn set_limits_beside_a_wiped_server(pool: &[Rc<World>]) {
     if is_confirmed && read(pool).await.settings.limit_of("job") != Some(2) {
         pool[0]
             .fail("over_limit", "a wiped server has helped to confirm a limit that is lost".into());
+    }
+}
+
+/// A command with a fast clock has read every server. All but `kept` of them fall silent as it begins its
+/// session with this number on server 0. It has five: to read, and to make and spread a reservation and the limit.
+/// It must fail, and must lose to a later command that does not hear server 0.
+pub(super) async fn lose_the_majority_after_the_read(
+    pool: &[Rc<World>],
+    kept: usize,
+    session: u64,
+) {
+    let (world, silent) = (&pool[0], pool[kept..].to_vec());
+    let first = operator::start(pool, async move |it: &Operator| {
+        let sessions = Cell::new(0);
+        let dial = |server, address: &str| {
+            if server == 0 && sessions.replace(sessions.get() + 1) + 1 == session {
+                silent.iter().for_each(|world| pause(world));
+            }
+            (it.dial)(server, address)
+        };
+        let it = Operator { dial: &dial, clock: it.clock + DAY, ..*it };
+        it.set_limit("*", Some(Limit::Pages(1))).await
+    });
+    if first.outcome().await.is_ok() {
+        world.fail("guessed", "a limit is confirmed without a majority".into());
+    }
+    world.executor.sleep_until(pool[kept].node.away.until()).await;
+    pause(world);
+    let later = async |it: &Operator| it.set_limit("*", Some(Limit::Pages(2))).await;
+    if operator::start(pool, later).outcome().await.is_err() {
+        world.fail("stuck", "a majority does not confirm a limit".into());
+    }
+    world.executor.sleep_until(world.node.away.until()).await;
+    if read(pool).await.settings.limit_of("job") != Some(2) {
+        world.fail("over_limit", "a limit that failed beats a later one".into());
     }
 }
 

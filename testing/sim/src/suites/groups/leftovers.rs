@@ -125,7 +125,8 @@ pub(super) async fn die_in_the_free_of_a_damaged_parcel(pool: &[Rc<World>]) {
     expect_sealed(pool, 0);
 }
 
-/// Such a freer dies after so many verbs on server 0. The remains must then stay whole, or all come back.
+/// Such a freer dies after so many verbs on server 0. The first is its mark. Without that the remains must
+/// stay whole, and with it they must all come back.
 pub(super) async fn die_at_each_verb_of_such_a_free(pool: &[Rc<World>], place: usize) {
     let writer = Runner::start(pool, ms(0)).await;
     let pages = [writer.grab_on_both(0).await, writer.grab(2, 1).await].concat();
@@ -134,16 +135,20 @@ pub(super) async fn die_at_each_verb_of_such_a_free(pool: &[Rc<World>], place: u
     let victim = Runner::start(pool, ms(0)).await;
     pool[0].sleep(RECLAIM).await;
     expect_sealed(pool, 2);
+    let (node, layout) = (&pool[0].node, &pool[0].node.layout);
+    let checksums = || Vec::from_iter(layout.table().map(|slot| node.word(layout.part(slot))));
+    let unmarked = checksums();
     let (process, crash) = (victim.client().process.clone(), Kind::Crash);
-    let crash = Failpoint::after(place / 2 + 1, Injection { kind: crash, span: ms(0) });
+    let crash = Failpoint::after(place / 2, Injection { kind: crash, span: ms(0) });
     let crash = crash.among(vec!["free.abandon", "free.claim", "free.commit"]).only_for(&process);
     let until = process.now() + HOUR;
     process.spawn(async move { _ = victim.client().parcels.free(&[parcel], until).await });
     pool[0].failpoints.spring(crash).await;
-    pool[0].sleep(LEASE + RECLAIM).await;
-    if pool.iter().map(|at| sealed_pages(at)).sum::<u64>() != 2 {
-        expect_sealed(pool, 0);
-    }
+    // A dead client's last verb may be lost.
+    pool[0].sleep(ms(1)).await;
+    let is_marked = place / 2 > 1 || checksums() != unmarked;
+    pool[0].sleep(LEASE + RECLAIM - ms(1)).await;
+    expect_sealed(pool, if is_marked { 0 } else { 2 });
 }
 
 /// A repair discards the first leaf of one parcel, whose other page must stay. A client then dies in the
