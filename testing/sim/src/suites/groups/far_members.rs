@@ -25,6 +25,10 @@ pub(super) const SEEDS: Range<u64> = super::FORGOTTEN.end..super::FORGOTTEN.end 
 /// The seeds of the scripts that came later.
 pub(super) const FURTHER: Range<u64> = super::pauses::SEEDS.end..super::pauses::SEEDS.end + 12;
 
+/// The seeds in which a distant member with a few hundred groups has only 125 kbit/s.
+pub(super) const CRAWLING: Range<u64> =
+    super::remains::UNMARKED.end..super::remains::UNMARKED.end + 3;
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = (seed - SEEDS.start) as usize;
     let (pages, batch, parcel_slots) = match case {
@@ -229,4 +233,13 @@ async fn die_on_a_slow_server(pool: &[Rc<World>]) {
     world.sleep(ms(10_000)).await;
     runner.suffer(0, Kind::Crash, ms(0));
     expect_all_back(pool, ms(120_000)).await;
+}
+
+pub(super) fn run_crawling(seed: u64, traced: bool) -> Outcome {
+    let (count, millis) = [(250, 300), (170, 500), (100, 500)][(seed - CRAWLING.start) as usize];
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 64) };
+    scenario.geometry.parcel_slots = 2_048;
+    World::run_pool(vec![scenario], traced, async move |pool| {
+        renew_many(pool, count, ms(millis), Some(125)).await;
+    })
 }
