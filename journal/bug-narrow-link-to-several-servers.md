@@ -13,7 +13,7 @@ A link *crawls* once two long round trips in a row have shown less than 330 kbit
 One slow round trip is not enough for that. After a pause of the client, its healthy servers would otherwise wait for a silent one.
 
 **The tests.** Seeds 118 to 125 of the suite `leases` run `run_several_servers`, with the planted bugs `untried-link-is-wide` and `crawling-sessions-overlap`.
-Seeds 128 to 131 run `run_on_a_divided_link`, which is the tester's case with two servers. Each has half of 125 kbit/s, and no lease may be lost.
+The seeds `DIVIDED_LINKS` run `run_on_a_divided_link`, which is the tester's case with two servers. Each has half of 125 kbit/s, and no lease may be lost.
 The tester's case lost a lease with real processes on two, three and four servers, and now keeps it.
 
 **The cost.** A new client needs up to two more transactions with each server before those have their full size. Servers whose links all crawl are visited one at a time, even if those are different links.
