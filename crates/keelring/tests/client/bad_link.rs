@@ -43,7 +43,7 @@ pub enum Trouble {
     Hiccup,
     /// The CAS with which a close leaves the seat is executed, and then the link breaks.
     LastReplyLost,
-    /// Every commit waits in a queue, and the most bytes that one of them wrote are noted here.
+    /// Every commit of 32 KiB or more waits in a queue, and the most bytes that one of them wrote are noted here.
     Queue(&'static AtomicUsize),
     /// Everything works, but each commit of a give is held up for this long.
     Crawl(Duration),
@@ -96,8 +96,12 @@ impl Interceptor for BadLink {
             }
             Trouble::Queue(largest) if is_at("give.commit") || is_at("take.commit") => {
                 largest.fetch_max(work.payload().len(), Relaxed);
-                Box::pin(async {
-                    sleep(QUEUEING).await;
+                // A new client's first commits are small. If those waited, its link would pass for narrow.
+                let is_queued = work.payload().len() >= 32 << 10;
+                Box::pin(async move {
+                    if is_queued {
+                        sleep(QUEUEING).await;
+                    }
                     inner.post(work).await
                 })
             }
