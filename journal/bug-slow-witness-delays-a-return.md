@@ -32,3 +32,6 @@ Seeds 2000000001 and 2000000003 of `restores` show the third row, among the know
 
 Each lapse begins the check again. So in the third row, a client that keeps pausing gets no page at all if it runs for only a second in between. An independent tester showed that, and so does seed 2000000002.
 An attempt that began before the pause cannot count as a failure, because it may have been lost while our own network was down. Counting it would let the client use a restored server beside a witness that is up.
+
+A silent server that was distant before costs six of its old round trips, and the checker excuses that too. Seed 187 of `parcels` showed it.
+In seed 216 of `hazards`, a session outlasted ten seconds of its server's silence, and the check waited with it. A question in an open session now has two seconds.

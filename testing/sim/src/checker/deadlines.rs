@@ -182,7 +182,14 @@ fn wait_for_witnesses(client: &ClientView, healed_at: Time) -> Duration {
     let wait = match slow.map(|it| it.delay()).max() {
         Some(distance) => 2 * SILENCE_MAX + 6 * distance,
         None if is_held_up => 2 * SILENCE_MAX,
-        None => Duration::ZERO,
+        // A silent server is given six of the round trips that it had before it fell silent.
+        None => {
+            6 * others()
+                .filter(|it| is_silent(it))
+                .map(|it| it.delay_at(Time::ZERO))
+                .max()
+                .unwrap_or_default()
+        }
     };
     wait.saturating_sub(since - asked_at)
 }

@@ -301,8 +301,14 @@ impl<'a> AgeCheck<'a> {
         loop {
             match self.pool.session(other) {
                 Some(witness) => {
-                    if let Some(marks) = read_marks(self.conn, &witness).await {
-                        return Some(marks);
+                    // A session can outlast a long silence of its server.
+                    let patience =
+                        since.map_or(Instant::NEVER, |_| self.conn.now() + 2 * SILENCE_MAX);
+                    let silence = self.conn.runtime.sleep_until(patience);
+                    match select(pin!(read_marks(self.conn, &witness)), silence).await {
+                        Either::Left((None, _)) => {}
+                        Either::Left((marks, _)) => return marks,
+                        Either::Right(_) => return None,
                     }
                 }
                 None if since.is_some() && record.failed_at.get() >= since => return None,

@@ -64,11 +64,10 @@ pub(crate) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<In
     let (mut seats, mut seen, mut suspects) = (Seats::default(), BTreeMap::new(), Vec::new());
     let (mut rest, mut known, mut copy_read) = (PERIOD, Settings::default(), None);
     let (mut parents, mut is_unfinished) = (Vec::<Parent>::new(), false);
-    let mut is_searching = false;
+    let mut is_candidate = false;
     loop {
         conn.runtime.sleep_until(conn.runtime.next_tick(conn.now() + rest, PERIOD)).await;
-        is_searching = conn.groups_used() > 0 && is_searcher(conn, role, is_searching).await?;
-        if !is_searching {
+        if conn.groups_used() == 0 || !is_searcher(conn, role, &mut is_candidate).await? {
             continue;
         }
         let began = conn.now();
@@ -130,15 +129,19 @@ pub(crate) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<In
 }
 
 /// Whether we search now. Only a few clients read the seats to know that: those whose failure detectors
-/// watch the last seat, those that `were` searching, and some others that are picked at random.
-async fn is_searcher(conn: &Connection, role: Role<'_>, were: bool) -> Result<bool, Fault> {
+/// watch the last seat, those that last found few ahead of them, and some others that are picked at random.
+async fn is_searcher(
+    conn: &Connection,
+    role: Role<'_>,
+    is_candidate: &mut bool,
+) -> Result<bool, Fault> {
     let (Role::Client(_), Some(own)) = (role, conn.own_seat.get()) else {
         return Ok(matches!(role, Role::Warden(_)));
     };
     let is_high = u32::from(own) + 1 + conn.watched_seats.get() >= conn.layout.geometry.seats;
     let is_picked =
         || !conn.link.allowance.get().is_narrow() && conn.pick(conn.clients.get().max(1)) < PICKED;
-    if !is_high && !were && !is_picked() {
+    if !is_high && !*is_candidate && !is_picked() {
         return Ok(false);
     }
     let (layout, count) = (&conn.layout, conn.layout.geometry.seats - u32::from(own));
@@ -149,7 +152,10 @@ async fn is_searcher(conn: &Connection, role: Role<'_>, were: bool) -> Result<bo
         LeaseWord::from_word(word).state.is_clients().then(|| SequenceWord(sequence).distance())
     });
     let distances = Vec::from_iter(distances);
-    Ok(distances[0].is_some_and(|own| distances[1..].iter().flatten().all(|&other| own < other)))
+    let Some(own) = distances[0] else { return Ok(false) };
+    let ahead = distances[1..].iter().flatten().filter(|&&other| other <= own).count();
+    *is_candidate = ahead < PICKED;
+    Ok(ahead == 0)
 }
 
 /// The revision of each server's latest format.
