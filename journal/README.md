@@ -476,3 +476,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [test-of-the-persisted-dask-fixes.md](runs/test-of-the-persisted-dask-fixes.md) | A test of the Dask fixes for persisted inputs, shared sources and categories |
 | [test-of-the-fixes-for-late-pages.md](runs/test-of-the-fixes-for-late-pages.md) | A test of the fixes for late pages, damaged parcels and an earlier run's group |
 | [test-of-the-check-for-restores.md](runs/test-of-the-check-for-restores.md) | A test of the check for restored servers |
+| [test-of-the-second-fixes-for-groups.md](runs/test-of-the-second-fixes-for-groups.md) | A test of the second fixes for groups, and a second reading of two changes to the simulator |
