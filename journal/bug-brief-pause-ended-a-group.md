@@ -38,3 +38,8 @@ The join succeeded, and that server's entry ended on its old time.
 **The test** is `join_beside_a_longer_lease`, and its planted bug is `one-lease-stands-for-all`.
 
 **The cost.** In a pool with long leases, the first join that asks for over 4 s needs every server that has the group, as any longer keep time does.
+
+## A watcher took its own work for an outage
+
+A further independent tester found that a warden on 1 Mbit/s then ended no group at all beside 2,000 idle ones. Its own list of CASes, which aged those groups, made a gap between two scans.
+On a narrow link a scan now changes at most 64 entries, and ageing comes last. The test is `end_beside_idle_groups`.

@@ -7,7 +7,7 @@
 **The cause.** The member read all its entries, and then changed them all, in lists of 4,096 that went one after another. Watchers aged each word between its READ and its CAS, so the CAS lost.
 On a narrow link, one list also took long enough to end the session, and a round of renewals took longer than the keep time.
 
-**The fix.** The lists go side by side. A member of over 64 groups times its renewals. If they are slow twice in a row, it renews only as many entries at a time as the link carries in 0.6 s. It also gives its groups a keep time of at least six rounds.
+**The fix.** The lists go side by side. A member of over 64 groups times its renewals. If they are slow twice in a row, it renews only as many entries at a time as the link carries in 0.4 s. It also gives its groups a keep time of at least six rounds.
 
 Our first version sized those turns by the session's general estimate of the link, which one late reply can shrink. A second independent tester then lost most of 4,000 groups by one pause of 0.35 s, which the old code had survived.
 A third lost 250 groups on a distant link of 125 kbit/s, because [the fix for trains of pauses](bug-trains-of-pauses.md) took that link for a pause and tried many ages of every word. Those first guesses are now few. `run_crawling` tests that.

@@ -306,7 +306,8 @@ impl<'a> AgeCheck<'a> {
                         since.map_or(Instant::NEVER, |_| self.conn.now() + 2 * SILENCE_MAX);
                     let silence = self.conn.runtime.sleep_until(patience);
                     match select(pin!(read_marks(self.conn, &witness)), silence).await {
-                        Either::Left((None, _)) => {}
+                        Either::Left((None, _))
+                            if since.is_none_or(|it| self.conn.now() < it + 2 * SILENCE_MAX) => {}
                         Either::Left((marks, _)) => return marks,
                         Either::Right(_) => return None,
                     }

@@ -10,6 +10,7 @@ use keelring_protocol::layout::{GroupState, SeatState};
 
 use super::{HOUR, RECLAIM, Runner, expect_all_back, sealed_pages, snapshot, start_wardens};
 use crate::Outcome;
+use crate::actors::fleet;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::run::faults::{crash_loop, slow_link};
@@ -25,9 +26,10 @@ pub(super) const SEEDS: Range<u64> = super::FORGOTTEN.end..super::FORGOTTEN.end 
 /// The seeds of the scripts that came later.
 pub(super) const FURTHER: Range<u64> = super::pauses::SEEDS.end..super::pauses::SEEDS.end + 12;
 
-/// The seeds in which a distant member with a few hundred groups has only 125 kbit/s.
+/// The seeds in which a distant member with a few hundred groups has only 125 kbit/s. In the last,
+/// the warden has the narrow link.
 pub(super) const CRAWLING: Range<u64> =
-    super::remains::UNMARKED.end..super::remains::UNMARKED.end + 3;
+    super::remains::UNMARKED.end..super::remains::UNMARKED.end + 4;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = (seed - SEEDS.start) as usize;
@@ -236,10 +238,32 @@ async fn die_on_a_slow_server(pool: &[Rc<World>]) {
 }
 
 pub(super) fn run_crawling(seed: u64, traced: bool) -> Outcome {
+    if seed + 1 == CRAWLING.end {
+        let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 64) };
+        scenario.geometry.parcel_slots = 1 << 14;
+        return World::run(scenario, traced, end_beside_idle_groups);
+    }
     let (count, millis) = [(250, 300), (170, 500), (100, 500)][(seed - CRAWLING.start) as usize];
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 64) };
     scenario.geometry.parcel_slots = 2_048;
     World::run_pool(vec![scenario], traced, async move |pool| {
         renew_many(pool, count, ms(millis), Some(125)).await;
     })
+}
+
+/// The only watcher has 1 Mbit/s, and thousands of idle groups to age. It must still end one whose time is up.
+async fn end_beside_idle_groups(world: &Rc<World>) {
+    let runner = Runner::start(std::slice::from_ref(world), ms(0)).await;
+    for number in 0..3_000 {
+        runner.join(&format!("idle {number}"), HOUR).await;
+    }
+    let member = runner.join("job", LEASE).await;
+    runner.seal(&member, 0, 1).await;
+    fleet::start_warden(world).own_link.bytes_per_s.set(Some(125_000));
+    world.sleep(ms(20_000)).await;
+    runner.client().close();
+    world.sleep(ms(100_000)).await;
+    if sealed_pages(world) > 0 {
+        world.fail("late_reclaim", "a warden on a narrow link ends no group".into());
+    }
 }
