@@ -488,3 +488,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [test-of-the-fixes-for-late-pages.md](runs/test-of-the-fixes-for-late-pages.md) | A test of the fixes for late pages, damaged parcels and an earlier run's group |
 | [test-of-the-check-for-restores.md](runs/test-of-the-check-for-restores.md) | A test of the check for restored servers |
 | [review-of-stricter-tests.md](runs/review-of-stricter-tests.md) | Five tests made stricter, and a review of some others |
+| [test-of-the-last-fixes-to-restores-and-trust.md](runs/test-of-the-last-fixes-to-restores-and-trust.md) | A test of the last fixes to restores, handshakes and drains |
