@@ -42,4 +42,4 @@ The join succeeded, and that server's entry ended on its old time.
 ## A watcher took its own work for an outage
 
 A further independent tester found that a warden on 1 Mbit/s then ended no group at all beside 2,000 idle ones. Its own list of CASes, which aged those groups, made a gap between two scans.
-On a narrow link a scan now changes at most 64 entries, and ageing comes last. The test is `end_beside_idle_groups`.
+On a narrow link a scan now changes at most 64 entries, and ageing comes last. There the gap is also measured between any two replies, since a scan alone can take that long. The test is `end_beside_idle_groups`.

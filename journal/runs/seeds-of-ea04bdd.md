@@ -7,7 +7,7 @@ None lost data or gave a page to two holders. Each was traced on that commit, wi
 
 | Seed | How it showed | Cause | State |
 |---|---|---|---|
-| `garbage` 100100440, 100100568, 100200316, 100401020 and 100401908 | A client poisoned a server that had not been restored. | In each run, the suite had just overwritten a write serial. That word has no checksum, so the damage looks like a WRITE that a restore has undone. | The suite's checked runs now spare those words. Such damage still gets a server refused. |
+| `garbage` 100100440, 100100568, 100200316, 100401020 and 100401908 | A client poisoned a server that had not been restored. | In each run, the suite had just overwritten a write serial. That word has no checksum, so the damage looks like a WRITE that a restore has undone. | The checker now expects that refusal after such damage, and still judges every page's contents. Such damage still gets a server refused. |
 | `parcels` 100503540 | A dead client's pages were late. | [The only watcher rested for 7 s after two pauses](../bug-slow-scans-passed-for-a-busy-link.md). | Fixed |
 | `leases` 100500078 | A dead client's pages were not back within the script's limit. | [A distant warden rested until its session ended](../bug-slow-scans-passed-for-a-busy-link.md), three times. Its returns slowed the other warden's count down. | Fixed |
 | `parcels` 100101475, 100102995 and 100301405 | A returned page was not back a second after an outage. | The client had resumed its seat, and [waited for a witness](../bug-slow-witness-delays-a-return.md) whose round trip was 0.55 s or more. | A known issue at that commit. A client now gives pages back during that wait. |

@@ -14,6 +14,7 @@ use std::convert::Infallible;
 use std::future::{pending, ready};
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{Either, join_all, select, try_join, try_join_all, try_maybe_done};
@@ -251,7 +252,9 @@ impl<'a> AgeCheck<'a> {
         let is_first = self.pool.servers[other].round_trip.get().is_none();
         let lead = if is_first { SILENT_AFTER.as_nanos() as u64 } else { 0 };
         let since = Instant(self.conn.now().0.saturating_sub(lead));
-        let (asking, spare) = (pin!(self.ask(other, Some(since))), pin!(self.spare(other, heard)));
+        let counted = Cell::default();
+        let asking = pin!(self.ask(other, Some((since, &counted))));
+        let spare = pin!(self.spare(other, heard, &counted));
         let Either::Left((Some(marks), _)) = select(asking, spare).await else { return None };
         heard.count.update(|count| count + 1);
         if self.peers().into_iter().take(WITNESSES).any(|witness| witness == other) {
@@ -262,7 +265,8 @@ impl<'a> AgeCheck<'a> {
 
     /// Ends when we can do without a server that has not answered. Either it has left the pool, or a witness
     /// has answered, and this server is overdue and is the last one or is known to have fallen silent.
-    async fn spare(&self, other: usize, heard: &Heard) {
+    /// Keeps in `counted` for how long we have waited, less our own pauses.
+    async fn spare(&self, other: usize, heard: &Heard, counted: &Cell<Duration>) {
         let (conn, record) = (self.conn, &self.pool.servers[other]);
         let (asked_at, mut silence) = (conn.now(), Silence::new(conn.now(), 2 * PROBE_AFTER));
         // If our session is new, the others may be between two attempts. After a lapse, work is waiting.
@@ -275,6 +279,7 @@ impl<'a> AgeCheck<'a> {
                 return;
             }
             let (session, waited) = (self.pool.session(other), silence.look(conn.now()));
+            counted.set(waited);
             // A server that we are not even dialling is not silent.
             if record.is_pausing.get() && !std::mem::replace(&mut has_hurried, true) {
                 record.wanted.notify();
@@ -296,27 +301,37 @@ impl<'a> AgeCheck<'a> {
     }
 
     /// Reads another server's marks. With `since`, this ends when an attempt that began so late has failed.
-    async fn ask(&self, other: usize, since: Option<Instant>) -> Option<Vec<AgeMark>> {
+    async fn ask(
+        &self,
+        other: usize,
+        question: Option<(Instant, &Cell<Duration>)>,
+    ) -> Option<Vec<AgeMark>> {
+        let (since, counted) = question.unzip();
+        let waited = || counted.map_or(Duration::ZERO, Cell::get);
         let record = &self.pool.servers[other];
         loop {
             match self.pool.session(other) {
                 Some(witness) => {
                     // A session can outlast a long silence of its server.
-                    let patience =
-                        since.map_or(Instant::NEVER, |_| self.conn.now() + 2 * SILENCE_MAX);
-                    let silence = self.conn.runtime.sleep_until(patience);
+                    let asked_after = waited();
+                    let silence = pin!(async {
+                        while waited() < asked_after + 2 * SILENCE_MAX {
+                            if counted.is_none() {
+                                pending::<()>().await;
+                            }
+                            self.conn.sleep(SILENT_AFTER).await;
+                        }
+                    });
                     match select(pin!(read_marks(self.conn, &witness)), silence).await {
-                        Either::Left((None, _))
-                            if since.is_none_or(|it| self.conn.now() < it + 2 * SILENCE_MAX) => {}
+                        Either::Left((None, _)) if waited() < 2 * SILENCE_MAX => {}
                         Either::Left((marks, _)) => return marks,
                         Either::Right(_) => return None,
                     }
                 }
                 None if since.is_some() && record.failed_at.get() >= since => return None,
                 // An attempt can last for many seconds. This one has failed in a silence that followed the question.
-                None if record.failed_at.get().is_some()
-                    && since.is_some_and(|it| self.conn.now() >= it + 2 * SILENCE_MAX) =>
-                {
+                // Our own pauses do not count, since they prolong an attempt that was lost before it.
+                None if record.failed_at.get().is_some() && waited() >= 2 * SILENCE_MAX => {
                     return None;
                 }
                 None => {}

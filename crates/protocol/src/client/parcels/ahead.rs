@@ -225,7 +225,9 @@ impl Cleared {
     /// any gap in which that may have happened. That includes our own pauses, which the server may have shared.
     pub fn scanned(&self, conn: &Connection, can_join: bool) {
         let now = conn.now();
-        let gap = now - self.scanned_at.replace(now);
+        let (gap, silence) = (now - self.scanned_at.replace(now), conn.longest_silence.take());
+        // A long scan of a narrow link has many replies, which show that the server was there.
+        let gap = if conn.link.allowance.get().is_narrow() { gap.min(silence) } else { gap };
         if !can_join || gap > VALIDITY_WINDOW + conn.round_trips.get().shortest() {
             self.entries.borrow_mut().clear();
             self.since.set(now);
