@@ -14,6 +14,7 @@ import pandas as pd
 import pytest
 from conftest import eventually, sealed_pages
 from dask.core import get_dependencies
+from distributed.client import FutureCancelledError
 
 from keelring.dask import Exchange, FallbackWarning, reruns
 
@@ -292,6 +293,19 @@ def test_a_fallback_keeps_the_futures_of_its_input(threads):
         gc.collect()
         threads.submit(int, pure=False).result()  # The scheduler has heard of every release.
         assert ids(threads, shuffled) == list(range(3))
+
+
+@pytest.mark.xfail(raises=FutureCancelledError, strict=True, reason="a known issue; see the README")
+def test_the_delayed_partitions_of_a_fallback_keep_the_futures_of_its_input(threads):
+    with threads.as_current(), Exchange("/missing/pool.toml", client=threads) as exchange:
+        futures = threads.map(lambda at: pd.DataFrame({"id": [at]}), range(3), pure=False)
+        with pytest.warns(FallbackWarning):
+            shuffled = exchange.shuffle(dd.from_delayed(futures, meta={"id": "int64"}), "id")
+        parts = shuffled.to_delayed()
+        del futures, shuffled
+        gc.collect()
+        threads.submit(int, pure=False).result()  # The scheduler has heard of every release.
+        assert sorted(pd.concat(dask.compute(*parts, scheduler=threads)).id) == list(range(3))
 
 
 class CannotFuse(Exception):
