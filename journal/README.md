@@ -480,5 +480,6 @@ These are records of runs, and the throwaway programs that made some of them.
 | [test-of-the-fixes-to-trust.md](runs/test-of-the-fixes-to-trust.md) | A test of the fixes to the handshake and the operator's commands |
 | [test-of-the-persisted-dask-fixes.md](runs/test-of-the-persisted-dask-fixes.md) | A test of the Dask fixes for persisted inputs, shared sources and categories |
 | [test-of-the-five-dask-patches.md](runs/test-of-the-five-dask-patches.md) | A test of five patches to the Dask adapter |
+| [test-of-the-four-dask-repairs.md](runs/test-of-the-four-dask-repairs.md) | A test of four repairs to the Dask adapter |
 | [test-of-the-fixes-for-late-pages.md](runs/test-of-the-fixes-for-late-pages.md) | A test of the fixes for late pages, damaged parcels and an earlier run's group |
 | [test-of-the-check-for-restores.md](runs/test-of-the-check-for-restores.md) | A test of the check for restored servers |
