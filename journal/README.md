@@ -377,6 +377,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A close abandoned a healthy server in the middle of its release](bug-close-abandoned-an-unchecked-server.md)
 - [A return ahead of the check wiped out the evidence of a restore](bug-early-return-wiped-the-evidence.md)
 - [A distant searcher freed nothing](bug-distant-searcher-freed-nothing.md)
+- [Three more ways in which Dask's inputs were mixed](bug-dask-three-more-mixes.md)
 - [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
 - [Many calls at once cost their client its lease](bug-calls-hold-renewals-back.md)
 - [Many deaths in a row make pages late](bug-many-deaths-in-a-row.md)

@@ -33,15 +33,15 @@ def cluster():
         yield cluster
 
 
-def numbers():
-    return dd.from_pandas(pd.DataFrame({"id": range(ROWS)}), PARTITIONS)
+def numbers(partitions=PARTITIONS):
+    return dd.from_pandas(pd.DataFrame({"id": range(ROWS)}), partitions)
 
 
-def drawn():
+def drawn(partitions=PARTITIONS):
     def draw(rows):
         return rows.assign(lot=np.random.default_rng().random(len(rows)))
 
-    return numbers().map_partitions(draw, meta={"id": "int64", "lot": "float64"})
+    return numbers(partitions).map_partitions(draw, meta={"id": "int64", "lot": "float64"})
 
 
 def mixed(method):
@@ -406,6 +406,55 @@ def test_a_mix_is_refused_after_the_loss_has_left_the_log(new_threads, pool, cov
             exchange.shuffle(dd.concat(list(frames)), "id")
 
 
+def test_a_mix_is_refused_if_only_the_lost_half_is_persisted_anew(new_threads, pool):
+    threads = new_threads
+    source = dask.delayed(lambda: pd.DataFrame({"id": np.random.default_rng().permutation(ROWS)}))()
+    parts = source[: ROWS // 2], source[ROWS // 2 :]
+    halves = [dd.from_delayed([part], meta={"id": "int64"}) for part in parts]
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        reruns.count(threads)
+        first, second = dask.persist(*halves, scheduler=threads)
+        distributed.wait([first, second])
+        lose(threads, future := distributed.futures_of(first)[0])
+        future.release()
+        eventually(lambda: future.key not in threads.cluster.scheduler.tasks)
+        (first,) = dask.persist(halves[0], scheduler=threads)
+        with pytest.raises(RuntimeError, match="persist it anew"):
+            exchange.shuffle(dd.concat([first, second]), "id")
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_two_frames_of_a_restarted_shuffle_are_refused(new_threads, pool, tmp_path, is_retired):
+    def keep_busy():
+        started.touch()
+        eventually(end.exists)
+
+    threads, started, end = new_threads, tmp_path / "started", tmp_path / "end"
+    threads.cluster.scale(2)
+    threads.wait_for_workers(2, timeout=60)
+    idle, busy = threads.nthreads()
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        other_job = threads.submit(keep_busy, workers=[busy])
+        eventually(started.exists)
+        source = drawn(1)
+        parts = source.shuffle("lot", npartitions=2, shuffle_method="p2p").to_delayed()
+        frames = [dd.from_delayed([part.copy()], meta=source._meta) for part in parts]
+        frames = dask.persist(*frames, scheduler=threads)
+        # One partition is done, and the other waits for the busy worker.
+        distributed.wait(frames, timeout=60, return_when="FIRST_COMPLETED")
+        if is_retired:
+            threads.retire_workers([idle], close_workers=False)
+        else:
+            scheduler = threads.cluster.scheduler
+            threads.sync(scheduler.remove_worker, busy, close=False, stimulus_id="test")
+        end.touch()
+        other_job.release()
+        distributed.wait(frames, timeout=60)
+        dask.compute(*parts, scheduler=threads)  # A third run hides the second.
+        with pytest.raises(RuntimeError, match="persist it anew"):
+            exchange.shuffle(dd.concat(list(frames)), "id")
+
+
 @pytest.mark.filterwarnings("ignore::keelring.dask.FallbackWarning")
 @pytest.mark.parametrize("way", ["pool", "fallback"])
 def test_a_change_in_place_on_one_side_of_a_join_does_not_reach_the_other(cluster, pool, way):
@@ -443,6 +492,19 @@ def test_a_change_in_place_does_not_reach_the_other_side_through_a_container(thr
     with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
         joined = exchange.merge(*sides, on="id").compute(scheduler=threads)
     assert joined.to_numpy().tolist() == [[0, 1, 2]]
+
+
+def test_each_task_of_a_side_gets_its_own_copy_of_a_data_frame_of_both(threads, pool):
+    def double(rows, table):
+        table["value"] *= 2
+        return rows.assign(value=table.value.iloc[0])
+
+    table = dask.delayed(lambda: pd.DataFrame({"value": [1]}))()
+    meta = {"id": "int64", "value": "int64"}
+    sides = [numbers(count).map_partitions(double, table, meta=meta) for count in (2, 3)]
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        joined = exchange.merge(*sides, on="id").compute(scheduler=threads)
+    assert {*joined.value_x, *joined.value_y} == {2}
 
 
 @pytest.mark.parametrize("is_cyclic", [False, True])

@@ -69,8 +69,8 @@ def copy_shared_results(graph: dict[Any, Any], outputs: list[Any]) -> None:
         for number, (source, count) in enumerate(takers.items()):
             # Many tasks may take one large table, but those behind a barrier must stay next to it.
             if count > 1 and not isinstance(graph.get(source), P2PBarrierTask):
-                copies[source] = name, number
-                graph[name, number] = Task((name, number), _copied, TaskRef(source))
+                graph[name, number] = Task((name, number), _for_side, TaskRef(source))
+                copies[source] = Task(None, _for_task, TaskRef((name, number)))
             else:
                 copies[source] = Task(None, _copied, TaskRef(source))
         for key in own:
@@ -85,6 +85,15 @@ def _needed(graph: dict[Any, Any], keys: list[Any]) -> set[Any]:
             pending += (new := graph[key].dependencies - needed)
             needed |= new
     return needed
+
+
+def _for_side(value: Any) -> Any:
+    return value if isinstance(value, pd.DataFrame | pd.Series) else _copied(value)
+
+
+def _for_task(value: Any) -> Any:
+    """Each task gets a data frame of its own, but it takes too long to copy a container often."""
+    return _copied(value) if isinstance(value, pd.DataFrame | pd.Series) else value
 
 
 def _copied(value: Any) -> Any:

@@ -16,6 +16,7 @@ from typing import Any
 from dask.task_spec import Alias, GraphNode, Task
 from distributed import SchedulerPlugin
 from distributed.protocol.pickle import dumps
+from distributed.shuffle._core import P2PBarrierTask
 
 
 class Departures(SchedulerPlugin):  # type: ignore[misc]
@@ -24,6 +25,7 @@ class Departures(SchedulerPlugin):  # type: ignore[misc]
     name = "keelring-departures"
 
     def __init__(self, scheduler: Any) -> None:
+        # Dropped keys stay, since one data frame may be persisted anew beside an older sibling.
         self.lost: set[Any] = set()
         logged = set()
         # A departure is among the last 1,000 events of all, and for an hour in its worker's log.
@@ -37,10 +39,6 @@ class Departures(SchedulerPlugin):  # type: ignore[misc]
     def log_event(self, topic: str, msg: Any) -> None:
         if _is_departure(msg):
             self.lost.update(msg["lost-computed-tasks"])
-
-    def transition(self, key: Any, start: str, end: str, **_: Any) -> None:
-        if end == "forgotten":
-            self.lost.discard(key)
 
 
 def _is_departure(event: Any) -> bool:
@@ -68,7 +66,7 @@ def _mixed(keys: list[Any], dask_scheduler: Any) -> list[Any]:
     """The keys that come from a task of two runs. The others need not be repeatable."""
     held = [dask_scheduler.tasks[key] for key in keys if key in dask_scheduler.tasks]
     uses = _uses(held)
-    pending = _run_twice(held, uses, dask_scheduler.plugins[Departures.name])
+    pending = _run_twice(held, uses, dask_scheduler)
     reached = set(pending)
     while pending:
         pending += (new := {it for it in pending.pop().dependents if it in uses} - reached)
@@ -76,10 +74,16 @@ def _mixed(keys: list[Any], dask_scheduler: Any) -> list[Any]:
     return [task.key for task in held if task in reached]
 
 
-def _run_twice(held: list[Any], uses: dict[Any, Any], departures: Departures) -> list[Any]:
+def _run_twice(held: list[Any], uses: dict[Any, Any], scheduler: Any) -> list[Any]:
+    departures = scheduler.plugins[Departures.name]
+    # Only a task's latest run has a number, so two uses before that may have seen two runs.
+    again = [task for task, first, run, last in _computed(uses) if first < min(run, last)]
     if departures.are_unknown or any(task.key in departures.lost for task in uses):
-        # Only a task's latest run has a number, so two uses before that may have seen two runs.
-        return [task for task, first, run, last in _computed(uses) if first < min(run, last)]
+        return again
+    # Dask starts a peer-to-peer shuffle again when a worker leaves, even if it takes nothing along.
+    has_shuffle = any(isinstance(task.run_spec, P2PBarrierTask) for task in again)
+    if has_shuffle and scheduler._workers_removed_total:
+        return again
     # Without a loss, two data frames may have been persisted apart.
     frames = defaultdict(list)
     for task in held:

@@ -35,6 +35,7 @@ _MAY_BE_MIXED = (
 _MIXED = (
     "some partitions of a persisted input were computed again and others were not, as after the "
     "loss of a worker, so rows may be missing; drop the persisted data frame and persist it anew"
+    ", together with any other that has the same source"
 )
 
 
