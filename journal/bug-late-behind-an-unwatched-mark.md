@@ -28,6 +28,6 @@ The end of a mark also changed the word, so watchers began their count again. Wi
 
 ## What is still open
 
-Pages can still be up to a keep time late if the renewer dies between its mark and the date, and nobody watches that server. The script `die_before_the_date` shows that, among the known issues. The mark and the date are two words, so one CAS cannot change both. A date that is written first could attach itself to another member's later renewal. That would end a group early, so we kept the order that can only end it late.
+Pages can still be up to a keep time late if the renewer dies between its mark and the date, and nobody watches that server. The script `die_before_the_date` shows that, among the known issues. So does seed 121 of `parcels`, in which the server stops at that moment. The mark and the date are two words, so one CAS cannot change both. A date that is written first could attach itself to another member's later renewal. That would end a group early, so we kept the order that can only end it late.
 
 [A group's identity](bug-group-identity.md) explains the design, and what it costs.

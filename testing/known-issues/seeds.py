@@ -20,6 +20,12 @@ def mark_without_a_date_gives_a_group_its_keep_time_again():
     group's pages must still be back 5 s after its keep time. This seed runs the script `die_before_the_date`."""
     require_seed("groups", 2000000000)
 
+@expected_to_fail(r"late_reclaim: page \d+ of server 2 is still in job 0")
+def server_dies_between_a_mark_and_its_date():
+    """The same in a random run, in which the marked server stops just after a renewal. When this seed no longer
+    fails, take it out of `KNOWN_ISSUES` in testing/sim/tests/suites.rs."""
+    require_seed("parcels", 121)
+
 @expected_to_fail(r"late_reclaim: 1 pages are sealed")
 def short_lived_clients_end_a_group_late():
     """No warden runs, and four clients at a time live for 1.6 s each. A group's pages must still be back 5 s
