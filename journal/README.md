@@ -232,27 +232,25 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [`audit --repair` could wait for ever in silence](bug-repair-waits-for-ever.md)
 - [`evict` said that the pages were back although a server did not answer](bug-evict-beside-a-silent-server.md)
 - [`group end` also ended the job's next group](bug-group-end-struck-the-next-run.md)
-- [`limit` believed a node that had missed a change](bug-limit-believed-a-stale-node.md)
-- [Two commands that were killed could not be run again](bug-killed-commands-needed-a-warden.md)
-- [Running programs took another pool's key](bug-key-of-a-namesake-pool.md)
-- [Two commands destroyed a server that they knew by another address](bug-member-under-another-address.md)
-- [The versions of the format and the wire did not rise](bug-versions-did-not-rise.md)
-- [`server confirm` lent a region that was replaced](bug-confirm-lent-a-replaced-region.md)
-- [Rewriting the pool file dropped its access list, and could record an older limit](bug-pool-file-rewritten-wrongly.md)
-- [A power cut undid a change of the pool file](bug-pool-file-lost-in-a-power-cut.md)
 - [`keelring up` wrote its key into another user's file](bug-planted-pool-file.md)
+- [`limit` believed a node that had missed a change](bug-limit-believed-a-stale-node.md)
+- [`server confirm` lent a region that was replaced](bug-confirm-lent-a-replaced-region.md)
 - [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)
+- [A brief pause of a server could end a group within its keep time](bug-brief-pause-ended-a-group.md)
 - [A broken session left a group's count too low](bug-broken-session-miscounts-a-group.md)
 - [A C++ page that was destroyed during a submitted transfer was never returned](bug-cpp-page-destroyed-in-a-transfer.md)
 - [A change in place crossed a Dask join inside a tuple, list or dictionary](bug-dask-change-in-place-in-a-container.md)
 - [A change in place on one side of a Dask join reached the other side](bug-dask-change-in-place.md)
 - [A change that only one server had stored was confirmed](bug-one-copy-was-confirmed.md)
+- [A check gave up on a witness that it had not dialled](bug-check-outran-the-backoff.md)
 - [A client kept a page for a store that it had refused](bug-refused-store-kept-a-page.md)
 - [A client's first scan cost its lease](bug-first-scan-cost-a-lease.md)
+- [A close abandoned a healthy server in the middle of its release](bug-close-abandoned-an-unchecked-server.md)
 - [A close missed a new entry](bug-close-misses-a-new-entry.md)
 - [A close succeeded, but left an earlier run's group to the next join](bug-close-left-an-earlier-run.md)
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
 - [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
+- [A crowd kept its stopped waiters on the list](bug-crowd-kept-its-stopped-waiters.md)
 - [A crowd read the whole ring as it ran dry](bug-crowd-read-the-whole-ring.md)
 - [A damaged parcel was called gone](bug-damaged-open-parcel-was-gone.md)
 - [A Dask join saw two runs of a source that both sides share](bug-dask-join-ran-a-shared-source-twice.md)
@@ -260,6 +258,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A Dask shuffle lost and repeated rows beside another job on the same random input](bug-dask-took-another-jobs-results.md)
 - [A distant creator lost claim after claim](bug-distant-creator-loses.md)
 - [A distant removal lost its own sessions](bug-removal-lost-its-sessions.md)
+- [A distant searcher freed nothing](bug-distant-searcher-freed-nothing.md)
 - [A distant warden gave a large ledger back late](bug-distant-warden-reclaims-late.md)
 - [A distant witness passed for a silent one](bug-distant-witness-passed-for-silent.md)
 - [A failed seal in Python said to try again, although its bytes were gone](bug-python-seal-says-to-try-again.md)
@@ -280,7 +279,6 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A late close ended the next run](bug-late-close-ends-the-next-run.md)
 - [A late WRITE of a name hid a group](bug-late-name-hid-a-group.md)
 - [A limit that failed could beat a later one](bug-failed-limit-beats-a-later-one.md)
-- [The operators' clocks ordered drains](bug-clocks-ordered-drains.md)
 - [A list ended a live group](bug-list-ends-a-live-group.md)
 - [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
 - [A long queue at the node cost its last clients their leases](bug-slow-admission-evicts.md)
@@ -289,8 +287,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A mark inherited the date of an old mark](bug-mark-inherited-an-old-date.md)
 - [A mark was lost with its server](bug-mark-lost-with-its-server.md)
 - [A missing label rounded the large ids in a Dask join of two indexes](bug-dask-missing-label-rounded-an-index.md)
-- [A mixed persisted Dask input passed once the scheduler's log had forgotten the death](bug-dask-mix-outlived-the-log.md)
 - [A mistaken command shut all clients out of a node behind a tunnel](bug-direct-client-renames-a-node.md)
+- [A mixed persisted Dask input passed once the scheduler's log had forgotten the death](bug-dask-mix-outlived-the-log.md)
 - [A narrow link to several servers cost a first lease](bug-narrow-link-to-several-servers.md)
 - [A new group counted on a closed group's entry](bug-new-group-took-a-closed-groups-entry.md)
 - [A new group seemed to have ended](bug-new-group-has-ended.md)
@@ -301,6 +299,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A paced read ignored its first pieces until its last was answered](bug-paced-pieces-left-unpolled.md)
 - [A paused client looked like a caller that asks seldom](bug-pause-looked-like-a-seldom-caller.md)
 - [A persisted Dask input lost and repeated rows after a worker's death](bug-dask-persisted-input-of-two-runs.md)
+- [A power cut undid a change of the pool file](bug-pool-file-lost-in-a-power-cut.md)
 - [A quoted key, terminal escapes, and a lock that anybody could hold](bug-three-small-leaks.md)
 - [A reboot split a job into two groups](bug-reboot-splits-a-job.md)
 - [A recount missed two moves that cancel out](bug-recount-missed-two-moves.md)
@@ -318,6 +317,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A restored server answered from its old state](bug-restored-server-answered.md)
 - [A retired key opened a session, and kept a channel](bug-retired-key-opened-a-session.md)
 - [A retired key's session lived on under another client's name](bug-borrowed-keyring-name.md)
+- [A return ahead of the check wiped out the evidence of a restore](bug-early-return-wiped-the-evidence.md)
 - [A seal took a close for a loss](bug-seal-took-a-close-for-a-loss.md)
 - [A searcher could free a live part whose stamp had come round](bug-searcher-trusts-an-old-stamp.md)
 - [A searcher waited for a free seat, or rested for too long](bug-searchers-waited.md)
@@ -333,11 +333,13 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A test of the Dask adapter could wait for ever for its only worker](bug-dask-test-lost-its-only-worker.md)
 - [A test of the Dask adapter sometimes waited for the loss of a lease that did not exist](bug-dask-test-had-no-lease-to-lose.md)
 - [A tombstone went before anybody had heard of it](bug-tombstone-went-untold.md)
+- [A train of pauses cost a client its lease or its group](bug-trains-of-pauses.md)
 - [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
-- [A worker's death failed Dask jobs whose persisted input was repeatable](bug-dask-refused-repeatable-inputs.md)
 - [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
+- [A watcher that was paused or distant stopped watching](bug-slow-scans-passed-for-a-busy-link.md)
 - [A wipe split a founding in two](bug-wipe-splits-a-founding.md)
 - [A wiped server voted for a new group](bug-wiped-server-voted-for-a-new-group.md)
+- [A worker's death failed Dask jobs whose persisted input was repeatable](bug-dask-refused-repeatable-inputs.md)
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
 - [After Dask's fallback, a killed worker lost and repeated rows with a random key](bug-dask-fallback-mixed-two-runs.md)
 - [An addition gave a healthy server's number away](bug-addition-took-a-healthy-servers-number.md)
@@ -347,7 +349,6 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [An entry that was a little behind ended early](bug-entry-a-little-behind.md)
 - [An evicted client was told to try again](bug-evicted-client-joins.md)
 - [An idle client kept the last page](bug-idle-client-keeps-the-last-page.md)
-- [A watcher that was paused or distant stopped watching](bug-slow-scans-passed-for-a-busy-link.md)
 - [Below 1 Mbit/s, a client's own work cost its lease](bug-very-narrow-links.md)
 - [Brief watchers did not reclaim a distant client](bug-brief-watchers-and-a-distant-holder.md)
 - [Callers starved that asked seldom, or from far away](bug-seldom-and-distant-callers-starve.md)
@@ -370,14 +371,6 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Grabs were refused beside the backlog of a slow server](bug-backlog-of-a-slow-server.md)
 - [Groups that were joined in an outage expired](bug-groups-joined-in-an-outage.md)
 - [Idle clients kept a part of each flood of pages](bug-idle-clients-kept-a-flood.md)
-- [A crowd kept its stopped waiters on the list](bug-crowd-kept-its-stopped-waiters.md)
-- [Repeated outages ended the group of a distant member](bug-outages-ended-a-distant-members-group.md)
-- [Thousands of groups expired under a running member](bug-many-groups-expired-under-a-member.md)
-- [A check gave up on a witness that it had not dialled](bug-check-outran-the-backoff.md)
-- [A close abandoned a healthy server in the middle of its release](bug-close-abandoned-an-unchecked-server.md)
-- [A return ahead of the check wiped out the evidence of a restore](bug-early-return-wiped-the-evidence.md)
-- [A distant searcher freed nothing](bug-distant-searcher-freed-nothing.md)
-- [Three more ways in which Dask's inputs were mixed](bug-dask-three-more-mixes.md)
 - [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
 - [Many calls at once cost their client its lease](bug-calls-hold-renewals-back.md)
 - [Many deaths in a row make pages late](bug-many-deaths-in-a-row.md)
@@ -396,7 +389,10 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Parts outlived the server of their root](bug-parts-outlive-their-root.md)
 - [Python's `read_parcels` aborted the interpreter when memory was short](bug-python-aborts-without-memory.md)
 - [Recovery took 30 s when many reclaimers died once](bug-reclaims-wait-behind-resting-ones.md)
+- [Repeated outages ended the group of a distant member](bug-outages-ended-a-distant-members-group.md)
 - [Returns waited behind takes and frees](bug-returns-behind-other-pages.md)
+- [Rewriting the pool file dropped its access list, and could record an older limit](bug-pool-file-rewritten-wrongly.md)
+- [Running programs took another pool's key](bug-key-of-a-namesake-pool.md)
 - [Seals went into a closed group](bug-seals-into-a-closed-group.md)
 - [Servers that had heard half of a command vouched for a region that was given up](bug-half-a-command-was-enough-to-vouch.md)
 - [Six faults that were seen once, or only read](bug-six-doubts.md)
@@ -406,16 +402,20 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [The checkers excused more than the promises do](bug-checks-that-excused-too-much.md)
 - [The commands believed a restored server](bug-commands-believed-a-restored-server.md)
 - [The date of a mark could end a group too early](bug-dated-marks-ended-groups.md)
-- [A brief pause of a server could end a group within its keep time](bug-brief-pause-ended-a-group.md)
-- [A train of pauses cost a client its lease or its group](bug-trains-of-pauses.md)
 - [The latest Dask fixes broke three kinds of join](bug-dask-fixes-broke-three-joins.md)
 - [The list of surviving parcels named lost parcels](bug-surviving-list-named-lost-parcels.md)
+- [The operators' clocks ordered drains](bug-clocks-ordered-drains.md)
 - [The pages of a dead sealer or freer stayed until the group ended](bug-dead-sealers-and-freers.md)
 - [The second of two killed formats lent at once](bug-second-killed-format-lent-untold.md)
 - [The simulator took a client's word that it had poisoned a server](bug-poisoning-was-not-checked.md)
+- [The versions of the format and the wire did not rise](bug-versions-did-not-rise.md)
 - [The wait list counted a waiter that never was](bug-waiter-that-never-was.md)
+- [Thousands of groups expired under a running member](bug-many-groups-expired-under-a-member.md)
 - [Three kinds of Dask join broke with the fix of a join's index](bug-dask-key-level-and-its-namesake-column.md)
+- [Three more ways in which Dask's inputs were mixed](bug-dask-three-more-mixes.md)
 - [Two additions gave two machines one number](bug-two-machines-got-one-number.md)
+- [Two commands destroyed a server that they knew by another address](bug-member-under-another-address.md)
+- [Two commands that were killed could not be run again](bug-killed-commands-needed-a-warden.md)
 - [Two removals at once erased a group's loss](bug-two-removals-erased-a-loss.md)
 - [Waiters that had stopped held returned pages back](bug-stopped-waiters-hold-pages.md)
 - [Watchers that lived for 1.5 s reclaimed nothing](bug-short-lived-watchers-reclaim-nothing.md)
@@ -492,3 +492,6 @@ These are records of runs, and the throwaway programs that made some of them.
 | [review-of-stricter-tests.md](runs/review-of-stricter-tests.md) | Five tests made stricter, and a review of some others |
 | [test-of-the-second-fixes-for-groups.md](runs/test-of-the-second-fixes-for-groups.md) | A test of the second fixes for groups, and a second reading of two changes to the simulator |
 | [test-of-the-last-fixes-to-restores-and-trust.md](runs/test-of-the-last-fixes-to-restores-and-trust.md) | A test of the last fixes to restores, handshakes and drains |
+| [attack-on-the-fixes-for-distant-members.md](runs/attack-on-the-fixes-for-distant-members.md) | An attack on the fixes for distant members |
+| [history-check-of-688eb8f.md](runs/history-check-of-688eb8f.md) | A check of commit 688eb8f by its history |
+| [later-test-of-clients-and-connectors.md](runs/later-test-of-clients-and-connectors.md) | A later test of the client libraries and the connectors |
