@@ -236,6 +236,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_clients_sessions_take_turns_only_once_their_link_has_crawled_twice() {
+        let link = Link { shared: OnceCell::from(Rc::default()), ..Link::default() };
+        let takes_turns = [1, 2].map(|count| {
+            let crawls = (count, Instant(0));
+            link.allowance.set(Allowance { bytes: ALLOWANCE_MIN, crawls, ..Allowance::default() });
+            link.turns().is_some()
+        });
+        assert_eq!(takes_turns, [false, true]);
+    }
+
+    #[test]
     fn a_stall_on_a_wide_link_is_forgotten_after_two_prompt_lists() {
         let (stall, prompt) = (Duration::from_millis(900), Duration::from_millis(1));
         let stalled = Allowance::default().after(5_000, stall);

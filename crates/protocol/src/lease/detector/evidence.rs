@@ -310,6 +310,18 @@ mod tests {
     }
 
     #[test]
+    fn a_stall_lasts_while_the_node_is_behind_although_a_scan_is_prompt() {
+        let (mut history, mut now) = (ServiceHistory::default(), Instant(0));
+        let scans = [(1, false), (900, true), (1, true), (1, false), (1, true)];
+        let stalls = scans.map(|(millis, is_node_behind)| {
+            now = now + TICK + ms(millis);
+            let scan = Scan { round_trip: ms(millis), is_node_behind, absences: 0 };
+            history.record_scan(scan, now, LEASE).has_stalled()
+        });
+        assert_eq!(stalls, [false, true, true, false, false]);
+    }
+
+    #[test]
     fn on_a_prompt_server_all_time_counts() {
         assert_eq!(silence(ms(50), [ms(400); 10]), ms(4_500));
     }

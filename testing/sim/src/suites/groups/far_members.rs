@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::layout::{GroupState, SeatState};
 
+use super::creators::change_words;
 use super::{HOUR, RECLAIM, Runner, expect_all_back, sealed_pages, snapshot, start_wardens};
 use crate::Outcome;
 use crate::actors::fleet;
@@ -30,6 +31,9 @@ pub(super) const FURTHER: Range<u64> = super::pauses::SEEDS.end..super::pauses::
 /// the warden has the narrow link.
 pub(super) const CRAWLING: Range<u64> =
     super::remains::UNMARKED.end..super::remains::UNMARKED.end + 4;
+
+/// The seed in which a watcher ages a word just before its renewal.
+pub(super) const AGED: u64 = CRAWLING.end;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = (seed - SEEDS.start) as usize;
@@ -128,6 +132,8 @@ async fn search_from_afar(pool: &[Rc<World>], far: Option<usize>) {
     slow_link(&others[far.unwrap_or(0)].client().process, ms(400), HOUR);
     if far.is_none() {
         join_all((0..40).map(|_| Runner::start(pool, ms(400)))).await;
+        // The near client reads every seat until it relies on the crowd.
+        world.sleep(ms(60_000)).await;
         others[1].join("earlier job", HOUR).await;
         world.sleep(ms(20_000)).await;
     }
@@ -266,4 +272,24 @@ async fn end_beside_idle_groups(world: &Rc<World>) {
     if sealed_pages(world) > 0 {
         world.fail("late_reclaim", "a warden on a narrow link ends no group".into());
     }
+}
+
+/// A watcher ages a word between a member's READ and its CAS. It could do so at each of a distant member's
+/// scans, so the member must try again at once.
+pub(super) fn run_aged(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    scenario.geometry.parcel_slots = 24;
+    World::run_pool(vec![scenario], traced, async |pool| {
+        let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+        let _member = runner.join("job", LEASE).await;
+        world.sleep(ms(2_000)).await;
+        let stall = Injection { kind: Kind::Stall, span: ms(10) };
+        world.failpoints.spring(Failpoint::at_step("group.renew", 0, stall)).await;
+        change_words(world, |word| (word.state == GroupState::Live).then(|| word.aged(ms(3_000))));
+        world.sleep(ms(100)).await;
+        if snapshot(world).groups[0].seconds_left < LEASE.as_secs() {
+            world
+                .fail("parcel_gone", "a renewal that has lost to a watcher is not repeated".into());
+        }
+    })
 }
