@@ -132,3 +132,15 @@ After those two fixes, `tenth --seed 4 --acts storm,lull` on four cores had no l
 The judge accepts refusals unless the servers within reach have 850,000 free pages, and it counted a dead client's pages as free 9 s after the death.
 Seven clients had been killed at 13.9 s, with about 1.2 million pages on the two servers within reach. But those servers had had outages until 21.4 and 21.8 s, so no reclaim there could begin before 25.4 s.
 The judge of `late_reclaim` has always allowed for such outages, and the count of free pages now does so by the same rule. This does not explain run 5, in which the last kills were only 7 s old.
+
+## At ea04bdd8
+
+Both runs went through the Rust API, and had an exact census. Some builds were still running beside the first. Every check that is not named counted 0.
+
+| Run | Violations | Cause |
+|---|---|---|
+| `--seed 1` | **`not_serving` 1** | A client woke from a pause while its link to one server was cut, and [waited 250 ms for that witness](../bug-distant-witness-passed-for-silent.md#no-timer-until-a-witness-has-answered) before it used the others. |
+| `--seed 4 --acts storm,lull` | **`late_return` 5** | [A crowd kept its stopped waiters on the list.](../bug-crowd-kept-its-stopped-waiters.md) |
+
+A third run, of `--acts lull` with a log of every review, ended with "client 616 does not answer". The machine had run out of process ids while that run started, and a client that could not start a worker then waited for ever in silence.
+That is the likely cause, but it is not proven. Such a client now says so and exits, and the director describes the threads of a client that does not answer.

@@ -47,3 +47,20 @@ The checker seems to count that client as a watcher. That was not traced to the 
 | `storms` | 120,000 | 0 |
 | `transfers` | 1,800 | 0 |
 | `turns` | 300 | 0 |
+
+## A later campaign
+
+On commit 76cae73e, 150,000 fresh seeds ran in eleven suites, 24,000 of them in `parcels`. These eight failed. **None has been traced,** so they may be known issues or new ones.
+
+| Suite | Seed | Violation |
+|---|---|---|
+| `parcels` | 200001158 | `late_return` |
+| `parcels` | 200101434 | `late_reclaim` |
+| `parcels` | 200102020 | `late_return` |
+| `parcels` | 200201430 | `late_return` |
+| `parcels` | 200202127 | `late_return` |
+| `parcels` | 200500585 | `late_reclaim` |
+| `preemptions` | 200500113 | `late_return` |
+| `preemptions` | 200501603 | `late_return` |
+
+Two other fresh seeds are open too. In `pools` 91001451, without the keep-alive, a server's only seat became corrupt and a repair found no seat. `hazards` 110000479 failed on commit 99f6a9bd, and is only partly traced.
