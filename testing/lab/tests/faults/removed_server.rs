@@ -18,6 +18,9 @@ fn remove_by_force(cluster: &mut Cluster, servers: &[usize]) {
     for server in servers {
         match cluster.pool().servers.len() - servers.len() {
             1 => fails(&operators, &format!("server drain {server}"), "in force but not saved"),
+            left if 2 * left <= cluster.pool().servers.len() => {
+                fails(&operators, &format!("server drain {server}"), "in force but not confirmed");
+            }
             _ => _ = succeeds(&operators, &format!("server drain {server}")),
         }
     }
