@@ -234,6 +234,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [`group end` also ended the job's next group](bug-group-end-struck-the-next-run.md)
 - [`keelring up` wrote its key into another user's file](bug-planted-pool-file.md)
 - [`limit` believed a node that had missed a change](bug-limit-believed-a-stale-node.md)
+- [`limit --restore` undid a limit that was set beside it](bug-restore-undid-a-limit.md)
 - [`server confirm` lent a region that was replaced](bug-confirm-lent-a-replaced-region.md)
 - [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)
 - [A brief pause of a server could end a group within its keep time](bug-brief-pause-ended-a-group.md)
@@ -327,6 +328,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A slower server with all the free pages was not kept in reserve](bug-slower-server-not-in-reserve.md)
 - [A Spark driver whose group had ended did not join again](bug-spark-driver-does-not-rejoin.md)
 - [A stranger got a session by passing on a client's handshake](bug-relayed-handshake.md)
+- [A stranger on a relay's port held a node's files](bug-stranger-held-a-relayed-nodes-files.md)
 - [A stranger played a stopped server](bug-stranger-played-a-server.md)
 - [A stray region spoke for its server](bug-stray-region-spoke-for-its-server.md)
 - [A stray unfinished format ended leases, and a slow clock spoiled a format](bug-stray-format-ended-leases.md)
@@ -340,6 +342,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A watcher that was paused or distant stopped watching](bug-slow-scans-passed-for-a-busy-link.md)
 - [A wipe split a founding in two](bug-wipe-splits-a-founding.md)
 - [A wiped server voted for a new group](bug-wiped-server-voted-for-a-new-group.md)
+- [A warden missed the replacement of its last server](bug-warden-missed-a-replacement.md)
 - [A worker's death failed Dask jobs whose persisted input was repeatable](bug-dask-refused-repeatable-inputs.md)
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
 - [After Dask's fallback, a killed worker lost and repeated rows with a random key](bug-dask-fallback-mixed-two-runs.md)
@@ -389,7 +392,9 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Pages that were returned singly came one by one](bug-single-returns-come-one-by-one.md)
 - [Parts outlived the server of their root](bug-parts-outlive-their-root.md)
 - [Python's `read_parcels` aborted the interpreter when memory was short](bug-python-aborts-without-memory.md)
+- [Orderly changes of the servers lost a group](bug-orderly-changes-lost-a-group.md)
 - [Recovery took 30 s when many reclaimers died once](bug-reclaims-wait-behind-resting-ones.md)
+- [Removals left the pool file wrong](bug-removals-left-the-pool-file-wrong.md)
 - [Repeated outages ended the group of a distant member](bug-outages-ended-a-distant-members-group.md)
 - [Returns waited behind takes and frees](bug-returns-behind-other-pages.md)
 - [Rewriting the pool file dropped its access list, and could record an older limit](bug-pool-file-rewritten-wrongly.md)
@@ -397,6 +402,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Seals went into a closed group](bug-seals-into-a-closed-group.md)
 - [Servers that had heard half of a command vouched for a region that was given up](bug-half-a-command-was-enough-to-vouch.md)
 - [Six faults that were seen once, or only read](bug-six-doubts.md)
+- [Six wrong answers from the Dask adapter](bug-dask-six-wrong-answers.md)
 - [Spark aborted a wide join after all four servers were lost](bug-spark-wide-join-after-pool-loss.md)
 - [Spark's plug-in removed outputs while the scheduler might be adding them up](bug-spark-removed-outputs-beside-the-scheduler.md)
 - [Strangers made a nearly full node end its sessions](bug-strangers-filled-a-busy-node.md)

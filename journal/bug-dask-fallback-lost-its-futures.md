@@ -12,6 +12,11 @@
 
 **The cost.** The input stays on the workers until the result is dropped, as with Dask's own shuffle.
 
-## What is still open
+## The first fix was too short-lived
 
-The futures live only as long as the data frame that the call returns. `to_delayed`, `to_bag` and `to_dask_array` keep only its graph, which has just their keys. So [the error comes back](runs/test-of-the-five-dask-patches.md#what-stays-as-a-cost) if the caller drops both the input and that data frame. `test_the_delayed_partitions_of_a_fallback_keep_the_futures_of_its_input` shows it, and is expected to fail.
+**How it showed.** [Another independent tester](runs/test-of-the-five-dask-patches.md#what-stays-as-a-cost) kept only what `to_delayed`, `to_bag` or `to_dask_array` had made of the result, and the error came back. Those calls keep only the graph.
+
+**The fix.** [`reruns.py`](../integrations/python/python/keelring/dask/reruns.py) puts the futures themselves into the graph, as Dask does for persisted data.
+Having the tasks hold the input was tried first. A scheduler in the driver's process then kept the input in its log of messages.
+
+**The test.** `test_the_delayed_partitions_of_a_fallback_keep_the_futures_of_its_input` fails without the fix. `to_bag` still raises behind any peer-to-peer shuffle in Dask 2026.11, with or without the adapter.

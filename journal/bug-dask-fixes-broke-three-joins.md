@@ -13,7 +13,14 @@ The tester wrote the fixes. An independent tester of the clients then found that
 
 **The cost.** Each side's plan is optimised once more, which was not measured.
 
-## What is still open
+## A side that was optimised already
 
-The tester of the clients also found that Dask cannot plan `frame.optimize()` together with `frame`, and raises "Cannot fuse tasks". Planning the sides apart would [run their source twice](bug-dask-join-ran-a-shared-source-twice.md), so the error stays.
-`test_an_optimised_frame_can_be_joined_with_its_source` is expected to fail.
+**How it showed.** The tester of the clients also found that a join of `frame.optimize()` with `frame` raised "Cannot fuse tasks".
+
+**The cause.** `optimize` fuses steps into one. When Dask plans such a step again, it rewrites the step's inputs, but not the steps inside that name them.
+
+**The fix.** [`reruns.py`](../integrations/python/python/keelring/dask/reruns.py) takes fused steps apart before it plans the sides together. Their common source then [runs once](bug-dask-join-ran-a-shared-source-twice.md), too.
+
+**The tests.** `test_an_optimised_frame_can_be_joined_with_its_source` and `test_an_optimised_frame_and_its_source_see_one_run` fail without the fix.
+
+**The cost.** The adapter uses one more private class of Dask's.

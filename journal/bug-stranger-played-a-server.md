@@ -15,9 +15,4 @@ and `a_stranger_on_one_servers_port_keeps_no_client_out` in [the client's tests]
 
 **The cost.** A handshake has 16 more bytes, and one more HMAC at each end. A client whose key only some nodes have now connects, and uses those nodes. `keelring doctor` shows the others.
 
-## What is still open
-
-The same tester took the port of a stopped relay in front of a `--relayed` node, passed handshakes on, and kept the node's ends. Those are sessions in which the stranger can post nothing, but each takes a file.
-The keep-alive ends them. With `--no-keep-alive` they stay, and can keep direct clients out for seconds, until the node ends every session. No page is lost.
-
-Closing a connection that has sent no signed request would not do, since the stranger can pass one request on. No other fix has been tried. The test is [`hoarded_sessions.py`](../testing/known-issues/hoarded_sessions.py).
+The same tester found that [a stranger on a relay's port could hold a node's files](bug-stranger-held-a-relayed-nodes-files.md).

@@ -32,6 +32,12 @@ def short_lived_clients_end_a_group_late():
     after its keep time of 200 s. This seed runs the script `watch_briefly`."""
     require_seed("groups", 2000000002)
 
+@expected_to_fail(r"parcel_gone: a member is told that its living group has ended")
+def member_misses_two_replacements():
+    """A member is cut off while its group's only server is replaced, and then the replacement. It must still
+    find its group. This seed runs the script `miss_a_replacement`."""
+    require_seed("groups", 2000000900)
+
 @expected_to_fail(r"double_hold: .* uses a restored server")
 def only_witness_with_the_mark_slows_down():
     """A client meets a restored server. One witness answers but lacks the mark, and the other has just become far

@@ -1,5 +1,7 @@
 //! `keelring limit` shows and sets the most pages that a client may hold.
 
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use anyhow::{Result, bail, ensure};
@@ -89,28 +91,47 @@ fn expect_no_other_files_limits(pool: &Pool) -> Result<()> {
     Ok(())
 }
 
+/// Sets the file's limits. If another command records a change meanwhile, we may have undone that
+/// change with the file's older value, so we follow the file until it has stayed the same.
+fn restore(file: &PoolFile) -> Result<keelring::Result<()>> {
+    let (restored, unsaved) = (RefCell::new(BTreeMap::new()), Cell::new(None));
+    let follow = || {
+        let pool = file.load()?;
+        let earlier = restored.replace(pool.limits.clone());
+        for pattern in BTreeSet::from_iter(pool.limits.keys().chain(earlier.keys())) {
+            let limit = pool.limits.get(pattern);
+            if limit != earlier.get(pattern)
+                && let Err(error) = in_force(admin::set_limit(&pool, pattern, limit.copied()))?
+            {
+                unsaved.set(Some(error));
+            }
+        }
+        Ok(())
+    };
+    // This also makes a command that has yet to record its change look at the pool again.
+    file.record(follow, |_, ()| ())?;
+    expect_no_other_files_limits(&file.load()?)?;
+    Ok(unsaved.take().map_or(Ok(()), Err))
+}
+
 pub fn run(args: Args) -> Result<()> {
     let pool = args.pool.load()?;
     let pattern = args.client.as_deref().unwrap_or(Settings::EVERY_CLIENT);
     let is_change = args.amount.is_some() || args.unset;
     ensure!(is_change || args.client.is_none(), "give --client an amount, or --unset");
-    let mut saved = Ok(());
-    for (pattern, &limit) in pool.limits.iter().filter(|_| args.restore) {
-        saved = saved.and(in_force(admin::set_limit(&pool, pattern, Some(limit)))?);
-    }
-    if args.restore {
-        expect_no_other_files_limits(&pool)?;
-    }
+    let mut saved = if args.restore { restore(&args.pool)? } else { Ok(()) };
     let limit = args.amount.map(|amount| amount.0);
     if is_change {
         saved = in_force(admin::set_limit(&pool, pattern, limit))?;
         // Only this limit is recorded, because the file may have others that the pool has lost.
         // Another command may have changed it again, so the pool's value counts if that can be had.
+        let in_pool = Cell::new(limit);
         let latest = || {
             let now =
                 saved.is_ok().then(|| whole(admin::configuration(&pool).ok()?).ok()).flatten();
             let find = |it: &Settings| it.limits().find(|(at, _)| *at == pattern).map(|it| it.1);
-            Ok(now.filter(|now| now.is_founded).map_or(limit, |now| find(&now.settings)))
+            in_pool.set(now.filter(|now| now.is_founded).map_or(limit, |now| find(&now.settings)));
+            Ok(in_pool.get())
         };
         let record = |pool: &mut Pool, limit| match limit {
             Some(limit) => _ = pool.limits.insert(pattern.into(), limit),
@@ -121,6 +142,13 @@ pub fn run(args: Args) -> Result<()> {
                 "warning: the change is in force, but would not outlast a power cycle: {error:#}"
             );
         }
+        // A restore that read the file before we recorded the change has not meant to undo it.
+        let former = pool.limits.get(pattern).copied();
+        ensure!(
+            former.is_none() || former == limit || in_pool.get() != former,
+            "another command, such as `limit --restore`, has put the former limit back meanwhile; \
+             run this again"
+        );
     }
     if args.save {
         args.pool.record(
@@ -141,7 +169,7 @@ pub fn run(args: Args) -> Result<()> {
         limits.partition(|(pattern, _)| *pattern == Settings::EVERY_CLIENT);
     let default = default.first().and_then(|(_, pages)| *pages);
     if args.json {
-        let exceptions: std::collections::BTreeMap<_, _> = exceptions.into_iter().collect();
+        let exceptions: BTreeMap<_, _> = exceptions.into_iter().collect();
         say(serde_json::json!({ "default": default, "exceptions": exceptions }));
     } else {
         let rows = [("(default)", default)]

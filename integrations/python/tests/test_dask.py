@@ -368,3 +368,29 @@ def test_living_workers_do_not_keep_a_dead_drivers_data(cluster, pool):
     assert subprocess.run(command).returncode == -9
     assert sealed_pages(pool) > 0
     eventually(lambda: sealed_pages(pool) == 0)
+
+
+def test_two_results_are_combined_by_their_index(either):
+    left, right = sample(200, 20, 1), sample(200, 20, 2)
+    one, other = (either.shuffle(dd.from_pandas(side, 4), "key") for side in (left, right))
+    assert_same_rows(one.assign(other=other.key), left.assign(other=right.key))
+
+
+def test_a_nan_of_arrow_meets_a_missing_key(either):
+    keys = pd.arrays.ArrowExtensionArray(pa.array([np.nan, 1.0]))
+    left, right = pd.DataFrame({"key": keys}), pd.DataFrame({"key": pd.array([None, 1], "Int64")})
+    assert len(either.merge(left, right, on="key", npartitions=7)) == len(left.merge(right)) == 2
+
+
+def test_a_string_with_a_zero_byte_is_placed_by_itself(monkeypatch):
+    def factorize(values, **options):
+        """What pandas does before version 3.1."""
+        codes, _ = whole(np.array([it.split("\0")[0] for it in values], object), **options)
+        return codes, values[np.unique(codes, return_index=True)[1]]
+
+    def places(rows):
+        return {key: at for at, block in partitioning.split(rows, ["key"], 7) for key in block.key}
+
+    whole, rows = pd.factorize, pd.DataFrame({"key": [f"a\0{at}" for at in range(50)]})
+    monkeypatch.setattr(pd, "factorize", factorize)
+    assert places(rows) == places(rows[::-1])

@@ -14,7 +14,6 @@ import pandas as pd
 import pytest
 from conftest import eventually, sealed_pages
 from dask.core import get_dependencies
-from distributed.client import FutureCancelledError
 
 from keelring.dask import Exchange, FallbackWarning, reruns
 
@@ -133,7 +132,7 @@ def test_both_sides_of_a_join_see_one_run_of_a_source_that_they_share(cluster, p
 
 def test_no_second_task_stands_between_a_map_task_and_the_driver():
     sides = [(dd.from_map(pd.Series, [[at], [at + 1]]), abs) for at in (1, 5)]
-    map_tasks = reruns.in_one_graph(sides)
+    map_tasks = reruns.in_one_graph(None, sides)
     assert [get_dependencies(task.dask, task.key) for task in map_tasks] == [set()] * 4
 
 
@@ -295,7 +294,6 @@ def test_a_fallback_keeps_the_futures_of_its_input(threads):
         assert ids(threads, shuffled) == list(range(3))
 
 
-@pytest.mark.xfail(raises=FutureCancelledError, strict=True, reason="a known issue; see the README")
 def test_the_delayed_partitions_of_a_fallback_keep_the_futures_of_its_input(threads):
     with threads.as_current(), Exchange("/missing/pool.toml", client=threads) as exchange:
         futures = threads.map(lambda at: pd.DataFrame({"id": [at]}), range(3), pure=False)
@@ -308,19 +306,22 @@ def test_the_delayed_partitions_of_a_fallback_keep_the_futures_of_its_input(thre
         assert sorted(pd.concat(dask.compute(*parts, scheduler=threads)).id) == list(range(3))
 
 
-class CannotFuse(Exception):
-    """The symptom of a known issue. Any other error fails its test."""
+@pytest.mark.filterwarnings("ignore::keelring.dask.FallbackWarning")
+@pytest.mark.parametrize("way", ["pool", "fallback"])
+def test_an_optimised_frame_and_its_source_see_one_run(threads, pool, way):
+    def draw(rows):
+        return rows.assign(id=np.random.default_rng().integers(2**62, size=len(rows)))
+
+    frame = numbers().map_partitions(draw, meta={"id": "int64"}).assign(more=3)
+    file = pool.pool_file if way == "pool" else "/missing/pool.toml"
+    with threads.as_current(), Exchange(file, client=threads) as exchange:
+        assert len(ids(threads, exchange.merge(frame.optimize(), frame, on="id"))) == ROWS
 
 
-@pytest.mark.xfail(raises=CannotFuse, strict=True, reason="a known issue; see the README")
 def test_an_optimised_frame_can_be_joined_with_its_source(threads, pool):
     with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
         frame = numbers().assign(more=3).drop_duplicates()
-        try:
-            joined = exchange.merge(frame.optimize(), frame, on="id")
-        except ValueError as error:
-            assert "Cannot fuse tasks" in str(error)
-            raise CannotFuse from error
+        joined = exchange.merge(frame.optimize(), frame, on="id")
         assert ids(threads, joined) == list(range(ROWS))
 
 
@@ -541,3 +542,63 @@ def test_a_sorted_frame_can_be_joined_with_a_repartition_of_itself(cluster, pool
             signal.alarm(0)
             signal.signal(signal.SIGALRM, before)
         assert sorted(joined.compute().id) == list(range(60))
+
+
+@pytest.mark.parametrize("first", ["kept", "lazy"])
+def test_a_persisted_side_keeps_its_rows_beside_its_own_source(cluster, pool, first):
+    lazy = mixed("p2p")
+    kept = lazy.persist()
+    sides = [kept.rename(columns={"lot": "kept"}), lazy][:: 1 if first == "kept" else -1]
+    with Exchange(pool.pool_file, fall_back=False) as exchange:
+        rows = exchange.merge(*sides, on="id").compute()
+    assert sorted(rows.kept) == sorted(kept.compute().lot)
+
+
+@pytest.mark.parametrize("given", ["disk", None])
+def test_a_fallback_never_appends_its_blocks_to_shared_files(cluster, given):
+    """A task that is repeated after a death would append them twice."""
+    with (
+        dask.config.set({} if given else {"dataframe.shuffle.method": "disk"}),
+        Exchange("/missing/pool.toml") as exchange,
+        pytest.warns(FallbackWarning),
+    ):
+        joined = exchange.merge(numbers(), numbers(3), on="id", shuffle_method=given)
+        assert not [key for key in joined.optimize().dask if "partd" in str(key)]
+        assert sorted(joined.compute().id) == list(range(ROWS))
+
+
+def test_persisted_delayed_partitions_keep_their_rows_beside_the_lazy_ones(threads, pool):
+    def draw(at):
+        return pd.DataFrame({"id": [at], "lot": np.random.default_rng().random(1)})
+
+    meta, parts = {"id": "int64", "lot": "float64"}, list(map(dask.delayed(draw), range(4)))
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        lazy = dd.from_delayed(parts, meta=meta)
+        held = dask.persist(*parts, scheduler=threads)
+        kept = dd.from_delayed(held, meta=meta)
+        joined = exchange.merge(kept, lazy.assign(mean=lazy.lot.mean()), on="id")
+        lots = pd.concat(dask.compute(*held, scheduler=threads)).lot
+        assert sorted(joined.compute(scheduler=threads).lot_x) == sorted(lots)
+
+
+def test_a_source_may_take_a_table_that_contains_itself():
+    table = {}
+    table["self"] = table
+    frame = dd.from_map(lambda at, table: pd.Series([at]), range(2), table=table, meta=(None, int))
+    assert len(reruns.in_one_graph(None, [(frame, len)])) == 2
+
+
+@pytest.mark.parametrize("source", ["p2p", "tasks"])
+def test_a_single_map_task_behind_a_shuffle_shares_work(cluster, source):
+    """A death can leave it some partitions of one run of the shuffle, and some of another."""
+    frame = mixed(source).map_partitions(abs).repartition(npartitions=1)
+    assert reruns.share_work(reruns.in_one_graph(None, [(frame, len)]))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue; see the README")
+@pytest.mark.filterwarnings("ignore::keelring.dask.FallbackWarning")
+def test_the_partitions_of_a_fallback_come_from_one_run(threads):
+    with threads.as_current(), Exchange("/missing/pool.toml", client=threads) as exchange:
+        shuffled = exchange.shuffle(drawn(2), "lot")
+        found = [ids(threads, shuffled.partitions[at]) for at in range(2)]
+        assert sorted(found[0] + found[1]) == list(range(ROWS))

@@ -297,6 +297,56 @@ fn the_file_gets_the_later_of_two_limits() {
 }
 
 #[test]
+fn the_file_gets_the_later_of_two_removals() {
+    let cluster = cluster(&spec(3));
+    let file = cluster.pool_file();
+    succeeds(&file, "server drain 1");
+    succeeds(&file, "server drain 2");
+    let (pool, lock) = (Pool::load(&file).unwrap(), fs::File::open(&file).unwrap());
+    lock.lock().unwrap();
+    let mut slow = command(&file, "server remove 1").stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(slow.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    keelring::admin::remove_server(&pool, 2).unwrap().pool.save(&file).unwrap();
+    drop(lock);
+    assert!(slow.wait().unwrap().success());
+    assert_eq!(Vec::from_iter(Pool::load(&file).unwrap().numbers()), [0]);
+}
+
+/// The restore reads the file when the change is in the pool, and not yet in the file.
+#[test]
+fn a_restore_undoes_no_limit_that_is_confirmed_beside_it() {
+    let cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    let default = || json(&file, "limit")["default"].as_u64();
+    for (line, wanted) in [("limit 50", Some(50)), ("limit --unset", None)] {
+        for first in [0, 1] {
+            succeeds(&file, "limit 100");
+            let lock = fs::File::open(&file).unwrap();
+            lock.lock().unwrap();
+            let mut commands =
+                [(line, wanted), ("limit --restore", Some(100))].map(|(line, due)| {
+                    let mut command = command(&file, line);
+                    command.stdout(Stdio::null());
+                    let process = Process::spawn(command).unwrap();
+                    eventually(|| (default() == due).then_some(()));
+                    std::thread::sleep(Duration::from_secs(1));
+                    process
+                });
+            commands[1 - first].pause();
+            std::thread::sleep(Duration::from_millis(100));
+            drop(lock);
+            eventually(|| commands[first].exited());
+            commands[1 - first].resume();
+            let [change, restore] = commands.map(|mut it| eventually(|| it.exited()).success());
+            assert!(restore && (change || first == 1));
+            assert_eq!(default(), if change { wanted } else { Some(100) }, "{line}, {first}");
+            let in_file = Pool::load(&file).unwrap().limits.get("*").copied();
+            assert_eq!(in_file, default().map(keelring::admin::Limit::Pages));
+        }
+    }
+}
+
+#[test]
 fn an_operator_ends_one_group_under_its_member_and_its_pages_come_back() {
     let cluster = cluster(&spec(2));
     let (file, week) = (cluster.pool_file(), Duration::from_secs(7 * 86_400));

@@ -9,14 +9,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring::{Key, Pool};
-use keelring_conformance::{load, run};
+use keelring_conformance::{load, run, work_list_of};
 use keelring_harness::Process;
 use keelring_node::local::free_address;
-use keelring_verbs::handshake::{self, Hello, Purpose, ServerName, SessionId};
-use keelring_verbs::{Dialer, Session};
+use keelring_verbs::handshake::{self, Hello, Purpose, ServerName, SessionId, Signer};
+use keelring_verbs::tcp::wire;
+use keelring_verbs::{Dialer, KEEP_ALIVE, KeepAliveToken, Session};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tempfile::TempDir;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
 use crate::fixture::{TIMEOUT, command, eventually, fails, start};
@@ -64,6 +65,55 @@ impl LoneNode {
     async fn session(&self) -> Rc<dyn Session> {
         let fabric = self.pool.fabric(0);
         persistently(async || fabric.connect().await.ok()).await
+    }
+
+    /// The node's end of a handshake that names no socket, and so seems to have passed a relay.
+    async fn relayed(&self, purpose: Purpose, fabric: u128, attempt: u64) -> Relayed {
+        let address = self.pool.servers[0].parse().unwrap();
+        let server = ServerName { number: Some(0), machine: 0, address };
+        let hello = Hello { purpose, session: SessionId { fabric, attempt }, server };
+        let (mut stream, keyring) =
+            (tokio::net::TcpStream::connect(address).await.unwrap(), self.pool.keyring());
+        let welcome = timeout(TIMEOUT, handshake::introduce(&mut stream, &keyring, hello)).await;
+        let (_, token, signer) = welcome.unwrap().unwrap();
+        Relayed { stream, token, signer: signer.unwrap() }
+    }
+
+    /// A relayed session in which one request has been answered.
+    async fn used(&self, fabric: u128, attempt: u64) -> Relayed {
+        let mut session = self.relayed(Purpose::TcpControl, fabric, attempt).await;
+        assert!(session.is_served().await);
+        session
+    }
+
+    fn assert_no_shortage(&self) {
+        let log = fs::read_to_string(self.directory.path().join("log")).unwrap();
+        assert!(!log.contains("cannot accept"), "{log}");
+    }
+}
+
+struct Relayed {
+    stream: tokio::net::TcpStream,
+    token: KeepAliveToken,
+    signer: Signer,
+}
+
+impl Relayed {
+    /// Posts a request that acks the token of the last reply, and says whether it is answered.
+    async fn is_served(&mut self) -> bool {
+        let head = wire::request_head(&work_list_of(|work| work.faa(0, 0)), self.token).unwrap();
+        _ = self.stream.write_all(&[&self.signer.sign(&[&head])[..], &head].concat()).await;
+        let mut reply = [0; wire::HEADER_LEN + 8];
+        let is_served = timeout(TIMEOUT, self.stream.read_exact(&mut reply)).await.unwrap().is_ok();
+        if is_served {
+            self.token = wire::ReplyHeader::decode(reply.first_chunk().unwrap()).unwrap().token;
+        }
+        is_served
+    }
+
+    async fn assert_ends(&mut self) {
+        let mut rest = Vec::new();
+        _ = timeout(TIMEOUT, self.stream.read_to_end(&mut rest)).await.expect("it is still open");
     }
 }
 
@@ -151,6 +201,99 @@ fn first_messages_from_before_a_nodes_start_do_not_take_its_last_files() {
         let _strangers: Vec<_> = openings.iter().map(replay).collect();
         node.process.resume();
         assert_eq!(load(&*node.session().await, 0).await, Ok(0));
+    });
+}
+
+/// Whoever has a relay's port gets fresh first messages, many times a second from each client.
+#[test]
+fn first_messages_that_a_relay_passes_on_do_not_take_a_nodes_last_files() {
+    let mut node = LoneNode::start();
+    let files = node.files();
+    node.limit_files(files + 4);
+    run(async {
+        sleep(PAUSE).await;
+        node.process.pause();
+        let mut strangers = Vec::new();
+        for _ in 0..120 {
+            let mut stranger = TcpStream::connect(&node.pool.servers[0]).unwrap();
+            stranger.write_all(&recorded_opening(&node.pool).await).unwrap();
+            strangers.push(stranger);
+        }
+        node.process.resume();
+        assert_eq!(load(&*node.session().await, 0).await, Ok(0));
+    });
+}
+
+#[test]
+fn a_relayed_session_ends_if_it_is_never_used_but_outlasts_its_clients_pause() {
+    let node = LoneNode::start();
+    run(async {
+        let mut paused = node.used(1, 1).await;
+        node.relayed(Purpose::TcpControl, 2, 1).await.assert_ends().await;
+        // The node looks at its silent sessions when it admits another.
+        let _other = node.used(3, 1).await;
+        sleep(Duration::from_millis(1_200)).await;
+        assert!(paused.is_served().await);
+    });
+}
+
+/// The stranger passes a request on, hangs up on the client, and keeps the node's ends.
+#[test]
+fn a_relay_holds_no_file_of_a_session_that_its_client_has_given_up() {
+    let mut node = LoneNode::start();
+    run(async {
+        let mut old = node.used(1, 1).await;
+        let mut channel = node.relayed(Purpose::TcpSmallChannel, 1, 1).await;
+        let mut kept = vec![node.used(1, 2).await];
+        old.assert_ends().await;
+        channel.assert_ends().await;
+        // The node is now full, and has room for the next session only in place of the last.
+        sleep(PAUSE * 10).await;
+        let files = node.files();
+        node.limit_files(files);
+        for attempt in 3..40 {
+            kept.push(node.used(1, attempt).await);
+        }
+    });
+    node.assert_no_shortage();
+}
+
+#[test]
+fn silent_relayed_sessions_give_way_to_a_client_that_has_no_file() {
+    let mut node = LoneNode::start();
+    run(async {
+        let (mut busy, mut direct) = (node.used(1, 1).await, vec![node.session().await]);
+        let mut silent = [node.used(2, 1).await, node.used(3, 1).await, node.used(4, 1).await];
+        for _ in 0..10 {
+            sleep(KEEP_ALIVE / 10).await;
+            assert!(busy.is_served().await);
+        }
+        let files = node.files();
+        node.limit_files(files);
+        for _ in 0..silent.len() {
+            direct.push(node.session().await);
+        }
+        silent[0].assert_ends().await;
+        assert!(busy.is_served().await);
+        for session in &direct {
+            assert_eq!(load(&**session, 0).await, Ok(0));
+        }
+    });
+    node.assert_no_shortage();
+}
+
+#[test]
+fn silent_relayed_sessions_get_at_most_an_eighth_of_a_nodes_files() {
+    let mut node = LoneNode::start();
+    node.limit_files(160);
+    run(async {
+        let mut kept = Vec::new();
+        for fabric in 0..21 {
+            kept.push(node.used(fabric, 1).await);
+        }
+        sleep(KEEP_ALIVE).await;
+        let _direct = node.session().await;
+        kept[0].assert_ends().await;
     });
 }
 

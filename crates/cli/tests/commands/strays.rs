@@ -87,6 +87,23 @@ fn a_region_that_was_replaced_is_not_confirmed_while_the_other_server_is_down() 
 }
 
 #[test]
+fn nor_is_a_region_that_was_removed_by_force_and_whose_address_was_added_again() {
+    let machines = Machines::new();
+    let file = machines.init("pool.toml", 2);
+    let (other, old) = (machines.node(&file, 0, "other"), machines.node(&file, 1, "old"));
+    succeeds(&file, FORMAT);
+    drop(old);
+    let new = machines.node(&file, 1, "new");
+    // A drain needs more than half of the servers to be confirmed, and is in force without that.
+    command(&file, "server drain 1").output().unwrap();
+    succeeds(&file, "server remove 1 --force");
+    succeeds(&file, &format!("server add {} --pages 1024", machines.addresses[1]));
+    drop((new, other));
+    let _old = machines.node(&file, 1, "old");
+    fails(&file, "server confirm 1", "has been replaced");
+}
+
+#[test]
 fn a_region_that_was_replaced_does_not_answer_for_a_removal() {
     let machines = Machines::new();
     let (file, [new, _other]) = machines.replace_a_region();

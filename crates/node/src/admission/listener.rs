@@ -145,7 +145,14 @@ impl Listener {
 
     /// The next client that wants a session or a channel. Requests for a report are answered
     /// meanwhile. A client that is waiting for a file keeps its turn if this future is dropped.
-    pub async fn next(&mut self, region: &Region) -> Admitted {
+    ///
+    /// If that client has no file, `make_room` may close connections that a stranger could be holding.
+    /// While it says that a file is about to be free, the node counts no shortage.
+    pub async fn next(
+        &mut self,
+        region: &Region,
+        mut make_room: impl FnMut(&Hello) -> bool,
+    ) -> Admitted {
         self.handshakes.naming.borrow_mut().recall(region.server_name());
         loop {
             let Some((client, _)) = &self.waiting else {
@@ -157,7 +164,10 @@ impl Listener {
             let fits = !is_void && self.handshakes.reserve.can_spare_one();
             let must_wait = !fits && !is_void && !has_hung_up(&client.stream);
             self.handshakes.is_short.set(must_wait);
-            if must_wait {
+            if must_wait && make_room(&client.hello) {
+                self.handshakes.shortage.note_delay();
+                sleep(HANDSHAKE_RETRY).await;
+            } else if must_wait {
                 log::warn!("cannot accept a connection: a client is waiting, and no file is free");
                 self.handshakes.shortage.note(Instant::now());
                 sleep(SHORTAGE_RETRY).await;
@@ -230,6 +240,15 @@ impl Drop for Listener {
     }
 }
 
+/// Why a stranger may have got hold of any number of first messages like this one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Doubt {
+    /// The message seems older than the node, so it may have gone to whoever held the port before.
+    Dated,
+    /// The message has not come from the client's own socket, and the relay may be a stranger's.
+    Relayed,
+}
+
 /// The handshakes that are under way, each in a task of its own.
 struct Handshakes {
     keyring: Keyring,
@@ -243,9 +262,8 @@ struct Handshakes {
     anonymous: RefCell<HandshakeTable<AbortHandle>>,
     /// The handshakes whose first message is new, and was made with a key for this node.
     tagged: RefCell<HandshakeTable<AbortHandle>>,
-    /// Those of the tagged whose first message seems older than the node, by their serial numbers.
-    /// Whoever held the node's port before may have any number of such messages.
-    dated: RefCell<BTreeMap<u64, Network>>,
+    /// Those of the tagged that a stranger may have passed on, in the order in which they give way.
+    doubtful: RefCell<BTreeMap<(Doubt, u64), Network>>,
     /// The nonces of the latest first messages, and of those before.
     nonces: RefCell<[HashSet<u128>; 2]>,
     /// The sources from which somebody has proved a key.
@@ -273,7 +291,7 @@ impl Handshakes {
             since: Instant::now(),
             anonymous: RefCell::new(HandshakeTable::new(capacity)),
             tagged: RefCell::new(HandshakeTable::new(capacity)),
-            dated: RefCell::default(),
+            doubtful: RefCell::default(),
             nonces: RefCell::default(),
             known: RefCell::default(),
             reserve: Reserve::new((capacity / 2).clamp(1, RESERVE_MAX)),
@@ -337,7 +355,7 @@ impl Handshakes {
         if self.reserve.tickets() < tickets {
             return;
         }
-        let displaced = self.anonymous.borrow_mut().evict().or_else(|| self.evict_dated());
+        let displaced = self.anonymous.borrow_mut().evict().or_else(|| self.evict_doubtful());
         if let Some(displaced) = displaced {
             displaced.abort();
             yield_now().await;
@@ -353,10 +371,10 @@ impl Handshakes {
         }
     }
 
-    /// Takes out the oldest handshake whose first message seems older than the node. That may still
-    /// be a client's whose clock is behind, so the node says that clients may be waiting.
-    fn evict_dated(&self) -> Option<AbortHandle> {
-        let (serial, source) = self.dated.borrow_mut().pop_first()?;
+    /// Takes out a handshake whose first message a stranger may have passed on. That may still be a
+    /// client's, so the node says that clients may be waiting.
+    fn evict_doubtful(&self) -> Option<AbortHandle> {
+        let ((_, serial), source) = self.doubtful.borrow_mut().pop_first()?;
         self.shortage.note_delay();
         self.tagged.borrow_mut().remove(source, serial)
     }
@@ -408,12 +426,13 @@ impl Handshakes {
         ticket: Rc<()>,
     ) {
         let source = peer.ip().into();
-        let _listing = Listing(&self.dated, serial);
+        let _listing = Listing(&self.doubtful, serial);
         let proof = async {
             let opening = Opening::receive(&mut stream, &self.keyring);
             let opening = timeout(MESSAGE_TIME_MAX, opening).await??;
             let local = stream.local_addr()?;
             let (dialled, client) = (opening.server().address, opening.socket());
+            let is_direct = is_same(dialled, local) && client.is_at(peer);
             let may_be_tunnel = dialled.ip().is_loopback() && dialled != local;
             let must_prove_first = may_be_tunnel && !self.may_ask_about(&opening);
             let is_ours = may_be_tunnel && !must_prove_first && self.owners.is_ours(peer, local);
@@ -427,7 +446,9 @@ impl Handshakes {
                     task.expect("a displaced task does not run"),
                 );
                 if opening.made_at().elapsed().is_ok_and(|age| age > self.since.elapsed()) {
-                    self.dated.borrow_mut().insert(serial, source);
+                    self.doubtful.borrow_mut().insert((Doubt::Dated, serial), source);
+                } else if !is_direct {
+                    self.doubtful.borrow_mut().insert((Doubt::Relayed, serial), source);
                 }
             }
             tune(&stream)?;
@@ -437,7 +458,7 @@ impl Handshakes {
             arrival.began_with_ours = arrival.is_ours
                 && self.naming.borrow().is_nameless()
                 && self.owners.has_accepted(dialled, client);
-            io::Result::Ok((arrival, is_same(dialled, local) && client.is_at(peer), proof))
+            io::Result::Ok((arrival, is_direct, proof))
         };
         match proof.await {
             Ok((arrival, is_direct, proof)) => {
@@ -457,12 +478,14 @@ impl Handshakes {
     }
 }
 
-/// Takes a handshake out of [`Handshakes::dated`] when its task ends or is aborted.
-struct Listing<'a>(&'a RefCell<BTreeMap<u64, Network>>, u64);
+/// Takes a handshake out of [`Handshakes::doubtful`] when its task ends or is aborted.
+struct Listing<'a>(&'a RefCell<BTreeMap<(Doubt, u64), Network>>, u64);
 
 impl Drop for Listing<'_> {
     fn drop(&mut self) {
-        self.0.borrow_mut().remove(&self.1);
+        for doubt in [Doubt::Dated, Doubt::Relayed] {
+            self.0.borrow_mut().remove(&(doubt, self.1));
+        }
     }
 }
 

@@ -84,7 +84,7 @@ impl RdmaAcceptor {
         let acceptor = Rc::new(Self { shortage: listener.shortage(), ..self });
         let accept = async {
             loop {
-                let client = listener.next(&acceptor.responder.region).await;
+                let client = listener.next(&acceptor.responder.region, |_| false).await;
                 spawn_local(acceptor.clone().attend(client));
             }
         };

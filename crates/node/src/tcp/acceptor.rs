@@ -22,6 +22,7 @@ use crate::tcp::lag::LagMonitor;
 use crate::tcp::machine::EmulatedServer;
 use crate::tcp::nic::EmulatedNic;
 use crate::tcp::peer::Peer;
+use crate::tcp::relayed::RelayedSessions;
 use crate::tcp::worker::Worker;
 use crate::{Admitted, Config, Error, Listener, Origin, Region};
 
@@ -38,6 +39,7 @@ pub(crate) struct Acceptor {
     /// Each open channel has a clone of this.
     channel_count: Arc<()>,
     session_table: SessionTable<Arc<AdmittedSession>>,
+    relayed: RelayedSessions,
     pruned_at: Instant,
     server_hello: ServerHello,
     started: Instant,
@@ -66,6 +68,7 @@ impl Acceptor {
             admitted: [0; 3],
             channel_count: Arc::new(()),
             session_table,
+            relayed: RelayedSessions::default(),
             pruned_at: started,
             server_hello,
             started,
@@ -76,7 +79,10 @@ impl Acceptor {
         let shortage = self.listener.shortage();
         spawn_local(keep_checking_in(self.machine.clone(), self.workers_each(), shortage.clone()));
         loop {
-            let next = self.listener.next(&self.machine.region);
+            let make_room = |hello: &Hello| {
+                self.relayed.end_earlier(hello.session) || self.relayed.end_silent(0, now())
+            };
+            let next = self.listener.next(&self.machine.region, make_room);
             let client = match select(pin!(next), pin!(shortage.has_lasted())).await {
                 Either::Left((client, _)) => client,
                 Either::Right(_) => {
@@ -92,6 +98,7 @@ impl Acceptor {
                 self.pruned_at = Instant::now();
                 // A session that no connection refers to has nothing left to execute.
                 self.session_table.retain(|session| Arc::strong_count(session) > 1);
+                self.relayed.end_silent(files_max() / 8, now());
             }
         }
     }
@@ -114,7 +121,10 @@ impl Acceptor {
         let server_hello = crate::region::with_clocks(self.server_hello, self.started);
         let welcome = if signer.is_some() { Verdict::WelcomeSigned } else { Verdict::Welcome };
         handshake::answer(&mut stream, &seal, welcome(server_hello, token)).await?;
-        let socket = stream.into_std()?;
+        let socket = Arc::new(stream.into_std()?);
+        let is_relayed = signer.is_some() && hello.purpose == Purpose::TcpControl;
+        let relayed = is_relayed.then(|| self.relayed.begin(hello.session, token));
+        self.relayed.add(hello.session, &socket);
         let channel = |socket, session, credential, signer| {
             let counted = self.channel_count.clone();
             Box::new(ChannelSocket::new(socket, session, credential, signer, counted))
@@ -122,7 +132,7 @@ impl Acceptor {
         let (kind, peer): (_, Box<dyn Peer>) = match hello.purpose {
             Purpose::TcpSmallChannel => (1, channel(socket, session, credential, signer)),
             Purpose::TcpBulkChannel => (2, channel(socket, session, credential, signer)),
-            _ => (0, Box::new(SessionSocket::new(socket, session, credential, signer))),
+            _ => (0, Box::new(SessionSocket::new(socket, session, credential, signer, relayed))),
         };
         self.admitted[kind] += 1;
         let each = self.workers_each();
@@ -138,7 +148,7 @@ impl Acceptor {
     /// Channels get at most half of the node's files, so that sessions always fit. Beyond a quarter,
     /// a session gets no more than two, so that every client can still transfer.
     fn has_room_for_channel(&self, session: &Arc<AdmittedSession>) -> bool {
-        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let files = files_max();
         // The session table and the session's own connection have the other two references.
         let share = if Arc::strong_count(session) < 2 + 2 { files / 2 } else { files / 4 };
         Arc::strong_count(&self.channel_count) as u64 <= share
@@ -152,8 +162,13 @@ impl Acceptor {
         for replaced in self.session_table.admit(hello.session, session.clone())? {
             replaced.end();
         }
+        self.relayed.end_earlier(hello.session);
         Some(session)
     }
+}
+
+fn files_max() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// Shows the lag monitor how far behind the listener is. This task queues with the handshakes.

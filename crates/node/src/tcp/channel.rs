@@ -37,7 +37,7 @@ enum Phase {
 }
 
 pub(crate) struct ChannelSocket {
-    socket: TcpStream,
+    socket: Arc<TcpStream>,
     session: Arc<AdmittedSession>,
     credential: Credential,
     signer: Option<Signer>,
@@ -58,7 +58,7 @@ pub(crate) struct ChannelSocket {
 
 impl ChannelSocket {
     pub(crate) fn new(
-        socket: TcpStream,
+        socket: Arc<TcpStream>,
         session: Arc<AdmittedSession>,
         credential: Credential,
         signer: Option<Signer>,

@@ -15,6 +15,7 @@ use crate::Credential;
 use crate::tcp::barrier::AdmittedSession;
 use crate::tcp::execute::{Reads, allocate, execute};
 use crate::tcp::peer::{Close, Peer, Turn};
+use crate::tcp::relayed::RelayedSession;
 
 /// A connection moves about this much each way before the worker's other connections get a turn.
 pub(crate) const TURN_BYTES: usize = 128 << 10;
@@ -27,10 +28,11 @@ const WAITING_BYTES_MAX: usize = 256 << 10;
 const IDLE_BYTES_MAX: usize = 4 << 10;
 
 pub(crate) struct SessionSocket {
-    socket: TcpStream,
+    socket: Arc<TcpStream>,
     session: Arc<AdmittedSession>,
     credential: Credential,
     signer: Option<Signer>,
+    relayed: Option<Arc<RelayedSession>>,
     /// The whole requests that are waiting, then the start of the next.
     inbound: SocketBuffer,
     /// When each waiting request is due.
@@ -42,10 +44,11 @@ pub(crate) struct SessionSocket {
 
 impl SessionSocket {
     pub(crate) fn new(
-        socket: TcpStream,
+        socket: Arc<TcpStream>,
         session: Arc<AdmittedSession>,
         credential: Credential,
         signer: Option<Signer>,
+        relayed: Option<Arc<RelayedSession>>,
     ) -> Self {
         let (inbound, waiting, outbound) = Default::default();
         Self {
@@ -53,6 +56,7 @@ impl SessionSocket {
             session,
             credential,
             signer,
+            relayed,
             inbound,
             waiting,
             waiting_len: 0,
@@ -87,7 +91,7 @@ impl Peer for SessionSocket {
 
     /// Reads once, and queues the requests that are now whole.
     fn receive(&mut self, Turn { machine, scratch, .. }: &mut Turn<'_>) -> Result<(), Close> {
-        let Some(len) = transferred(self.socket.read(scratch))? else { return Ok(()) };
+        let Some(len) = transferred(self.socket().read(scratch))? else { return Ok(()) };
         self.inbound.append().extend_from_slice(&scratch[..len]);
         let arrival = now();
         while let Some((signature, bytes)) =
@@ -99,6 +103,7 @@ impl Peer for SessionSocket {
                 return Err(WireFault::Forged.into());
             }
             self.session.session_deadline.ack(request.ack, arrival);
+            self.relayed.iter().for_each(|relayed| relayed.ack(request.ack, arrival));
             self.waiting.push_back(machine.nic.due(arrival, request.atomics));
             self.waiting_len += signature.len() + bytes.len();
         }
@@ -147,7 +152,7 @@ impl Peer for SessionSocket {
         let pending = self.outbound.pending();
         let turn = &pending[..pending.len().min(2 * TURN_BYTES)];
         if !turn.is_empty()
-            && let Some(len) = transferred(self.socket.write(turn))?
+            && let Some(len) = transferred(self.socket().write(turn))?
         {
             self.outbound.consume(len);
         }
@@ -158,7 +163,11 @@ impl Peer for SessionSocket {
     fn sweep(&mut self, now: u64) -> Result<(), Close> {
         self.inbound.shrink();
         self.outbound.shrink();
-        let is_over = self.session.session_deadline.is_dead(now) || self.credential.is_revoked();
+        // Until a request comes, nothing shows that the welcome has got past the relay.
+        let is_unused = self.executed == 0 && self.waiting.is_empty();
+        let is_over = self.session.session_deadline.is_dead(now)
+            || self.credential.is_revoked()
+            || is_unused && self.relayed.as_ref().is_some_and(|relayed| relayed.is_silent(now));
         if is_over { Err(WireFault::Dead.into()) } else { Ok(()) }
     }
 
@@ -169,7 +178,7 @@ impl Peer for SessionSocket {
         if let Close::Refused(fault) = why {
             self.outbound.append().extend(wire::refusal(fault));
             // A courtesy: the client learns of the end from the closed socket in any case.
-            let _ = self.socket.write(self.outbound.pending());
+            let _ = self.socket().write(self.outbound.pending());
         }
     }
 }

@@ -9,4 +9,5 @@ mod lag;
 mod machine;
 mod nic;
 mod peer;
+mod relayed;
 mod worker;

@@ -500,7 +500,24 @@ impl Thief {
     async fn prove(&mut self, challenge: &[u8], mark_and_secret: &[u8]) -> bool {
         let proof = sign(&[b"client", &self.opening, challenge, mark_and_secret]);
         _ = self.stream.write_all(&[mark_and_secret, &proof].concat()).await;
-        receive(&mut self.stream, LENS[3]).await.is_some_and(|verdict| verdict[0] == 0)
+        let is_in = receive(&mut self.stream, LENS[3]).await.is_some_and(|verdict| verdict[0] == 0);
+        if is_in && self.opening[0] == Purpose::TcpControl as u8 {
+            self.use_session(challenge).await;
+        }
+        is_in
+    }
+
+    /// The thief has named no socket, so a session that it never used would end by itself.
+    async fn use_session(&mut self, challenge: &[u8]) {
+        let work = work_list_of(|work| work.faa(0, 0));
+        let request = wire::request_head(&work, KeepAliveToken(0)).unwrap();
+        let mac = Hmac::<Sha256>::new_from_slice(&sign(&[b"sign", &self.opening, challenge]));
+        let mac = mac.unwrap().chain_update(1u64.to_le_bytes()).chain_update(&request).finalize();
+        self.stream
+            .write_all(&[&mac.into_bytes()[..Signer::LEN], &request].concat())
+            .await
+            .unwrap();
+        receive(&mut self.stream, wire::HEADER_LEN + 8).await.unwrap();
     }
 }
 

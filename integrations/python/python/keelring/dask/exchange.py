@@ -99,7 +99,7 @@ class Exchange:
         if readers := self._store([(frame, keys)], count):
             return _from_reduce_tasks(readers[0], count, make_meta(frame))
         combine = reruns.guarded(lambda rows: rows, [frame], self._dask)
-        return fallback.shuffle([(frame, keys)], count, combine, make_meta(frame))
+        return fallback.shuffle(self._dask, [(frame, keys)], count, combine, make_meta(frame))
 
     def merge(
         self,
@@ -120,7 +120,8 @@ class Exchange:
         """Joins two data frames. The arguments are those of Dask's `DataFrame.merge`.
 
         The call returns once the rows of both sides are in the pool. The joined data frame is lazy.
-        `shuffle_method` counts only if the pool is full or absent. No side is ever broadcast.
+        `shuffle_method` counts only if the pool is full or absent, and "disk" then means "tasks".
+        No side is ever broadcast.
         """
         if how not in ("inner", "left", "right", "outer"):
             raise ValueError(f"cannot join with how={how!r}; choose inner, left, right or outer")
@@ -147,7 +148,7 @@ class Exchange:
         if readers := self._store(sides, count):
             return _from_reduce_tasks(tasks.Joiner(readers[0], readers[1], join), count, join.meta)
         combine = reruns.guarded(join, [left, right], self._dask)
-        return fallback.shuffle(sides, count, combine, join.meta, shuffle_method)
+        return fallback.shuffle(self._dask, sides, count, combine, join.meta, shuffle_method)
 
     @property
     def nbytes(self) -> int:
@@ -220,10 +221,11 @@ class Exchange:
         """Returns a reader for each data frame."""
         # The name makes the tasks new to Dask, which might otherwise reuse an earlier attempt's.
         stage = uuid.uuid4().hex
-        map_tasks = reruns.in_one_graph(
+        steps = [
             (frame, tasks.PartitionWriter(job, stage, keys, count, side))
             for side, (frame, keys) in enumerate(sides)
-        )
+        ]
+        map_tasks = reruns.in_one_graph(self._dask, steps)
         losses = reruns.count(self._dask) if reruns.share_work(map_tasks) else None
         if losses is not None:
             reruns.check_persisted(self._dask, map_tasks)
@@ -294,7 +296,9 @@ def _as_list(columns: Any) -> list[Hashable]:
 
 def _from_reduce_tasks(task: Any, count: int, meta: Any) -> Any:
     # `from_map` would turn every column of Python objects into strings, so it only counts.
-    numbers = dd.from_map(pd.Series, range(count), meta=pd.Series([0]), label="keelring-count")
+    # Dask takes data frames with one source to have the same rows, so each gets its own label.
+    label = f"keelring-count-{uuid.uuid4().hex}"
+    numbers = dd.from_map(pd.Series, range(count), meta=pd.Series([0]), label=label)
     read = functools.partial(_reduce, task)
     return numbers.map_partitions(read, meta=meta, enforce_metadata=False, token="keelring-read")
 

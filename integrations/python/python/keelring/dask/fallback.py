@@ -15,11 +15,13 @@ import dask.dataframe as dd
 import pandas as pd
 from dask.dataframe.dispatch import concat
 from dask.dataframe.utils import make_meta, strip_unknown_categories
+from dask.utils import get_default_shuffle_method
 
 from keelring.dask import partitioning, reruns
 
 
 def shuffle(
+    client: Any,
     sides: Sequence[tuple[Any, list[Hashable]]],
     npartitions: int,
     combine: Callable[..., Any],
@@ -35,11 +37,14 @@ def shuffle(
         schema = pack(metas[number])
     # All sides share one shuffle. If the result had two sources, Dask would doubt that its columns
     # belong together, and would align them by their index for every `assign`.
-    packed = reruns.in_one_graph(steps, schema)
+    packed = reruns.in_one_graph(client, steps, schema)
     graph, outputs = packed[0].dask, [task.key for task in packed]
     blocks = dd.from_graph(graph, schema, (None,) * (len(packed) + 1), outputs, "keelring-pack")
     # The graph has only the keys of some futures, and Dask drops data whose futures are gone.
     weakref.finalize(blocks.expr, id, sides)
+    # Dask's shuffle on disk appends a task's rows once more if a worker's death repeats the task.
+    method = method or get_default_shuffle_method()
+    method = "tasks" if method == "disk" else method
     placed = blocks.set_index("target", divisions=[*range(npartitions + 1)], shuffle_method=method)
     unpack = functools.partial(_unpack, metas, combine)
     return placed.map_partitions(unpack, meta=meta, clear_divisions=True, enforce_metadata=False)

@@ -111,7 +111,11 @@ def _hash(column: Any) -> Any:
     hashes: Any = np.zeros(len(column), np.uint64)
     if not missing.all():
         present = ~missing if missing.any() else slice(None)
-        hashes[present] = pd.util.hash_array(_normalize(column.iloc[present]))
+        values = _normalize(column.iloc[present])
+        # Before version 3.1, pandas' `categorize` takes a string to end at its first zero byte.
+        hashed = pd.util.hash_array(values, categorize=False)
+        # Arrow's floats and nullable ones can hold a NaN that does not count as missing.
+        hashes[present] = np.where(np.isnan(values), 0, hashed) if values.dtype == float else hashed
     return hashes
 
 

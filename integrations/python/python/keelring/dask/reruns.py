@@ -1,9 +1,9 @@
 """Notices when the map tasks of one stage may have seen different runs of their input.
 
 Dask computes a task again when its result dies with a worker, and the second run may put rows
-elsewhere than the first. That is harmless if one map task alone depends on the task. Otherwise the
-finished map tasks have rows of the first run and the others of the second, so some rows are lost
-and some come twice.
+elsewhere than the first. That is harmless if only one task takes the result. Otherwise those that
+have finished have rows of the first run and the others of the second, so some rows are lost and
+some come twice, even if they all end in one map task.
 
 Dask's own shuffle is such shared work too, so its map tasks check that they repeat themselves.
 """
@@ -14,7 +14,7 @@ import hashlib
 import io
 import pickle
 import uuid
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import dask.dataframe as dd
@@ -22,6 +22,8 @@ import distributed
 import pandas as pd
 from dask._task_spec import convert_legacy_graph
 from dask.core import get_dependencies
+from dask.dataframe.dask_expr import new_collection
+from dask.dataframe.dask_expr._expr import Fused
 from dask.delayed import Delayed
 from dask.task_spec import DataNode, Task, TaskRef
 from distributed.utils import sync
@@ -39,7 +41,9 @@ _MIXED = (
 )
 
 
-def in_one_graph(steps: Iterable[tuple[Any, Callable[[Any], Any]]], meta: Any = None) -> list[Any]:
+def in_one_graph(
+    client: Any, steps: Iterable[tuple[Any, Callable[[Any], Any]]], meta: Any = None
+) -> list[Any]:
     """Returns delayed tasks that apply each function to the partitions of its data frame.
 
     Each function's result is like `meta`, by default a series of bytes. If Dask planned the data
@@ -48,13 +52,17 @@ def in_one_graph(steps: Iterable[tuple[Any, Callable[[Any], Any]]], meta: Any = 
     """
     options = dict(meta=pd.Series([], dtype="uint8") if meta is None else meta)
     options.update(enforce_metadata=False)
-    sides = [frame.map_partitions(step, **options).clear_divisions() for frame, step in steps]
+    sides = [_unfused(frame).map_partitions(step, **options) for frame, step in steps]
+    sides = [side.clear_divisions() for side in sides]
     # Dask would otherwise divide a sorted side inside `concat`, under a lock its scheduler needs.
     for side in sides:
         with contextlib.suppress(Exception):  # Dask can plan some sides only together.
             side.optimize()
     stacked = dd.concat(sides, ignore_unknown_divisions=True).to_delayed()
+    # A persisted partition has the key of the task that made it, and that task may be here too.
+    # Or the graph has only a future's key, and would not keep its data alive.
     nodes = dict(stacked[0].dask)
+    nodes |= {it.key: it for side in sides for it in _futures(client, side)}
     futures = {key: node for key, node in nodes.items() if isinstance(node, distributed.Future)}
     graph = convert_legacy_graph(nodes)
     # `concat` adds an alias of each task, which would wait its turn and delay the result.
@@ -66,24 +74,46 @@ def in_one_graph(steps: Iterable[tuple[Any, Callable[[Any], Any]]], meta: Any = 
     return [Delayed(key, graph) for key in keys]
 
 
+def _unfused(frame: Any) -> Any:
+    """Takes apart the steps that `optimize` has fused, since Dask cannot plan those again."""
+    plan = frame.expr
+    while (fused := next(plan.find_operations(Fused), None)) is not None:
+        plan = plan.substitute(fused, fused.exprs[0])
+    return frame if plan is frame.expr else new_collection(plan)
+
+
+def _futures(client: Any, frame: Any) -> Iterator[Any]:
+    """The futures of each source. In the graph of all steps, a task can take a future's place."""
+    for source in (step for step in frame.expr.walk() if not step.dependencies()):
+        parts = [it for it in source.operands if isinstance(it, Delayed)]
+        # Many delayed partitions may have one large graph.
+        graphs = [it for it in source.operands if isinstance(it, Mapping)]
+        graphs += {id(part.dask): part.dask for part in parts}.values()
+        layers = {id(it): it for one in graphs for it in getattr(one, "layers", {0: one}).values()}
+        nodes = [*source.operands, *(node for it in layers.values() for node in it.values())]
+        yield from (node for node in nodes if isinstance(node, distributed.Future))
+        # For persisted partitions, `from_delayed` gives the lazy ones' plan if that still exists.
+        states = (client.futures.get(part.key) for part in parts)
+        if all(state and state.status in ("pending", "finished", "lost") for state in states):
+            yield from (distributed.Future(part.key, client) for part in parts)
+
+
 def share_work(map_tasks: list[Any]) -> bool:
-    """Whether two of these delayed tasks may depend on one task, as they do behind a shuffle."""
+    """Whether these delayed tasks may take one task's result twice, as they do behind a shuffle."""
     graphs: dict[int, Any] = {id(task.dask): task.dask for task in map_tasks}
     graph = {key: node for each in graphs.values() for key, node in each.items()}
-    owners: dict[Any, int] = {}
-    for number, task in enumerate(map_tasks):
-        keys = [task.key]
-        while keys:
-            key = keys.pop()
-            # The graph does not tell where persisted data has come from.
-            if key not in graph or isinstance(graph[key], distributed.Future):
-                return True
-            if isinstance(graph[key], DataNode) or owners.get(key) == number:
-                continue
-            if key in owners:
-                return True
-            owners[key] = number
-            keys += get_dependencies(graph, key)
+    taken, keys = set(), [task.key for task in map_tasks]
+    while keys:
+        key = keys.pop()
+        # The graph does not tell where persisted data has come from.
+        if key not in graph or isinstance(graph[key], distributed.Future):
+            return True
+        if isinstance(graph[key], DataNode):
+            continue
+        if key in taken:
+            return True
+        taken.add(key)
+        keys += get_dependencies(graph, key)
     return False
 
 
@@ -99,7 +129,7 @@ def guarded(combine: Callable[..., Any], frames: list[Any], client: Any) -> Call
     """
     losses = count(client)
     steps = [(frame, functools.partial(_stand_in, side)) for side, frame in enumerate(frames)]
-    if not share_work(map_tasks := in_one_graph(steps)):
+    if not share_work(map_tasks := in_one_graph(client, steps)):
         return combine
     check_persisted(client, map_tasks)
     return functools.partial(_unless_lost, losses, combine)

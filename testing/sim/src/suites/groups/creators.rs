@@ -97,7 +97,7 @@ async fn extend_into_a_closed_twin(pool: &[Rc<World>]) {
     let (runner, other) = start_two(pool).await;
     let parcel = runner.seal(&*runner.join("job", HOUR).await, 0, 1).await;
     for server in &pool[1..] {
-        operations::add(pool, server).await;
+        super::identity::add_unmarked(pool, server).await;
     }
     world.sleep(LEASE).await;
     other.suffer(0, Kind::CutBoth, HOUR);

@@ -107,17 +107,36 @@ pub(super) async fn wipe_two_unmarked(pool: &[Rc<World>]) {
     let shape = admin::Format { force: false, ..lifecycle::shape(&world) };
     operator::until_done(pool, async move |it: &Operator| {
         let dial = |server, address: &str| {
-            if let Some(mut header) = world.node.header().into_iter().find(|it| it.may_hide_groups)
-            {
-                header.may_hide_groups = false;
-                let bytes = header.encode();
-                world.node.memory.borrow_mut()[..bytes.len()].copy_from_slice(&bytes);
-            }
+            erase_mark(&world);
             (it.dial)(server, address)
         };
         Operator { dial: &dial, ..*it }.format(1, &shape, &[].into()).await
     })
     .await;
+}
+
+/// The same for a server that is added beside an idle group.
+pub(super) async fn add_unmarked(pool: &[Rc<World>], world: &Rc<World>) {
+    let (new, address) = (world.clone(), operator::address(world));
+    let shape = admin::Format { force: false, ..lifecycle::shape(world) };
+    world.is_removed.set(false);
+    operator::insist(pool, async move |it: &Operator| {
+        let dial = |server, address: &str| {
+            erase_mark(&new);
+            (it.dial)(server, address)
+        };
+        Operator { dial: &dial, ..*it }.add(&address, &shape).await
+    })
+    .await;
+    world.lends_since.set(Some(world.now()));
+}
+
+fn erase_mark(world: &World) {
+    if let Some(mut header) = world.node.header().into_iter().find(|it| it.may_hide_groups) {
+        header.may_hide_groups = false;
+        let bytes = header.encode();
+        world.node.memory.borrow_mut()[..bytes.len()].copy_from_slice(&bytes);
+    }
 }
 
 /// Removes a server in good order, and gives its number to a new one.

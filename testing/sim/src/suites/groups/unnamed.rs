@@ -219,7 +219,7 @@ async fn outgrow_a_group(pool: &[Rc<World>], is_older_longer: bool) {
     let runner = Runner::start(pool, ms(0)).await;
     let mut parcels = vec![runner.seal(&*runner.join("job", first).await, 0, 1).await];
     for server in &pool[1..] {
-        operations::add(pool, server).await;
+        super::identity::add_unmarked(pool, server).await;
     }
     start_wardens(pool);
     world.sleep(ms(2_000)).await;

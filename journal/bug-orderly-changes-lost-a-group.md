@@ -1,0 +1,21 @@
+# Orderly changes of the servers lost a group
+
+**Who found it.** An independent tester of the operator's tools, with real processes. The tester also proposed the fixes. In each case, no running member had extended the group to the new servers.
+
+| How it showed | The cause | The fix |
+|---|---|---|
+| A pool grew from one server to three, or most of its servers were replaced, while a group was idle. The job joined again beside one paused server, and died. Its parcel expired half-way through the keep time. | The new servers were a majority without any entry, so the join made a second group. An addition [marked its server](bug-wiped-server-voted-for-a-new-group.md) only if a group had *lost* an entry. | An addition marks its server if a living group lacks an entry on some other server. A later format keeps that mark. |
+| The same happened after two removals from a pool of five, in which the group had three entries. | Removals alone left the group on a minority. | A removal gives the group new entries, until at least half of the remaining servers have one. |
+| A pool's only server was replaced within a second. A member that had no parcel just then got `GroupEnded` for good. | A removal passed a group's last entry on only if the group had lost parcels. | It passes every last entry on. |
+| A member was paused during such a replacement. It got `GroupEnded`, and its close succeeded although the group lived on. | The member dropped its retired tokens before it had matched them with the new entries. | A member that has only retired tokens takes the entries that those lead to. It keeps the tokens while a server is silent. |
+
+**The tests.** The scripts in [`replacements.rs`](../testing/sim/src/suites/groups/replacements.rs), with the planted bugs `added-servers-outvote-an-idle-group`, `removals-leave-a-group-a-minority`, `removal-ends-a-whole-group`, `member-misses-the-heirs` and `member-misses-a-silent-heir`.
+Two older scripts made a twin by growing a pool. They now erase the mark, so that they still try the rules for a twin.
+
+**The cost.** More servers get the mark, which lasts until they are formatted again. A pool of three with a marked server starts no new job while another server is silent. So replace servers while no group is idle, if you can.
+A removal is refused if it has a group's last entry, and no other server has room for that group. If the group has other entries and there is no room, the removal goes on, and the group can stay on a minority.
+
+## What is still open
+
+A new entry's record names the entry that it replaces, but not the one before that. So a member that misses two replacements in a row finds nothing that it knows, and gets `GroupEnded`. The group keeps its parcels for its keep time.
+A record has only one token for each server's number, and that number may have gone to the latest server. No fix has been tried. The test is in [`seeds.py`](../testing/known-issues/seeds.py).

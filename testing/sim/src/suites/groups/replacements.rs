@@ -1,0 +1,132 @@
+//! Scripts in which servers are replaced in good order, and nobody extends the group to the new ones.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use keelring_protocol::admin::Operator;
+
+use super::identity::{has_ended, replace, take_down};
+use super::{HOUR, Runner, sealed_pages, start_wardens};
+use crate::Outcome;
+use crate::actors::operator;
+use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
+use crate::suites::operations;
+use crate::world::World;
+use crate::world::injection::Kind;
+
+const COUNT: u64 = 6;
+
+pub(super) const SEEDS: Range<u64> =
+    super::far_members::AGED + 31..super::far_members::AGED + 31 + 2 * COUNT;
+
+/// This seed shows a known issue, and is expected to fail.
+pub(super) const OPEN: u64 = 2_000_000_900;
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    scenario.geometry.parcel_slots = 24;
+    let script = if seed == OPEN { COUNT } else { (seed - SEEDS.start) % COUNT };
+    let servers = [3, 3, 2, 2, 3, 5, 3][script as usize];
+    World::run_pool(vec![scenario; servers], traced, async move |pool| match script {
+        0 | 1 => outvote_an_idle_group(pool, script == 1).await,
+        2..=4 => miss_a_replacement(pool, script == 3, 1).await,
+        5 => shrink_around_an_idle_group(pool).await,
+        _ => miss_a_replacement(pool, false, 2).await,
+    })
+}
+
+async fn remove(pool: &[Rc<World>], server: usize) {
+    dismiss(pool, server).await;
+    operations::switch_off(&pool[server]);
+}
+
+/// Removes a server, whose node runs on and can tell a latecomer of the other servers.
+async fn dismiss(pool: &[Rc<World>], server: usize) {
+    operator::insist(pool, async move |it: &Operator| it.drain(server).await).await;
+    pool[0].sleep(ms(1_000)).await;
+    operator::insist(pool, async move |it: &Operator| it.remove(server, false).await).await;
+}
+
+/// All servers but the first are replaced, or are new. The job then starts again while that one is silent.
+async fn outvote_an_idle_group(pool: &[Rc<World>], grows: bool) {
+    for server in (1..pool.len()).filter(|_| grows) {
+        remove(pool, server).await;
+    }
+    let (world, first) = (&pool[0], Runner::start(pool, ms(0)).await);
+    let parcel = first.seal(&*first.join("job", HOUR).await, 0, 1).await;
+    first.client().close();
+    world.sleep(ms(6_000)).await;
+    for server in 1..pool.len() {
+        match grows {
+            true => operations::add(pool, &pool[server]).await,
+            false => replace(pool, server).await,
+        }
+    }
+    let second = Runner::start(pool, ms(0)).await;
+    take_down(world, ms(8_000)).await;
+    second.expect_refusal("job", HOUR).await;
+    world.sleep(ms(9_000)).await;
+    second.expect(&*second.join("job", HOUR).await, vec![parcel]).await;
+}
+
+/// A group is on three servers of five, and two of those are removed. Late in the keep time, the job starts
+/// again beside the silent third, and dies. That must give the parcel a new keep time.
+async fn shrink_around_an_idle_group(pool: &[Rc<World>]) {
+    let (world, first, keep) = (&pool[0], Runner::start(pool, ms(0)).await, ms(100_000));
+    for absent in &pool[1..3] {
+        take_down(absent, ms(5_000)).await;
+    }
+    first.seal(&*first.join("job", keep).await, 0, 1).await;
+    first.client().close();
+    let left_at = world.now();
+    start_wardens(pool);
+    world.sleep(ms(12_000)).await;
+    for server in [4, 3] {
+        remove(pool, server).await;
+    }
+    let second = Runner::start(&pool[..3], ms(0)).await;
+    world.executor.sleep_until(left_at + keep - ms(20_000)).await;
+    take_down(world, ms(4_000)).await;
+    second.join("job", keep).await;
+    second.suffer(0, Kind::Crash, ms(0));
+    world.sleep(keep - ms(1_000)).await;
+    if sealed_pages(world) != 1 {
+        world.fail("parcel_gone", "an entry has ended before its group's keep time".into());
+    }
+}
+
+/// A member knows only server 0, which is replaced while the member is cut off from the new servers. It hears
+/// of that from the last server, before it reaches the others. The entry passes through so many `heirs`.
+async fn miss_a_replacement(pool: &[Rc<World>], has_fellow: bool, heirs: usize) {
+    let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
+    for server in 1..pool.len() {
+        remove(pool, server).await;
+    }
+    let member = runner.join("job", HOUR).await;
+    let heals_at = world.now() + ms(60_000);
+    for server in 1..pool.len() {
+        runner.suffer(
+            server,
+            Kind::CutBoth,
+            ms(if server == pool.len() - 1 { 50_000 } else { 60_000 }),
+        );
+        operations::add(pool, &pool[server]).await;
+    }
+    start_wardens(pool);
+    world.sleep(ms(2_000)).await;
+    let mut parcels = Vec::new();
+    if has_fellow {
+        let fellow = Runner::start(pool, ms(0)).await;
+        parcels.push(fellow.seal(&*fellow.join("job", HOUR).await, 1, 1).await);
+    }
+    for server in 0..heirs {
+        dismiss(pool, server).await;
+    }
+    world.executor.sleep_until(heals_at - ms(4_000)).await;
+    if has_ended(&runner.client().parcels.list(&member).await) {
+        world.fail("parcel_gone", "a member is told that its living group has ended".into());
+    }
+    world.executor.sleep_until(heals_at + ms(6_000)).await;
+    runner.expect(&member, parcels).await;
+}
