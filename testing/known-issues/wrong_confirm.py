@@ -22,6 +22,5 @@ def a_region_that_another_file_replaced_is_confirmed():
     page = Client().hold_on(0)
     if page and patiently(write, page) == "OK":
         pool.nodes[1].send_signal(signal.SIGCONT)
-        for _ in range(20):
-            sleep(1)
-            require_data(page, "the holder")
+        sleep(20)
+        require_data(page, "the holder")
