@@ -50,6 +50,12 @@ def far_caller_beside_one_rival():
     within a second. This seed runs the script `far_caller_beside_one_rival`."""
     require_seed("turns", 2000000001)
 
+@expected_to_fail(r"late_return: 1 of the pages stayed away")
+def page_is_kept_for_a_caller_that_has_gone():
+    """An idle client is refused one page, and asks no more. Then the whole pool is returned, and another client
+    must get all of it within a second. This seed runs the script `flood_after_refusals`."""
+    require_seed("turns", 2000000003)
+
 @expected_to_fail(r"waited 9s in vain until every seat is reclaimed")
 def restarts_put_a_reclaim_off():
     """A client dies, and its server's node then lives for 0.8 s at a time. The pages must be back 5 s after

@@ -29,7 +29,7 @@ use crate::world::injection::{Injection, Kind};
 const ROUNDS: u64 = 8;
 
 /// The runs of all scripts together.
-pub(super) const COUNT: u64 = 30 * ROUNDS;
+pub(super) const COUNT: u64 = 31 * ROUNDS;
 
 /// Makes one of those runs.
 pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
@@ -77,6 +77,7 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
         13 => World::run(unchecked(pool(4_096, 16, 64)), traced, flood_past_idle_clients),
         14 => World::run(unchecked(pool(4_096, 16, 64)), traced, flood_behind_stopped_waiters),
         29 => World::run(unchecked(pool(256, 256, 32)), traced, crumb_for_a_distant_waiter),
+        30 => flood_after_refusals([9, 16, 64, 200][round / 2], seed, traced),
         27 => World::run(unchecked(pool(4_096, 16, 64)), traced, async move |world| {
             flood_after_a_crowd(world, round >= 4).await;
         }),
@@ -118,6 +119,34 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
             World::run(scenario, traced, flush_behind_a_claim)
         }
     }
+}
+
+/// An idle client is refused so many single pages in one go, and asks no more. Then the whole pool comes
+/// back, and another client must get all of it. After one refusal, that is a known issue.
+pub(super) fn flood_after_refusals(refusals: usize, seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 4_096, 64, 1, 16) };
+    (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
+    World::run(scenario, traced, async move |world| {
+        let [holder, idle, asker] = [(); 3].map(|()| Client::start(world, Policy::default()));
+        let pages = grab_all(&holder).await;
+        world.sleep(ms(1_500) + world.rng.up_to(ms(500))).await;
+        for _ in 0..refusals {
+            idle.grab_at_once(1);
+            world.sleep(world.rng.up_to(us(500))).await;
+        }
+        holder.give_back(&pages);
+        holder.flush().await;
+        world.sleep(ms(500)).await;
+        let (mut missing, until) = (pages.len(), world.now() + ms(1_000));
+        while missing > 0 && world.now() < until {
+            let count = if missing > 256 { 64 } else { 1 };
+            missing -= asker.grab(count, ms(5)).await.map_or(0, |pages| pages.len());
+            world.sleep(us(100)).await;
+        }
+        if missing > 0 {
+            world.fail("late_return", format!("{missing} of the pages stayed away"));
+        }
+    })
 }
 
 /// A known issue: there are more distant callers than a lane has slots.

@@ -50,6 +50,16 @@ fn a_caller_that_kept_trying_is_soon_forgotten() {
 }
 
 #[test]
+fn a_caller_that_is_refused_many_pages_in_one_go_is_soon_forgotten() {
+    for (pages, largest, is_expected) in [(3, 1, true), (15, 1, false), (64, 64, false)] {
+        let mut client = refused_once();
+        (client.demand.asked, client.demand.refused) = (client.demand.asked + pages, largest);
+        client.after(ms(1)).review();
+        assert_eq!(is_looking(client.after(RENEWAL)), is_expected, "{pages} pages");
+    }
+}
+
+#[test]
 fn the_page_goes_on_to_another_waiter_unless_plenty_have_been_returned() {
     for (pages, trimmed) in [(1, 1), (BATCH, 0)] {
         let mut client = refused_once();
