@@ -8,8 +8,9 @@
 | The same happened after two removals from a pool of five, in which the group had three entries. | Removals alone left the group on a minority. | A removal gives the group new entries, until at least half of the remaining servers have one. |
 | A pool's only server was replaced within a second. A member that had no parcel just then got `GroupEnded` for good. | A removal passed a group's last entry on only if the group had lost parcels. | It passes every last entry on. |
 | A member was paused during such a replacement. It got `GroupEnded`, and its close succeeded although the group lived on. | The member dropped its retired tokens before it had matched them with the new entries. | A member that has only retired tokens takes the entries that those lead to. It keeps the tokens while a server is silent. |
+| A member was paused while every server was replaced under its old number. It renewed nothing afterwards, and a fellow's parcel expired. | No record had any of its tokens left. | Such a member renews the name's group without linking it, and never closes it. At worst, another run's group ends late. |
 
-**The tests.** The scripts in [`replacements.rs`](../testing/sim/src/suites/groups/replacements.rs), with the planted bugs `added-servers-outvote-an-idle-group`, `removals-leave-a-group-a-minority`, `removal-ends-a-whole-group`, `member-misses-the-heirs` and `member-misses-a-silent-heir`.
+**The tests.** The scripts in [`replacements.rs`](../testing/sim/src/suites/groups/replacements.rs), with the planted bugs `added-servers-outvote-an-idle-group`, `removals-leave-a-group-a-minority`, `removal-ends-a-whole-group`, `member-misses-the-heirs`, `member-without-tokens-renews-nothing` and `member-misses-a-silent-heir`.
 Two older scripts made a twin by growing a pool. They now erase the mark, so that they still try the rules for a twin.
 
 **The cost.** More servers get the mark, which lasts until they are formatted again. A pool of three with a marked server starts no new job while another server is silent. So replace servers while no group is idle, if you can.
@@ -17,5 +18,5 @@ A removal is refused if it has a group's last entry, and no other server has roo
 
 ## What is still open
 
-A new entry's record names the entry that it replaces, but not the one before that. So a member that misses two replacements in a row finds nothing that it knows, and gets `GroupEnded`. The group keeps its parcels for its keep time.
-A record has only one token for each server's number, and that number may have gone to the latest server. No fix has been tried. The test is in [`seeds.py`](../testing/known-issues/seeds.py).
+A record has only one token for each server's number, and a new entry does not inherit retired tokens. So a member that misses a replacement of all its servers under their old numbers, or two replacements in a row, finds nothing that it knows.
+It gets `GroupEnded`, and its close ends nothing. Taking the name's group instead would let it close the job's next run. The test is in [`seeds.py`](../testing/known-issues/seeds.py).

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use keelring_protocol::admin::Operator;
 
 use super::identity::{has_ended, replace, take_down};
-use super::{HOUR, Runner, sealed_pages, start_wardens};
+use super::{HOUR, RECLAIM, Runner, expect_all_back, sealed_pages, start_wardens};
 use crate::Outcome;
 use crate::actors::operator;
 use crate::base::executor::ms;
@@ -15,7 +15,7 @@ use crate::suites::operations;
 use crate::world::World;
 use crate::world::injection::Kind;
 
-const COUNT: u64 = 6;
+const COUNT: u64 = 7;
 
 pub(super) const SEEDS: Range<u64> =
     super::far_members::AGED + 31..super::far_members::AGED + 31 + 2 * COUNT;
@@ -27,11 +27,12 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
     let script = if seed == OPEN { COUNT } else { (seed - SEEDS.start) % COUNT };
-    let servers = [3, 3, 2, 2, 3, 5, 3][script as usize];
+    let servers = [3, 3, 2, 2, 3, 5, 3, 3][script as usize];
     World::run_pool(vec![scenario; servers], traced, async move |pool| match script {
         0 | 1 => outvote_an_idle_group(pool, script == 1).await,
         2..=4 => miss_a_replacement(pool, script == 3, 1).await,
         5 => shrink_around_an_idle_group(pool).await,
+        6 => keep_a_group_that_seems_ended(pool).await,
         _ => miss_a_replacement(pool, false, 2).await,
     })
 }
@@ -129,4 +130,40 @@ async fn miss_a_replacement(pool: &[Rc<World>], has_fellow: bool, heirs: usize) 
     }
     world.executor.sleep_until(heals_at + ms(6_000)).await;
     runner.expect(&member, parcels).await;
+}
+
+/// A member misses two replacements in a row, and cannot tell that the group is its own. When its fellow
+/// dies, the parcels must stay all the same.
+async fn keep_a_group_that_seems_ended(pool: &[Rc<World>]) {
+    let (world, runner, keep) = (&pool[0], Runner::start(pool, ms(0)).await, ms(20_000));
+    for server in [1, 2] {
+        remove(pool, server).await;
+    }
+    let member = runner.join("job", keep).await;
+    let heals_at = world.now() + ms(60_000);
+    for server in [1, 2] {
+        runner.suffer(server, Kind::CutBoth, ms(60_000));
+        operations::add(pool, &pool[server]).await;
+    }
+    start_wardens(pool);
+    world.sleep(ms(2_000)).await;
+    dismiss(pool, 0).await;
+    let fellow = Runner::start(pool, ms(0)).await;
+    let fellows = fellow.join("job", keep).await;
+    fellow.seal(&fellows, 2, 1).await;
+    dismiss(pool, 1).await;
+    operations::switch_off(&pool[1]);
+    world.executor.sleep_until(heals_at).await;
+    fellow.suffer(0, Kind::Crash, ms(0));
+    world.sleep(3 * keep).await;
+    if sealed_pages(&pool[2]) != 1 {
+        world.fail("parcel_gone", "a group has ended under a running member".into());
+    }
+    // For all that the member knows, the group is the job's next run, which its close must spare.
+    _ = runner.close(&member).await;
+    world.sleep(keep / 2).await;
+    if sealed_pages(&pool[2]) != 1 {
+        world.fail("parcel_gone", "a member has closed a group that it does not know".into());
+    }
+    expect_all_back(&pool[2..], keep + RECLAIM).await;
 }
