@@ -26,8 +26,24 @@ The end of a mark also changed the word, so watchers began their count again. Wi
 
 **The cost.** The last passing takes one or two more round trips, in the background.
 
-## What is still open
+## A renewal was cut short before its date
 
-Pages can still be up to a keep time late if the renewer dies between its mark and the date, and nobody watches that server. The script `die_before_the_date` shows that, among the known issues. So does seed 121 of `parcels`, in which the server stops at that moment. The mark and the date are two words, so one CAS cannot change both. A date that is written first could attach itself to another member's later renewal. That would end a group early, so we kept the order that can only end it late.
+**How it showed.** The simulator found it, as seed 121 of `parcels` among others. A member renewed a marked entry, and the member or the server stopped before the date was written. A watcher that came 15 s later passed on the whole keep time.
+
+**The cause.** The mark and the date are two words, so one CAS cannot change both. A watcher took a heartbeat without a date for a new one, however late it had come. Another server's watcher also gave such a heartbeat a date, counted from when it met it.
+
+**The fix.** A join returns only when its mark has a date, and no date is earlier than the one before. So a heartbeat without a date is a renewal that nobody has been told of.
+
+- A watcher that has not seen such a heartbeat appear goes by the entry's last date. If there is none, it passes no time on. The mark stays either way, so the other entries end only when their own servers have answered for a whole keep time.
+- A watcher dates only the heartbeats that are newer than its own lookup.
+- A joiner whose date has lost to an earlier one writes it again.
+
+A date cannot hold an uptime of over a year. On such a machine, a late watcher still passes on all the time.
+
+We did not write the date first, because it could attach itself to another member's later renewal, and end a group early.
+
+**The tests** are in `suites/groups/dates.rs`. Two scripts demand that the group ends in time, and three that its parcel stays for the keep time.
+
+**The cost.** A watcher takes one more round trip when it has changed an entry. A joiner from before this fix does not write a lost date again.
 
 [A group's identity](bug-group-identity.md) explains the design, and what it costs.

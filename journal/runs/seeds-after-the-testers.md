@@ -25,5 +25,5 @@ A change to the protocol shifts each seed's schedule. So a failure is traced on 
 | `leases` 74 | a8bd70c4 | The simulated node gave a client that was cut off a place in its queue. | The simulator is fixed. |
 | `parcels` 72008523, `hazards` 73001064 | e55a8296 | [A client waited for a slow witness](../bug-slow-witness-delays-a-return.md). In the second, its session also lapsed meanwhile. | The lapse is fixed, and the wait is a known issue. |
 | `parcels` 72006721, `hazards` 73001664 | e55a8296 | [A watcher left a mark without a date](../bug-late-behind-an-unwatched-mark.md#the-last-passing-left-a-mark-without-a-date). | Fixed |
-| `parcels` 71000992 | Just before e55a8296 | [A mark had no date](../bug-late-behind-an-unwatched-mark.md#what-is-still-open). | A known issue |
+| `parcels` 71000992 | Just before e55a8296 | [A mark had no date](../bug-late-behind-an-unwatched-mark.md#a-renewal-was-cut-short-before-its-date). | Fixed later |
 | `parcels` 81002401 | 99be44b8 | A grab got `Busy` after 300 ms, although a near server had a free page. [It began during a refill from a far server](../bug-grab-waited-for-the-far-server.md#a-grab-that-began-during-the-far-servers-refill). | Fixed |

@@ -12,7 +12,7 @@ None lost data or gave a page to two holders. Each was traced on that commit, wi
 | `leases` 100500078 | A dead client's pages were not back within the script's limit. | [A distant warden rested until its session ended](../bug-slow-scans-passed-for-a-busy-link.md), three times. Its returns slowed the other warden's count down. | Fixed |
 | `parcels` 100101475, 100102995 and 100301405 | A returned page was not back a second after an outage. | The client had resumed its seat, and [waited for a witness](../bug-slow-witness-delays-a-return.md) whose round trip was 0.55 s or more. | A known issue at that commit. A client now gives pages back during that wait. |
 | `parcels` 100003471 | A grab got `Busy` after 300 ms, although a near server had two batches. | [The grab woke nobody during a far server's refill](../bug-grab-waited-for-the-far-server.md#a-grab-that-began-during-the-far-servers-refill). | A known issue at that commit, and since fixed |
-| `parcels` 100402268 | A group ended late. | A member renewed a marked entry on a server that had no warden. That server paused 3 ms later, and the member died [before it had dated the mark](../bug-late-behind-an-unwatched-mark.md#what-is-still-open). A warden that came late passed a whole keep time on. | A known issue |
+| `parcels` 100402268 | A group ended late. | A member renewed a marked entry on a server that had no warden. That server paused 3 ms later, and the member died [before it had dated the mark](../bug-late-behind-an-unwatched-mark.md#a-renewal-was-cut-short-before-its-date). A warden that came late passed a whole keep time on. | A known issue |
 
 No checker was changed for these. Two more seeds failed in later runs, on 99f6a9bd with the first fix to the rest between scans and also without it.
 In `parcels` 110000858, a mark had no date, as in 100402268. In `hazards` 110000479, a dead client's pages were late while a client that had met a stray region refused their server for 11 s.
@@ -50,7 +50,7 @@ The checker seems to count that client as a watcher. That was not traced to the 
 
 ## A later campaign
 
-On commit 76cae73e, 150,000 fresh seeds ran in eleven suites, 24,000 of them in `parcels`. These eight failed. **None has been traced,** so they may be known issues or new ones.
+On commit 76cae73e, 150,000 fresh seeds ran in eleven suites, 24,000 of them in `parcels`. These eight failed. The six of `parcels` are traced below. The other two may be known issues or new ones.
 
 | Suite | Seed | Violation |
 |---|---|---|
@@ -62,5 +62,13 @@ On commit 76cae73e, 150,000 fresh seeds ran in eleven suites, 24,000 of them in 
 | `parcels` | 200500585 | `late_reclaim` |
 | `preemptions` | 200500113 | `late_return` |
 | `preemptions` | 200501603 | `late_return` |
+
+None of those six lost data or gave a wrong answer. Seed 200500585 was [a mark without a date](../bug-late-behind-an-unwatched-mark.md#a-renewal-was-cut-short-before-its-date), and passes now.
+In the other five, a client [waited for a slow or silent witness](../bug-slow-witness-delays-a-return.md#what-is-still-open), for longer than the checker excuses.
+
+- In 200001158 the only witness was paused, and a second pause of the client began the check again.
+- In 200201430 and 200202127 the only witness was slow, and the client had to connect to it again. That took 4 s and 7 s.
+- In 200102020 one witness was slow. The other failed an attempt and came back, but was not asked again in that check.
+- In 200101434 every watcher was a new client, which waited for a slow witness before it began to watch.
 
 Two other fresh seeds are open too. In `pools` 91001451, without the keep-alive, a server's only seat became corrupt and a repair found no seat. `hazards` 110000479 failed on commit 99f6a9bd, and is only partly traced.

@@ -14,17 +14,11 @@ def require_seed(suite, seed):
     verdict = [line for line in done.stdout.splitlines() if " checker " in line][-1:]
     require(not done.returncode, " ".join(verdict))
 
-@expected_to_fail(r"late_reclaim: 1 groups and 1 pages")
-def mark_without_a_date_gives_a_group_its_keep_time_again():
-    """A joiner misses a server, and dies between its mark and the date, on a server that nobody watches. The
-    group's pages must still be back 5 s after its keep time. This seed runs the script `die_before_the_date`."""
-    require_seed("groups", 2000000000)
-
-@expected_to_fail(r"late_reclaim: page \d+ of server 2 is still in job 0")
-def server_dies_between_a_mark_and_its_date():
-    """The same in a random run, in which the marked server stops just after a renewal. When this seed no longer
-    fails, take it out of `KNOWN_ISSUES` in testing/sim/tests/suites.rs."""
-    require_seed("parcels", 121)
+@expected_to_fail(r"late_reclaim: \d+ expired groups are left")
+def many_groups_expire_under_a_narrow_warden():
+    """The only watcher has 1 Mbit/s, and the member of 2,000 groups dies. They must be gone 5 s after their keep
+    time. This seed runs the script `run_expiring`."""
+    require_seed("groups", 2000000300)
 
 @expected_to_fail(r"late_reclaim: 1 pages are sealed")
 def short_lived_clients_end_a_group_late():

@@ -32,9 +32,6 @@ const BY_PARCELS: [&str; 9] = [
     "FreeUndone",
 ];
 
-/// A usual seed that meets a known issue. It is expected to fail, and `testing/known-issues` runs it.
-const KNOWN_ISSUES: [(&str, u64); 1] = [("parcels", 121)];
-
 /// `scripts/mutants` looks for these words.
 fn passes(name: &str) -> Report {
     let (_, suite) = Suite::ALL.into_iter().find(|(known, _)| *known == name).unwrap();
@@ -52,11 +49,7 @@ fn passes(name: &str) -> Report {
     if let Some(seed) = likely.filter(|&seed| seed < suite.usual_seeds()) {
         run(seed..seed + 1);
     }
-    let known = KNOWN_ISSUES.iter().find(|(known, _)| *known == name).map(|&(_, seed)| seed);
-    if let Some(seed) = known {
-        run(0..seed);
-    }
-    run(known.map_or(0, |seed| seed + 1)..suite.usual_seeds())
+    run(0..suite.usual_seeds())
 }
 
 #[test]

@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures_util::future::{Either, join_all, select};
 use futures_util::{TryStreamExt, stream};
 
+use super::KEEP_MAX;
 use super::directory::{Namesake, look_up, read_records};
 use super::entries::{Entry, read_entries, read_names, still_in, update};
 use super::removals::is_removed;
@@ -20,12 +21,15 @@ use super::survey::Found;
 use super::watcher::Role;
 use crate::base::timing::{PAUSE, RENEWAL, SCAN_PERIOD, VALIDITY_WINDOW, with_drift};
 use crate::connection::CasOp;
-use crate::layout::{CaughtUpWord, Deadline, GroupRecord, GroupState, GroupWord};
+use crate::layout::{CaughtUpWord, Deadline, GroupRecord, GroupState, GroupWord, RECORD_LEN};
 use crate::settings::Settings;
 use crate::{Connection, Fault, Instant, SERVERS_MAX, settings};
 
 /// The most marked entries whose time one watcher passes on at once.
 const PASSES_MAX: usize = 64;
+
+/// About what the READs of one record and its entry's word take on the wire.
+const RECORD_COST: usize = RECORD_LEN + 80;
 
 /// For how long a watcher waits for the other servers. It begins to look so long before an entry's end.
 pub(super) const LOOK_TIME: Duration = PAUSE;
@@ -40,24 +44,31 @@ const RETURN_TIME: Duration = Duration::from_secs(2);
 /// A watcher writes its count into a word so often, so a word can show this much more time than is left.
 const LAG_MAX: Duration = PAUSE.saturating_add(RENEWAL);
 
-/// Renews an entry for at least `time` and marks it. Says whether it was still live.
+/// Renews an entry for at least `time`, marks it, and makes sure that it has a date. Says whether it was still live.
 pub(super) async fn mark(conn: &Connection, entry: Entry, time: Duration) -> Result<bool, Fault> {
     let marked =
         |word: GroupWord| word.becoming(GroupState::Live, time.max(word.time_left())).marked(true);
+    let due = conn.session.server_hello().started_at + uptime_min(conn) + time;
     let was_live = change(conn, entry, marked).await?;
-    date_renewals(conn, &[entry]).await.map(|()| was_live)
+    // Our date can lose to that of an earlier heartbeat, which may have had less time.
+    let is_dated = |at: &Namesake| at.date().is_some_and(|it| it.uptime >= due);
+    while !date_renewals(conn, &[entry]).await?
+        && !read_records(conn, &[entry]).await?.iter().all(is_dated)
+    {}
+    Ok(was_live)
 }
 
-/// Records by when some marked entries run out, after our renewal. Otherwise a watcher that comes late
-/// could not tell how much of their time has gone by. A crash leaves that watcher to pass on all of it.
+/// Records by when some marked entries run out, after our renewal, and says whether every CAS has won.
+/// Otherwise a watcher that comes late could not tell how much of their time has gone by. A crash leaves
+/// that watcher to go by the date before, as if the crash had come just ahead of the renewal.
 /// Heartbeats come round, so a date that is too early for our renewal is that of an old mark.
-pub(super) async fn date_renewals(conn: &Connection, entries: &[Entry]) -> Result<(), Fault> {
+pub(super) async fn date_renewals(conn: &Connection, entries: &[Entry]) -> Result<bool, Fault> {
     date_marks(conn, entries, UNCOUNTED_MAX).await
 }
 
 /// The same for entries that have no date, or one that is earlier than their word by more than `slack`.
-async fn date_marks(conn: &Connection, entries: &[Entry], slack: Duration) -> Result<(), Fault> {
-    let Some(dialled_at) = conn.dialled_at.get() else { return Ok(()) };
+async fn date_marks(conn: &Connection, entries: &[Entry], slack: Duration) -> Result<bool, Fault> {
+    let Some(dialled_at) = conn.dialled_at.get() else { return Ok(true) };
     let mut marked = read_records(conn, entries).await?;
     let hello = conn.session.server_hello();
     let uptime_max = hello.started_at + hello.uptime + with_drift(conn.now() - dialled_at);
@@ -72,10 +83,8 @@ async fn date_marks(conn: &Connection, entries: &[Entry], slack: Duration) -> Re
         let to = Deadline { heartbeat, uptime }.word(entry.id())?;
         Some(CasOp { step: "group.link", address, from: words[SERVERS_MAX + 1], to })
     });
-    match &Vec::from_iter(dates)[..] {
-        [] => Ok(()),
-        dates => conn.cas_all(dates).await.map(drop),
-    }
+    let dates = Vec::from_iter(dates);
+    Ok(conn.cas_all(&dates).await? == dates.len())
 }
 
 /// A marked entry, as its watcher has seen it.
@@ -85,6 +94,8 @@ pub(super) struct SeenMark {
     pub ends_at: Instant,
     /// By when its last renewal runs out on the watcher's clock.
     pub deadline: Instant,
+    /// Whether that renewal may be much older than the watcher's first sight of it.
+    pub is_seen_late: bool,
 }
 
 /// Passes the time of some marked entries on to the other entries of their groups. A mark goes only when
@@ -146,7 +157,13 @@ async fn pass_one_on(
     // have spent it waiting for both servers. So the mark stays, and the other entries then end only when
     // their own servers have answered for a whole keep time.
     let machine_uptime = conn.session.server_hello().started_at + uptime_min(conn);
-    let dated = at.deadline(ours.heartbeat).map(|it| it.saturating_sub(machine_uptime));
+    // A join dates its mark before it returns, and no date is earlier than the one before. So an old
+    // heartbeat without a date is a renewal that was cut short, and only the last date is owed to anybody.
+    let is_cut_short = seen.is_some_and(|it| it.is_seen_late)
+        && Deadline::fits(with_drift(machine_uptime + KEEP_MAX + PAUSE));
+    let last_date = is_cut_short.then(|| at.date().map_or(Duration::ZERO, |it| it.uptime));
+    let dated = at.deadline(ours.heartbeat).or(last_date);
+    let dated = dated.map(|it| it.saturating_sub(machine_uptime));
     let by_clocks = dated.into_iter().chain(seen.map(|it| it.deadline - conn.now())).min();
     let uncounted = counted().saturating_sub(by_clocks.unwrap_or(Duration::MAX));
     let is_last = missing.is_empty() && uncounted <= UNCOUNTED_MAX;
@@ -184,7 +201,13 @@ async fn pass_one_on(
         change(conn, at.entry, own).await?;
     }
     // A new heartbeat has no date, and a mark with more time than ours stays even after the last passing.
-    let date = async |it: &&Found| date_marks(&it.conn, &[it.namesake.entry], Duration::MAX).await;
+    // A heartbeat that our lookup has found may be of any age, so a date from us could put the group's end off.
+    let date = async |it: &&Found| {
+        let Entry { word: before, .. } = it.namesake.entry;
+        let mut now = still_in(&it.conn, GroupState::Live, &[it.namesake.entry.id()]).await?;
+        now.retain(|at| at.word.heartbeat != before.heartbeat);
+        date_marks(&it.conn, &now, Duration::MAX).await
+    };
     join_all(found.iter().map(date)).await;
     Ok(())
 }
@@ -262,8 +285,17 @@ pub(super) async fn clear_for_ending(
         conn.now() >= cleared.since.get() + RETURN_TIME + with_drift(keep)
             || others(at).next().is_none()
     };
-    let mut doubtful = read_records(conn, &entries).await?;
-    doubtful.extract_if(.., is_safe).for_each(|at| clear(&at));
+    // A scan that waits behind many records on a narrow link passes for an outage, which undoes this work.
+    let (mut doubtful, mut rest) = (Vec::new(), &entries[..]);
+    while !rest.is_empty() {
+        let link = conn.link.allowance.get();
+        let bytes = if link.is_narrow() { link.bytes() / 4 } else { link.bytes() };
+        let len = (bytes / RECORD_COST).min(rest.len());
+        let mut some = read_records(conn, &rest[..len]).await?;
+        some.extract_if(.., is_safe).for_each(|at| clear(&at));
+        doubtful.extend(some);
+        rest = &rest[len..];
+    }
     if doubtful.is_empty() {
         return Ok(());
     }

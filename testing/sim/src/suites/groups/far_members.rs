@@ -35,6 +35,15 @@ pub(super) const CRAWLING: Range<u64> =
 /// The seed in which a watcher ages a word just before its renewal.
 pub(super) const AGED: u64 = CRAWLING.end;
 
+/// The seeds in which many groups expire together under a watcher on a narrow link.
+pub(super) const EXPIRING: Range<u64> = AGED + 1..AGED + 5;
+
+/// This seed holds such a watcher to the promised 5 s, which is a known issue.
+pub(super) const OPEN: u64 = 2_000_000_300;
+
+/// The seeds in which a member of many groups is paused again and again.
+pub(super) const PAUSED: Range<u64> = EXPIRING.end..EXPIRING.end + 6;
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = (seed - SEEDS.start) as usize;
     let (pages, batch, parcel_slots) = match case {
@@ -291,5 +300,77 @@ pub(super) fn run_aged(seed: u64, traced: bool) -> Outcome {
             world
                 .fail("parcel_gone", "a renewal that has lost to a watcher is not repeated".into());
         }
+    })
+}
+
+/// The only watcher has a narrow link, and the member of many groups dies. If that watcher is a client,
+/// the work must not cost it its own lease or group.
+pub(super) fn run_expiring(seed: u64, traced: bool) -> Outcome {
+    let (count, kbits, is_client, limit) = match seed - EXPIRING.start {
+        0 => (2_000, 1_000, false, ms(200_000)),
+        1 => (300, 125, false, ms(400_000)),
+        2 => (2_000, 1_000, true, ms(200_000)),
+        3 => (300, 125, true, ms(600_000)),
+        _ => (2_000, 1_000, false, LEASE + RECLAIM),
+    };
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 64) };
+    scenario.geometry.parcel_slots = 1 << 14;
+    World::run_pool(vec![scenario], traced, async move |pool| {
+        let (world, runner, mut members) = (&pool[0], Runner::start(pool, ms(0)).await, Vec::new());
+        for number in 0..count {
+            members.push(runner.join(&format!("job {number}"), LEASE).await);
+        }
+        for member in members.iter().step_by(count / 10) {
+            runner.seal(member, 0, 1).await;
+        }
+        let (watcher, own) = if is_client {
+            let other = Runner::start(pool, ms(0)).await;
+            let member = other.join("own job", LEASE).await;
+            let parcel = other.seal(&member, 0, 1).await;
+            (other.client().process.clone(), Some((other, member, parcel)))
+        } else {
+            (fleet::start_warden(world), None)
+        };
+        for times in [16, 8, 4, 3, 2, 1] {
+            watcher.own_link.bytes_per_s.set(Some(125 * kbits * times));
+            world.sleep(ms(3_000)).await;
+        }
+        runner.suffer(0, Kind::Crash, ms(0));
+        world.sleep(limit).await;
+        let left = snapshot(world).groups.len().saturating_sub(own.iter().len());
+        if left > 0 {
+            world.fail("late_reclaim", format!("{left} expired groups are left after {limit:?}"));
+        }
+        if let Some((other, member, parcel)) = own {
+            other.expect(&member, vec![parcel]).await;
+            if other.client().cache.counters().leases_lost.get() > 0 {
+                world
+                    .fail("evicted", "the end of many groups costs their watcher its lease".into());
+            }
+        }
+    })
+}
+
+/// A member of many groups runs for only a little over a round trip between its pauses. It must keep them all.
+pub(super) fn run_paused(seed: u64, traced: bool) -> Outcome {
+    let cases = [(200, 50, 1_750, 70), (600, 50, 1_750, 70), (1_000, 200, 1_150, 300)];
+    let (count, round_trip, pause, gap) = cases[seed as usize % cases.len()];
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 64) };
+    // The keep-alive can end the session of a client that runs so briefly. That is another matter.
+    (scenario.geometry.parcel_slots, scenario.keep_alive) = (1 << 13, false);
+    World::run_pool(vec![scenario], traced, async move |pool| {
+        let (world, runner, mut members) = (&pool[0], Runner::start(pool, ms(0)).await, Vec::new());
+        start_wardens(pool);
+        for number in 0..count {
+            members.push(runner.join(&format!("job {number}"), LEASE).await);
+        }
+        slow_link(&runner.client().process, ms(round_trip), HOUR);
+        world.sleep(ms(10_000) + world.rng.up_to(ms(450))).await;
+        for _ in 0..20 {
+            runner.suffer(0, Kind::Pause, ms(pause));
+            world.sleep(ms(pause + gap)).await;
+        }
+        world.sleep(LEASE).await;
+        expect_live(world, count);
     })
 }

@@ -30,7 +30,7 @@ use crate::{Outcome, fabric};
 pub(super) const SEEDS: Range<u64> = super::doubts::SEEDS.end..super::doubts::SEEDS.end + 57;
 
 /// The seeds that show bugs which are still open. The known issues' tests run these.
-pub(super) const OPEN: Range<u64> = 2_000_000_000..2_000_000_003;
+pub(super) const OPEN: Range<u64> = 2_000_000_002..2_000_000_003;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = if OPEN.contains(&seed) { 100 + seed - OPEN.start } else { seed - SEEDS.start };
@@ -60,12 +60,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         52 => restart_under_a_mark(pool, false).await,
         53..55 => watch_briefly(pool, LEASE, ms(800), 2).await,
         55..57 => watch_briefly(pool, ms(20_000), ms(2_500), 1).await,
-        100 => die_before_the_date(pool).await,
         _ => watch_briefly(pool, ms(200_000), ms(1_600), 4).await,
     })
 }
 
-fn expect_sealed(pool: &[Rc<World>], pages: u64) {
+pub(super) fn expect_sealed(pool: &[Rc<World>], pages: u64) {
     let sealed: u64 = pool.iter().map(|at| sealed_pages(at)).sum();
     if sealed != pages {
         let violation = if sealed < pages { "parcel_gone" } else { "late_reclaim" };
@@ -280,21 +279,6 @@ async fn restart_under_a_mark(pool: &[Rc<World>], is_watched: bool) {
     join(vouch_for(pool, 1), world.sleep(keep - ms(500))).await;
     expect_sealed(pool, 2);
     expect_all_back(&pool[1..], back_at + keep + RECLAIM - world.now()).await;
-}
-
-/// A joiner misses server 1, and dies between its mark and the date. Server 0 gets its first watcher late.
-async fn die_before_the_date(pool: &[Rc<World>]) {
-    let (world, runner, keep) = (&pool[0], Runner::start(pool, ms(0)).await, ms(20_000));
-    runner.seal(&*runner.join("job", keep).await, 1, 1).await;
-    fleet::start_warden(&pool[1]);
-    runner.suffer(1, Kind::CutBoth, HOUR);
-    world.sleep(LEASE).await;
-    runner.client().process.clone().spawn(async move { _ = runner.join("job", keep).await });
-    let crash = Injection { kind: Kind::Crash, span: ms(0) };
-    world.failpoints.spring(Failpoint::at_step("group.link", 0, crash)).await;
-    world.sleep(keep / 2).await;
-    fleet::start_warden(world);
-    expect_all_back(&pool[1..], keep / 2 + RECLAIM).await;
 }
 
 /// One join reaches only server 0, and a much later join only server 1. Server 0 is watched first. Its
