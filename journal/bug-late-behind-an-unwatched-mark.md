@@ -46,4 +46,14 @@ We did not write the date first, because it could attach itself to another membe
 
 **The cost.** A watcher takes one more round trip when it has changed an entry. A joiner from before this fix does not write a lost date again.
 
+## Spent marks renewed each other
+
+**How it showed.** The simulator found it, as seed 200500585 of `parcels` at commit 76cae73e. Three entries had marks whose dates had passed, and the group ended about 3 s after its entries would have.
+
+**The cause.** A last passing gives a new heartbeat to each entry whose word may lag behind its count. It did that even when its own mark had run out. The other marks then looked new, and were passed on in their turn.
+
+**The fix.** A join gives two scans more than the keep time. So a mark with no more than that left owes nothing, and changes no heartbeat for that reason. This costs nothing.
+
+**The test** is `run_spent` in `suites/groups/dates.rs`, which starts the watchers in 121 orders. The group now ends within 3.5 s of its keep time in all of them. Before, 28 took longer, and one took over 4.5 s. That seed itself no longer takes the same course.
+
 [A group's identity](bug-group-identity.md) explains the design, and what it costs.

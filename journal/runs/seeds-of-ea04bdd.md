@@ -63,7 +63,7 @@ On commit 76cae73e, 150,000 fresh seeds ran in eleven suites, 24,000 of them in 
 | `preemptions` | 200500113 | `late_return` |
 | `preemptions` | 200501603 | `late_return` |
 
-None of those six lost data or gave a wrong answer. Seed 200500585 was [a mark without a date](../bug-late-behind-an-unwatched-mark.md#a-renewal-was-cut-short-before-its-date), and passes now.
+None of those six lost data or gave a wrong answer. In seed 200500585, [spent marks renewed each other](../bug-late-behind-an-unwatched-mark.md#spent-marks-renewed-each-other).
 In the other five, a client [waited for a slow or silent witness](../bug-slow-witness-delays-a-return.md#what-is-still-open), for longer than the checker excuses.
 
 - In 200001158 the only witness was paused, and a second pause of the client began the check again.

@@ -178,7 +178,8 @@ async fn pass_one_on(
     };
     // Before the mark goes, an entry that may be behind although its word is not gets a new heartbeat.
     // A join dates its mark before it returns, and gives two scans more than the keep time.
-    let is_last_look = is_last && at.deadline(ours.heartbeat).is_some();
+    // Within those two scans nothing is owed, and a new heartbeat would make a spent mark pass for a new one.
+    let is_last_look = is_last && at.deadline(ours.heartbeat).is_some() && time() > 2 * RENEWAL;
     let may_lag =
         |word: GroupWord| is_last_look && word.time_left() + 2 * RENEWAL < time() + LAG_MAX;
     let raised = |word: GroupWord| match word.time_left() + slack(word) < time() {

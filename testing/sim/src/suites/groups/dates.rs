@@ -1,9 +1,9 @@
-//! Scripts about a mark whose last heartbeat has no date.
+//! Scripts about a mark whose last heartbeat has no date, or whose date has passed.
 
 use std::ops::Range;
 use std::rc::Rc;
 
-use futures_util::future::join;
+use futures_util::future::{join, join_all};
 use keelring_protocol::SERVERS_MAX;
 use keelring_protocol::base::timing::LEASE;
 
@@ -21,6 +21,9 @@ use crate::world::injection::{Injection, Kind};
 /// The seeds of these scripts.
 pub(super) const SEEDS: Range<u64> =
     super::far_members::PAUSED.end..super::far_members::PAUSED.end + 10;
+
+/// The seeds in which the watchers of three spent marks begin at different times.
+pub(super) const SPENT: Range<u64> = SEEDS.end..SEEDS.end + 121;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = (seed - SEEDS.start) / 2;
@@ -124,4 +127,27 @@ async fn pass_a_mark_along(pool: &[Rc<World>]) {
         watcher.suffer(0, Kind::Crash, ms(0));
     };
     join(death, expect_a_keep_time(pool)).await;
+}
+
+/// A join marks three servers, which get their watchers only later, each at its own time. The first mark to run
+/// out must not make the others renew each other. That would use up the slack in the promised 5 s.
+pub(super) fn run_spent(seed: u64, traced: bool) -> Outcome {
+    let case = seed - SPENT.start;
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    (scenario.geometry.parcel_slots, scenario.drift) = (24, true);
+    World::run_pool(vec![scenario; 4], traced, async move |pool| {
+        let (world, runner, keep) = (&pool[0], Runner::start(pool, ms(0)).await, ms(6_000));
+        runner.seal(&*runner.join("job", keep).await, 2, 1).await;
+        runner.suffer(3, Kind::CutBoth, HOUR);
+        world.sleep(LEASE).await;
+        runner.join("job", keep).await;
+        runner.suffer(0, Kind::Crash, ms(0));
+        world.sleep(keep).await;
+        let delays = [300 * (case % 11), 300 * (case / 11), 1_500, 0];
+        let starts = pool.iter().zip(delays).map(async |(world, delay)| {
+            world.sleep(ms(delay)).await;
+            fleet::start_warden(world);
+        });
+        join(join_all(starts), expect_all_back(&pool[2..3], ms(1_500) + keep + ms(3_500))).await;
+    })
 }
