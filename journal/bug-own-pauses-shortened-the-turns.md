@@ -13,3 +13,9 @@ We did not simply take the pauses off. A link goes on carrying during a pause, s
 **The test** is `run_paused` in `suites/groups/far_members.rs`.
 
 **The cost.** A timer fires every 30 ms during such a turn. Pauses still count towards the time of a round, since that protects the groups. So a train of pauses can lengthen their keep time to six times a turn with its pauses.
+
+## What is still open
+
+The same tester showed that a member still loses its groups if one round of renewals occupies its link for longer than it runs between two pauses. That took 1,000 groups on 1 Mbit/s, with pauses of 1.75 s and runs of 0.3 s. Earlier commits lost them too.
+
+The groups get a longer keep time only when two slow turns have ended. Such a turn spans several pauses, and in each of those the watchers age the words between the member's READ and its CAS. No fix has been tried. Seed 2000000301 of `groups` shows it, among the known issues.
