@@ -10,6 +10,9 @@ The refusal of 70 more pages within a millisecond did not change that view, beca
 
 **The fix.** A caller that is refused more than eight pages in one go is not one that asks seldom, and nothing is kept for it beyond the usual retry.
 
+With that alone, the test still failed once in 294 runs, after a worker's run had been refused just before the end. That run was not traced, but the code had a second way to the same mistake.
+The client hears of a refusal up to 0.45 s late, and counted that time as a rest before the refusal. So the last few grabs of a busy worker passed for a new visit. The rest now ends when the refused grab began.
+
 **The tests.** `flood_after_refusals` in the suite `turns`, with the planted bug `busy-caller-is-a-seldom-caller`, and the planner's `tests/seldom.rs`. The fault test is unchanged.
 
 **The cost.** A caller that makes more than eight tries in a row, and then stays away for over 2 s, has only the time of those tries to get a page.

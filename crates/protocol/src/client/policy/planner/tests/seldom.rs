@@ -23,7 +23,7 @@ fn one_page_is_sought_for_five_seconds_or_until_a_grab_is_served() {
     assert_eq!(client.planner.took(0, client.now, 1, BATCH), 1);
     assert!(!is_looking(client.after(ms(200))));
     let mut client = refused_once();
-    client.demand.served = 1;
+    (client.demand.asked, client.demand.served) = (1, 1);
     assert!(!is_looking(client.after(RENEWAL)));
 }
 
@@ -56,6 +56,19 @@ fn a_caller_that_is_refused_many_pages_in_one_go_is_soon_forgotten() {
         (client.demand.asked, client.demand.refused) = (client.demand.asked + pages, largest);
         client.after(ms(1)).review();
         assert_eq!(is_looking(client.after(RENEWAL)), is_expected, "{pages} pages");
+    }
+}
+
+#[test]
+fn a_refusal_that_is_heard_of_late_does_not_make_a_busy_caller_seem_rested() {
+    for (age, is_expected) in [(10, true), (400, false)] {
+        let mut client = Client::new(0);
+        (client.demand.asked, client.demand.served) = (15, 15);
+        client.see_list(0, 0, 1, None);
+        client.review();
+        (client.demand.asked, client.demand.refused, client.demand.refusal_age) = (16, 1, ms(age));
+        client.after(ms(400)).review();
+        assert_eq!(is_looking(client.after(RENEWAL)), is_expected, "{age} ms");
     }
 }
 
