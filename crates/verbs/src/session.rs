@@ -73,6 +73,15 @@ pub trait Session {
     /// with the next work list, or on a channel of its own within a round trip.
     fn ack(&self, token: KeepAliveToken);
 
+    /// Whether [`post_with_guess`](Self::post_with_guess) extends the session.
+    fn takes_guesses(&self) -> bool {
+        false
+    }
+
+    /// Posts a work list that alone acks a guess at the node's clock. The node ignores a guess that is
+    /// ahead when it arrives. It has done either before it answers a later list.
+    fn post_with_guess(&self, _work: WorkList, _guess: KeepAliveToken) {}
+
     /// Ends the session. Outstanding verbs are in doubt.
     fn end(&self);
 }
@@ -97,7 +106,7 @@ pub struct ServerHello {
     pub keep_alive: bool,
 }
 
-/// A timestamp on the node's clock. Only the node can interpret it.
+/// A timestamp on the node's clock. It counts nanoseconds from an unknown start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct KeepAliveToken(pub u64);
 

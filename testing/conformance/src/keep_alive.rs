@@ -52,6 +52,23 @@ pub async fn a_token_that_was_never_issued_counts_for_nothing<R: Fixture>() {
     dies_by(hello_at + KEEP_ALIVE, &fixture, &*session).await;
 }
 
+/// A guess that is behind the node's clock counts as an ack. One that is ahead counts neither then nor later.
+pub async fn a_guess_counts_only_if_it_is_behind<R: Fixture>() {
+    let fixture = R::start(true);
+    let session = connect(&fixture).await;
+    let (hello_at, first) = (Instant::now(), session.token());
+    if !session.takes_guesses() {
+        return;
+    }
+    let guess = |passed: Duration| KeepAliveToken(first.0 + passed.as_nanos() as u64);
+    sleep(15 * BEAT).await;
+    session.post_with_guess(store(8, 1), guess(10 * BEAT));
+    session.post_with_guess(store(8, 1), guess(KEEP_ALIVE));
+    sleep_until((hello_at + KEEP_ALIVE + BEAT).into()).await;
+    session.post(store(8, 1)).await.unwrap();
+    dies_by(hello_at + KEEP_ALIVE + 10 * BEAT, &fixture, &*session).await;
+}
+
 /// Keeps a session busy until shortly before `deadline`, and checks that nothing runs after it.
 async fn dies_by(deadline: Instant, fixture: &impl Fixture, session: &dyn Session) {
     while Instant::now() + 2 * BEAT < deadline {

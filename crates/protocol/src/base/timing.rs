@@ -56,6 +56,12 @@ pub const HEARTBEAT_STEP: Duration = ms(500);
 /// its own reply. A slower renewal acknowledges the token from before it was posted.
 pub const PROMPT_REPLY: Duration = ms(300);
 
+/// A guess at the node's clock stays so far behind, since the node ignores one that is ahead.
+pub(crate) const GUESS_LAG: Duration = ms(500);
+
+/// How long a client that has woken waits for its workers to hear that their WRITEs have ended.
+pub(crate) const WAKING: Duration = ms(5);
+
 /// How often a client's failure detector reads lease words. The READ leaves together with an idle
 /// renewal. A warden reads at every tick, and so does a client when a lease is about to end.
 pub const SCAN_PERIOD: Duration = RENEWAL;
@@ -187,6 +193,8 @@ const _: () = assert!(sum(&[WRITE_AGE_MAX]) < sum(&[LEASE]));
 // Promise 2, for the living. A session survives a pause: the node's newest acknowledgement left
 // with the last renewal, and names the reply to the renewal before that.
 const _: () = assert!(sum(&[RENEWAL, RENEWAL, RENEWAL_GAP_MIN, PAUSE]) < sum(&[KEEP_ALIVE]));
+// A guess carries it over the next pause, and the run before that.
+const _: () = assert!(sum(&[GUESS_LAG, PAUSE, PROMPT_REPLY]) < sum(&[KEEP_ALIVE]));
 // On RDMA, a reclaimer's verbs rest on a ping that the node answered after revoking that session.
 const _: () = assert!(sum(&[PROMPT_REPLY, with_drift(KEEP_ALIVE), VOUCHED]) < sum(&[LEASE]));
 // A client that was paused and is then kept out survives two rounds of a node's shortage.

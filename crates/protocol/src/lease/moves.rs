@@ -248,7 +248,8 @@ impl Seat {
             self.renew_or_yield(conn).await?;
             has_room = self.claim_segments(conn, count).await?;
         }
-        while has_room && conn.now() > self.lease.writable_until() {
+        while has_room && (conn.now() > self.lease.writable_until() || self.must_renew_first(conn))
+        {
             self.renew(conn).await?;
         }
         Ok(has_room)

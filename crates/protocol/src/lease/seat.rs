@@ -120,6 +120,11 @@ impl Seat {
         self.lease.renewal_at(conn)
     }
 
+    /// Whether the holder has been held up, so that nothing may come before a renewal.
+    pub fn must_renew_first(&self, conn: &Connection) -> bool {
+        self.lease.must_renew_first(conn)
+    }
+
     /// Renews the lease, and removes the owner tags that are due.
     pub async fn renew(&mut self, conn: &Connection) -> Result<(), Fault> {
         let renewed = LeaseWord { has_spare: self.has_spare, ..self.lease.word().renewed() };

@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use keelring_verbs::{Replies, SILENCE_MAX, WorkList};
+use keelring_verbs::{KeepAliveToken, Replies, SILENCE_MAX, WorkList};
 
 use super::serials::WriteSerials;
 use crate::base::timing::{
-    PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX,
+    GUESS_LAG, PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, VALIDITY_WINDOW,
+    WAKING, WRITE_AGE_MAX,
 };
 use crate::connection::probe;
 use crate::layout::{AgeMark, HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord};
@@ -52,6 +53,8 @@ pub(super) struct Lease {
     pub renewed_at: Instant,
     /// When the reply to that CAS came.
     pub confirmed_at: Instant,
+    /// The newest token at that time.
+    token: KeepAliveToken,
 }
 
 /// Why a CAS of the lease word lost.
@@ -87,6 +90,7 @@ impl Lease {
             was_news: false,
             renewed_at: conn.now(),
             confirmed_at: conn.now(),
+            token: conn.session.token(),
         }
     }
 
@@ -133,6 +137,44 @@ impl Lease {
         if was_paused { tick } else { tick.max(self.confirmed_at + RENEWAL_GAP_MIN) }
     }
 
+    /// Whether a client must renew before it does anything else, and above all before it posts a WRITE.
+    pub fn must_renew_first(&self, conn: &Connection) -> bool {
+        self.is_own(conn) && conn.write_gate.is_shut() || self.wants_to_guess(conn)
+    }
+
+    fn is_own(&self, conn: &Connection) -> bool {
+        conn.own_seat.get() == Some(self.seat)
+    }
+
+    /// Whether a client has been held up since it last renewed, and its session needs a [guess](Self::guess).
+    fn wants_to_guess(&self, conn: &Connection) -> bool {
+        let gap = (self.confirmed_at - self.renewed_at).max(conn.now() - self.confirmed_at);
+        gap > SILENCE_MAX
+            && self.is_own(conn)
+            && self.word.state == SeatState::Live
+            && self.confirmed_at >= conn.opened_at
+            && conn.session.takes_guesses()
+    }
+
+    /// Keeps the session alive over another pause, if nothing can be written on it. Says whether it has tried.
+    ///
+    /// A client that runs for less than a round trip only ever has tokens from before its last pause. So it
+    /// acknowledges a guess at the node's clock. The session may then outlive the lease, so the gate stays shut
+    /// until a renewal has won that was posted at most a prompt reply before the node saw the guess. A crash
+    /// here leaves a session on which no WRITE is on its way.
+    async fn guess(&self, conn: &Connection) -> bool {
+        if !conn.write_gate.shut() {
+            conn.sleep(WAKING).await;
+        }
+        let is_idle = conn.write_gate.is_idle();
+        if is_idle {
+            let passed = (conn.now() - self.renewed_at).saturating_sub(GUESS_LAG);
+            let guess = KeepAliveToken(self.token.0.saturating_add(passed.as_nanos() as u64));
+            conn.session.post_with_guess(probe(), guess);
+        }
+        is_idle
+    }
+
     /// Posts `work`, and behind it a CAS that changes the lease word to `to`.
     pub async fn cas(
         &mut self,
@@ -157,6 +199,8 @@ impl Lease {
         mut work: WorkList,
         mut to: LeaseWord,
     ) -> Result<(Replies, Result<(), Loss>), Fault> {
+        let is_renewal = to.state == SeatState::Live && work.payload().is_empty();
+        let has_guessed = is_renewal && self.wants_to_guess(conn) && self.guess(conn).await;
         let (posted_at, token) = (conn.now(), conn.session.token());
         if self.word.has_same_client(to) {
             to.heartbeat = self.word.heartbeat_after(posted_at - self.renewed_at);
@@ -177,6 +221,12 @@ impl Lease {
             (expected, read)
         });
         let found = work.cas(conn.layout.lease_word(self.seat), self.word.word(), to.word());
+        // After so long a pause the word may be marked, and a second try could wait out the next pause.
+        let marked = self.word.under_suspicion();
+        let may_be_marked =
+            has_guessed && posted_at - self.renewed_at + PROMPT_REPLY > self.len / 2;
+        let refuted = (may_be_marked && marked != self.word)
+            .then(|| work.cas(conn.layout.lease_word(self.seat), marked.word(), to.word()));
         // The detectors learn from this how long we need to come back after an outage. While an
         // earlier FAA is in doubt, we do not know what to correct.
         let known =
@@ -186,7 +236,10 @@ impl Lease {
         let sequence = work.faa(conn.layout.sequence(self.seat), addend);
         self.proposals.push(to);
         let replies = conn.post_and_read_counters(work).await?;
-        let found = LeaseWord::from_word(replies.word(found));
+        let found = match refuted.is_some_and(|cas| replies.word(cas) == marked.word()) {
+            true => self.word,
+            false => LeaseWord::from_word(replies.word(found)),
+        };
         let sequence = SequenceWord(replies.word(sequence));
         // If the CAS has lost, the FAA has made its correction all the same.
         self.sequence = self.sequence.map(|ours| ours.plus(addend - 1));
@@ -219,7 +272,11 @@ impl Lease {
         self.sequence = Some(sequence.plus(addend));
         let (newer_token, now) = (conn.session.token(), conn.now());
         (self.renewed_at, self.confirmed_at) = (posted_at, now);
+        self.token = newer_token;
         if conn.own_seat.get() == Some(self.seat) {
+            if !has_guessed || now - posted_at <= PROMPT_REPLY {
+                conn.write_gate.open();
+            }
             // The token is at most a prompt reply newer than this renewal, so the session dies
             // before the lease does.
             conn.session.ack(if now - posted_at <= PROMPT_REPLY { newer_token } else { token });

@@ -104,20 +104,13 @@ impl TcpSessionCore {
 }
 
 impl TcpSession {
-    fn end_because(&self, why: String) {
-        self.shared.end(InDoubt(why));
-        self.pump.abort();
-    }
-}
-
-impl Session for TcpSession {
-    fn server_hello(&self) -> ServerHello {
-        self.server_hello
-    }
-
-    fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+    fn post_acking(
+        &self,
+        work: WorkList,
+        ack: KeepAliveToken,
+    ) -> Pending<'_, Result<Replies, InDoubt>> {
         let shared = &*self.shared;
-        let head = wire::request_head(&work, self.ack.get())
+        let head = wire::request_head(&work, ack)
             .inspect_err(|fault| self.end_because(format!("the client posted {fault}")));
         let replies = head.ok().filter(|_| shared.ended.borrow().is_none()).map(|head| {
             let mut pipeline = shared.pipeline.borrow_mut();
@@ -138,6 +131,21 @@ impl Session for TcpSession {
         })
     }
 
+    fn end_because(&self, why: String) {
+        self.shared.end(InDoubt(why));
+        self.pump.abort();
+    }
+}
+
+impl Session for TcpSession {
+    fn server_hello(&self) -> ServerHello {
+        self.server_hello
+    }
+
+    fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+        self.post_acking(work, self.ack.get())
+    }
+
     fn channels(&self) -> Option<Arc<dyn ChannelOpener>> {
         Some(Arc::new(Opener(self.shared.channels.clone())))
     }
@@ -156,6 +164,14 @@ impl Session for TcpSession {
 
     fn ack(&self, token: KeepAliveToken) {
         self.ack.set(self.ack.get().max(token));
+    }
+
+    fn takes_guesses(&self) -> bool {
+        self.server_hello.keep_alive
+    }
+
+    fn post_with_guess(&self, work: WorkList, guess: KeepAliveToken) {
+        drop(self.post_acking(work, guess));
     }
 
     fn end(&self) {

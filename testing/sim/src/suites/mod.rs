@@ -29,6 +29,7 @@ mod shortages;
 mod slow_scans;
 mod stores;
 mod storms;
+mod trains;
 mod turns;
 mod watchers;
 
@@ -158,7 +159,7 @@ impl Suite {
             Suite::Garbage => garbage::CRAMPED_REPAIRS.end,
             Suite::Delays => 2_000,
             Suite::Distances => 1_000,
-            Suite::Leases => leases::DIVIDED_LINKS.end,
+            Suite::Leases => leases::TRAINS.end,
             Suite::Parcels => 2_000,
             Suite::Groups => groups::USUAL,
             Suite::Handovers => parcels::HANDOVERS.count(),
@@ -166,7 +167,7 @@ impl Suite {
             Suite::Removals => removals::MAJORITIES.end,
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
-            Suite::Restores => restores::HURRIED.end,
+            Suite::Restores => restores::PAUSED.end,
             Suite::Foundings => foundings::DROPOUTS.end,
             Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,

@@ -49,6 +49,9 @@ pub(super) const SLOW: Range<u64> = UNNOTICED.end..UNNOTICED.end + 80;
 /// In these, a client closes before its check has ended, or must dial a witness during that check.
 pub(super) const HURRIED: Range<u64> = SLOW.end..SLOW.end + 48;
 
+/// In these, a client keeps pausing while it waits for its only witness.
+pub(super) const PAUSED: Range<u64> = HURRIED.end..HURRIED.end + 8;
+
 /// This seed and the next three show known issues.
 const OPEN: u64 = 2_000_000_000;
 
@@ -70,6 +73,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if UNNOTICED.contains(&seed) => COUNT + seed % 4,
         _ if SLOW.contains(&seed) => COUNT + 4 + seed % 8,
         _ if HURRIED.contains(&seed) => COUNT + 12 + seed % 4,
+        _ if PAUSED.contains(&seed) => 32,
         OPEN => 22,
         _ => seed % COUNT,
     };
@@ -87,6 +91,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if seed == OPEN + 2 => 2,
         _ if seed == OPEN || seed == OPEN + 3 => 3,
         28..=31 => 3,
+        32 => 2,
         2 | 22 | 23 | 27 => rng.within(3..=5),
         _ => rng.within(2..=4),
     };
@@ -142,6 +147,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             29 => wake_after_a_witness_has_restarted(pool).await,
             30 => close_before_the_check(pool).await,
             31 => mark_after_the_check(pool).await,
+            32 => pause_often_in_the_check(pool).await,
             _ => meet_the_second_witness(pool).await,
         }
     })
@@ -487,6 +493,24 @@ async fn pause_in_the_check(pool: &[Rc<World>]) {
     }
     world.sleep(ms(190)).await;
     sleep_through_a_restore(pool, &client, ms(1_800)).await;
+    expect_late_refusal(&client).await;
+}
+
+/// A client's session with its only witness is stuck, and a new one would work. The client needs a second of
+/// its own time to find that out, and its brief pauses stretch that to several.
+async fn pause_often_in_the_check(pool: &[Rc<World>]) {
+    let (client, world) = (start(pool).await, pool[OLD].clone());
+    sleep_through_a_restore(pool, &client, ms(1_800)).await;
+    suffer(&client[0], Kind::Stall, HOUR);
+    suffer(&client[OLD], Kind::Reset, ms(0));
+    let paused = client[0].clone();
+    pool[OLD].spawn(async move {
+        for _ in 0..10 {
+            world.sleep(ms(150)).await;
+            suffer(&paused, Kind::Pause, ms(400));
+            world.sleep(ms(400)).await;
+        }
+    });
     expect_late_refusal(&client).await;
 }
 

@@ -137,6 +137,9 @@ impl<'a> Service<'a> {
     async fn serve(&mut self, age_check: &AgeCheck<'_>) -> Result<(), Fault> {
         loop {
             self.announcer.open();
+            while self.seat.must_renew_first(self.conn) {
+                self.seat.renew(self.conn).await?;
+            }
             if self.has_parts_to_move() && !self.must_give_first() {
                 self.move_parts().await?;
             }
@@ -337,7 +340,7 @@ impl<'a> Service<'a> {
         }
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
-        if is_outrun(conn) {
+        if is_outrun(conn) || self.seat.must_renew_first(conn) {
             // A renewal would be due after the finish, and keep waiting grabs for one more round trip.
             self.seat.finish_later(conn).await?;
             return self.seat.renew(conn).await;

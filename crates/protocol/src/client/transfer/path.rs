@@ -6,6 +6,7 @@
 //! 1. A list of verbs is posted only inside the validity window, and only on a channel of the
 //!    session whose renewal opened that window. The keep-alive ends that session before the lease
 //!    ends, and the node ends it before a later session of ours can give the page away.
+//!    The driver lets a session live for longer only behind a shut [`WriteGate`].
 //! 2. A list counts as done only if the lease still holds afterwards. A worker that was frozen for
 //!    a lease may have read the next holder's bytes.
 //! 3. A closing client gives its pages back only when none of its WRITEs is outstanding.
@@ -19,6 +20,7 @@ use std::time::Duration;
 use keelring_verbs::channel::{ChannelOpener, Direction};
 
 use crate::base::timing::{LEASE, PROBE_AFTER, SILENT_ROUND_TRIPS, VALIDITY_WINDOW};
+use crate::connection::WriteGate;
 use crate::layout::{Layout, PAGE_SIZE};
 use crate::lease::WriteSerials;
 use crate::{Connection, Instant};
@@ -53,7 +55,7 @@ pub struct DataPath {
     /// The session's usual round trip, its least and its recent longest, in nanoseconds.
     round_trips: [AtomicU64; 3],
     ended: AtomicBool,
-    writes: AtomicUsize,
+    writes: Arc<WriteGate>,
 }
 
 /// The driver's calls.
@@ -66,6 +68,7 @@ impl DataPath {
             opened_at,
             fences_earlier,
             serials,
+            writes: conn.write_gate.clone(),
             ..DataPath::bare(conn.layout)
         })
     }
@@ -115,7 +118,7 @@ impl DataPath {
 
     /// Whether no WRITE is outstanding. After [`end`](Self::end), none can begin either.
     pub(crate) fn is_idle(&self) -> bool {
-        self.writes.load(SeqCst) == 0
+        self.writes.is_idle()
     }
 }
 
@@ -154,14 +157,14 @@ impl DataPath {
 
     /// Whether a list could be posted now.
     pub(super) fn is_valid(&self, now: Instant) -> bool {
-        now.0 < self.valid_until.load(SeqCst) && !self.has_ended()
+        now.0 < self.valid_until.load(SeqCst) && !self.has_ended() && !self.writes.is_shut()
     }
 
     /// Allows one list to be posted now, if the path is valid.
     pub(super) fn admit(self: &Arc<Self>, direction: Direction, now: Instant) -> Option<Permit> {
         // The count rises before the check, so either a closing driver sees it or the check fails.
         if direction == Direction::Write {
-            self.writes.fetch_add(1, SeqCst);
+            self.writes.enter();
         }
         Some(Permit { path: self.clone(), direction }).filter(|_| self.is_valid(now))
     }
@@ -235,7 +238,7 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         if self.direction == Direction::Write {
-            self.path.writes.fetch_sub(1, SeqCst);
+            self.path.writes.leave();
         }
     }
 }
@@ -264,6 +267,18 @@ mod tests {
         assert!(!permit.is_still_leased(at(4_000 - window)));
         path.end();
         assert!(!permit.is_still_leased(at(1)));
+    }
+
+    #[test]
+    fn a_worker_that_read_the_clock_before_a_pause_does_not_pass_a_shut_gate() {
+        let path = renewed_at(0);
+        let permit = path.admit(Direction::Write, at(1)).unwrap();
+        assert!(!path.writes.shut());
+        drop(permit);
+        assert!(path.writes.shut());
+        assert!(path.admit(Direction::Write, at(1)).is_none());
+        path.writes.open();
+        assert!(path.admit(Direction::Write, at(1)).is_some());
     }
 
     #[test]

@@ -1,0 +1,116 @@
+//! Trains of pauses, between which a client runs for less than a round trip.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::Policy;
+
+use super::leases::inject;
+use super::{parcels, storms};
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::fleet;
+use crate::actors::worker::{Worker, work};
+use crate::base::executor::ms;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
+use crate::checker::REFUSAL_LIMIT;
+use crate::run::faults::slow_link;
+use crate::world::World;
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
+
+/// The number of scripts.
+pub(super) const COUNT: u64 = 64;
+
+/// The lengths of the pauses, in milliseconds.
+const PAUSES: [u64; 6] = [1_000, 1_200, 1_500, 1_750, 1_950, 2_000];
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
+    let (rng, calm) = (Rng::new(seed), Scenario::calm(seed, 64, 2, 1, 16));
+    let calm = Scenario { drift: true, held_max: 8, wake_period: ms(10), ..calm };
+    match script % COUNT {
+        case @ 0..48 => World::run(calm, traced, async move |world| {
+            keep_the_lease(world, PAUSES[case as usize % 6], case >= 24).await
+        }),
+        48..52 => {
+            World::run(Scenario::calm(seed, 2, 2, 1, 16), traced, die_with_a_write_on_its_way)
+        }
+        _ => storms::run_beside(parcels::scenarios(seed, &rng, &[1, 2, 3]), &rng, traced, harass),
+    }
+}
+
+/// A client that is some way off is paused forty times, idle or at work. It must keep its lease.
+async fn keep_the_lease(world: &Rc<World>, pause: u64, is_busy: bool) {
+    fleet::start_warden(world);
+    let (client, round_trip) =
+        (Client::start(world, Policy::default()), world.rng.pick(&[20, 100, 200]));
+    if is_busy {
+        client.process.spawn(work(vec![Worker::new(&client)]));
+    }
+    slow_link(&client.process, ms(round_trip), HOUR);
+    world.sleep(ms(5_000) + world.rng.up_to(ms(450))).await;
+    for _ in 0..40 {
+        inject(world, Kind::Pause, pause, &client.process);
+        world.sleep(ms(pause + round_trip * 7 / 10)).await;
+    }
+    world.sleep(ms(5_000)).await;
+    if client.cache.counters().leases_lost.get() > 0 {
+        world.fail(
+            "evicted",
+            format!("pauses of {pause} ms cost a lease from {round_trip} ms away"),
+        );
+    }
+}
+
+/// A client wakes while its WRITE is held up in the network, and dies before it has renewed. Its session must
+/// not outlive its lease, or that WRITE hits the page's next holder.
+async fn die_with_a_write_on_its_way(world: &Rc<World>) {
+    fleet::start_warden(world);
+    let [client, next] = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
+    world.sleep(ms(2_000)).await;
+    let page = client.grab(1, REFUSAL_LIMIT).await.expect("the pool is free")[0];
+    let write = move |client: Rc<Client>| async move {
+        _ = client.route.touch((client.lease(), page), Some(1), HOUR, true).await;
+    };
+    write(client.clone()).await;
+    let renewed_at = client.renewed_at.get();
+    while client.renewed_at.get() == renewed_at {
+        world.sleep(ms(1)).await;
+    }
+    inject(world, Kind::StallData, 4_750, &client.process);
+    client.process.spawn(write(client.clone()));
+    world.sleep(ms(1)).await;
+    inject(world, Kind::Pause, 2_400, &client.process);
+    let crash = Injection { kind: Kind::Crash, span: ms(0) };
+    world.failpoints.spring(Failpoint::at_step("renew", 0, crash).only_for(&client.process)).await;
+    let mut held = 0;
+    while held < 2 {
+        held += next.grab(1, REFUSAL_LIMIT).await.map_or(0, |pages| pages.len());
+        world.sleep(ms(10)).await;
+    }
+    world.sleep(ms(1_000)).await;
+}
+
+/// Beside a storm, one process after another is far away and suffers a train of pauses.
+async fn harass(pool: &[Rc<World>], length: Duration) {
+    let rng = &pool[0].rng;
+    while pool[0].now() < length {
+        pool[0].sleep(rng.up_to(ms(2_000))).await;
+        let processes = pool[0].processes.borrow().clone();
+        if processes.is_empty() {
+            continue;
+        }
+        let (victim, pause) = (rng.pick(&processes), rng.pick(&PAUSES));
+        for _ in 0..rng.within(1..=6) {
+            if pool[0].now() + ms(pause) < length && victim.is_listed() {
+                victim.facets().iter().for_each(|facet| slow_link(facet, ms(20), ms(pause + 50)));
+                pool[0].sleep(rng.up_to(ms(30))).await;
+                inject(&pool[0], Kind::Pause, pause, &victim);
+                pool[0].sleep(ms(pause)).await;
+            }
+        }
+    }
+}
