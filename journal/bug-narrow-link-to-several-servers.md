@@ -18,15 +18,35 @@ The tester's case lost a lease with real processes on two, three and four server
 
 **The cost.** A new client needs up to two more transactions with each server before those have their full size. Servers whose links all crawl are visited one at a time, even if those are different links.
 
-## What is still open
+## One queue for all servers
 
 The tester's link gave each connection its share. The simulator's link has one queue, in which a list waits for all earlier lists of every session.
-A new client's first scans and first batches go out before it knows that the link crawls. Four servers' worth of those take over two seconds at 125 kbit/s, and the sessions then break.
+There, four servers on 125 kbit/s always cost a lease, and three or four on up to 500 kbit/s sometimes did. There were three causes.
 
-In ten runs of each shape, with 4,096 seats, 125 kbit/s cost a lease once with two servers, six times with three, and always with four. Four servers on 250 kbit/s lost one twice. With 256 seats, only four servers on 125 kbit/s did.
-Taking turns from the start would multiply the time to the first page for every distant client. `narrow-link-to-several-servers`, in `testing/known-issues`, shows the bug.
+1. A new client's first scans and first batches went out before it knew that the link crawls. Now its sessions take turns as soon as their empty lists take 50 ms longer than the client's quickest round trip.
+   That ends with the first long round trip that is too quick for a crawling link, or after a lease in which none has crawled. So a client whose servers are equally far away does not wait.
+2. Scans and transactions had separate turns, and one of each could together outlast a session. They now share one.
+3. At 500 kbit/s nobody took turns, and four sessions each allowed themselves the whole link. A link now crawls below 660 kbit/s.
 
-The eight shapes of the tests are not safe either. In a thousand fresh seeds, 31 lost a lease or a session, all with three or four servers as far as we looked.
+| Remedies | Runs that lost a lease, in eight shapes that were chosen for being hard |
+|---|---|
+| none | 17 of 48 |
+| only the second | 27 of 160 |
+| the first two | 5 of 400 |
+| all three | 3 of 400 |
+
+Fewer probes in a new session, turns for the samples of the link, and a stricter measure of crawling each added little, and were left out.
+
+**The tests** are the seeds `CROWDED_LINKS` of the suite `leases`, with the planted bug `first-batches-overlap`. They have not been repeated with real processes.
+
+**The cost.** The late returns that are described below now occur on links of up to 660 kbit/s, and a return can also wait for a scan.
+A new client visits those servers one at a time that are over 50 ms further away than its nearest, until each has answered a list of 1 KiB.
+
+## What is still open
+
+We ran 1,080 fresh seeds with two to four servers, 125 to 500 kbit/s, and 256 or 4,096 seats. Three lost a lease, of the 60 with four servers and 256 seats on 125 kbit/s.
+In the run that we traced, a single commit kept the link busy for over a second, so that sessions broke and had to come back through the same queue.
+`narrow-link-to-several-servers`, in `testing/known-issues`, shows the bug.
 
 ### Returns wait for a turn
 

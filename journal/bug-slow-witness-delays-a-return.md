@@ -36,3 +36,4 @@ An attempt that began before the pause cannot count as a failure, because it may
 A silent server that was distant before costs six of its old round trips, and the checker excuses that too. Seed 187 of `parcels` showed it.
 In seed 216 of `hazards`, a session outlasted ten seconds of its server's silence, and the check waited with it. A question in an open session now has two seconds.
 Those two seconds leave the client's own pauses out. An independent tester showed that pauses could otherwise make an attempt that was lost before the question pass for a silence after it, which gave a page two holders.
+The test is `pause_often_in_the_check` in `restores`, with the planted bug `own-pauses-silence-a-witness`. There the pauses prolong a stuck session with the only witness.

@@ -17,12 +17,30 @@ A member that was held up between its READ and its CAS tries every age that the 
 
 **The cost.** Each absence costs one more READ. After a pause, a member posts up to 26 CASes for a group, and up to 512 for all of them together.
 
+## Runs that are shorter than a round trip
+
+That fix left out a client whose runs are shorter than its round trip. Each of its replies waits out a pause, so it could acknowledge only a token from before the renewal.
+That token was three pauses old when the next one reached the node, and the keep-alive is 3 s. Even the newest token is two pauses old by then.
+
+**The fix.** The keep-alive exists only to stop late WRITEs, so a session on which nothing can be written may live for as long as it likes.
+
+1. A client that has been held up for over a second shuts its session's *write gate*, which admits no further list of page WRITEs.
+2. If no such list is outstanding, it acknowledges a guess at the node's clock, just ahead of its renewal. The node ignores a guess that is ahead, and has dealt with it before it answers that renewal.
+3. The gate opens, and the seat commits again, when that renewal has won within 0.3 s, or when one has won that had no guess. Either way the session ends at most 3.3 s after a winning renewal was posted, as before.
+   So a wrong guess, or a node whose clock has stood still, costs at most the session.
+4. After a pause of nearly 2 s, a watcher may have marked the lease word. The renewal behind a guess therefore also has a CAS for the marked word.
+
+The node and the wire are unchanged.
+
+**The tests** are in [`trains.rs`](../testing/sim/src/suites/trains.rs). Idle and busy clients that are 20 to 200 ms away suffer forty pauses of 1 to 2 s. All 48 of those runs lose the lease without the fix.
+The planted bugs are `paused-client-never-guesses`, `guess-beside-a-write`, `commit-behind-a-guess` and `suspicion-waits-out-a-pause`.
+
+**The cost.** After a pause of over a second, a client posts one more READ and perhaps one more CAS, and renews before it does anything else. If it is over 0.3 s away, its transfers wait for one more round trip.
+While its runs are shorter than a round trip, it only renews.
+
 ## What is still open
 
-A client whose runs are shorter than its round trip still loses its session, and then its lease and its groups, if the pauses last for about a second or more.
-Each of its replies waits out a pause, so it can acknowledge only a token from before the renewal. That token is three pauses old when the next one reaches the node, and the keep-alive is 3 s.
-
-The newer token in a late reply may have been issued long after the renewal, so it could let the session outlive the lease. A token that the client works out from its own clock could do the same,
-if the node's clock has stood still. Either could give a page two holders, which is worse than a lost lease that the client is told of.
-
-The known issue `runs_shorter_than_a_round_trip` shows this.
+- On RDMA, acknowledgements travel apart from the verbs, so a renewal's reply does not show that the node has dealt with a guess. A client makes none there.
+  It also posts verbs only within 250 ms of a ping that was answered. The known issue `runs_shorter_than_a_round_trip` shows this.
+- A client makes no guess while a page WRITE is outstanding, and waits only 5 ms for its workers. That WRITE could otherwise land on another holder's page.
+- A session that breaks during such a train needs six round trips to come back, and so six pauses. No lease of 4 s lasts for that long.

@@ -63,4 +63,7 @@ On commit 76cae73e, 150,000 fresh seeds ran in eleven suites, 24,000 of them in 
 | `preemptions` | 200500113 | `late_return` |
 | `preemptions` | 200501603 | `late_return` |
 
-Two other fresh seeds are open too. In `pools` 91001451, without the keep-alive, a server's only seat became corrupt and a repair found no seat. `hazards` 110000479 failed on commit 99f6a9bd, and is only partly traced.
+The two seeds of `preemptions` have since been traced. Both are [the wait for a silent witness](../bug-slow-witness-delays-a-return.md#what-is-still-open) in a pool of two, which had lasted for 1.9 s and 1.5 s.
+The checker allows 2 s for that, but no longer once the witness's pause has turned into a restart, as it did in both runs. No page was lost.
+
+Two other fresh seeds are open too, although both pass on 76cae73e and 8cd8b781. In `pools` 91001451, without the keep-alive, a server's only seat became corrupt and a repair found no seat. `hazards` 110000479 failed on commit 99f6a9bd, and is only partly traced.

@@ -120,10 +120,10 @@ def far_caller_that_gives_first():
 def narrow_link_to_several_servers():
     """A new client reaches four servers through one queue of 125 kbit/s, and makes no call. It must keep its
     leases. This seed runs the script `run_several_servers`."""
-    require_seed("leases", 2000000004)
+    require_seed("leases", 3100000070)
 
 @expected_to_fail(r"evicted: a train of pauses")
 def runs_shorter_than_a_round_trip():
-    """A client that is 100 ms away is paused for 1.2 s at a time, and runs for 70 ms in between. It must keep its
-    lease. This seed runs the script `pause_often`."""
+    """A client that is 100 ms away is paused for 1.2 s at a time, and runs for 70 ms in between. On RDMA too it must
+    keep its lease. This seed runs the script `pause_often`."""
     require_seed("groups", 2000000200)

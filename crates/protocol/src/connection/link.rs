@@ -12,6 +12,7 @@ use keelring_verbs::WorkList;
 
 use super::Connection;
 use crate::Instant;
+use crate::base::timing::LEASE;
 use crate::base::turns::Turns;
 
 /// The allowance is what the link carries in this time.
@@ -25,8 +26,8 @@ const ALLOWANCE_MAX: usize = 512 << 10;
 /// Below this allowance, which is about 5 Mbit/s, a link is narrow.
 const NARROW: usize = 128 << 10;
 
-/// A link *crawls* while it carries less than this in [`ALLOWANCE_TIME`], which is about 330 kbit/s.
-const CRAWL: usize = 8 << 10;
+/// A link *crawls* while it carries less than this in [`ALLOWANCE_TIME`], which is about 660 kbit/s.
+const CRAWL: usize = 16 << 10;
 
 /// A round trip that waited for fewer bytes than this measures only the distance.
 const EMPTY: usize = 1 << 10;
@@ -52,11 +53,13 @@ pub(crate) struct Allowance {
     /// How many recent long round trips have crawled, less those that have not, and when the last of
     /// those ended. Round trips that overlap count once.
     crawls: (u8, Instant),
+    /// Whether a long round trip has been too quick for a link that crawls, or none has crawled in a lease.
+    is_cleared: bool,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        Allowance { bytes: ALLOWANCE_MAX, tried: 0, crawls: Default::default() }
+        Allowance { bytes: ALLOWANCE_MAX, tried: 0, crawls: Default::default(), is_cleared: false }
     }
 }
 
@@ -102,13 +105,14 @@ impl Allowance {
 /// The turns of a client's sessions whose links crawl. They may all be one link, on which a commit or a
 /// scan of each at once would outlast a session. Each would also take the others' bytes for distance.
 pub(crate) struct SharedLink {
-    pub scans: Rc<Turns>,
-    pub transactions: Rc<Turns>,
+    turns: Rc<Turns>,
+    /// The shortest round trip of any session.
+    quickest: Cell<Duration>,
 }
 
 impl Default for SharedLink {
     fn default() -> Self {
-        SharedLink { scans: Turns::new(1), transactions: Turns::new(1) }
+        SharedLink { turns: Turns::new(1), quickest: Cell::new(Duration::MAX) }
     }
 }
 
@@ -134,10 +138,16 @@ pub(crate) struct Link {
 impl Link {
     /// The turns that this session must take, if its link crawls. One stall is not enough for that, or a
     /// client that was paused would make its healthy servers wait for a silent one.
-    pub fn turns(&self) -> Option<&SharedLink> {
-        let allowance = self.allowance.get();
+    ///
+    /// A new client's first batches and scans would all be on their way before two round trips had crawled. So
+    /// until a link is cleared, it is enough that empty lists seem to be waiting in a queue.
+    pub fn turns(&self) -> Option<&Rc<Turns>> {
+        let (allowance, shared) = (self.allowance.get(), self.shared.get()?);
+        let [last, before] = self.empty.get();
+        let queues = last.min(before).saturating_sub(shared.quickest.get()) > ALLOWANCE_TIME / 4;
+        let may_crawl = !allowance.is_cleared && (queues || allowance.crawls.0 > 0);
         let crawls = allowance.is_narrow() && allowance.crawls.0 >= 2;
-        self.shared.get().filter(|_| crawls).map(Rc::as_ref)
+        Some(&shared.turns).filter(|_| crawls || may_crawl)
     }
 
     /// The last round trip that waited for hardly any bytes.
@@ -192,7 +202,16 @@ impl Drop for Crossing<'_> {
         let (link, took) = (&self.conn.link, self.conn.now() - self.posted_at);
         let [last, before] = link.empty.get();
         let delay = took.saturating_sub(last.min(before));
+        let at_a_crawl = ALLOWANCE_TIME.mul_f64(self.bytes as f64 / CRAWL as f64);
         if self.is_answered {
+            link.shared.get().inspect(|it| it.quickest.update(|quickest| quickest.min(took)));
+            let is_quick =
+                self.bytes >= EMPTY && took <= self.conn.round_trips.get().least + at_a_crawl;
+            let is_old = self.conn.now() > self.conn.opened_at + LEASE;
+            link.allowance.update(|old| {
+                let is_cleared = old.is_cleared || is_quick || is_old && old.crawls.0 == 0;
+                Allowance { is_cleared, ..old }
+            });
             link.crossed.update(|bytes| bytes.max(self.end));
             link.allowance.update(|old| Allowance { tried: old.tried.max(self.bytes), ..old });
         }
@@ -221,9 +240,7 @@ impl Drop for Crossing<'_> {
             });
             let crawls = match old.crawls {
                 (_, since) if !self.is_answered || self.posted_at < since => old.crawls,
-                (count, _) if delay > ALLOWANCE_TIME.mul_f64(self.bytes as f64 / CRAWL as f64) => {
-                    (count.saturating_add(1), self.conn.now())
-                }
+                (count, _) if delay > at_a_crawl => (count.saturating_add(1), self.conn.now()),
                 (count, since) => (count.min(4).saturating_sub(1), since),
             };
             link.allowance.set(Allowance { bytes, crawls, ..old });
@@ -240,7 +257,12 @@ mod tests {
         let link = Link { shared: OnceCell::from(Rc::default()), ..Link::default() };
         let takes_turns = [1, 2].map(|count| {
             let crawls = (count, Instant(0));
-            link.allowance.set(Allowance { bytes: ALLOWANCE_MIN, crawls, ..Allowance::default() });
+            link.allowance.set(Allowance {
+                bytes: ALLOWANCE_MIN,
+                crawls,
+                is_cleared: true,
+                tried: 0,
+            });
             link.turns().is_some()
         });
         assert_eq!(takes_turns, [false, true]);

@@ -106,11 +106,11 @@ impl Seat {
         Ok(self.transaction.has_claims() && self.commit(conn, &[]).await? || has_merged)
     }
 
-    /// Waits for a client's transactions with other servers, if they may share a link that crawls.
+    /// Waits for a client's transactions and scans on other servers, if they may share a link that crawls.
     async fn turn_on_link(&mut self, conn: &Connection) -> Result<Option<Turn>, Fault> {
         match conn.link.turns().filter(|_| !self.is_inherited) {
             Some(turns) => {
-                let turn = async { Ok(Some(turns.transactions.take().await)) };
+                let turn = async { Ok(Some(turns.take().await)) };
                 Box::pin(self.keep_during(conn, turn)).await
             }
             None => Ok(None),

@@ -159,7 +159,7 @@ impl Suite {
             Suite::Garbage => garbage::CRAMPED_REPAIRS.end,
             Suite::Delays => 2_000,
             Suite::Distances => 1_000,
-            Suite::Leases => leases::TRAINS.end,
+            Suite::Leases => leases::CROWDED_LINKS.end,
             Suite::Parcels => 2_000,
             Suite::Groups => groups::USUAL,
             Suite::Handovers => parcels::HANDOVERS.count(),

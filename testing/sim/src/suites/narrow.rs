@@ -103,6 +103,10 @@ pub(super) const SEVERAL_SERVERS: [Shape; 8] = [
     (4, 250, 256),
 ];
 
+/// Further shapes, in which the first batches and scans alone would outlast a session.
+pub(super) const CROWDED: [Shape; 4] =
+    [(4, 125, 4_096), (3, 125, 4_096), (4, 250, 4_096), (4, 500, 4_096)];
+
 /// A new client reaches two to four servers over one narrow link, and fills its reserves. Wardens watch
 /// from the start. No lease may be lost.
 pub(super) fn run_several_servers(shape: Shape, seed: u64, traced: bool) -> Outcome {

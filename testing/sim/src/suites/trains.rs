@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::Policy;
+use keelring_protocol::layout::Geometry;
 
 use super::leases::inject;
 use super::{parcels, storms};
@@ -30,7 +31,8 @@ const HOUR: Duration = Duration::from_secs(3_600);
 
 pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
     let (rng, calm) = (Rng::new(seed), Scenario::calm(seed, 64, 2, 1, 16));
-    let calm = Scenario { drift: true, held_max: 8, wake_period: ms(10), ..calm };
+    let geometry = Geometry { parcel_slots: 24, ..calm.geometry };
+    let calm = Scenario { geometry, drift: true, held_max: 8, wake_period: ms(10), ..calm };
     match script % COUNT {
         case @ 0..48 => World::run(calm, traced, async move |world| {
             keep_the_lease(world, PAUSES[case as usize % 6], case >= 24).await
@@ -38,25 +40,47 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         48..52 => {
             World::run(Scenario::calm(seed, 2, 2, 1, 16), traced, die_with_a_write_on_its_way)
         }
+        // On RDMA a client makes no guess, so it needs runs that are longer than a round trip.
+        52..56 => World::run(Scenario { rdma: true, ..calm }, traced, async |world| {
+            keep_the_lease(world, 1_500, false).await
+        }),
         _ => storms::run_beside(parcels::scenarios(seed, &rng, &[1, 2, 3]), &rng, traced, harass),
     }
 }
 
-/// A client that is some way off is paused forty times, idle or at work. It must keep its lease.
+/// A client that is some way off is paused forty times, idle or at work. It must keep its lease and
+/// its group.
 async fn keep_the_lease(world: &Rc<World>, pause: u64, is_busy: bool) {
     fleet::start_warden(world);
     let (client, round_trip) =
         (Client::start(world, Policy::default()), world.rng.pick(&[20, 100, 200]));
+    // A group's renewals would carry the acknowledgements that an idle client must send too.
+    let member = match !world.scenario.rdma && world.rng.percent(50) {
+        true => {
+            world.sleep(ms(1_000)).await;
+            Some(client.parcels.join("job", ms(0)).await.expect("there is room"))
+        }
+        false => None,
+    };
     if is_busy {
         client.process.spawn(work(vec![Worker::new(&client)]));
     }
     slow_link(&client.process, ms(round_trip), HOUR);
     world.sleep(ms(5_000) + world.rng.up_to(ms(450))).await;
+    let run = if world.scenario.rdma { round_trip + 30 } else { round_trip * 7 / 10 };
     for _ in 0..40 {
         inject(world, Kind::Pause, pause, &client.process);
-        world.sleep(ms(pause + round_trip * 7 / 10)).await;
+        world.sleep(ms(pause + run)).await;
     }
     world.sleep(ms(5_000)).await;
+    if let Some(member) = member
+        && let Err(error) = client.parcels.list(&member).await
+    {
+        world.fail(
+            "parcel_gone",
+            format!("pauses of {pause} ms from {round_trip} ms away: {error:?}"),
+        );
+    }
     if client.cache.counters().leases_lost.get() > 0 {
         world.fail(
             "evicted",

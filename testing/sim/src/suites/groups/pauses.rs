@@ -27,6 +27,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         (scenario.geometry.parcel_slots, scenario.drift) = (24, true);
         // The keep-alive would end the sessions of a client that runs for less than a round trip.
         scenario.keep_alive &= !(56..64).contains(&case);
+        scenario.rdma |= seed == OPEN;
         if case == 55 && number == 1 {
             (scenario.geometry.lease, scenario.geometry.quarantine) = (KEEP, KEEP);
         }
