@@ -34,6 +34,7 @@ The node and the wire are unchanged.
 
 **The tests** are in [`trains.rs`](../testing/sim/src/suites/trains.rs). Idle and busy clients that are 20 to 200 ms away suffer forty pauses of 1 to 2 s. All 48 of those runs lose the lease without the fix.
 The planted bugs are `paused-client-never-guesses`, `guess-beside-a-write`, `commit-behind-a-guess` and `suspicion-waits-out-a-pause`.
+A real client that was 100 ms away, and ran for 60 ms between fifteen pauses of 1.5 s, lost its page before the fix. It now keeps it, idle or writing, and also with pauses of 1.9 s.
 
 **The cost.** After a pause of over a second, a client posts one more READ and perhaps one more CAS, and renews before it does anything else. If it is over 0.3 s away, its transfers wait for one more round trip.
 While its runs are shorter than a round trip, it only renews.
