@@ -269,6 +269,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A grab waited for a far server although a near one had pages](bug-grab-waited-for-the-far-server.md)
 - [A group did not end while every seat was held](bug-group-ends-without-a-seat.md)
 - [A group ended late behind an unwatched mark](bug-late-behind-an-unwatched-mark.md)
+- [Many groups that expired together did not end under a narrow watcher](bug-many-groups-expire-on-a-narrow-link.md)
+- [A member's own pauses made it renew too few groups at a time](bug-own-pauses-shortened-the-turns.md)
 - [A group ends late while another server is silent](bug-end-waits-for-a-silent-server.md)
 - [A group's identity](bug-group-identity.md)
 - [A group's renewal waited behind paced lookups](bug-renewal-behind-paced-lookups.md)
@@ -502,3 +504,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [attack-on-the-fixes-for-distant-members.md](runs/attack-on-the-fixes-for-distant-members.md) | An attack on the fixes for distant members |
 | [history-check-of-688eb8f.md](runs/history-check-of-688eb8f.md) | A check of commit 688eb8f by its history |
 | [later-test-of-clients-and-connectors.md](runs/later-test-of-clients-and-connectors.md) | A later test of the client libraries and the connectors |
+| [history-check-of-8cd8b78.md](runs/history-check-of-8cd8b78.md) | A check of commit 8cd8b78 by its history |

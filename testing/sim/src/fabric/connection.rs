@@ -143,7 +143,7 @@ impl Session for Handle {
         Box::pin(async move {
             let (replies, now) = (replies.await?, process.now());
             if now > connection.answered_at.replace(now) + VALIDITY_WINDOW {
-                process.back_in_touch_at.set(ends.world.now());
+                process.back_in_touch_at.set(process.time());
             }
             Ok(replies)
         })
@@ -161,6 +161,16 @@ impl Session for Handle {
 
     fn ack(&self, token: KeepAliveToken) {
         self.0.ends.ack.update(|waiting| waiting.max(token));
+    }
+
+    fn takes_guesses(&self) -> bool {
+        self.0.ends.server_hello.keep_alive && !self.0.ends.world.scenario.rdma
+    }
+
+    fn post_with_guess(&self, work: WorkList, guess: KeepAliveToken) {
+        let waiting = self.0.ends.ack.replace(guess);
+        drop(self.post(work));
+        self.0.ends.ack.set(waiting);
     }
 
     fn end(&self) {

@@ -17,8 +17,7 @@ use crate::world::injection::Kind;
 
 const COUNT: u64 = 7;
 
-pub(super) const SEEDS: Range<u64> =
-    super::far_members::AGED + 31..super::far_members::AGED + 31 + 2 * COUNT;
+pub(super) const SEEDS: Range<u64> = super::dates::SPENT.end..super::dates::SPENT.end + 2 * COUNT;
 
 /// This seed shows a known issue, and is expected to fail.
 pub(super) const OPEN: u64 = 2_000_000_900;
