@@ -6,22 +6,21 @@
 
 **The cause.** Traces of two failures showed the same. A worker rested for a moment, and was refused its last run of grabs just before the load ended.
 The first of those grabs was for one page, so the client took the worker for [a caller that asks seldom](bug-seldom-and-distant-callers-starve.md), and kept a page for it for 5 s.
-The refusal of 70 more pages within a millisecond did not change that view, because only a refusal that came 225 ms later could.
+A rest of 225 ms was enough for that.
 
-**The fix.** A caller that is refused more than eight pages in one go is not one that asks seldom, and nothing is kept for it beyond the usual retry.
+**The fix.** Nothing is kept beyond the usual retry if the client's workers got one page after another in the last 1.5 s.
 
-With that alone, the test still failed once in 294 runs, after a worker's run had been refused just before the end. That run was not traced, but the code had a second way to the same mistake.
-The client hears of a refusal up to 0.45 s late, and counted that time as a rest before the refusal. So the last few grabs of a busy worker passed for a new visit. The rest now ends when the refused grab began.
+Our first fix forgot a caller that was refused over eight pages in one go. The fault test still failed with that in 4 of about 450 runs, and [an independent tester](runs/attack-on-the-fix-for-kept-pages.md) found that it starved a seldom caller with 48 threads. We took it out, and followed that tester's idea.
 
 **The tests.** `flood_after_refusals` in the suite `turns`, with the planted bug `busy-caller-is-a-seldom-caller`, and the planner's `tests/seldom.rs`. The fault test is unchanged.
 
-**The cost.** A caller that makes more than eight tries in a row, and then stays away for over 2 s, has only the time of those tries to get a page.
+**The cost.** A seldom caller's try is not remembered if it comes within 1.5 s of a busy time. That caller needs one more try, which can break promise 4 once.
 
 ## What is still open
 
-A page is still kept for 5 s after a lone refusal, if many pages have come back since. If that caller never returns and the pool runs dry, another client misses the page, and can be told `Empty`.
+A page is still kept for 5 s for a client that was idle for longer, if many pages have come back since. If that caller never returns and the pool runs dry, another client misses the page, and can be told `Empty`.
 
 Two promises conflict here. A caller that asks every few seconds and does not wait is promised a page, so one must lie ready in its client. Promises 3 and 4 forbid a page to lie idle for over a second while another client wants it.
-No client can know whether its caller will return, and we let the caller come first, since it costs the others one page.
+No client can know whether its caller will return, and we let the caller come first, since it costs the others one page for each such client.
 To pass the page on once the ring stands still would starve the caller whenever pages come back in bursts, and would still leave a false `Empty` until the keeper next reads the counters.
 The test is `page_is_kept_for_a_caller_that_has_gone`, in `testing/known-issues`.

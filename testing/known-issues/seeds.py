@@ -58,7 +58,7 @@ def far_caller_beside_one_rival():
 
 @expected_to_fail(r"late_return: 1 of the pages stayed away")
 def page_is_kept_for_a_caller_that_has_gone():
-    """An idle client is refused one page, and asks no more. Then the whole pool is returned, and another client
+    """A client that was idle for 3 s is refused, and asks no more. Then the whole pool is returned, and another client
     must get all of it within a second. This seed runs the script `flood_after_refusals`."""
     require_seed("turns", 2000000003)
 

@@ -77,7 +77,7 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
         13 => World::run(unchecked(pool(4_096, 16, 64)), traced, flood_past_idle_clients),
         14 => World::run(unchecked(pool(4_096, 16, 64)), traced, flood_behind_stopped_waiters),
         29 => World::run(unchecked(pool(256, 256, 32)), traced, crumb_for_a_distant_waiter),
-        30 => flood_after_refusals([9, 16, 64, 200][round / 2], seed, traced),
+        30 => flood_after_refusals(ms([300, 500, 800, 1_100][round / 2]), seed, traced),
         27 => World::run(unchecked(pool(4_096, 16, 64)), traced, async move |world| {
             flood_after_a_crowd(world, round >= 4).await;
         }),
@@ -121,16 +121,22 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
     }
 }
 
-/// An idle client is refused so many single pages in one go, and asks no more. Then the whole pool comes
-/// back, and another client must get all of it. After one refusal, that is a known issue.
-pub(super) fn flood_after_refusals(refusals: usize, seed: u64, traced: bool) -> Outcome {
+/// A worker gets a run of pages, rests, is refused its next run, and asks no more. Then the whole pool comes
+/// back, and another client must get all of it. After a long rest, that is a known issue.
+pub(super) fn flood_after_refusals(rest: Duration, seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 4_096, 64, 1, 16) };
     (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
     World::run(scenario, traced, async move |world| {
         let [holder, idle, asker] = [(); 3].map(|()| Client::start(world, Policy::default()));
-        let pages = grab_all(&holder).await;
+        let mut pages = grab_all(&holder).await;
         world.sleep(ms(1_500) + world.rng.up_to(ms(500))).await;
-        for _ in 0..refusals {
+        holder.give_back(&pages.split_off(pages.len() - 16));
+        holder.flush().await;
+        if idle.grab(16, ms(500)).await.is_err() {
+            return world.fail("starved", "the worker did not get its first run".into());
+        }
+        world.sleep(rest).await;
+        for _ in 0..16 {
             idle.grab_at_once(1);
             world.sleep(world.rng.up_to(us(500))).await;
         }

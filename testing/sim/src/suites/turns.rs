@@ -56,7 +56,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if seed == KNOWN_ISSUE => shortages::crowd_at_a_tiny_ring(seed, traced),
         _ if seed == KNOWN_ISSUE + 1 => shortages::far_caller_beside_one_rival(seed, traced),
         _ if seed == KNOWN_ISSUE + 2 => shortages::far_caller_that_gives_first(traced),
-        _ if seed == KNOWN_ISSUE + 3 => shortages::flood_after_refusals(1, seed, traced),
+        _ if seed == KNOWN_ISSUE + 3 => shortages::flood_after_refusals(ms(3_000), seed, traced),
         _ if SHORTAGES.contains(&seed) => shortages::run(seed - SHORTAGES.start, seed, traced),
         _ if LATECOMERS.contains(&seed) => ordeal(pool(64, 8), traced, behind_running_waiters),
         _ if PASSERS_BY.contains(&seed) => ordeal(pool(64, 8), traced, behind_stopped_waiters),

@@ -213,7 +213,6 @@ impl Refiller {
             served: handed_out,
             waiting: cache.shortage.waiters.wanted(),
             refused: cache.shortage.waiters.take_refused(),
-            refusal_age: now - cache.shortage.last_refusal(),
             largest: cache.shortage.waiters.take_largest(),
             takes_from: Instant(cache.takes_from.load(Relaxed)),
             allowance: cache.allowance(),

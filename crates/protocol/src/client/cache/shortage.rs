@@ -21,8 +21,6 @@ pub(super) struct Shortage {
     pub is_watching_rings: AtomicBool,
     /// When the first refused grab of this shortage began, or zero if there has been none.
     since: AtomicU64,
-    /// When the last refused grab began.
-    last: AtomicU64,
     deferred_until: AtomicU64,
     deferred_above: AtomicUsize,
 }
@@ -30,15 +28,9 @@ pub(super) struct Shortage {
 impl Shortage {
     /// Notes that a grab which began at `began` was refused.
     pub fn note_refusal(&self, began: Instant) {
-        self.last.store(began.0, Relaxed);
         if self.since.load(Relaxed) == 0 {
             self.since.store(began.0, Relaxed);
         }
-    }
-
-    /// When the last refused grab began.
-    pub fn last_refusal(&self) -> Instant {
-        Instant(self.last.load(Relaxed))
     }
 
     /// Notes that grabs are worth waiting for again.

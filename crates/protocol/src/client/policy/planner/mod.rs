@@ -36,8 +36,6 @@ pub(crate) struct Demand {
     pub waiting: usize,
     /// The largest grab that was refused since the last review.
     pub refused: usize,
-    /// How long ago the last refused grab began.
-    pub refusal_age: Duration,
     /// The largest grab that began since the last review.
     pub largest: usize,
     /// Until when only waiting grabs get pages from a ring, because of a confirmed return.
@@ -209,9 +207,7 @@ impl Planner {
             gap if gap > 2 * RENEWAL => self.refused.forget_caller(),
             gap => self.rest += gap,
         }
-        // A review may hear of a refusal a whole tick late. The time since was no rest before that grab.
-        let unheard = if demand.refused > 0 { demand.refusal_age } else { Duration::ZERO };
-        self.seldom.observe(now, &demand, self.rest >= UNUSED_AGE + unheard, self.taken);
+        self.seldom.observe(now, &demand, self.rest >= UNUSED_AGE, self.taken);
         if demand.asked != self.asked.0 || demand.waiting > 0 {
             (self.asked, self.rest) = ((demand.asked, now), Duration::ZERO);
         }

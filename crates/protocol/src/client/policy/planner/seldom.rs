@@ -3,24 +3,25 @@
 //! Such a caller may be gone long before a page comes, and nobody knows when it will be back. So the
 //! client fetches one page for it, and keeps that page for as long as promise 4 speaks of the caller.
 
+use std::time::Duration;
+
 use super::{Demand, Planner};
 use crate::Instant;
 use crate::base::timing::STARVATION;
 use crate::base::tuning::{RATION, RETRY_GAP};
 
-/// A caller that is refused more pages than this in one go is at work, and is not one that asks seldom.
-const TRIES_MAX: u64 = 8;
+/// A worker that was served one page after another so recently has only rested between two runs.
+const AT_WORK: Duration = Duration::from_millis(1_500);
 
 /// A caller that was refused one page after its client had been idle.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct SeldomCaller {
     /// The pages that workers had got at the last review.
     served: u64,
-    /// The pages that workers had ever been refused at the last review, and before the caller's last visit.
-    unmet: u64,
-    unmet_before_visit: u64,
     /// When a review last found that workers had got pages.
     served_at: Option<Instant>,
+    /// When a review last found that they had got one after another.
+    busy_at: Option<Instant>,
     /// Whether no grab has been refused since the client was idle, and pages were served only singly.
     is_rested: bool,
     /// When any grab was last refused.
@@ -43,20 +44,15 @@ impl SeldomCaller {
         // when the caller is back.
         let is_busy = served > 1
             || is_served && self.served_at.replace(now).is_some_and(|at| now < at + RETRY_GAP);
-        self.is_rested = (self.is_rested || was_idle) && !is_busy;
+        self.busy_at =
+            if is_busy { Some(now) } else { self.busy_at.filter(|&at| now < at + AT_WORK) };
+        self.is_rested = (self.is_rested || was_idle) && self.busy_at.is_none();
         self.refusal.take_if(|&mut (at, _)| is_served || now >= at + STARVATION);
-        let unmet = std::mem::replace(&mut self.unmet, demand.asked.wrapping_sub(demand.served));
-        if demand.refused > 0 {
-            self.hear_refusal(now, demand.refused, unmet, taken);
+        if demand.refused == 0 {
+            return;
         }
-        self.refusal.take_if(|_| self.unmet.saturating_sub(self.unmet_before_visit) > TRIES_MAX);
-    }
-
-    /// Hears of refusals of up to `largest` pages, before which `unmet` pages had ever been refused.
-    fn hear_refusal(&mut self, now: Instant, largest: usize, unmet: u64, taken: u64) {
         let is_retry = self.refused_at.replace(now).is_some_and(|at| now < at + RETRY_GAP);
-        if std::mem::take(&mut self.is_rested) && !is_retry && largest == 1 {
-            self.unmet_before_visit = unmet;
+        if std::mem::take(&mut self.is_rested) && !is_retry && demand.refused == 1 {
             self.refusal = Some((now, self.refusal.map_or(taken, |(_, taken)| taken)));
         } else {
             // A caller that keeps trying is soon missed when it stops.

@@ -23,7 +23,7 @@ fn one_page_is_sought_for_five_seconds_or_until_a_grab_is_served() {
     assert_eq!(client.planner.took(0, client.now, 1, BATCH), 1);
     assert!(!is_looking(client.after(ms(200))));
     let mut client = refused_once();
-    (client.demand.asked, client.demand.served) = (1, 1);
+    client.demand.served = 1;
     assert!(!is_looking(client.after(RENEWAL)));
 }
 
@@ -50,26 +50,26 @@ fn a_caller_that_kept_trying_is_soon_forgotten() {
 }
 
 #[test]
-fn a_caller_that_is_refused_many_pages_in_one_go_is_soon_forgotten() {
-    for (pages, largest, is_expected) in [(3, 1, true), (15, 1, false), (64, 64, false)] {
-        let mut client = refused_once();
-        (client.demand.asked, client.demand.refused) = (client.demand.asked + pages, largest);
-        client.after(ms(1)).review();
-        assert_eq!(is_looking(client.after(RENEWAL)), is_expected, "{pages} pages");
+fn a_worker_that_rests_between_two_runs_is_soon_forgotten() {
+    for (ticks, is_expected) in [(1, false), (3, false), (4, true)] {
+        let mut client = Client::new(0);
+        (client.demand.asked, client.demand.served) = (16, 16);
+        client.see_list(0, 0, 1, None);
+        client.review();
+        for tick in 1..=ticks {
+            client.demand.refused = usize::from(tick == ticks);
+            client.after(RENEWAL).review();
+        }
+        assert_eq!(is_looking(client.after(RENEWAL)), is_expected, "{ticks} ticks");
     }
 }
 
 #[test]
-fn a_refusal_that_is_heard_of_late_does_not_make_a_busy_caller_seem_rested() {
-    for (age, is_expected) in [(10, true), (400, false)] {
-        let mut client = Client::new(0);
-        (client.demand.asked, client.demand.served) = (15, 15);
-        client.see_list(0, 0, 1, None);
-        client.review();
-        (client.demand.asked, client.demand.refused, client.demand.refusal_age) = (16, 1, ms(age));
-        client.after(ms(400)).review();
-        assert_eq!(is_looking(client.after(RENEWAL)), is_expected, "{age} ms");
-    }
+fn a_caller_is_expected_however_many_threads_ask_at_its_visit() {
+    let mut client = refused_once();
+    (client.demand.asked, client.demand.refused) = (48, 1);
+    client.after(ms(1)).review();
+    assert!(is_looking(client.after(RENEWAL)));
 }
 
 #[test]
