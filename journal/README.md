@@ -505,3 +505,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [history-check-of-688eb8f.md](runs/history-check-of-688eb8f.md) | A check of commit 688eb8f by its history |
 | [later-test-of-clients-and-connectors.md](runs/later-test-of-clients-and-connectors.md) | A later test of the client libraries and the connectors |
 | [history-check-of-8cd8b78.md](runs/history-check-of-8cd8b78.md) | A check of commit 8cd8b78 by its history |
+| [test-of-the-guess.md](runs/test-of-the-guess.md) | A test of the guess at a node's clock, and of turns on a narrow link |

@@ -39,6 +39,16 @@ A real client that was 100 ms away, and ran for 60 ms between fifteen pauses of 
 **The cost.** After a pause of over a second, a client posts one more READ and perhaps one more CAS, and renews before it does anything else. If it is over 0.3 s away, its transfers wait for one more round trip.
 While its runs are shorter than a round trip, it only renews.
 
+## Two waits that the guess outlasted
+
+[An independent tester](runs/test-of-the-guess.md) found two other waits that relied on a session's ending within a lease. With a guess, a session can last for 6.3 s after its last winning renewal.
+
+1. A forced format waited for a lease. A renewal that the network held behind a guess then changed a word of the new format, and the audit found the fresh server unsound.
+   On TCP a forced format, or one that takes over from another, now waits for at least 6.4 s. That is the cost.
+2. A claim of the settings stands for a lease. A client that was paused after its claim could overwrite a later writer's copy. It now makes no guess between its claim and its commit.
+
+The tests are the seeds `GUESSES` of the suite `operators`, with the planted bugs `guess-outlasts-a-format` and `guess-outlasts-a-claim`.
+
 ## What is still open
 
 - On RDMA, acknowledgements travel apart from the verbs, so a renewal's reply does not show that the node has dealt with a guess. A client makes none there.

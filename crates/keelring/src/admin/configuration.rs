@@ -70,8 +70,9 @@ pub fn configuration(pool: &Pool) -> Result<Configuration> {
 }
 
 /// Makes every page of a server free. Unless forced, it refuses a server that is in use or that
-/// holds something else. A server that was formatted before takes a lease to format, so that its
-/// old clients have stopped. If this is interrupted, the server is refused until it is repeated.
+/// holds something else. A server that was formatted before takes a lease to format, or at least 6.4 s
+/// if forced over TCP, so that its old clients have stopped. If this is interrupted, the server is refused
+/// until it is repeated.
 ///
 /// The server starts with the pool's [`Settings`]. If no server has any, as after a power cycle,
 /// the pool is founded with the servers and the [limits](Pool::limits) of `pool`. All of those

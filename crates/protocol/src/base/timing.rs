@@ -59,6 +59,10 @@ pub const PROMPT_REPLY: Duration = ms(300);
 /// A guess at the node's clock stays so far behind, since the node ignores one that is ahead.
 pub(crate) const GUESS_LAG: Duration = ms(500);
 
+/// How long a session can last after its last renewal that won: a guess may come at the end of the keep-alive.
+pub(crate) const GUESSED_SESSION: Duration =
+    with_drift(PROMPT_REPLY.saturating_add(KEEP_ALIVE.saturating_mul(2)));
+
 /// How long a client that has woken waits for its workers to hear that their WRITEs have ended.
 pub(crate) const WAKING: Duration = ms(5);
 

@@ -20,6 +20,12 @@ impl WriteGate {
         self.writes.fetch_sub(1, SeqCst);
     }
 
+    /// Counts as one list until it is dropped, whether or not the gate is shut.
+    pub fn hold(&self) -> Hold<'_> {
+        self.enter();
+        Hold(self)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.writes.load(SeqCst) == 0
     }
@@ -36,5 +42,15 @@ impl WriteGate {
 
     pub fn is_shut(&self) -> bool {
         self.is_shut.load(SeqCst)
+    }
+}
+
+/// Keeps the driver from making a guess.
+#[must_use]
+pub(crate) struct Hold<'a>(&'a WriteGate);
+
+impl Drop for Hold<'_> {
+    fn drop(&mut self) {
+        self.0.leave();
     }
 }

@@ -165,7 +165,7 @@ impl Suite {
             Suite::Handovers => parcels::HANDOVERS.count(),
             Suite::Hazards => hazards::BRIEF_LIVES + 1,
             Suite::Removals => removals::MAJORITIES.end,
-            Suite::Operators => operators::SECOND_ADDS.end,
+            Suite::Operators => operators::GUESSES.end,
             Suite::Reboots => reboots::HELD_UP.end,
             Suite::Restores => restores::PAUSED.end,
             Suite::Foundings => foundings::DROPOUTS.end,

@@ -19,7 +19,7 @@ use crate::base::orders::NOTICE;
 use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
 use crate::checker::Checker;
-use crate::run::faults::restart_blank;
+use crate::run::faults::{restart_blank, slow_link};
 use crate::run::lifecycle::{self, expect};
 use crate::world::World;
 use crate::world::failpoints::Failpoint;
@@ -29,10 +29,13 @@ use crate::world::injection::{Injection, Kind};
 const PATIENCE: Duration = ms(20_000);
 
 /// The last seeds that the tests run. They follow a script, for what random faults seldom do.
-const SCRIPTED: std::ops::Range<u64> = 1_500..SECOND_ADDS.end;
+const SCRIPTED: std::ops::Range<u64> = 1_500..GUESSES.end;
 
 /// Those among them in which one addition of a node overtakes another.
-pub(super) const SECOND_ADDS: std::ops::Range<u64> = 1_540..1_548;
+const SECOND_ADDS: std::ops::Range<u64> = 1_540..1_548;
+
+/// Those in which a verb is held up behind a client's guess at the node's clock.
+pub(super) const GUESSES: std::ops::Range<u64> = SECOND_ADDS.end..SECOND_ADDS.end + 16;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
@@ -46,8 +49,14 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         held_max: 3,
         ..Scenario::calm(seed, rng.pick(&[6, 24]), rng.pick(&[1, 3]), rng.pick(&[1, 2]), 16)
     };
+    let scenario = match GUESSES.contains(&seed) {
+        true => Scenario { keep_alive: true, rdma: false, ..scenario },
+        false => scenario,
+    };
     let servers = if seed % 10 < 5 && !SCRIPTED.contains(&seed) {
         rng.within(1..=2)
+    } else if GUESSES.contains(&seed) {
+        3
     } else {
         rng.within(2..=3)
     };
@@ -55,6 +64,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         // Two formatters that hinder each other could go on for ever.
         pool[0].steps_left.set(1 << 24);
         match seed % 10 {
+            0..5 if GUESSES.contains(&seed) => format_under_a_guess(pool).await,
+            _ if GUESSES.contains(&seed) => store_settings_behind_a_guess(pool).await,
             _ if SECOND_ADDS.contains(&seed) => add_a_server_that_has_become_a_member(pool).await,
             _ if (1_520..SCRIPTED.end).contains(&seed) => format_under_a_holder(pool).await,
             _ if SCRIPTED.contains(&seed) => add_a_server_that_misses_the_news(pool).await,
@@ -142,6 +153,59 @@ async fn format_under_a_holder(pool: &[Rc<World>]) {
         world.fail("double_hold", "a holder still uses the format that was replaced".into());
     }
     expect_seats(world, &[holder]).await;
+}
+
+/// Waits for this step of a client, holds it up in the network for 2.3 s, and freezes the client.
+async fn hold_up(world: &Rc<World>, client: &Client, step: &'static str) {
+    let cut = Injection { kind: Kind::CutRequests, span: ms(2_300) };
+    world.failpoints.spring(Failpoint::at_step(step, 0, cut).only_for(&client.process)).await;
+    world.inject(Injection { kind: Kind::Pause, span: ms(6_000) }, &client.process);
+}
+
+/// A holder wakes during a forced format. Its renewal must not land in the new format.
+async fn format_under_a_guess(pool: &[Rc<World>]) {
+    let (world, holder) = (&pool[0], Client::start_on(pool, Policy::PLAIN).remove(0));
+    expect_seats(world, std::slice::from_ref(&holder)).await;
+    world.sleep(ms(2_000) + world.rng.up_to(ms(450))).await;
+    world.inject(Injection { kind: Kind::Pause, span: ms(2_000) }, &holder.process);
+    let format = Format { force: true, ..lifecycle::shape(world) };
+    world.orders.is_format_forced.set(true);
+    let command = async move |it: &Operator| it.format(0, &format, &[].into()).await;
+    join(hold_up(world, &holder, "renew"), operator::until_done(pool, command)).await;
+    let sequence = |seat| world.node.word(world.node.layout.sequence(seat));
+    let sequences = || Vec::from_iter((0..world.scenario.geometry.seats as u16).map(sequence));
+    let formatted = sequences();
+    world.sleep(ms(1_000)).await;
+    if sequences() != formatted {
+        world.fail("unsound", "a verb of the old format has changed the new one".into());
+    }
+    expect_seats(world, &[holder]).await;
+}
+
+/// A client catches a node up, and is paused after its claim of the settings. Once that claim has ended,
+/// the buffer may be another writer's, so the client's WRITE must not land.
+async fn store_settings_behind_a_guess(pool: &[Rc<World>]) {
+    let (world, clients) = (&pool[0], Client::start_on(pool, Policy::PLAIN));
+    let client = &clients[0];
+    expect_seats(world, &clients).await;
+    world.sleep(ms(2_000)).await;
+    world.inject(Injection { kind: Kind::ServerRestart, span: ms(1_500) }, &client.process);
+    let limit = async |it: &Operator| it.set_limit("nobody", Some(Limit::Pages(1))).await;
+    _ = operator::start(pool, limit).outcome().await;
+    // The seat is resumed before the other servers have vouched for the node.
+    clients[1..].iter().for_each(|it| slow_link(&it.process, ms(200), ms(2_500)));
+    let pause = Injection { kind: Kind::Pause, span: ms(2_000) };
+    let claim = Failpoint::at_step("settings.claim", 1, pause).only_for(&client.process);
+    world.failpoints.spring(claim).await;
+    join(hold_up(world, client, "settings.commit"), world.sleep(ms(4_000))).await;
+    let addresses = (world.node.layout.settings(0)..world.node.layout.page(0)).step_by(8);
+    let buffers = || Vec::from_iter(addresses.clone().map(|at| world.node.word(at)));
+    let unclaimed = buffers();
+    world.sleep(ms(1_000)).await;
+    if buffers() != unclaimed {
+        world.fail("unsound", "a WRITE of the settings has outlasted its claim".into());
+    }
+    expect_seats(world, &clients).await;
 }
 
 /// Founds the pool without its last server, and gives that server.
