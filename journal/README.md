@@ -486,6 +486,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [test-of-groups-and-leases.md](runs/test-of-groups-and-leases.md) | A test of groups and leases under faults |
 | [review-of-the-operators-fixes.md](runs/review-of-the-operators-fixes.md) | A test of eight fixes to the operator's tools, at e1170141 |
 | [operators-tools-at-ea04bdd8.md](runs/operators-tools-at-ea04bdd8.md) | A second test of the operator's tools |
+| [attack-on-the-group-fixes-of-e5d3abc4.md](runs/attack-on-the-group-fixes-of-e5d3abc4.md) | An attack on the fixes for groups at e5d3abc4 |
 | [test-of-the-fixes-to-groups.md](runs/test-of-the-fixes-to-groups.md) | A test of the fixes to groups |
 | [seeds-after-the-testers.md](runs/seeds-after-the-testers.md) | Fresh seeds of the simulator, and the cause of each failure |
 | [seeds-of-ea04bdd.md](runs/seeds-of-ea04bdd.md) | 257,448 fresh seeds at ea04bdd8, and the cause of each failure |
