@@ -16,6 +16,13 @@ Two older scripts made a twin by growing a pool. They now erase the mark, so tha
 **The cost.** More servers get the mark, which lasts until they are formatted again. A pool of three with a marked server starts no new job while another server is silent. So replace servers while no group is idle, if you can.
 A removal is refused if it has a group's last entry, and no other server has room for that group. If the group has other entries and there is no room, the removal goes on, and the group can stay on a minority.
 
+## Two additions overlapped
+
+Another independent tester added two former servers at once to a pool of one, and lost the parcel of the first case again. Each addition had found the group on every member, so neither marked its server. One had to be run again, and kept its first format.
+
+An addition now counts the servers for which others have reserved a number. If it has left the mark out and then meets a new reservation, it must be run again. A repeated addition formats its server anew if that needs the mark.
+The tests are in [`overlaps.rs`](../testing/sim/src/suites/groups/overlaps.rs). The cost is that two additions at once are refused more often. While an abandoned addition holds a number, every server that is added beside a group gets the mark.
+
 ## What is still open
 
 A record has only one token for each server's number, and a new entry does not inherit retired tokens. So a member that misses a replacement of all its servers under their old numbers, or two replacements in a row, finds nothing that it knows.

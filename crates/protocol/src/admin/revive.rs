@@ -138,10 +138,26 @@ impl Operator<'_> {
         let members = Vec::from_iter(known.copies.keys().copied().filter(|&at| Some(at) != server));
         // A server that cannot be used and is not blank makes the answer true below.
         let blank = Vec::from_iter(members.iter().copied().filter(|at| known.copies[at].is_err()));
+        self.may_have_partial_group(known, server, (&members, &blank)).await
+    }
+
+    /// Whether any group may live. Every group is partial beside a blank server.
+    pub(super) async fn may_have_groups(&self, known: &PoolSettings) -> bool {
+        let members = Vec::from_iter(known.copies.keys().copied());
+        self.may_have_partial_group(known, None, (&members, &members)).await
+    }
+
+    /// Asks each of `members` whether it [`has_partial_group`].
+    async fn may_have_partial_group(
+        &self,
+        known: &PoolSettings,
+        server: Option<usize>,
+        (members, blank): (&[usize], &[usize]),
+    ) -> bool {
         let has_one = async |&other: &usize| match &known.copies[&other] {
             Ok(_) => {
                 let conn = (self.dial)(other, &known.addresses[other]).open().await?;
-                has_partial_group(&conn, &known.settings, server, (&members, &blank)).await
+                has_partial_group(&conn, &known.settings, server, (members, blank)).await
             }
             Err(Fault::Unusable(Unusable::Blank | Unusable::Unfinished)) => Ok(false),
             Err(fault) => Err(fault.clone()),

@@ -42,7 +42,7 @@ async fn remove(pool: &[Rc<World>], server: usize) {
 }
 
 /// Removes a server, whose node runs on and can tell a latecomer of the other servers.
-async fn dismiss(pool: &[Rc<World>], server: usize) {
+pub(super) async fn dismiss(pool: &[Rc<World>], server: usize) {
     operator::insist(pool, async move |it: &Operator| it.drain(server).await).await;
     pool[0].sleep(ms(1_000)).await;
     operator::insist(pool, async move |it: &Operator| it.remove(server, false).await).await;
