@@ -489,6 +489,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [test-of-the-fixes-to-groups.md](runs/test-of-the-fixes-to-groups.md) | A test of the fixes to groups |
 | [seeds-after-the-testers.md](runs/seeds-after-the-testers.md) | Fresh seeds of the simulator, and the cause of each failure |
 | [seeds-of-ea04bdd.md](runs/seeds-of-ea04bdd.md) | 257,448 fresh seeds at ea04bdd8, and the cause of each failure |
+| [test-of-the-last-edge-fixes.md](runs/test-of-the-last-edge-fixes.md) | A test of the fixes for relays, the commands and Dask |
 | [last-test-of-the-fixes.md](runs/last-test-of-the-fixes.md) | A last test of the fixes |
 | [test-of-the-fixes-to-connectors.md](runs/test-of-the-fixes-to-connectors.md) | A test of the fixes to the connectors |
 | [later-test-of-the-dask-fixes.md](runs/later-test-of-the-dask-fixes.md) | A later test of the fixes to the Dask adapter |

@@ -15,7 +15,22 @@
 
 **The cost.** A key with few distinct strings takes longer to hash, which was not measured. More inputs count as shared work, so a death repeats their whole map stage.
 
+## What the second fix broke
+
+**How it showed.** [Another independent tester](runs/test-of-the-last-edge-fixes.md) joined a lazy input that was mixed at random with a future for one of its partitions. Of 2,000 ids, about 1,620 were left. A shuffle of one `from_delayed` for each partition did the same, although it was given no future.
+
+**The cause.** A future took its task's place on both sides, so the lazy side had one partition of the old run and the others of a new one. And each source counted as persisted by itself.
+
+**The fix.** A side keeps its own tasks if it still needs anything behind the other side's futures. Delayed partitions count as persisted only if no lazy ones of that side share a task with them.
+
+**The tests.** `test_a_side_takes_no_single_partition_from_the_other_sides_run` and `test_a_future_that_the_input_was_not_given_is_not_mixed_with_a_new_run` fail without the fix.
+
+**The cost.** Such a side is planned once more. If its source is random, it has other values than the futures have.
+
 ## What is still open
+
+While `from_delayed([whole[0]])` exists, Dask gives that very plan for `from_delayed([held[0]])` too, where `held` is `whole` persisted. The adapter then cannot tell the two apart, and computes `whole` again if the map tasks share work.
+Taking any future that the client has would bring back [the results of other jobs](bug-dask-took-another-jobs-results.md), and was not tried. `test_pieces_of_a_persisted_delayed_keep_their_rows_beside_the_lazy_ones` is expected to fail.
 
 A fallback is as lazy as Dask's own shuffle, so each `compute` is a new run of its input. If the key is random, partitions that are computed one by one come from different runs. Of 4,000 ids, 2,727 were left, and 2,733 with Dask's own shuffle.
 The fallback would have to persist its blocks on the workers, which has not been tried. `test_the_partitions_of_a_fallback_come_from_one_run` is expected to fail.

@@ -11,5 +11,7 @@ If the restore finishes first, the change finds the file's former value in the p
 
 **The test.** `a_restore_undoes_no_limit_that_is_confirmed_beside_it` in [`changing.rs`](../crates/cli/tests/commands/changing.rs) fails without the fix.
 
-**The cost.** `limit --restore` now writes the pool file again if it may, as the other changes do. If it is killed beside another change, it must be run again.
+**The cost.** `limit --restore` now writes the pool file again if it may, as the other changes do, which drops its comments. If it is killed beside another change, it must be run again.
 A restore with another copy of the file sets that copy's values, as its help says.
+
+**What the fix broke.** [An independent tester](runs/test-of-the-last-edge-fixes.md) found that a restore failed if its pool file was a pipe, which it read twice. It now follows only a regular file. The test is `a_restore_takes_its_file_from_a_pipe`.

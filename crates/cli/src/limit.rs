@@ -93,10 +93,13 @@ fn expect_no_other_files_limits(pool: &Pool) -> Result<()> {
 
 /// Sets the file's limits. If another command records a change meanwhile, we may have undone that
 /// change with the file's older value, so we follow the file until it has stayed the same.
-fn restore(file: &PoolFile) -> Result<keelring::Result<()>> {
+fn restore(file: &PoolFile, first: &Pool) -> Result<keelring::Result<()>> {
     let (restored, unsaved) = (RefCell::new(BTreeMap::new()), Cell::new(None));
+    // A pipe can be read only once, and nobody records anything there.
+    let can_change = file.path.is_file();
+    let load = || if can_change { file.load() } else { Ok(first.clone()) };
     let follow = || {
-        let pool = file.load()?;
+        let pool = load()?;
         let earlier = restored.replace(pool.limits.clone());
         for pattern in BTreeSet::from_iter(pool.limits.keys().chain(earlier.keys())) {
             let limit = pool.limits.get(pattern);
@@ -109,8 +112,8 @@ fn restore(file: &PoolFile) -> Result<keelring::Result<()>> {
         Ok(())
     };
     // This also makes a command that has yet to record its change look at the pool again.
-    file.record(follow, |_, ()| ())?;
-    expect_no_other_files_limits(&file.load()?)?;
+    if can_change { file.record(follow, |_, ()| ()) } else { follow() }?;
+    expect_no_other_files_limits(&load()?)?;
     Ok(unsaved.take().map_or(Ok(()), Err))
 }
 
@@ -119,7 +122,7 @@ pub fn run(args: Args) -> Result<()> {
     let pattern = args.client.as_deref().unwrap_or(Settings::EVERY_CLIENT);
     let is_change = args.amount.is_some() || args.unset;
     ensure!(is_change || args.client.is_none(), "give --client an amount, or --unset");
-    let mut saved = if args.restore { restore(&args.pool)? } else { Ok(()) };
+    let mut saved = if args.restore { restore(&args.pool, &pool)? } else { Ok(()) };
     let limit = args.amount.map(|amount| amount.0);
     if is_change {
         saved = in_force(admin::set_limit(&pool, pattern, limit))?;

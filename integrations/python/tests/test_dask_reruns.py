@@ -602,3 +602,51 @@ def test_the_partitions_of_a_fallback_come_from_one_run(threads):
         shuffled = exchange.shuffle(drawn(2), "lot")
         found = [ids(threads, shuffled.partitions[at]) for at in range(2)]
         assert sorted(found[0] + found[1]) == list(range(ROWS))
+
+
+def dealt():
+    """Delayed partitions, to which one task deals the rows at random."""
+
+    def deal():
+        lots = np.random.default_rng().integers(4, size=ROWS)
+        return [pd.DataFrame({"id": np.flatnonzero(lots == at), "lot": at}) for at in range(4)]
+
+    return list(dask.delayed(deal, nout=4)())
+
+
+@pytest.mark.filterwarnings("ignore::keelring.dask.FallbackWarning")
+@pytest.mark.parametrize("way", ["pool", "fallback"])
+@pytest.mark.parametrize("first", ["kept", "lazy"])
+@pytest.mark.parametrize("held", ["future", "persisted"])
+def test_a_side_takes_no_single_partition_from_the_other_sides_run(threads, pool, way, first, held):
+    meta, parts = {"id": "int64", "lot": "int64"}, dealt()
+    file = pool.pool_file if way == "pool" else "/missing/pool.toml"
+    with threads.as_current(), Exchange(file, client=threads) as exchange:
+        one = threads.compute(parts[0]) if held == "future" else threads.persist(parts[0])
+        kept = dd.from_delayed([one], meta=meta).rename(columns={"lot": "kept"})
+        kept_ids = ids(threads, kept)
+        sides = [kept, dd.from_delayed(parts, meta=meta)][:: 1 if first == "kept" else -1]
+        rows = exchange.merge(*sides, on="id", how="outer").compute(scheduler=threads)
+        assert sorted(rows.id[rows.lot.notna()]) == list(range(ROWS))
+        assert sorted(rows.id[rows.kept.notna()]) == kept_ids
+
+
+def test_a_future_that_the_input_was_not_given_is_not_mixed_with_a_new_run(threads, pool):
+    parts = dealt()
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        preview = threads.compute(parts[0])
+        frame = dd.concat([dd.from_delayed([part], meta=preview.result()) for part in parts])
+        assert ids(threads, exchange.shuffle(frame, "id")) == list(range(ROWS))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue; see the README")
+def test_pieces_of_a_persisted_delayed_keep_their_rows_beside_the_lazy_ones(threads, pool):
+    def draw():
+        return [pd.DataFrame({"id": [0], "lot": np.random.default_rng().random(1)})]
+
+    meta, whole = {"id": "int64", "lot": "float64"}, dask.delayed(draw)()
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        lazy, held = dd.from_delayed([whole[0]], meta=meta), threads.persist(whole)
+        joined = exchange.merge(dd.from_delayed([held[0]], meta=meta), lazy, on="id")
+        lots = held.compute(scheduler=threads)[0].lot
+        assert list(joined.compute(scheduler=threads).lot_x) == list(lots)

@@ -312,6 +312,20 @@ fn the_file_gets_the_later_of_two_removals() {
     assert_eq!(Vec::from_iter(Pool::load(&file).unwrap().numbers()), [0]);
 }
 
+#[test]
+fn a_restore_takes_its_file_from_a_pipe() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    succeeds(&file, "limit 100");
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    std::io::copy(&mut fs::File::open(&file).unwrap(), &mut writer).unwrap();
+    drop(writer);
+    succeeds(&file, "limit 50");
+    let output = command("/dev/stdin".as_ref(), "limit --restore").stdin(reader).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(json(&file, "limit")["default"].as_u64(), Some(100));
+}
+
 /// The restore reads the file when the change is in the pool, and not yet in the file.
 #[test]
 fn a_restore_undoes_no_limit_that_is_confirmed_beside_it() {

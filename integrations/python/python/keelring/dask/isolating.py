@@ -49,18 +49,43 @@ def _with_ids(value: Any, ids: dict[str, str]) -> Any:
     return type(value)(value.key, value.func, *(_with_ids(it, ids) for it in value.args), **options)
 
 
+def by_side(outputs: list[Any]) -> list[list[Any]]:
+    """The keys of each side's outputs have one name."""
+    sides = defaultdict(list)
+    for key in outputs:
+        sides[key[0]].append(key)
+    return list(sides.values())
+
+
+def keep_one_run(
+    graph: dict[Any, Any], side: list[Any], outputs: list[Any], lazy: dict[Any, Any], held: set[Any]
+) -> None:
+    """Gives a side its `lazy` tasks back, if it would mix another side's futures with a new run.
+
+    `held` has the keys of those futures, which have taken the places of tasks in `graph`.
+    """
+    needed = needed_by(graph, side)
+    taken = [key for key in needed & held if key in lazy]
+    behind = needed_by(lazy, taken)
+    if not any(isinstance(graph.get(key), Task) for key in behind & needed):
+        return
+    name = f"keelring-anew-{uuid.uuid4().hex}"
+    new = {key: (name, number) for number, key in enumerate(behind & held & lazy.keys())}
+    others = needed_by(graph, list(set(outputs) - set(side)))
+    for key in (needed | behind) - others | new.keys():
+        if key in graph or key in lazy and key in behind:
+            node, own_key = graph.get(key) or lazy[key], new.get(key, key)
+            graph[own_key] = node.substitute(new, key=own_key)
+
+
 def copy_shared_results(graph: dict[Any, Any], outputs: list[Any]) -> None:
     """Gives each side a copy of what it takes from a task of both.
 
     On one worker the sides would get the very same object, and a function may change its input.
-    The keys of each side's outputs have one name.
     """
-    sides = defaultdict(list)
-    for key in outputs:
-        sides[key[0]].append(key)
-    if len(sides) < 2:
+    if len(sides := by_side(outputs)) < 2:
         return
-    needs = [_needed(graph, keys) for keys in sides.values()]
+    needs = [needed_by(graph, keys) for keys in sides]
     users = Counter(key for needed in needs for key in needed)
     for needed in needs:
         own = [key for key in needed if users[key] == 1 and key in graph]
@@ -78,7 +103,8 @@ def copy_shared_results(graph: dict[Any, Any], outputs: list[Any]) -> None:
                 graph[key] = graph[key].substitute(taken, key=key)
 
 
-def _needed(graph: dict[Any, Any], keys: list[Any]) -> set[Any]:
+def needed_by(graph: dict[Any, Any], keys: list[Any]) -> set[Any]:
+    """These keys, and all that they depend on."""
     needed, pending = set(keys), list(keys)
     while pending:
         if (key := pending.pop()) in graph:

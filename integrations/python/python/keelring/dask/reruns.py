@@ -61,12 +61,17 @@ def in_one_graph(
     stacked = dd.concat(sides, ignore_unknown_divisions=True).to_delayed()
     # A persisted partition has the key of the task that made it, and that task may be here too.
     # Or the graph has only a future's key, and would not keep its data alive.
-    nodes = dict(stacked[0].dask)
-    nodes |= {it.key: it for side in sides for it in _futures(client, side)}
+    held = [{it.key: it for it in _futures(client, side)} for side in sides]
+    nodes = dict(stacked[0].dask) | {key: it for own in held for key, it in own.items()}
     futures = {key: node for key, node in nodes.items() if isinstance(node, distributed.Future)}
     graph = convert_legacy_graph(nodes)
     # `concat` adds an alias of each task, which would wait its turn and delay the result.
     keys = [getattr(graph[task.key], "target", task.key) for task in stacked]
+    for side, own, outputs in zip(sides, held, isolating.by_side(keys), strict=False):
+        foreign = futures.keys() - own.keys()
+        if foreign and not foreign.isdisjoint(isolating.needed_by(graph, outputs)):
+            lazy = _lazy_tasks(side, stacked[0].dask, own)
+            isolating.keep_one_run(graph, outputs, keys, lazy, foreign)
     isolating.copy_shared_results(graph, keys)
     if share_work([Delayed(key, graph) for key in keys]):
         graph, keys = isolating.renamed(graph, keys)
@@ -82,8 +87,18 @@ def _unfused(frame: Any) -> Any:
     return frame if plan is frame.expr else new_collection(plan)
 
 
+def _lazy_tasks(side: Any, joint: Any, own: dict[Any, Any]) -> Any:
+    """A side's tasks, with those that another side's futures have displaced in the joint graph."""
+    nodes = list(dict(joint).items())
+    with contextlib.suppress(Exception):  # Dask can plan some sides only together.
+        nodes[:0] = dict(side.optimize().dask).items()
+    tasks = {key: it for key, it in nodes if not (key in own or isinstance(it, distributed.Future))}
+    return convert_legacy_graph(tasks, {key for key, _ in nodes})
+
+
 def _futures(client: Any, frame: Any) -> Iterator[Any]:
     """The futures of each source. In the graph of all steps, a task can take a future's place."""
+    computed, behind_lazy = [], set()
     for source in (step for step in frame.expr.walk() if not step.dependencies()):
         parts = [it for it in source.operands if isinstance(it, Delayed)]
         # Many delayed partitions may have one large graph.
@@ -94,7 +109,14 @@ def _futures(client: Any, frame: Any) -> Iterator[Any]:
         yield from (node for node in nodes if isinstance(node, distributed.Future))
         # For persisted partitions, `from_delayed` gives the lazy ones' plan if that still exists.
         states = (client.futures.get(part.key) for part in parts)
+        behind = {key for it in layers.values() for key in it} - {part.key for part in parts}
         if all(state and state.status in ("pending", "finished", "lost") for state in states):
+            computed.append((parts, behind))
+        else:
+            behind_lazy |= behind
+    # Partitions whose siblings will come from a new run must come from that run too.
+    for parts, behind in computed:
+        if behind.isdisjoint(behind_lazy):
             yield from (distributed.Future(part.key, client) for part in parts)
 
 
