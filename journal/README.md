@@ -269,6 +269,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A group did not end while every seat was held](bug-group-ends-without-a-seat.md)
 - [A group ended late behind an unwatched mark](bug-late-behind-an-unwatched-mark.md)
 - [Many groups that expired together did not end under a narrow watcher](bug-many-groups-expire-on-a-narrow-link.md)
+- [A client's transfers on many channels starved its renewals](bug-many-channels-starved-renewals.md)
 - [A member's own pauses made it renew too few groups at a time](bug-own-pauses-shortened-the-turns.md)
 - [A group ends late while another server is silent](bug-end-waits-for-a-silent-server.md)
 - [A group's identity](bug-group-identity.md)

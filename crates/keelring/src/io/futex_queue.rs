@@ -30,7 +30,7 @@ impl WaitQueue for FutexQueue {
 mod tests {
     use std::sync::atomic::AtomicUsize;
 
-    use keelring_protocol::client::transfer::Slots;
+    use keelring_protocol::client::transfer::{Choice, Slots};
 
     use super::*;
 
@@ -38,12 +38,12 @@ mod tests {
     #[test]
     fn many_threads_share_the_slots_that_a_stalled_one_leaves() {
         let (slots, queue, inside) = (Slots::new(3), FutexQueue::default(), AtomicUsize::new(0));
-        let _stalled = slots.take(&[]).unwrap();
+        let _stalled = slots.take(Choice::default()).unwrap();
         let borrow = || {
             let mut slot = None;
-            let join = || slots.join(&[]).map(|taken| slot = Some(taken)).is_none();
+            let join = || slots.join(Choice::default()).map(|taken| slot = Some(taken)).is_none();
             let slept = queue.sleep_if(join, Duration::from_secs(3_600));
-            slept.map_or(slot, |was_woken| slots.leave(was_woken, &[]))
+            slept.map_or(slot, |was_woken| slots.leave(was_woken, Choice::default()))
         };
         let work = || {
             for _ in 0..2_000 {
@@ -54,6 +54,6 @@ mod tests {
             }
         };
         std::thread::scope(|scope| (0..16).for_each(|_| drop(scope.spawn(work))));
-        assert_eq!(std::iter::from_fn(|| slots.take(&[])).count(), 2);
+        assert_eq!(std::iter::from_fn(|| slots.take(Choice::default())).count(), 2);
     }
 }

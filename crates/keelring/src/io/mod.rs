@@ -78,7 +78,10 @@ impl Io {
     pub fn attach(&self, server: usize, path: Arc<DataPath>) {
         let pool = |class| {
             let suggested = path.channels().map(|opener| opener.suggested(class));
-            ChannelPool::new(class, self.channels.or(suggested).unwrap_or(1).clamp(1, CHANNELS_MAX))
+            ChannelPool::paced(
+                class,
+                self.channels.or(suggested).unwrap_or(1).clamp(1, CHANNELS_MAX),
+            )
         };
         self.servers[server].pools.get_or_init(|| Class::ALL.map(pool));
         self.servers[server].route.path.store(Some(path));

@@ -81,6 +81,21 @@ impl Holder {
         }
     }
 
+    /// One client, with a page on each server.
+    pub async fn on_each_server(pool: &[Rc<World>]) -> Vec<Holder> {
+        let facets = Client::start_on(pool, Policy::default());
+        pool[0].sleep(ms(3_000) + pool[0].rng.up_to(ms(500))).await;
+        let mut holders = Vec::new();
+        while let Some(client) = facets.get(holders.len()) {
+            let pages = facets[0].grab_anywhere(1..=1, REFUSAL_LIMIT).await.unwrap_or_default();
+            match pages.into_iter().find(|page| page.server().get() == holders.len()) {
+                Some(page) => holders.push(Holder(client.clone(), page)),
+                None => client.cache.platform().thread.update(|thread| thread + 1),
+            }
+        }
+        holders
+    }
+
     pub async fn fleet(world: &Rc<World>, clients: usize) -> Vec<Holder> {
         join_all((0..clients).map(|_| Holder::start(std::slice::from_ref(world)))).await
     }

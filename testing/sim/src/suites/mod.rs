@@ -5,6 +5,7 @@ mod coincidences;
 mod congestion;
 mod corners;
 mod crash_points;
+mod crowded_link;
 mod crowds;
 mod fleets;
 mod foundings;
@@ -173,7 +174,7 @@ impl Suite {
             Suite::Stores => 50 * stores::COUNT,
             Suite::LastPages => 200,
             Suite::Transfers => leases::FROZEN_DRIVER + 1,
-            Suite::Links => links::LATE_RENEWALS.end,
+            Suite::Links => crowded_link::SEEDS.end,
             Suite::Hiccups => 16 * hiccups::COUNT,
             Suite::Grabs => 50 * grabs::COUNT,
             Suite::Turns => turns::SHORTAGES.end,
@@ -211,6 +212,11 @@ impl Suite {
             Suite::Foundings => foundings::run(seed, traced),
             Suite::Restores => restores::run(seed, traced),
             Suite::Additions => additions::run(seed, traced),
+            Suite::Links
+                if crowded_link::SEEDS.contains(&seed) || crowded_link::OPEN.contains(&seed) =>
+            {
+                crowded_link::run(seed, traced)
+            }
             Suite::Links => links::run(seed, traced),
             Suite::Stores => stores::run(seed, traced),
             Suite::Hiccups => hiccups::run(seed, traced),

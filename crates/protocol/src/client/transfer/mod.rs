@@ -12,6 +12,7 @@
 //!   For a second after that, WRITEs that have waited away most of their time fail without leaving.
 //! - **While anything is heard from a server, only the deadline ends a transfer.**
 //! - **A channel has no more in flight than it can move promptly,** so renewals meet short queues.
+//!   For the same reason, a pool lends more channels only while their lists are answered promptly.
 
 mod host;
 mod job;
@@ -28,7 +29,7 @@ pub use path::DataPath;
 pub(crate) use path::Liveness;
 pub use pipeline::{Awaited, Pipeline};
 pub use pool::ChannelPool;
-pub use slots::{Slots, WaitQueue};
+pub use slots::{Choice, Slots, WaitQueue};
 
 /// The model-checking tests compile `slots` against another version of this.
 mod sync {

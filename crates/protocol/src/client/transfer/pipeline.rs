@@ -198,7 +198,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
 
     /// Leaves the pool's queue, with a slot if there is one.
     pub fn leave_queue(&mut self, was_woken: bool) {
-        let borrowed = self.pool.borrow(|slots, preferred| slots.leave(was_woken, preferred));
+        let borrowed = self.pool.borrow(|slots, choice| slots.leave(was_woken, choice));
         self.begin_turn(borrowed, self.host.now());
     }
 
@@ -509,6 +509,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             serial.into_iter().for_each(WriteSerial::complete);
             if left > 0 {
                 open.window.completed(bytes, at, now, open.path.least_round_trip());
+                self.pool.completed(at, now, open.path.least_round_trip());
             }
             while left > 0 {
                 let first = &mut self.queue[0];

@@ -3,6 +3,9 @@
 //! A channel goes back to the pool as it is, even in mid-handshake or with READs still to drain,
 //! and its next borrower carries on. A thread that is stalled holds up only the one channel that it
 //! has borrowed, because no lock covers more than one slot.
+//!
+//! Even the shortest lists fill a narrow link if many channels send them, and renewals wait behind them
+//! all. So a [paced](ChannelPool::paced) pool lends only as many channels at once as the link has earned.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -15,9 +18,10 @@ use keelring_verbs::channel::{Class, Direction};
 
 use super::host::TransferHost;
 use super::path::{DataPath, Permit};
-use super::slots::Slots;
-use super::window::SendWindow;
+use super::slots::{Choice, Slots, WaitQueue};
+use super::window::{MEMORY, SendWindow};
 use crate::Instant;
+use crate::base::timing::QUEUE_DELAY_MAX;
 use crate::lease::{SerialCheck, WriteSerial};
 
 /// How long a slot is left out after its channel could not be opened.
@@ -25,6 +29,9 @@ const SUSPENSION: Duration = Duration::from_secs(1);
 
 /// How long late jobs are shed, after one that expired in flight has cost a channel.
 const SHEDDING: Duration = Duration::from_secs(1);
+
+/// A paced pool always lends so many channels, so that a stuck one does not hold up every transfer.
+const WIDTH_MIN: u32 = 2;
 
 /// A channel, and all that outlasts one borrower.
 pub(super) struct Open<W> {
@@ -72,13 +79,19 @@ pub struct ChannelPool<H: TransferHost> {
     suspended_until: AtomicU64,
     /// By direction.
     shedding_until: [AtomicU64; 2],
+    /// How many slots may be borrowed at once, and the least that this can be.
+    width: AtomicU32,
+    width_min: u32,
+    /// About when a list was last answered promptly.
+    prompt_at: AtomicU64,
 }
 
 impl<H: TransferHost> ChannelPool<H> {
     /// A pool of up to 32 slots, which have no channels yet.
     pub fn new(class: Class, slots: usize) -> Self {
         let (queue, working, untried, draining) = Default::default();
-        let (suspended, suspended_until, shedding_until) = Default::default();
+        let (suspended, suspended_until, shedding_until, prompt_at) = Default::default();
+        let (width, width_min) = (AtomicU32::new(slots as u32), slots as u32);
         let (free, slots) = (Slots::new(slots), (0..slots).map(|_| Mutex::new(None)).collect());
         Self {
             class,
@@ -91,7 +104,16 @@ impl<H: TransferHost> ChannelPool<H> {
             suspended,
             suspended_until,
             shedding_until,
+            width,
+            width_min,
+            prompt_at,
         }
+    }
+
+    /// A pool that lends only two slots at first, and more as their lists are answered promptly.
+    pub fn paced(class: Class, slots: usize) -> Self {
+        let width_min = WIDTH_MIN.min(slots as u32);
+        Self { width: AtomicU32::new(width_min), width_min, ..Self::new(class, slots) }
     }
 
     /// What the pool's channels are used for.
@@ -106,29 +128,67 @@ impl<H: TransferHost> ChannelPool<H> {
 
     /// Closes the channels that nobody has borrowed.
     pub fn close_idle(&self) {
-        let mut idle: Vec<_> = std::iter::from_fn(|| self.try_borrow(Instant::NEVER)).collect();
+        self.end_suspension(Instant::NEVER);
+        let any = || self.borrow(|slots, _| slots.take(Choice::default()));
+        let mut idle: Vec<_> = std::iter::from_fn(any).collect();
         idle.iter_mut().for_each(|borrowed| borrowed.open = None);
     }
 
     pub(super) fn try_borrow(&self, now: Instant) -> Option<Borrowed<'_, H>> {
+        self.end_suspension(now);
+        if now >= Instant(self.prompt_at.load(Relaxed)) + MEMORY {
+            self.width.store(self.width_min, Relaxed);
+        }
+        self.borrow(Slots::take)
+    }
+
+    fn end_suspension(&self, now: Instant) {
         if self.suspended.load(Relaxed) != 0 && now.0 >= self.suspended_until.load(Relaxed) {
             let suspended = self.suspended.swap(0, SeqCst);
             let slots = (0..u32::BITS).filter(|slot| suspended >> slot & 1 == 1);
             slots.for_each(|slot| self.free.give_back(slot, &self.queue));
         }
-        self.borrow(Slots::take)
     }
 
     /// Borrows the slot that `take` gets. A channel is opened only when no other is free, or when
     /// the free ones are draining, since those may be stuck.
     pub(super) fn borrow(
         &self,
-        take: impl FnOnce(&Slots, &[u32]) -> Option<u32>,
+        take: impl FnOnce(&Slots, Choice) -> Option<u32>,
     ) -> Option<Borrowed<'_, H>> {
         let [working, untried, draining] =
             [&self.working, &self.untried, &self.draining].map(|mask| mask.load(Relaxed));
-        let slot = take(&self.free, &[working & !draining, untried, !draining])?;
+        let preferred = [working & !draining, untried, !draining];
+        let slot = take(&self.free, Choice { preferred, withheld: self.withheld() })?;
         Some(Borrowed { pool: self, slot, open: self.contents(slot).take(), is_suspended: false })
+    }
+
+    /// How many slots must stay free. A suspended slot carries nothing, so it counts among those.
+    fn withheld(&self) -> u32 {
+        let suspended = self.suspended.load(SeqCst).count_ones();
+        (self.slots.len() as u32).saturating_sub(self.width.load(Relaxed) + suspended)
+    }
+
+    /// Hears that a list has completed, on a link whose empty round trip is `least`. A prompt list adds
+    /// a slot if all are in use, so their number can double in a round trip. A very late one takes a slot away.
+    pub(super) fn completed(&self, posted_at: Instant, now: Instant, least: Duration) {
+        let (took, prompt) = (now - posted_at, least + QUEUE_DELAY_MAX);
+        let resize = |to: fn(u32) -> u32| {
+            let allowed = self.width_min..=self.slots.len() as u32;
+            let to = |width| Some(to(width)).filter(|to| allowed.contains(to));
+            self.width.fetch_update(Relaxed, Relaxed, to).is_ok()
+        };
+        if took > 2 * prompt {
+            resize(|width| width.saturating_sub(1));
+        } else if took <= prompt {
+            // Every thread reads this word, so it is seldom written.
+            if now >= Instant(self.prompt_at.load(Relaxed)) + MEMORY / 16 {
+                self.prompt_at.store(now.0, Relaxed);
+            }
+            if self.free.count_free() <= self.withheld() && resize(|width| width + 1) {
+                self.queue.wake(1);
+            }
+        }
     }
 
     pub(super) fn begin_shedding(&self, direction: Direction, now: Instant) {
@@ -186,6 +246,10 @@ impl<H: TransferHost> Drop for Borrowed<'_, H> {
         *pool.contents(self.slot) = open;
         if self.is_suspended {
             pool.suspended.fetch_or(bit, SeqCst);
+            // Another slot may now be lent in its place.
+            if pool.free.count_free() > 0 {
+                pool.queue.wake(1);
+            }
         } else {
             pool.free.give_back(self.slot, &pool.queue);
         }

@@ -14,6 +14,15 @@ pub trait WaitQueue {
     fn wake(&self, count: u32) -> u32;
 }
 
+/// Which of the free slots a thread may take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Choice {
+    /// The slot comes from the first of these sets that has one.
+    pub preferred: [u32; 3],
+    /// So many slots must stay free. They are not all, so a thread that waits has a borrower to wake it.
+    pub withheld: u32,
+}
+
 /// The word's fields.
 #[derive(Clone, Copy)]
 struct SlotsWord {
@@ -27,9 +36,9 @@ struct SlotsWord {
 }
 
 impl SlotsWord {
-    /// Takes a free slot that is not promised, from the first of the `preferred` sets that has one.
-    fn take(&mut self, preferred: &[u32]) -> Option<u32> {
-        if self.free.count_ones() <= self.promised.into() {
+    /// Takes a free slot that is neither promised nor withheld.
+    fn take(&mut self, Choice { preferred, withheld }: Choice) -> Option<u32> {
+        if self.free.count_ones() <= u32::from(self.promised) + withheld {
             return None;
         }
         let best = preferred.iter().map(|set| set & self.free).find(|&set| set != 0);
@@ -50,25 +59,25 @@ impl Slots {
     }
 
     /// Takes a slot, without overtaking a sleeper that has been woken.
-    pub fn take(&self, preferred: &[u32]) -> Option<u32> {
-        self.update(|state| state.take(preferred))
+    pub fn take(&self, choice: Choice) -> Option<u32> {
+        self.update(|state| state.take(choice))
     }
 
     /// Takes a slot, or else joins the queue. The caller then sleeps, and [leaves](Self::leave).
-    pub fn join(&self, preferred: &[u32]) -> Option<u32> {
+    pub fn join(&self, choice: Choice) -> Option<u32> {
         self.update(|state| {
-            let slot = state.take(preferred);
+            let slot = state.take(choice);
             state.waiters += u32::from(slot.is_none());
             slot
         })
     }
 
     /// Leaves the queue, with a slot if there is one.
-    pub fn leave(&self, was_woken: bool, preferred: &[u32]) -> Option<u32> {
+    pub fn leave(&self, was_woken: bool, choice: Choice) -> Option<u32> {
         self.update(|state| {
             state.waiters -= 1;
             state.promised = state.promised.saturating_sub(was_woken.into());
-            state.take(preferred)
+            state.take(choice)
         })
     }
 
@@ -85,6 +94,11 @@ impl Slots {
             // A thread may have gone to sleep because of that promise.
             queue.wake(1);
         }
+    }
+
+    /// How many slots nobody has borrowed.
+    pub fn count_free(&self) -> u32 {
+        (self.0.load(Relaxed) as u32).count_ones()
     }
 
     /// Whether any thread is in the queue.

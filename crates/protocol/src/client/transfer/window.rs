@@ -20,7 +20,7 @@ const LIST_BYTES_MIN: usize = 2 * PAGE_SIZE;
 const GROWTH_MAX: f64 = 2.0;
 
 /// What was learned of a link holds for this long. Others may fill the link while we are idle.
-const MEMORY: Duration = Duration::from_secs(1);
+pub(super) const MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct SendWindow {

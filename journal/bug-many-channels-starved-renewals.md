@@ -1,0 +1,26 @@
+# A client's transfers on many channels starved its renewals
+
+**Who found it.** An independent tester of the core protocol, with real processes.
+
+**How it showed.** A client reached four servers over one link of 1 Mbit/s, and nothing failed. With `channels` set to 24 and 48 or more busy threads, it lost leases in every run. With the default options and 300 groups, it lost groups in about one run of five.
+
+**The cause.** Each channel bounded its own lists, but nothing bounded the number of busy channels. Each of those began with 32 KiB, before anything was known of the link. A renewal waited behind them all.
+
+**The fix** is in `client/transfer/pool.rs`. A pool for blocking calls lends two channels at first. A list that is answered promptly adds one, if all are in use. A list that takes twice as long as it should takes one away. After a second without a prompt list, the pool is back at two. The pools share nothing, so a silent server holds up no other. Threads wait in the same queue as before, until their deadlines at most.
+
+With real processes, the tester's two cases with 24 channels then kept their leases in three runs each. The case with 300 groups kept them all in four runs. It also gains from [a longer keep time](bug-own-pauses-shortened-the-turns.md#a-round-that-outlasted-a-run).
+
+**The test** is `suites/crowded_link.rs`, in the suite `links`. Without the fix, a lease goes unrenewed for 6 s with one server, and for 13 s with two. With the fix, that is about 2 s at most.
+
+**The cost.** After an idle second, a burst from many threads needs a few round trips to reach all its channels. Until then, two stuck channels or two stalled threads hold up the other transfers of their class to that server.
+
+## What is still open
+
+The fix counts channels, and not bytes. That leaves two cases, which are seeds 2000000000 and 2000000001 of `links` among the known issues. The simulated link has a queue without a limit, and a lease lasts for 4 s.
+
+- Tiny transfers are prompt even on a narrow link, so they earn every channel. If large ones follow within a second, all those channels send 32 KiB at once. With 24 channels, a lease went unrenewed for 6.6 s.
+- Two first lists to each server add up. A lease went unrenewed for up to 3.7 s with three servers, and for up to 4.4 s with four.
+
+The five channels for submitted transfers to each server are not paced, and add to that. Their thread hands the jobs of a pipeline that lacks a channel to another for good, so pacing would slow a whole burst on a fast link.
+
+One window of bytes for the whole client would cover all of this. It has not been built. It needs a fair queue across servers, and must forget the bytes of a silent server or a stalled thread.
