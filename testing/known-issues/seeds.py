@@ -38,6 +38,12 @@ def short_lived_clients_end_a_group_late():
     after its keep time of 200 s. This seed runs the script `watch_briefly`."""
     require_seed("groups", 2000000002)
 
+@expected_to_fail(r"parcel_gone: a member is told that its living group has ended")
+def member_misses_two_replacements():
+    """A member is cut off while its group's only server is replaced, and then the replacement. It must still
+    find its group. This seed runs the script `miss_a_replacement`."""
+    require_seed("groups", 2000000900)
+
 @expected_to_fail(r"double_hold: .* uses a restored server")
 def only_witness_with_the_mark_slows_down():
     """A client meets a restored server. One witness answers but lacks the mark, and the other has just become far
@@ -58,7 +64,7 @@ def far_caller_beside_one_rival():
 
 @expected_to_fail(r"late_return: 1 of the pages stayed away")
 def page_is_kept_for_a_caller_that_has_gone():
-    """An idle client is refused one page, and asks no more. Then the whole pool is returned, and another client
+    """A client that was idle for 3 s is refused, and asks no more. Then the whole pool is returned, and another client
     must get all of it within a second. This seed runs the script `flood_after_refusals`."""
     require_seed("turns", 2000000003)
 

@@ -45,7 +45,8 @@ pub(super) const OPEN: u64 = 2_000_000_300;
 pub(super) const PAUSED: Range<u64> = EXPIRING.end..EXPIRING.end + 6;
 
 /// In these seeds, its renewals take longer on a narrow link than it runs at a time.
-pub(super) const PAUSED_NARROW: Range<u64> = super::dates::SPENT.end..super::dates::SPENT.end + 6;
+pub(super) const PAUSED_NARROW: Range<u64> =
+    super::replacements::SEEDS.end..super::replacements::SEEDS.end + 6;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = (seed - SEEDS.start) as usize;
