@@ -18,4 +18,6 @@ We did not simply take the pauses off. A link goes on carrying during a pause, s
 
 The same tester showed that a member still loses its groups if one round of renewals occupies its link for longer than it runs between two pauses. That took 1,000 groups on 1 Mbit/s, with pauses of 1.75 s and runs of 0.3 s. Earlier commits lost them too.
 
-The groups get a longer keep time only when two slow turns have ended. Such a turn spans several pauses, and in each of those the watchers age the words between the member's READ and its CAS. No fix has been tried. Seed 2000000301 of `groups` shows it, among the known issues.
+The groups get a longer keep time only when two slow turns have ended. Such a turn spans several pauses, and in each of those the watchers age the words between the member's READ and its CAS. Seed 2000000301 of `groups` shows it, among the known issues.
+
+One fix was tried. A member whose round occupied its link for over 0.1 s asked for a keep time of 15 to 36 s beforehand. That kept every group in the tester's three cases and in that seed. But it hid the planted bug `slow-link-gets-every-guess` from the seed that catches it, and from 13 others that were tried. So it was left out.
