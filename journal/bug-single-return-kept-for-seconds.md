@@ -14,7 +14,8 @@ Our first fix forgot a caller that was refused over eight pages in one go. The f
 
 **The tests.** `flood_after_refusals` in the suite `turns`, with the planted bug `busy-caller-is-a-seldom-caller`, and the planner's `tests/seldom.rs`. The fault test is unchanged.
 
-**The cost.** A seldom caller's try is not remembered if it comes within 1.5 s of a busy time. That caller needs one more try, which can break promise 4 once.
+**The cost.** A seldom caller's try is not remembered if it comes within about 1.5 s of a busy time, and two pages in a row count as a busy time. That caller usually needs one more try, which can break promise 4 after every such time.
+An independent tester [measured](runs/attack-on-the-fix-for-kept-pages.md#the-second-fix) 1.2 s where 1 s is promised, and 6 s where 5 s are. The code before the fix kept both limits.
 
 ## What is still open
 
