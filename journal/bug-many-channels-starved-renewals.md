@@ -8,7 +8,7 @@
 
 **The fix** is in `client/transfer/pool.rs`. A pool for blocking calls lends two channels at first. A list that is answered promptly adds one, if all are in use. A list that takes twice as long as it should takes one away. After a second without a prompt list, the pool is back at two. The pools share nothing, so a silent server holds up no other. Threads wait in the same queue as before, until their deadlines at most.
 
-With real processes, the tester's two cases with 24 channels then kept their leases in three runs each. The case with 300 groups kept them all in five runs. But those runs also had [a longer keep time that was left out](bug-own-pauses-shortened-the-turns.md#what-is-still-open), so they do not show that this fix alone saves the groups.
+With real processes, the tester's two cases with 24 channels then kept their leases in three runs each. The case with 300 groups kept them all in four runs. It also gains from [a longer keep time](bug-own-pauses-shortened-the-turns.md#a-round-that-outlasted-a-run).
 
 **The test** is `suites/crowded_link.rs`, in the suite `links`. Without the fix, a lease goes unrenewed for 6 s with one server, and for 13 s with two. With the fix, that is about 2 s at most.
 

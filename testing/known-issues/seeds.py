@@ -14,12 +14,6 @@ def require_seed(suite, seed):
     verdict = [line for line in done.stdout.splitlines() if " checker " in line][-1:]
     require(not done.returncode, " ".join(verdict))
 
-@expected_to_fail(r"parcel_gone: only \d+ of a running member's 1000 groups live")
-def runs_shorter_than_a_round_of_renewals():
-    """A member of 1,000 groups has 1 Mbit/s. It is paused for 1.75 s at a time, and runs for 150 ms in between. It
-    must keep its groups. This seed runs the script `run_paused`."""
-    require_seed("groups", 2000000301)
-
 @expected_to_fail(r"stuck: its own transfers keep a lease unrenewed")
 def large_transfers_follow_tiny_ones():
     """On 1 Mbit/s, reads of 8 bytes keep 24 channels busy, and writes of 32 KiB follow at once. The lease must be

@@ -44,8 +44,9 @@ pub(super) const OPEN: u64 = 2_000_000_300;
 /// The seeds in which a member of many groups is paused again and again.
 pub(super) const PAUSED: Range<u64> = EXPIRING.end..EXPIRING.end + 6;
 
-/// In this seed, its renewals take longer on a narrow link than it runs at a time. That is a known issue.
-pub(super) const PAUSED_OPEN: u64 = OPEN + 1;
+/// In these seeds, its renewals take longer on a narrow link than it runs at a time.
+pub(super) const PAUSED_NARROW: Range<u64> =
+    super::replacements::SEEDS.end..super::replacements::SEEDS.end + 6;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = (seed - SEEDS.start) as usize;
@@ -357,10 +358,10 @@ pub(super) fn run_expiring(seed: u64, traced: bool) -> Outcome {
 /// A member of many groups runs for only a little over a round trip between its pauses. It must keep them all.
 pub(super) fn run_paused(seed: u64, traced: bool) -> Outcome {
     let cases = [(200, 50, 1_750, 70), (600, 50, 1_750, 70), (1_000, 200, 1_150, 300)];
-    let (count, round_trip, pause, gap) = match seed {
-        PAUSED_OPEN => (1_000, 50, 1_750, 150),
-        _ => cases[seed as usize % cases.len()],
-    };
+    let narrow = [(1_000, 50, 1_750, 150), (1_000, 50, 1_750, 300), (1_000, 20, 1_850, 500)];
+    let is_narrow = PAUSED_NARROW.contains(&seed);
+    let (count, round_trip, pause, gap) =
+        if is_narrow { narrow } else { cases }[seed as usize % cases.len()];
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 64) };
     // The keep-alive can end the session of a client that runs so briefly. That is another matter.
     (scenario.geometry.parcel_slots, scenario.keep_alive) = (1 << 13, false);
@@ -371,7 +372,7 @@ pub(super) fn run_paused(seed: u64, traced: bool) -> Outcome {
             members.push(runner.join(&format!("job {number}"), LEASE).await);
         }
         slow_link(&runner.client().process, ms(round_trip), HOUR);
-        if seed == PAUSED_OPEN {
+        if is_narrow {
             runner.client().process.own_link.bytes_per_s.set(Some(125_000));
         }
         world.sleep(ms(10_000) + world.rng.up_to(ms(450))).await;
