@@ -2,7 +2,7 @@
 
 use keelring_verbs::WorkList;
 
-use crate::client::driver::age::compare;
+use crate::client::witnesses::compare;
 use crate::layout::{AgeMark, Layout};
 use crate::{Connection, Fault, Server};
 

@@ -49,6 +49,9 @@ pub(super) const SLOW: Range<u64> = UNNOTICED.end..UNNOTICED.end + 80;
 /// In these, a client closes before its check has ended, or must dial a witness during that check.
 pub(super) const HURRIED: Range<u64> = SLOW.end..SLOW.end + 48;
 
+/// In these, a restore is over so soon that no session breaks or lapses.
+pub(super) const INSTANT: Range<u64> = HURRIED.end..HURRIED.end + 48;
+
 /// This seed and the next three show known issues.
 const OPEN: u64 = 2_000_000_000;
 
@@ -70,6 +73,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if UNNOTICED.contains(&seed) => COUNT + seed % 4,
         _ if SLOW.contains(&seed) => COUNT + 4 + seed % 8,
         _ if HURRIED.contains(&seed) => COUNT + 12 + seed % 4,
+        _ if INSTANT.contains(&seed) => COUNT + 16 + seed % 4,
         OPEN => 22,
         _ => seed % COUNT,
     };
@@ -98,7 +102,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     {
         scenarios[OLD].geometry.seats = 1;
     }
-    if matches!(script, 26 | 28) {
+    if matches!(script, 26 | 28 | 33) {
         scenarios[OLD].geometry.seats = 22;
     }
     World::run_pool(scenarios, traced, async move |pool| {
@@ -142,6 +146,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             29 => wake_after_a_witness_has_restarted(pool).await,
             30 => close_before_the_check(pool).await,
             31 => mark_after_the_check(pool).await,
+            32 | 33 => take_after_an_instant_restore(pool, script == 33).await,
+            34 => list_after_an_instant_restore(pool).await,
+            35 => free_after_an_instant_restore(pool).await,
             _ => meet_the_second_witness(pool).await,
         }
     })
@@ -691,6 +698,76 @@ async fn post_into_a_cut(pool: &[Rc<World>]) {
         world.sleep(us(200)).await;
     }
     expect_poison(world, ms(0)).await;
+}
+
+/// The holder of a page dies, and the server at once forgets that page's take. Another client then asks for pages.
+/// That client may first return a page, whose mark replaces the holder's.
+async fn take_after_an_instant_restore(pool: &[Rc<World>], overwrites: bool) {
+    let (world, mut by_place) = (&pool[OLD], BTreeMap::new());
+    let (client, holder) = loop {
+        let new = start(pool).await;
+        let seats = lifecycle::snapshot(world).expect("it is formatted").seats;
+        let seat = seats.iter().find(|it| it.id == new[0].process.id()).expect("there is room");
+        let place = if overwrites { seat.seat % PLACES } else { 0 };
+        if let Some(earlier) = by_place.insert(place, new.clone()) {
+            break (earlier, new);
+        }
+    };
+    let others = by_place.values().filter(|it| !Rc::ptr_eq(&it[0], &holder[0]));
+    others.for_each(|it| it[0].close());
+    let own = grab(&client, usize::from(overwrites)).await;
+    let copy = save_after_a_renewal(pool, &client).await;
+    let held = grab(&holder, 1).await[0];
+    suffer(&holder[0], Kind::Crash, ms(0));
+    restore(world, copy);
+    client[0].give_back_anywhere(&own);
+    client[OLD].flush().await;
+    let until = world.now() + ms(300);
+    while world.now() < until {
+        let got = client[0].grab_anywhere(1..=1, ms(5)).await.unwrap_or_default();
+        if got.iter().any(|page| (page.server(), page.index()) == (held.server(), held.index())) {
+            world.fail("double_hold", format!("{} uses a restored server", client[0].process));
+        }
+        world.sleep(ms(1)).await;
+    }
+    expect_poison(world, ms(0)).await;
+}
+
+/// Lets the pool come to rest, and takes a snapshot that this client's next renewal will not soon follow.
+async fn save_after_a_renewal(pool: &[Rc<World>], client: &Facets) -> Vec<u8> {
+    pool[OLD].sleep(ms(7_000)).await;
+    let renewed_at = client[OLD].renewed_at.get();
+    while client[OLD].renewed_at.get() == renewed_at {
+        pool[OLD].sleep(ms(1)).await;
+    }
+    pool[OLD].sleep(ms(10)).await;
+    save(pool)
+}
+
+/// A member dies as soon as its seal is confirmed, and the server at once forgets that seal.
+async fn list_after_an_instant_restore(pool: &[Rc<World>]) {
+    let (reader, writer) = (start(pool).await, start(pool).await);
+    let member = reader[0].parcels.join("job", HOUR).await.expect("there is room");
+    let writing = writer[0].parcels.join("job", HOUR).await.expect("there is room");
+    let pages = grab(&writer, 1).await;
+    let copy = save_after_a_renewal(pool, &reader).await;
+    seal(&writer, &writing, &pages).await;
+    suffer(&writer[0], Kind::Crash, ms(0));
+    restore(&pool[OLD], copy);
+    expect_list_to_fail(&reader, &member).await;
+}
+
+/// The same for a free. A second free would give its client the pages that the first one got.
+async fn free_after_an_instant_restore(pool: &[Rc<World>]) {
+    let (second, first) = (start(pool).await, start(pool).await);
+    let member = first[0].parcels.join("job", HOUR).await.expect("there is room");
+    let parcel = seal(&first, &member, &grab(&first, 1).await).await;
+    let copy = save_after_a_renewal(pool, &second).await;
+    first[0].parcels.free(&[parcel], first[0].process.now() + HOUR).await.expect("it is there");
+    suffer(&first[0], Kind::Crash, ms(0));
+    restore(&pool[OLD], copy);
+    _ = second[0].parcels.free(&[parcel], second[0].process.now() + ms(100)).await;
+    expect_poison(&pool[OLD], ms(0)).await;
 }
 
 /// No client comes until a warden could have reclaimed the dead holder's seat, and so raised its number.

@@ -13,34 +13,28 @@ use std::cell::Cell;
 use std::convert::Infallible;
 use std::future::{pending, ready};
 use std::pin::pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{Either, join_all, select, try_join, try_join_all, try_maybe_done};
-use keelring_verbs::{SILENCE_MAX, Silence, WorkList};
+use keelring_verbs::{Bytes, SILENCE_MAX, Silence, WorkList};
 
 use crate::base::notify::Notify;
 use crate::base::timing::{LEASE, PROBE_AFTER, SILENT_AFTER, TICK};
 use crate::client::parcels::Role;
 use crate::client::servers::KnownPool;
-use crate::layout::{AgeMark, Layout, SequenceWord};
-use crate::{Connection, Fault, Instant, SERVERS_MAX, Server};
-
-/// How many servers get each mark. One of them may be silent when the mark is needed.
-const WITNESSES: usize = 2;
+use crate::client::witnesses::{WITNESSES, compare, is_of, mode, others};
+use crate::layout::{AgeMark, Layout};
+use crate::{Connection, Fault, Instant, Server};
 
 /// To notice that a session has ended, and to open another, takes no more round trips than this.
 const ROUND_TRIPS_TO_RECONNECT: u32 = 6;
 
-/// The numbers of the other servers, beginning with the next.
-fn others(server: usize) -> impl Iterator<Item = usize> {
-    (1..SERVERS_MAX).map(move |step| (server + step) % SERVERS_MAX)
-}
-
 /// Hands a mark to the sessions with its witnesses. A server that is passed over for want of a session
 /// gets the mark when it has one.
 fn record(pool: &KnownPool, mark: AgeMark) {
+    pool.servers[mark.server].own_mark.set(Some(mark));
     // It could replace the only evidence of a restore, and we may be gone before our check ends.
     if pool.session(mark.server).is_some_and(|conn| !conn.is_age_checked.get()) {
         return pool.servers[mark.server].held_mark.set(Some(mark));
@@ -63,20 +57,19 @@ async fn deliver(conn: &Connection, pool: &KnownPool) -> Result<Infallible, Faul
     let witness = &pool.servers[conn.server];
     loop {
         let marks = witness.unsent_marks.borrow().clone();
-        if marks.is_empty() {
+        let questions = Vec::from_iter(witness.questions.take().iter().filter_map(Weak::upgrade));
+        witness.is_overdue.set(false);
+        if marks.is_empty() && questions.is_empty() {
             witness.marks_added.notified().await;
             continue;
         }
-        // A client that has been away must not wipe out the evidence of what it has missed. So while a
-        // check may need the marks that ours replace, we read those first.
-        let is_checked = |at| pool.session(at).is_some_and(|it| it.is_age_checked.get());
+        // We must not wipe out the evidence of what we have missed, so we first read the marks that ours replace.
         let place = |mark: &AgeMark| Layout::age_mark(mark.server, mark.seat);
         let mut work = WorkList::labelled("age.mark");
-        let wary = marks.values().filter(|it| !is_checked(it.server) || !is_checked(conn.server));
-        let reads = Vec::from_iter(wary.map(|mark| (mark, work.read(place(mark), AgeMark::LEN))));
-        if !reads.is_empty() {
-            work.fence();
-        }
+        let reads = marks.values().map(|mark| (mark, work.read(place(mark), AgeMark::LEN)));
+        let reads = Vec::from_iter(reads);
+        let rows = Vec::from_iter(questions.iter().map(|it| read_row(&mut work, it.server)));
+        work.fence();
         for mark in marks.values() {
             work.write(place(mark), &mark.encode());
         }
@@ -88,6 +81,10 @@ async fn deliver(conn: &Connection, pool: &KnownPool) -> Result<Infallible, Faul
                 pool.servers[ours.server].displaced.borrow_mut().insert(conn.server, theirs);
             }
         }
+        for (question, row) in questions.iter().zip(rows) {
+            let marks = decode_row(replies.bytes(row), question.server, question.format_id);
+            question.answer(conn.server, marks);
+        }
         witness.unsent_marks.borrow_mut().retain(|server, mark| marks.get(server) != Some(mark));
     }
 }
@@ -95,33 +92,18 @@ async fn deliver(conn: &Connection, pool: &KnownPool) -> Result<Infallible, Faul
 /// The marks that a witness has of this server's format, unless its session fails.
 async fn read_marks(conn: &Connection, witness: &Connection) -> Option<Vec<AgeMark>> {
     let mut work = WorkList::labelled("age.ask");
-    let read = work.read(Layout::age_mark(conn.server, 0), AgeMark::PLACES * AgeMark::LEN);
+    let row = read_row(&mut work, conn.server);
     let replies = witness.post(work).await.ok()?;
-    let places = replies.bytes(read).as_chunks().0.iter();
-    let marks = places.filter_map(|at| AgeMark::decode(*at, conn.server, conn.layout.format_id));
+    let marks = decode_row(replies.bytes(row), conn.server, conn.layout.format_id);
     Some(marks.filter(|mark| is_of(conn, mark)).collect())
 }
 
-fn is_of(conn: &Connection, mark: &AgeMark) -> bool {
-    mark.format_id == conn.layout.format_id && u32::from(mark.seat) < conn.layout.geometry.seats
+fn read_row(work: &mut WorkList, server: usize) -> Bytes {
+    work.read(Layout::age_mark(server, 0), AgeMark::PLACES * AgeMark::LEN)
 }
 
-/// Poisons the server if it is behind one of these marks, which were read before this call.
-pub(crate) async fn compare(conn: &Connection, marks: &[AgeMark]) -> Result<(), Fault> {
-    if marks.is_empty() {
-        return Ok(());
-    }
-    let mut work = WorkList::labelled("age.compare");
-    let reads = marks.iter().map(|mark| work.read_word(conn.layout.sequence(mark.seat)));
-    let reads: Vec<_> = reads.collect();
-    // A new format writes the sequence numbers afresh, and must not be taken for a rollback.
-    work.fence();
-    let replies = conn.post_and_read_counters(work).await?;
-    let mut pairs = marks.iter().zip(reads);
-    match pairs.any(|(mark, read)| SequenceWord(replies.word(read)).since(mark.sequence) < 0) {
-        true => Err(conn.poison().await?),
-        false => Ok(()),
-    }
+fn decode_row(row: &[u8], server: usize, format_id: u64) -> impl Iterator<Item = AgeMark> {
+    row.as_chunks().0.iter().filter_map(move |at| AgeMark::decode(*at, server, format_id))
 }
 
 /// Who has answered in one check.
@@ -257,7 +239,10 @@ impl<'a> AgeCheck<'a> {
         let spare = pin!(self.spare(other, heard, &counted));
         let Either::Left((Some(marks), _)) = select(asking, spare).await else { return None };
         heard.count.update(|count| count + 1);
-        if self.peers().into_iter().take(WITNESSES).any(|witness| witness == other) {
+        if !mode().contains("notimer")
+            && !(mode().contains("empty") && marks.is_empty())
+            && self.peers().into_iter().take(WITNESSES).any(|witness| witness == other)
+        {
             heard.witness.update(|first| first.or(self.pool.session(other).map(|it| it.opened_at)));
         }
         Some(marks)

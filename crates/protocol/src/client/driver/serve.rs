@@ -17,6 +17,7 @@ use crate::client::cache::{Availability, Plan, Refiller};
 use crate::client::parcels::PartQueue;
 use crate::client::policy::Backoff;
 use crate::client::transfer::DataPath;
+use crate::client::witnesses::Question;
 use crate::lease::Seat;
 use crate::ring::is_outrun;
 use crate::{Branch, Connection, Fault, Instant, RingView, ServerId};
@@ -172,7 +173,9 @@ impl<'a> Service<'a> {
     /// Seals or frees some parts of parcels. Freed pages serve the workers, unless they are many.
     async fn move_parts(&mut self) -> Result<(), Fault> {
         self.refiller.expect_reply(self.server, self.conn.now());
-        self.parcel_queue.serve(self.conn, self.seat, self.refiller).await?;
+        self.parcel_queue
+            .serve(self.conn, self.seat, self.refiller, &self.driver.membership.pool)
+            .await?;
         let is_batch = self.seat.arrived.len() >= self.conn.layout.geometry.batch as usize;
         if is_batch || !self.driver.membership.lends(self.server) {
             self.seat.leaving.append(&mut self.seat.arrived);
@@ -319,6 +322,12 @@ impl<'a> Service<'a> {
         } else {
             self.give_backoff.reset();
         }
+        let pool = &self.driver.membership.pool;
+        let question = (!self.seat.arrived.is_empty()).then(|| Question::ask(conn, pool)).flatten();
+        if let Some(question) = &question {
+            self.finish().await?;
+            self.seat.keep_during(conn, question.settle(conn, pool)).await?;
+        }
         let has_failed = batches > 0 && self.seat.arrived.is_empty();
         if has_failed {
             self.search.failed(was_by_ticket);
@@ -337,6 +346,11 @@ impl<'a> Service<'a> {
         }
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
+        if question.is_some() { Ok(()) } else { self.finish().await }
+    }
+
+    async fn finish(&mut self) -> Result<(), Fault> {
+        let conn = self.conn;
         if is_outrun(conn) {
             // A renewal would be due after the finish, and keep waiting grabs for one more round trip.
             self.seat.finish_later(conn).await?;

@@ -15,6 +15,8 @@ use super::sessions::Sessions;
 use crate::base::notify::Notify;
 use crate::base::timing::TICK;
 use crate::client::cache::{Refiller, Refusal};
+use crate::client::servers::KnownPool;
+use crate::client::witnesses::confirm;
 use crate::layout::{EntryId, Link, Part};
 use crate::lease::Seat;
 use crate::ring::SlotRef;
@@ -181,13 +183,18 @@ impl PartQueue {
         conn: &Connection,
         seat: &mut Seat,
         refiller: &Refiller,
+        pool: &KnownPool,
     ) -> Result<(), Fault> {
+        let commits = seat.commits();
         self.begin(conn, refiller);
         let begun = self.begun.borrow().clone();
         match begun.first().map(|first| first.group()) {
             None => {}
             Some(Some(group)) => seal(conn, seat, group, &begun).await?,
             Some(None) => free(conn, seat, &begun).await?,
+        }
+        if seat.commits() != commits {
+            seat.keep_during(conn, confirm(conn, pool)).await?;
         }
         self.settle(conn, seat, refiller);
         if !self.is_idle() {
