@@ -51,11 +51,6 @@ pub(crate) async fn compare(conn: &Connection, marks: &[AgeMark]) -> Result<(), 
     }
 }
 
-pub(crate) fn mode() -> &'static str {
-    static MODE: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    MODE.get_or_init(|| std::env::var("MODE").unwrap_or_default())
-}
-
 /// A request for the marks of one format of one server. It travels with our next marks to each witness.
 pub(crate) struct Question {
     pub server: usize,
@@ -69,20 +64,17 @@ pub(crate) struct Question {
 }
 
 impl Question {
-    /// Asks the witnesses of this session's server, unless none of them is prompt.
+    /// Asks those witnesses of this session's server that are about as near as that server, if there are any.
     pub fn ask(conn: &Connection, pool: &KnownPool) -> Option<Rc<Question>> {
-        if mode().contains("off") {
-            return None;
-        }
-        let strict = mode().contains("strict");
-        let distance = if strict {
-            Duration::from_secs(1)
-        } else {
-            PROBE_AFTER / 4 + 2 * conn.round_trips.get().shortest()
-        };
-        if mode().contains("near") && conn.round_trips.get().shortest() > PROBE_AFTER / 4 {
-            return None;
-        }
+        Self::ask_within(conn, pool, PROBE_AFTER / 4 + 2 * conn.round_trips.get().shortest())
+    }
+
+    /// Asks the witnesses whose round trips take no longer than `distance`, if there are any.
+    pub fn ask_within(
+        conn: &Connection,
+        pool: &KnownPool,
+        distance: Duration,
+    ) -> Option<Rc<Question>> {
         let is_prompt = |witness: &Rc<Connection>| {
             !pool.servers[witness.server].is_overdue.get()
                 && witness.round_trips.get().shortest() <= distance
@@ -125,6 +117,7 @@ impl Question {
         }
         for other in self.awaited.take() {
             pool.servers[other].is_overdue.set(true);
+            // Its session may be a new one, which never got this question.
             pool.servers[other].marks_added.notify();
         }
         let mut marks = self.marks.take();
@@ -133,13 +126,5 @@ impl Question {
         marks.sort_unstable_by_key(|mark| (mark.seat, mark.sequence.0));
         marks.dedup();
         compare(conn, &marks).await
-    }
-}
-
-/// Both steps at once.
-pub(crate) async fn confirm(conn: &Connection, pool: &KnownPool) -> Result<(), Fault> {
-    match Question::ask(conn, pool) {
-        Some(question) => question.settle(conn, pool).await,
-        None => Ok(()),
     }
 }

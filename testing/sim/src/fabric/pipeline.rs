@@ -375,7 +375,7 @@ impl Sent {
         }
         if self.posted.verbs_left.replace(self.posted.verbs_left.get() - 1) == 1 {
             ends.world.counts.borrow_mut().round_trips += 1;
-            let is_mark = self.posted.work.labels() == ["age.mark"];
+            let is_mark = matches!(self.posted.work.labels(), ["age.mark" | "age.compare"]);
             ends.world.counts.borrow_mut().age_marks += u64::from(is_mark);
             ends.hear_ack(self.posted.ack);
         }

@@ -52,7 +52,10 @@ pub(super) const HURRIED: Range<u64> = SLOW.end..SLOW.end + 48;
 /// In these, a restore is over so soon that no session breaks or lapses.
 pub(super) const INSTANT: Range<u64> = HURRIED.end..HURRIED.end + 48;
 
-/// This seed and the next three show known issues.
+/// In these, the witnesses fall silent while a client takes pages.
+pub(super) const STALLED: Range<u64> = INSTANT.end..INSTANT.end + 8;
+
+/// This seed and the next four show known issues.
 const OPEN: u64 = 2_000_000_000;
 
 /// The server that is restored.
@@ -74,6 +77,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if SLOW.contains(&seed) => COUNT + 4 + seed % 8,
         _ if HURRIED.contains(&seed) => COUNT + 12 + seed % 4,
         _ if INSTANT.contains(&seed) => COUNT + 16 + seed % 4,
+        _ if seed == OPEN + 4 => 32,
+        _ if STALLED.contains(&seed) => 36,
         OPEN => 22,
         _ => seed % COUNT,
     };
@@ -146,7 +151,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             29 => wake_after_a_witness_has_restarted(pool).await,
             30 => close_before_the_check(pool).await,
             31 => mark_after_the_check(pool).await,
-            32 | 33 => take_after_an_instant_restore(pool, script == 33).await,
+            32 | 33 => take_after_an_instant_restore(pool, script == 33, seed == OPEN + 4).await,
+            36 => take_beside_silent_witnesses(pool).await,
             34 => list_after_an_instant_restore(pool).await,
             35 => free_after_an_instant_restore(pool).await,
             _ => meet_the_second_witness(pool).await,
@@ -702,7 +708,11 @@ async fn post_into_a_cut(pool: &[Rc<World>]) {
 
 /// The holder of a page dies, and the server at once forgets that page's take. Another client then asks for pages.
 /// That client may first return a page, whose mark replaces the holder's.
-async fn take_after_an_instant_restore(pool: &[Rc<World>], overwrites: bool) {
+async fn take_after_an_instant_restore(
+    pool: &[Rc<World>],
+    overwrites: bool,
+    are_witnesses_far: bool,
+) {
     let (world, mut by_place) = (&pool[OLD], BTreeMap::new());
     let (client, holder) = loop {
         let new = start(pool).await;
@@ -715,6 +725,8 @@ async fn take_after_an_instant_restore(pool: &[Rc<World>], overwrites: bool) {
     };
     let others = by_place.values().filter(|it| !Rc::ptr_eq(&it[0], &holder[0]));
     others.for_each(|it| it[0].close());
+    let far = witnesses(&client).filter(|_| are_witnesses_far);
+    far.for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
     let own = grab(&client, usize::from(overwrites)).await;
     let copy = save_after_a_renewal(pool, &client).await;
     let held = grab(&holder, 1).await[0];
@@ -731,6 +743,17 @@ async fn take_after_an_instant_restore(pool: &[Rc<World>], overwrites: bool) {
         world.sleep(ms(1)).await;
     }
     expect_poison(world, ms(0)).await;
+}
+
+/// All witnesses fall silent. Only the first take may wait for them, and only briefly.
+async fn take_beside_silent_witnesses(pool: &[Rc<World>]) {
+    let (client, world) = (start(pool).await, &pool[OLD]);
+    witnesses(&client).for_each(|facet| suffer(facet, Kind::CutBoth, HOUR));
+    let began = world.now();
+    grab(&client, PAGES).await;
+    if world.now() > began + ms(100) {
+        world.fail("late_return", format!("{PAGES} grabs took {:?}", world.now() - began));
+    }
 }
 
 /// Lets the pool come to rest, and takes a snapshot that this client's next renewal will not soon follow.
@@ -867,7 +890,7 @@ async fn undo_only_a_finish(pool: &[Rc<World>], lives_on: Duration) {
     expect_no_list(&Client::start_on(pool, Policy::PLAIN)).await;
 }
 
-/// Neither a take nor a confirmed return waits for its mark.
+/// A confirmed return does not wait for its mark.
 async fn commit_beside_slow_witnesses(pool: &[Rc<World>]) {
     let (client, world) = (start(pool).await, &pool[OLD]);
     let pages = grab(&client, PAGES).await;

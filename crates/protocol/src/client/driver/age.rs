@@ -5,8 +5,8 @@
 //! *witnesses*. That copy is an *age mark*. A new session reads the marks first and the sequence numbers
 //! second. Those numbers only rise, so a mark that is ahead proves a rollback.
 //!
-//! A mark that is lost, late, torn or overwritten can only hide a rollback. So no commit waits for its
-//! mark. A session waits until each other server has answered, or a new attempt to reach it has failed.
+//! A mark that is lost, late, torn or overwritten can only hide a rollback. Marks are also
+//! [asked for](crate::client::witnesses) in a running session. A new session waits until each other server has answered, or a new attempt to reach it has failed.
 //! One silent server must not stop the others, so a timer can end the wait for it once the rest have answered.
 
 use std::cell::Cell;
@@ -24,7 +24,7 @@ use crate::base::notify::Notify;
 use crate::base::timing::{LEASE, PROBE_AFTER, SILENT_AFTER, TICK};
 use crate::client::parcels::Role;
 use crate::client::servers::KnownPool;
-use crate::client::witnesses::{WITNESSES, compare, is_of, mode, others};
+use crate::client::witnesses::{WITNESSES, compare, is_of, others};
 use crate::layout::{AgeMark, Layout};
 use crate::{Connection, Fault, Instant, Server};
 
@@ -51,8 +51,8 @@ fn record(pool: &KnownPool, mark: AgeMark) {
     }
 }
 
-/// Writes the other servers' marks to this one, until the session fails. With only one list in flight,
-/// a busy server's marks cannot hold up the renewals on a slow link.
+/// Writes the other servers' marks to this one, and answers their questions, until the session fails.
+/// With only one list in flight, a busy server's marks cannot hold up the renewals on a slow link.
 async fn deliver(conn: &Connection, pool: &KnownPool) -> Result<Infallible, Fault> {
     let witness = &pool.servers[conn.server];
     loop {
@@ -239,10 +239,7 @@ impl<'a> AgeCheck<'a> {
         let spare = pin!(self.spare(other, heard, &counted));
         let Either::Left((Some(marks), _)) = select(asking, spare).await else { return None };
         heard.count.update(|count| count + 1);
-        if !mode().contains("notimer")
-            && !(mode().contains("empty") && marks.is_empty())
-            && self.peers().into_iter().take(WITNESSES).any(|witness| witness == other)
-        {
+        if self.peers().into_iter().take(WITNESSES).any(|witness| witness == other) {
             heard.witness.update(|first| first.or(self.pool.session(other).map(|it| it.opened_at)));
         }
         Some(marks)

@@ -16,7 +16,7 @@ use crate::base::notify::Notify;
 use crate::base::timing::TICK;
 use crate::client::cache::{Refiller, Refusal};
 use crate::client::servers::KnownPool;
-use crate::client::witnesses::confirm;
+use crate::client::witnesses::Question;
 use crate::layout::{EntryId, Link, Part};
 use crate::lease::Seat;
 use crate::ring::SlotRef;
@@ -193,8 +193,10 @@ impl PartQueue {
             Some(Some(group)) => seal(conn, seat, group, &begun).await?,
             Some(None) => free(conn, seat, &begun).await?,
         }
-        if seat.commits() != commits {
-            seat.keep_during(conn, confirm(conn, pool)).await?;
+        if seat.commits() != commits
+            && let Some(question) = Question::ask(conn, pool)
+        {
+            seat.keep_during(conn, question.settle(conn, pool)).await?;
         }
         self.settle(conn, seat, refiller);
         if !self.is_idle() {
