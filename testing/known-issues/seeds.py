@@ -33,6 +33,12 @@ def short_lived_clients_end_a_group_late():
     require_seed("groups", 2000000002)
 
 @expected_to_fail(r"double_hold: .* uses a restored server")
+def instant_restore_far_from_the_witnesses():
+    """A server's machine is restored in no time. A client that is near to it, and 100 ms from all other servers,
+    must not get a page that another has taken. This seed runs the script `take_after_an_instant_restore`."""
+    require_seed("restores", 2000000004)
+
+@expected_to_fail(r"double_hold: .* uses a restored server")
 def only_witness_with_the_mark_slows_down():
     """A client meets a restored server. One witness answers but lacks the mark, and the other has just become far
     slower. The client must not use that server. This seed runs the script `hear_the_second_witness`."""

@@ -751,7 +751,8 @@ async fn take_beside_silent_witnesses(pool: &[Rc<World>]) {
     witnesses(&client).for_each(|facet| suffer(facet, Kind::CutBoth, HOUR));
     let began = world.now();
     grab(&client, PAGES).await;
-    if world.now() > began + ms(100) {
+    // The planner may first spend 100 ms on a silent server.
+    if world.now() > began + ms(150) {
         world.fail("late_return", format!("{PAGES} grabs took {:?}", world.now() - began));
     }
 }

@@ -323,6 +323,7 @@ impl<'a> Service<'a> {
             self.give_backoff.reset();
         }
         // A server that has just been restored may have given us pages that another client holds.
+        // While the witnesses answer, we make the last round trip.
         let pool = &self.driver.membership.pool;
         let question = (!self.seat.arrived.is_empty()).then(|| Question::ask(conn, pool)).flatten();
         if let Some(question) = &question {
@@ -345,7 +346,7 @@ impl<'a> Service<'a> {
                 &mut self.seat.leaving,
             );
         }
-        // The commit has won, so without a question workers need not wait for the last round trip.
+        // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
         if question.is_some() { Ok(()) } else { self.finish().await }
     }
