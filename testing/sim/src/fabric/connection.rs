@@ -143,7 +143,7 @@ impl Session for Handle {
         Box::pin(async move {
             let (replies, now) = (replies.await?, process.now());
             if now > connection.answered_at.replace(now) + VALIDITY_WINDOW {
-                process.back_in_touch_at.set(ends.world.now());
+                process.back_in_touch_at.set(process.time());
             }
             Ok(replies)
         })

@@ -268,9 +268,8 @@ impl Process {
     /// Until when it gets no answer from its server. A node that is down or blank answers at once.
     pub fn silent_until(&self) -> Time {
         let node = &self.env.node;
-        let pause = Some(node.away.until()).filter(|&end| end > node.started_at.get());
         let cut = self.requests_cut.until().max(self.replies_cut.until());
-        cut.max(self.stalled_until.get()).max(node.deaf.until()).max(pause.unwrap_or_default())
+        cut.max(self.stalled_until.get()).max(node.deaf.until()).max(node.paused_until())
     }
 
     /// Until when its server's answers are slow.
