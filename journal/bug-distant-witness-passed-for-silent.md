@@ -49,4 +49,10 @@ The client then uses the restored server until the slow one answers. Seed 200000
 Until its first reply, such a server looks just like one that has been cut off. Promise 5 makes the others keep serving then, and a client that wakes has 100 ms for that.
 Without the timer, one dead server would stop each client for up to 2 s after every pause and every broken session.
 
+We tried two ways to close this.
+
+- Without the timer, `wake_beside_a_silent_server` failed in 10 seeds, and 2 of the 500 usual seeds of `pools` had a late return. That breaks promise 5.
+- A witness that has no mark at all of the server can be kept from starting the timer. Seed 2000000000 then passes, and so do the usual seeds of `pools` and `restores`. But that does nothing for a witness that the mark's writer did not reach.
+  And beside a witness that was just formatted, one silent server would stop a client for 2 s, against promise 5. So we left it out.
+
 `connect` still waits for its slowest server, for about ten of that server's round trips. A new client needs six of those to hear that server's marks, before it may use any other.

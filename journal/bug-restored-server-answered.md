@@ -43,40 +43,34 @@ The simulator's checker used to stop judging parcels on all servers after one ro
 | A warden's new session | A brief session with each other server. |
 | The format | Version 6, with 256 bytes more for each seat. |
 
+## A restore that is over at once
+
+A session can survive a restore, if it carried nothing in the lost time. [Such a client misses none of its own writes, and asks the other servers first if it has been away for 700 ms.](bug-session-survived-a-restore.md)
+That left a restore that takes less than 700 ms, and that undoes only what *another* client did. This page once said that no fix was possible. A second reader rejected that for pools of two or more servers, and was right.
+
+After each take, seal, free or list, a client reads the marks on the server's two witnesses, in the list that writes its own mark. It then compares all of them, and its own, with the server. Only then does it hand pages out or answer.
+Say that A acted in the lost time, and B acts after the restore. If A compares after the restore, it misses its own commit. Otherwise A's mark was there before the restore, and B finds it. A return waits for nothing of its own.
+
+We built two versions, which differ in how long they wait for a witness.
+
+| The wait | What the simulator and the real tests found |
+|---|---|
+| Up to 2 s for any witness | 236 of the 500 usual seeds of `pools` had a late return, and so had 12 of `restores`. That breaks promises 4 and 5. |
+| 30 ms and four round trips, once, and only for witnesses that are about as near as the server. A list waits for distant ones too. | All 48 scripted instant restores were refused, and none was without the change. So were both restores under a real node, in 3 runs of 3. None of 5,300 fresh seeds of `pools`, `parcels` and `hazards` failed, against 2 without the change. |
+
+The second version costs two more round trips before a take's pages are handed out, and before a seal, a free or a list returns. In the model of Tidewell, a busy client makes about 10 more round trips a second. A pool of one server pays nothing. Nothing was measured at full size.
+We ship the second version. Its tests are the seeds `INSTANT` and `STALLED` of `restores`, with the planted bugs `age-unchecked-after-a-take`, `-free` and `-list`, and `age-question-*`.
+
 ## What is still open
 
-A session can survive a restore, if it carried nothing in the lost time. [Such a client now misses none of its own writes, and asks the other servers first if it has been away for 700 ms.](bug-session-survived-a-restore.md)
-What is left is a restore that takes less than that from the snapshot to the next reply, and that undoes only what *another* client did. The surviving client can then take pages that the other holds, or see old parcels.
-That lasts until the other client's next renewal, or until anybody opens a session. The test in `testing/known-issues/restored_machines.py` winds the memory back under a running node.
+A restore of under 700 ms can still go unnoticed in these cases. Seed 2000000004 of `restores` shows the first, and the others are from reading the code.
 
-**No check between B and S can close this.** Compare two runs in which client B has an idle session with server S.
+- No witness that has the mark is prompt. The pool has one server, or the witnesses are silent or much further away than the server, for either client.
+- A third client's mark has replaced the evidence, or a reclaim has raised the dead client's number, before anybody asks.
+- The restore undoes only the claims of a take that has yet to commit.
 
-1. Client A takes a batch from S. S is restored to the moment before, and is running again after a time *t*.
-2. S pauses for the time *t*, and A does nothing.
-
-The memory of S is the same in both, with its node's clocks, counts and connections. B has seen the same too. In the second run, promise 4 makes B take that batch. So only a word from A or from a third machine can stop B in the first.
-
-That rules out anything that B's connection or requests could carry, such as a nonce, a count or a key. Each is a function of what B and S have seen, and that is the same in both runs.
-A count in the node's private memory would pass our test, which cannot wind that memory back. A real restore does.
-
-| What could carry that word | Why it does not close the gap |
-|---|---|
-| B reads the age marks after every take and every read. | A's mark must be there before A uses its pages, so A waits too. If the other servers are silent, or the pool has only one, promises 4 and 5 make both go on without them. While one is slow, its round trips come on top of every take, which made returns late in the attempt above. |
-| The node's clock, which its replies carry. | A clock that falls behind, or a node that has not run, shows only that time has passed, as in a pause. Each pause of over *t* would then cost a check, and a shorter restore would still pass. That only moves the 700 ms. |
-| The node's connection with A, which the restore breaks. | The node learns that only from A's next packet, and A may be paused or dead. |
-
-While everybody who knows of the lost time is silent, the same two runs look alike for any *t*. The server must lend within a second, since it may only have paused.
-
-### What is left to try
-
-The gap can be closed only by making the marks synchronous. A taker would WRITE its mark, READ the others' marks and compare them with S, all before it hands a page out. Of two takers, at least one then sees the other.
-Their witnesses must overlap, so each needs answers from more than half of the other servers.
-
-| Servers | What one silent server would then do |
-|---|---|
-| One | There is no witness, so no fix is possible. |
-| Two or three | It would stop every other server, against promise 5. Going on without it reopens the gap. |
-| Four or more | Nothing. But every take, and every read or list of parcels, would get two more round trips in a row, and each seat would need a place of its own for its mark. |
-
-The last row has not been built. The nearest attempt is [the one above](#a-machine-that-is-restored-with-its-ram), which made returns late with only one more round trip.
-It would not save contents either. A can still WRITE to a page that it lost, in the time until it next hears of its seat, because no WRITE is conditional.
+**Why no check can cover every restore.** We assume that the restore takes back all of the server's state, that a message can take any time, and that promise 5 holds with any number of other servers silent.
+Compare two runs, in which B has an idle session with server S, and hears from nobody else for a second. In the first, A takes a batch, and S is restored to the moment before. In the second, S only pauses, and the other servers are dead.
+B sees the same in both, and must take that batch in the second. So it takes the batch in the first, unless A's take had waited for B, which promise 4 forbids since B may be paused.
+This covers only a client that hears no witness with the mark in time. With four servers or more, majorities of witnesses would close the gap and bear one silent server, but two would then stop the pool.
+Nor can a check save contents. A can still WRITE to a page that it lost until it next hears of its seat, because no WRITE is conditional.

@@ -36,3 +36,13 @@ An attempt that began before the pause cannot count as a failure, because it may
 A silent server that was distant before costs six of its old round trips, and the checker excuses that too. Seed 187 of `parcels` showed it.
 In seed 216 of `hazards`, a session outlasted ten seconds of its server's silence, and the check waited with it. A question in an open session now has two seconds.
 Those two seconds leave the client's own pauses out. An independent tester showed that pauses could otherwise make an attempt that was lost before the question pass for a silence after it, which gave a page two holders.
+
+### Why one witness is not enough
+
+The check at full size met the third row, with two of four servers silent and a third that answered. A client cannot go on at that one answer. The mark's writer may have been cut off from that server, and the two others may have the mark and be merely slow.
+Until their first reply, that looks just like two dead servers. So a shorter wait would widen [the wrong answer beside a witness that slows down](bug-distant-witness-passed-for-silent.md#what-is-still-open).
+A second attempt beside the one under way could halve the wait. That is still over the promised second, since a witness may take a second to reply, and it has not been built.
+
+### Two waits that the checker overlooked
+
+The checker's excuse missed two waits of the third row. It dated a lapse from the start of a pause that began in the middle of a poll, and it forgot a witness's pause once that node had restarted. Both are corrected, and the excuse is as long as before.
