@@ -14,23 +14,29 @@ def require_seed(suite, seed):
     verdict = [line for line in done.stdout.splitlines() if " checker " in line][-1:]
     require(not done.returncode, " ".join(verdict))
 
-@expected_to_fail(r"late_reclaim: 1 groups and 1 pages")
-def mark_without_a_date_gives_a_group_its_keep_time_again():
-    """A joiner misses a server, and dies between its mark and the date, on a server that nobody watches. The
-    group's pages must still be back 5 s after its keep time. This seed runs the script `die_before_the_date`."""
-    require_seed("groups", 2000000000)
+@expected_to_fail(r"parcel_gone: only \d+ of a running member's 1000 groups live")
+def runs_shorter_than_a_round_of_renewals():
+    """A member of 1,000 groups has 1 Mbit/s. It is paused for 1.75 s at a time, and runs for 150 ms in between. It
+    must keep its groups. This seed runs the script `run_paused`."""
+    require_seed("groups", 2000000301)
 
-@expected_to_fail(r"late_reclaim: page \d+ of server 2 is still in job 0")
-def server_dies_between_a_mark_and_its_date():
-    """The same in a random run, in which the marked server stops just after a renewal. When this seed no longer
-    fails, take it out of `KNOWN_ISSUES` in testing/sim/tests/suites.rs."""
-    require_seed("parcels", 121)
+@expected_to_fail(r"late_reclaim: \d+ expired groups are left")
+def many_groups_expire_under_a_narrow_warden():
+    """The only watcher has 1 Mbit/s, and the member of 2,000 groups dies. They must be gone 5 s after their keep
+    time. This seed runs the script `run_expiring`."""
+    require_seed("groups", 2000000300)
 
 @expected_to_fail(r"late_reclaim: 1 pages are sealed")
 def short_lived_clients_end_a_group_late():
     """No warden runs, and four clients at a time live for 1.6 s each. A group's pages must still be back 5 s
     after its keep time of 200 s. This seed runs the script `watch_briefly`."""
     require_seed("groups", 2000000002)
+
+@expected_to_fail(r"parcel_gone: a member is told that its living group has ended")
+def member_misses_two_replacements():
+    """A member is cut off while its group's only server is replaced, and then the replacement. It must still
+    find its group. This seed runs the script `miss_a_replacement`."""
+    require_seed("groups", 2000000900)
 
 @expected_to_fail(r"double_hold: .* uses a restored server")
 def instant_restore_far_from_the_witnesses():
@@ -132,10 +138,10 @@ def far_caller_that_gives_first():
 def narrow_link_to_several_servers():
     """A new client reaches four servers through one queue of 125 kbit/s, and makes no call. It must keep its
     leases. This seed runs the script `run_several_servers`."""
-    require_seed("leases", 2000000004)
+    require_seed("leases", 3100000070)
 
 @expected_to_fail(r"evicted: a train of pauses")
 def runs_shorter_than_a_round_trip():
-    """A client that is 100 ms away is paused for 1.2 s at a time, and runs for 70 ms in between. It must keep its
-    lease. This seed runs the script `pause_often`."""
+    """A client that is 100 ms away is paused for 1.2 s at a time, and runs for 70 ms in between. On RDMA too it must
+    keep its lease. This seed runs the script `pause_often`."""
     require_seed("groups", 2000000200)

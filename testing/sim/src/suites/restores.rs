@@ -49,8 +49,11 @@ pub(super) const SLOW: Range<u64> = UNNOTICED.end..UNNOTICED.end + 80;
 /// In these, a client closes before its check has ended, or must dial a witness during that check.
 pub(super) const HURRIED: Range<u64> = SLOW.end..SLOW.end + 48;
 
+/// In these, a client keeps pausing while it waits for its only witness.
+pub(super) const PAUSED: Range<u64> = HURRIED.end..HURRIED.end + 8;
+
 /// In these, a restore is over so soon that no session breaks or lapses.
-pub(super) const INSTANT: Range<u64> = HURRIED.end..HURRIED.end + 48;
+pub(super) const INSTANT: Range<u64> = PAUSED.end..PAUSED.end + 48;
 
 /// In these, the witnesses fall silent while a client takes pages.
 pub(super) const STALLED: Range<u64> = INSTANT.end..INSTANT.end + 8;
@@ -79,6 +82,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if INSTANT.contains(&seed) => COUNT + 16 + seed % 4,
         _ if seed == OPEN + 4 => 32,
         _ if STALLED.contains(&seed) => 36,
+        _ if PAUSED.contains(&seed) => 37,
         OPEN => 22,
         _ => seed % COUNT,
     };
@@ -96,6 +100,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if seed == OPEN + 2 => 2,
         _ if seed == OPEN || seed == OPEN + 3 => 3,
         28..=31 => 3,
+        37 => 2,
         2 | 22 | 23 | 27 => rng.within(3..=5),
         _ => rng.within(2..=4),
     };
@@ -155,6 +160,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             36 => take_beside_silent_witnesses(pool).await,
             34 => list_after_an_instant_restore(pool).await,
             35 => free_after_an_instant_restore(pool).await,
+            37 => pause_often_in_the_check(pool).await,
             _ => meet_the_second_witness(pool).await,
         }
     })
@@ -500,6 +506,24 @@ async fn pause_in_the_check(pool: &[Rc<World>]) {
     }
     world.sleep(ms(190)).await;
     sleep_through_a_restore(pool, &client, ms(1_800)).await;
+    expect_late_refusal(&client).await;
+}
+
+/// A client's session with its only witness is stuck, and a new one would work. The client needs a second of
+/// its own time to find that out, and its brief pauses stretch that to several.
+async fn pause_often_in_the_check(pool: &[Rc<World>]) {
+    let (client, world) = (start(pool).await, pool[OLD].clone());
+    sleep_through_a_restore(pool, &client, ms(1_800)).await;
+    suffer(&client[0], Kind::Stall, HOUR);
+    suffer(&client[OLD], Kind::Reset, ms(0));
+    let paused = client[0].clone();
+    pool[OLD].spawn(async move {
+        for _ in 0..10 {
+            world.sleep(ms(150)).await;
+            suffer(&paused, Kind::Pause, ms(400));
+            world.sleep(ms(400)).await;
+        }
+    });
     expect_late_refusal(&client).await;
 }
 
