@@ -58,16 +58,20 @@ We built two versions, which differ in how long they wait for a witness.
 | Up to 2 s for any witness | 236 of the 500 usual seeds of `pools` had a late return, and so had 12 of `restores`. That breaks promises 4 and 5. |
 | 30 ms and four round trips, once, and only for witnesses that are about as near as the server. A list waits for distant ones too. | All 48 scripted instant restores were refused, and none was without the change. So were both restores under a real node, in 3 runs of 3. None of 5,300 fresh seeds of `pools`, `parcels` and `hazards` failed, against 2 without the change. |
 
-The second version costs two more round trips before a take's pages are handed out, and before a seal, a free or a list returns. In the model of Tidewell, a busy client makes about 10 more round trips a second. A pool of one server pays nothing. Nothing was measured at full size.
-We ship the second version. Its tests are the seeds `INSTANT` and `STALLED` of `restores`, with the planted bugs `age-unchecked-after-a-take`, `-free` and `-list`, and `age-question-*`.
+The second version costs two more round trips before a take's pages are handed out, and before a seal, a free or a list returns. In the model of Tidewell, a busy client makes about 10 more round trips a second, so `tests/tuning.rs` now allows 33 marks and comparisons instead of 22 marks. A pool of one server pays nothing.
+Every list of marks now has a fence, which on RDMA holds up the witness's session for a round trip. The simulator does not model that delay.
+
+We ship the second version. Its tests are the seeds `INSTANT` and `STALLED` of `restores`, with the planted bugs `age-unchecked-after-a-take`, `-free` and `-list`, and `age-question-*`. With real nodes it is `a_running_member_refuses_a_server_that_has_forgotten_what_another_did`.
+A take has no test with real nodes, because a busy machine can make a witness miss the 30 ms, and the test would then fail by chance.
 
 ## What is still open
 
 A restore of under 700 ms can still go unnoticed in these cases. Seed 2000000004 of `restores` shows the first, and the others are from reading the code.
 
-- No witness that has the mark is prompt. The pool has one server, or the witnesses are silent or much further away than the server, for either client.
+- No witness that has the mark is prompt. The pool has one server, or the witnesses are silent, over 30 ms late or much further away than the server, for either client.
 - A third client's mark has replaced the evidence, or a reclaim has raised the dead client's number, before anybody asks.
 - The restore undoes only the claims of a take that has yet to commit.
+- The call is not one of those four. A read of a parcel by its reference asks no witness, and so can find a parcel that was freed in the lost time, or miss one that was sealed then.
 
 **Why no check can cover every restore.** We assume that the restore takes back all of the server's state, that a message can take any time, and that promise 5 holds with any number of other servers silent.
 Compare two runs, in which B has an idle session with server S, and hears from nobody else for a second. In the first, A takes a batch, and S is restored to the moment before. In the second, S only pauses, and the other servers are dead.

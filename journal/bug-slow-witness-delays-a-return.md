@@ -14,6 +14,12 @@ It takes nothing, hands nothing out, and seals and frees nothing until the check
 The independent check at full size found a client that served nothing for 250 ms after a pause, because its link to one server of four was cut. After a lapse, the last server to answer now gets 30 ms and six of its round trips.
 The test is `wake_beside_a_silent_server` in `restores`, with the planted bug `age-check-waits-for-silence`.
 
+## A new client counted a dead client's lease late
+
+The simulator found this again, as seeds 1533 and 1740 of `parcels`. The only watcher was a new client, which waited 5 s for a slow witness, and only then began to count a lease.
+A client that has waited for a second now counts silences during the check. It reclaims nothing until that has passed, because a reclaim raises a sequence number and could hide a restore.
+The test is `watch_before_the_join` in `restores`, with the planted bug `slow-witness-delays-the-watch`. Such a client reads all lease words in each scan period, unless its link is narrow.
+
 ## What is still open
 
 Grabs, transfers and calls on parcels must wait for the check, since [a slow witness must not pass for a silent one](bug-distant-witness-passed-for-silent.md#no-timer-until-a-witness-has-answered). We prefer the delay to a wrong answer.
@@ -23,7 +29,7 @@ Grabs, transfers and calls on parcels must wait for the check, since [a slow wit
 | a node that is down, on a machine that refuses connections | for one attempt, which is up to 75 ms. |
 | one silent server that was near, in a pool of three or more | 250 ms, or 30 ms after a lapse. |
 | two silent servers, one in a pool of two, or one beside a node that is down or blank | up to about 2 s, for the attempt that is under way and for a new one. |
-| a slow server | up to six of its round trips, and a new client joins and watches that much later. |
+| a slow server | up to six of its round trips, and a new client joins, reclaims and watches groups that much later. |
 
 The last two rows break promise 5. About one in a hundred random runs on several servers met them, so the simulator's checker now excuses refusals for that long in those two cases.
 It does so only after a new session or a lapse, and only for servers that are silent or slow since then.

@@ -2,7 +2,7 @@
 
 An independent tester tried to break the fixes to the ring, the leases and the transfers that came after `b976c56`. The commit tested is `e117014`.
 Unless a row says otherwise, every node and client was its own process, with the C library over TCP and a relay that delayed, stalled or cut each link. The machine was busy throughout.
-A restore wound a stopped node's files and shared memory back, as `testing/known-issues/restored_machines.py` does. RDMA was not tried.
+A restore wound a stopped node's files and shared memory back, as `testing/known-issues/restored_machines.py` then did. RDMA was not tried.
 
 ## The fixes
 

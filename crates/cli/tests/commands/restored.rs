@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelring::{Client, Error, Options, PAGE_SIZE, ParcelRef, Pool};
 use keelring_conformance::{load, run};
 use keelring_node::local::{Scratch, free_address};
-use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout};
+use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout, LeaseWord};
 use tempfile::TempDir;
 
 use crate::fixture::{
@@ -110,6 +110,31 @@ fn a_server_that_has_forgotten_a_frozen_holder_is_refused_for_what_another_remem
     saved.iter().for_each(|(at, bytes)| drop(tamper(pool, 1, |work| work.write(*at, bytes))));
     let _newcomer = Client::connect(pool, Options::default()).unwrap();
     eventually(|| is_poisoned(pool, 1).then_some(()));
+}
+
+/// The reader's session neither breaks nor lapses, and its own seat stays as it is. Only the witness knows.
+/// A list may pass a witness over that is late, so the reader gets more than one try.
+#[test]
+fn a_running_member_refuses_a_server_that_has_forgotten_what_another_did() {
+    let cluster = cluster(&spec(2));
+    let (pool, layout) = (cluster.pool(), Layout::new(spec(2).geometry(), 0));
+    let word = |at| tamper(pool, 1, |work| work.read_word(at));
+    let [reader, writer] = [(); 2].map(|()| Client::connect(pool, Options::default()).unwrap());
+    let [reading, writing] =
+        [&reader, &writer].map(|it| eventually(|| it.join_group("job", KEEP).ok()));
+    let saved = Vec::from_iter((0..16).map(|seat| (seat, word(layout.sequence(seat)))));
+    writing.put(b"sealed", &vec![7; (PAGES as usize + 1) * PAGE_SIZE]).unwrap();
+    drop(writing);
+    writer.close().unwrap();
+    assert!(eventually(|| reading.list().ok()).len() == 1 && !is_poisoned(pool, 1));
+
+    for (seat, sequence) in saved {
+        let lease = u64::from_le_bytes(word(layout.lease_word(seat))[..].try_into().unwrap());
+        if !LeaseWord::from_word(lease).state.is_clients() {
+            tamper(pool, 1, |work| work.write(layout.sequence(seat), &sequence));
+        }
+    }
+    eventually(|| (reading.list().is_err() && is_poisoned(pool, 1)).then_some(()));
 }
 
 /// No time passes and no connection breaks. The holder may get an error, but not the old bytes.

@@ -167,7 +167,7 @@ impl Suite {
             Suite::Removals => removals::MAJORITIES.end,
             Suite::Operators => operators::SECOND_ADDS.end,
             Suite::Reboots => reboots::HELD_UP.end,
-            Suite::Restores => restores::STALLED.end,
+            Suite::Restores => restores::UNSEATED.end,
             Suite::Foundings => foundings::DROPOUTS.end,
             Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,

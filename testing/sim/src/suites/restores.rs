@@ -58,6 +58,9 @@ pub(super) const INSTANT: Range<u64> = PAUSED.end..PAUSED.end + 48;
 /// In these, the witnesses fall silent while a client takes pages.
 pub(super) const STALLED: Range<u64> = INSTANT.end..INSTANT.end + 8;
 
+/// In these, slow witnesses keep the only watcher from joining.
+pub(super) const UNSEATED: Range<u64> = STALLED.end..STALLED.end + 8;
+
 /// This seed and the next four show known issues.
 const OPEN: u64 = 2_000_000_000;
 
@@ -83,6 +86,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if seed == OPEN + 4 => 32,
         _ if STALLED.contains(&seed) => 36,
         _ if PAUSED.contains(&seed) => 37,
+        _ if UNSEATED.contains(&seed) => 38,
         OPEN => 22,
         _ => seed % COUNT,
     };
@@ -161,6 +165,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             34 => list_after_an_instant_restore(pool).await,
             35 => free_after_an_instant_restore(pool).await,
             37 => pause_often_in_the_check(pool).await,
+            38 => watch_before_the_join(pool).await,
             _ => meet_the_second_witness(pool).await,
         }
     })
@@ -778,6 +783,20 @@ async fn take_beside_silent_witnesses(pool: &[Rc<World>]) {
     // The planner may first spend 100 ms on a silent server.
     if world.now() > began + ms(150) {
         world.fail("late_return", format!("{PAGES} grabs took {:?}", world.now() - began));
+    }
+}
+
+/// A holder dies, and the next client's witnesses are slow. That client must count the lease while it waits for them.
+async fn watch_before_the_join(pool: &[Rc<World>]) {
+    let (holder, world) = (start(pool).await, &pool[OLD]);
+    grab(&holder, 1).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    let client = Client::start_on(pool, Policy::PLAIN);
+    witnesses(&client).for_each(|facet| slow_link(&facet.process, ms(700), HOUR));
+    world.sleep(world.node.layout.geometry.lease + ms(2_500)).await;
+    let seats = lifecycle::snapshot(world).expect("it is formatted").seats;
+    if seats.iter().any(|it| it.id == holder[0].process.id() && it.state.is_clients()) {
+        world.fail("late_reclaim", format!("{} still has its seat", holder[0].process));
     }
 }
 

@@ -6,8 +6,9 @@
 //! second. Those numbers only rise, so a mark that is ahead proves a rollback.
 //!
 //! A mark that is lost, late, torn or overwritten can only hide a rollback. Marks are also
-//! [asked for](crate::client::witnesses) in a running session. A new session waits until each other server has answered, or a new attempt to reach it has failed.
-//! One silent server must not stop the others, so a timer can end the wait for it once the rest have answered.
+//! [asked for](crate::client::witnesses) in a running session. A new session waits until each other
+//! server has answered, or a new attempt to reach it has failed. One silent server must not stop the
+//! others, so a timer can end the wait for it once the rest have answered.
 
 use std::cell::Cell;
 use std::convert::Infallible;
