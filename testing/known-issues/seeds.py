@@ -138,7 +138,7 @@ def far_caller_that_gives_first():
 def narrow_link_to_several_servers():
     """A new client reaches four servers through one queue of 125 kbit/s, and makes no call. It must keep its
     leases. This seed runs the script `run_several_servers`."""
-    require_seed("leases", 3100000070)
+    require_seed("leases", 3100000592)
 
 @expected_to_fail(r"evicted: a train of pauses")
 def runs_shorter_than_a_round_trip():
