@@ -486,6 +486,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [test-of-groups-and-leases.md](runs/test-of-groups-and-leases.md) | A test of groups and leases under faults |
 | [review-of-the-operators-fixes.md](runs/review-of-the-operators-fixes.md) | A test of eight fixes to the operator's tools, at e1170141 |
 | [operators-tools-at-ea04bdd8.md](runs/operators-tools-at-ea04bdd8.md) | A second test of the operator's tools |
+| [attack-on-the-group-fixes-of-e5d3abc4.md](runs/attack-on-the-group-fixes-of-e5d3abc4.md) | An attack on the fixes for groups at e5d3abc4 |
 | [test-of-the-fixes-to-groups.md](runs/test-of-the-fixes-to-groups.md) | A test of the fixes to groups |
 | [seeds-after-the-testers.md](runs/seeds-after-the-testers.md) | Fresh seeds of the simulator, and the cause of each failure |
 | [seeds-of-ea04bdd.md](runs/seeds-of-ea04bdd.md) | 257,448 fresh seeds at ea04bdd8, and the cause of each failure |
@@ -505,3 +506,8 @@ These are records of runs, and the throwaway programs that made some of them.
 | [history-check-of-688eb8f.md](runs/history-check-of-688eb8f.md) | A check of commit 688eb8f by its history |
 | [later-test-of-clients-and-connectors.md](runs/later-test-of-clients-and-connectors.md) | A later test of the client libraries and the connectors |
 | [history-check-of-8cd8b78.md](runs/history-check-of-8cd8b78.md) | A check of commit 8cd8b78 by its history |
+| [attack-on-the-fix-for-kept-pages.md](runs/attack-on-the-fix-for-kept-pages.md) | An attack on the fix for pages that were kept for a busy worker |
+| [last-test-of-clients-and-connectors.md](runs/last-test-of-clients-and-connectors.md) | A last test of the client libraries and the connectors |
+| [operators-tools-at-8cd8b781.md](runs/operators-tools-at-8cd8b781.md) | A third test of the operator's tools, at 8cd8b781 |
+| [test-of-the-core-at-8cd8b78.md](runs/test-of-the-core-at-8cd8b78.md) | A test of the core at 8cd8b78 |
+| [test-of-the-guess.md](runs/test-of-the-guess.md) | A test of the guess at a node's clock, and of turns on a narrow link |
