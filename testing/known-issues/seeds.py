@@ -45,6 +45,12 @@ def member_misses_two_replacements():
     require_seed("groups", 2000000900)
 
 @expected_to_fail(r"double_hold: .* uses a restored server")
+def instant_restore_far_from_the_witnesses():
+    """A server's machine is restored in no time. A client that is near to it, and 100 ms from all other servers,
+    must not get a page that another has taken. This seed runs the script `take_after_an_instant_restore`."""
+    require_seed("restores", 2000000004)
+
+@expected_to_fail(r"double_hold: .* uses a restored server")
 def only_witness_with_the_mark_slows_down():
     """A client meets a restored server. One witness answers but lacks the mark, and the other has just become far
     slower. The client must not use that server. This seed runs the script `hear_the_second_witness`."""
@@ -138,7 +144,7 @@ def far_caller_that_gives_first():
 def narrow_link_to_several_servers():
     """A new client reaches four servers through one queue of 125 kbit/s, and makes no call. It must keep its
     leases. This seed runs the script `run_several_servers`."""
-    require_seed("leases", 3100000070)
+    require_seed("leases", 3100000592)
 
 @expected_to_fail(r"evicted: a train of pauses")
 def runs_shorter_than_a_round_trip():

@@ -52,7 +52,16 @@ pub(super) const HURRIED: Range<u64> = SLOW.end..SLOW.end + 48;
 /// In these, a client keeps pausing while it waits for its only witness.
 pub(super) const PAUSED: Range<u64> = HURRIED.end..HURRIED.end + 8;
 
-/// This seed and the next three show known issues.
+/// In these, a restore is over so soon that no session breaks or lapses.
+pub(super) const INSTANT: Range<u64> = PAUSED.end..PAUSED.end + 48;
+
+/// In these, the witnesses fall silent while a client takes pages.
+pub(super) const STALLED: Range<u64> = INSTANT.end..INSTANT.end + 8;
+
+/// In these, slow witnesses keep the only watcher from joining.
+pub(super) const UNSEATED: Range<u64> = STALLED.end..STALLED.end + 8;
+
+/// This seed and the next four show known issues.
 const OPEN: u64 = 2_000_000_000;
 
 /// The server that is restored.
@@ -73,7 +82,11 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if UNNOTICED.contains(&seed) => COUNT + seed % 4,
         _ if SLOW.contains(&seed) => COUNT + 4 + seed % 8,
         _ if HURRIED.contains(&seed) => COUNT + 12 + seed % 4,
-        _ if PAUSED.contains(&seed) => 32,
+        _ if INSTANT.contains(&seed) => COUNT + 16 + seed % 4,
+        _ if seed == OPEN + 4 => 32,
+        _ if STALLED.contains(&seed) => 36,
+        _ if PAUSED.contains(&seed) => 37,
+        _ if UNSEATED.contains(&seed) => 38,
         OPEN => 22,
         _ => seed % COUNT,
     };
@@ -91,7 +104,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if seed == OPEN + 2 => 2,
         _ if seed == OPEN || seed == OPEN + 3 => 3,
         28..=31 => 3,
-        32 => 2,
+        37 => 2,
         2 | 22 | 23 | 27 => rng.within(3..=5),
         _ => rng.within(2..=4),
     };
@@ -103,7 +116,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     {
         scenarios[OLD].geometry.seats = 1;
     }
-    if matches!(script, 26 | 28) {
+    if matches!(script, 26 | 28 | 33) {
         scenarios[OLD].geometry.seats = 22;
     }
     World::run_pool(scenarios, traced, async move |pool| {
@@ -147,7 +160,12 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             29 => wake_after_a_witness_has_restarted(pool).await,
             30 => close_before_the_check(pool).await,
             31 => mark_after_the_check(pool).await,
-            32 => pause_often_in_the_check(pool).await,
+            32 | 33 => take_after_an_instant_restore(pool, script == 33, seed == OPEN + 4).await,
+            36 => take_beside_silent_witnesses(pool).await,
+            34 => list_after_an_instant_restore(pool).await,
+            35 => free_after_an_instant_restore(pool).await,
+            37 => pause_often_in_the_check(pool).await,
+            38 => watch_before_the_join(pool).await,
             _ => meet_the_second_witness(pool).await,
         }
     })
@@ -717,6 +735,108 @@ async fn post_into_a_cut(pool: &[Rc<World>]) {
     expect_poison(world, ms(0)).await;
 }
 
+/// The holder of a page dies, and the server at once forgets that page's take. Another client then asks for pages.
+/// That client may first return a page, whose mark replaces the holder's.
+async fn take_after_an_instant_restore(
+    pool: &[Rc<World>],
+    overwrites: bool,
+    are_witnesses_far: bool,
+) {
+    let (world, mut by_place) = (&pool[OLD], BTreeMap::new());
+    let (client, holder) = loop {
+        let new = start(pool).await;
+        let seats = lifecycle::snapshot(world).expect("it is formatted").seats;
+        let seat = seats.iter().find(|it| it.id == new[0].process.id()).expect("there is room");
+        let place = if overwrites { seat.seat % PLACES } else { 0 };
+        if let Some(earlier) = by_place.insert(place, new.clone()) {
+            break (earlier, new);
+        }
+    };
+    let others = by_place.values().filter(|it| !Rc::ptr_eq(&it[0], &holder[0]));
+    others.for_each(|it| it[0].close());
+    let far = witnesses(&client).filter(|_| are_witnesses_far);
+    far.for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
+    let own = grab(&client, usize::from(overwrites)).await;
+    let copy = save_after_a_renewal(pool, &client).await;
+    let held = grab(&holder, 1).await[0];
+    suffer(&holder[0], Kind::Crash, ms(0));
+    restore(world, copy);
+    client[0].give_back_anywhere(&own);
+    client[OLD].flush().await;
+    let until = world.now() + ms(300);
+    while world.now() < until {
+        let got = client[0].grab_anywhere(1..=1, ms(5)).await.unwrap_or_default();
+        if got.iter().any(|page| (page.server(), page.index()) == (held.server(), held.index())) {
+            world.fail("double_hold", format!("{} uses a restored server", client[0].process));
+        }
+        world.sleep(ms(1)).await;
+    }
+    expect_poison(world, ms(0)).await;
+}
+
+/// All witnesses fall silent. Only the first take may wait for them, and only briefly.
+async fn take_beside_silent_witnesses(pool: &[Rc<World>]) {
+    let (client, world) = (start(pool).await, &pool[OLD]);
+    witnesses(&client).for_each(|facet| suffer(facet, Kind::CutBoth, HOUR));
+    let began = world.now();
+    grab(&client, PAGES).await;
+    // The planner may first spend 100 ms on a silent server.
+    if world.now() > began + ms(150) {
+        world.fail("late_return", format!("{PAGES} grabs took {:?}", world.now() - began));
+    }
+}
+
+/// A holder dies, and the next client's witnesses are slow. That client must count the lease while it waits for them.
+async fn watch_before_the_join(pool: &[Rc<World>]) {
+    let (holder, world) = (start(pool).await, &pool[OLD]);
+    grab(&holder, 1).await;
+    suffer(&holder[0], Kind::Crash, ms(0));
+    let client = Client::start_on(pool, Policy::PLAIN);
+    witnesses(&client).for_each(|facet| slow_link(&facet.process, ms(700), HOUR));
+    world.sleep(world.node.layout.geometry.lease + ms(2_500)).await;
+    let seats = lifecycle::snapshot(world).expect("it is formatted").seats;
+    if seats.iter().any(|it| it.id == holder[0].process.id() && it.state.is_clients()) {
+        world.fail("late_reclaim", format!("{} still has its seat", holder[0].process));
+    }
+}
+
+/// Lets the pool come to rest, and takes a snapshot that this client's next renewal will not soon follow.
+async fn save_after_a_renewal(pool: &[Rc<World>], client: &Facets) -> Vec<u8> {
+    pool[OLD].sleep(ms(7_000)).await;
+    let renewed_at = client[OLD].renewed_at.get();
+    while client[OLD].renewed_at.get() == renewed_at {
+        pool[OLD].sleep(ms(1)).await;
+    }
+    pool[OLD].sleep(ms(10)).await;
+    save(pool)
+}
+
+/// A member dies as soon as its seal is confirmed, and the server at once forgets that seal.
+async fn list_after_an_instant_restore(pool: &[Rc<World>]) {
+    let (reader, writer) = (start(pool).await, start(pool).await);
+    let member = reader[0].parcels.join("job", HOUR).await.expect("there is room");
+    let writing = writer[0].parcels.join("job", HOUR).await.expect("there is room");
+    let pages = grab(&writer, 1).await;
+    let copy = save_after_a_renewal(pool, &reader).await;
+    seal(&writer, &writing, &pages).await;
+    suffer(&writer[0], Kind::Crash, ms(0));
+    restore(&pool[OLD], copy);
+    expect_list_to_fail(&reader, &member).await;
+}
+
+/// The same for a free. A second free would give its client the pages that the first one got.
+async fn free_after_an_instant_restore(pool: &[Rc<World>]) {
+    let (second, first) = (start(pool).await, start(pool).await);
+    let member = first[0].parcels.join("job", HOUR).await.expect("there is room");
+    let parcel = seal(&first, &member, &grab(&first, 1).await).await;
+    let copy = save_after_a_renewal(pool, &second).await;
+    first[0].parcels.free(&[parcel], first[0].process.now() + HOUR).await.expect("it is there");
+    suffer(&first[0], Kind::Crash, ms(0));
+    restore(&pool[OLD], copy);
+    _ = second[0].parcels.free(&[parcel], second[0].process.now() + ms(100)).await;
+    expect_poison(&pool[OLD], ms(0)).await;
+}
+
 /// No client comes until a warden could have reclaimed the dead holder's seat, and so raised its number.
 async fn leave_it_to_a_warden(pool: &[Rc<World>], are_witnesses_late: bool) {
     forget_a_holder(pool).await;
@@ -814,7 +934,7 @@ async fn undo_only_a_finish(pool: &[Rc<World>], lives_on: Duration) {
     expect_no_list(&Client::start_on(pool, Policy::PLAIN)).await;
 }
 
-/// Neither a take nor a confirmed return waits for its mark.
+/// A confirmed return does not wait for its mark.
 async fn commit_beside_slow_witnesses(pool: &[Rc<World>]) {
     let (client, world) = (start(pool).await, &pool[OLD]);
     let pages = grab(&client, PAGES).await;
