@@ -74,6 +74,12 @@ def page_is_kept_for_a_caller_that_has_gone():
     must get all of it within a second. This seed runs the script `flood_after_refusals`."""
     require_seed("turns", 2000000003)
 
+@expected_to_fail(r"starved: a caller that asks every 3s gets no page")
+def seldom_caller_is_forgotten_after_work():
+    """Beside busy clients, a caller gets two pages, and then asks for one every 3 s. It must get one within 5 s.
+    This seed runs the script `seldom_caller_after_work`."""
+    require_seed("turns", 2000000004)
+
 @expected_to_fail(r"waited 9s in vain until every seat is reclaimed")
 def restarts_put_a_reclaim_off():
     """A client dies, and its server's node then lives for 0.8 s at a time. The pages must be back 5 s after

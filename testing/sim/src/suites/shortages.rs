@@ -155,6 +155,22 @@ pub(super) fn flood_after_refusals(rest: Duration, seed: u64, traced: bool) -> O
     })
 }
 
+/// A known issue: a caller gets two pages, rests for a moment, and then asks for one page every 3 s.
+pub(super) fn seldom_caller_after_work(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 256, 256, 8, 32) };
+    (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
+    World::run(scenario, traced, async |world| {
+        let caller = async {
+            let client = Client::start(world, Policy::default());
+            world.sleep(ms(2_000)).await;
+            while client.grab(2, ms(100)).await.is_err() {}
+            world.sleep(ms(1_200)).await;
+            ask_seldom(&client, ms(3_000), ms(5_000)).await;
+        };
+        among_busy_clients(world, 8, caller).await;
+    })
+}
+
 /// A known issue: there are more distant callers than a lane has slots.
 pub(super) fn crowd_at_a_tiny_ring(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 256, 256, 8, 32) };
@@ -394,6 +410,11 @@ pub(super) async fn among_busy_clients(
 async fn seldom_caller(world: &Rc<World>, gap: Duration, limit: Duration) {
     let client = Client::start(world, Policy::default());
     world.sleep(ms(2_000) + world.rng.up_to(ms(500))).await;
+    ask_seldom(&client, gap, limit).await;
+}
+
+async fn ask_seldom(client: &Client, gap: Duration, limit: Duration) {
+    let world = client.world();
     let until = world.now() + limit;
     while client.grab_at_once(1).is_empty() {
         if world.now() + gap > until {
