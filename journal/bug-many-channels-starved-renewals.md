@@ -14,6 +14,11 @@ With real processes, the tester's two cases with 24 channels then kept their lea
 
 **The cost.** After an idle second, a burst from many threads needs a few round trips to reach all its channels. Until then, two stuck channels or two stalled threads hold up the other transfers of their class to that server.
 
+A burst of eight writes then takes up to three round trips where it took one. A client whose round trips vary by hundreds of milliseconds earns few channels, and so moves less.
+
+**A bug in the fix.** [An independent tester](runs/test-of-paced-channels.md) let new connections hang while the open ones worked. A burst earned channels whose handshakes hung. A second later the pool was back at two, and those handshakes used both up. Later transfers waited for 28 s or more beside idle channels.
+A pool that forgets what it has earned now keeps the slots that are still being opened, besides its two. The test is `handshakes_that_hang_do_not_keep_a_working_channel_idle`.
+
 ## What is still open
 
 The fix counts channels, and not bytes. That leaves two cases, which are seeds 2000000000 and 2000000001 of `links` among the known issues. The simulated link has a queue without a limit, and a lease lasts for 4 s.

@@ -59,6 +59,27 @@ fn threads_share_the_one_channel_that_could_be_opened() {
 }
 
 #[test]
+fn handshakes_that_hang_do_not_keep_a_working_channel_idle() {
+    let fixture = Fixture::new(1, small(100));
+    let (relay, client) = fixture.relayed_client(None);
+    let page = client.grab().unwrap();
+    write(&client, &page, 1, TIMEOUT).unwrap();
+    let (open, read) = (relay.connections(), || read(&client, &page, TIMEOUT));
+    relay.hold(open..usize::MAX);
+    let is_crowded = || relay.connections() >= open + 2;
+    scope(|scope| {
+        let work = || while !is_crowded() && read().is_ok() {};
+        (0..4).for_each(|_| drop(scope.spawn(work)));
+        eventually(|| is_crowded().then_some(()));
+        // After a second's rest, a pool forgets how many channels its link has earned.
+        sleep(Duration::from_millis(1_500));
+        let written = write(&client, &page, 2, Duration::from_secs(2));
+        relay.hold(0..0);
+        written.unwrap();
+    });
+}
+
+#[test]
 fn submitted_transfers_share_it_too() {
     let fixture = Fixture::new(1, small(100));
     let (relay, client) = fixture.relayed_client(None);

@@ -137,9 +137,16 @@ impl<H: TransferHost> ChannelPool<H> {
     pub(super) fn try_borrow(&self, now: Instant) -> Option<Borrowed<'_, H>> {
         self.end_suspension(now);
         if now >= Instant(self.prompt_at.load(Relaxed)) + MEMORY {
-            self.width.store(self.width_min, Relaxed);
+            // Earned slots whose handshakes hang must not keep the working channels idle.
+            self.width.fetch_min(self.width_min + self.count_opening(), Relaxed);
         }
         self.borrow(Slots::take)
+    }
+
+    /// How many of the borrowed slots had no working channel when they were lent.
+    fn count_opening(&self) -> u32 {
+        let others = self.working.load(Relaxed) | self.suspended.load(Relaxed);
+        self.slots.len() as u32 - (self.free.free_set() | others).count_ones()
     }
 
     fn end_suspension(&self, now: Instant) {

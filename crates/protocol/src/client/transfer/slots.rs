@@ -96,9 +96,14 @@ impl Slots {
         }
     }
 
+    /// A bit for each slot that nobody has borrowed.
+    pub fn free_set(&self) -> u32 {
+        self.0.load(Relaxed) as u32
+    }
+
     /// How many slots nobody has borrowed.
     pub fn count_free(&self) -> u32 {
-        (self.0.load(Relaxed) as u32).count_ones()
+        self.free_set().count_ones()
     }
 
     /// Whether any thread is in the queue.
