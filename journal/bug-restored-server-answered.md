@@ -71,7 +71,7 @@ A restore of under 700 ms can still go unnoticed in these cases. Seed 2000000004
 - No witness that has the mark is prompt. The pool has one server, or the witnesses are silent, over 30 ms late or much further away than the server, for either client.
 - A third client's mark has replaced the evidence, or a reclaim has raised the dead client's number, before anybody asks.
 - The restore undoes only the claims of a take that has yet to commit.
-- The call is not one of those four. A read of a parcel by its reference asks no witness, and so can find a parcel that was freed in the lost time, or miss one that was sealed then.
+- The call is not one of those four. A read of a parcel by its reference asks no witness, and so can find a parcel that was freed in the lost time, or miss one that was sealed then. `instant-restore-brings-a-freed-parcel-back`, in `testing/known-issues`, shows that.
 
 **Why no check can cover every restore.** We assume that the restore takes back all of the server's state, that a message can take any time, and that promise 5 holds with any number of other servers silent.
 Compare two runs, in which B has an idle session with server S, and hears from nobody else for a second. In the first, A takes a batch, and S is restored to the moment before. In the second, S only pauses, and the other servers are dead.

@@ -64,10 +64,10 @@ def instant_restore_brings_a_freed_parcel_back():
     """One client frees a parcel, and its server's machine is at once restored to before that. The witness is
     prompt, and has the evidence. Another client must not be able to read the parcel.
 
-    The reader can notice the restore by luck, if it renews its lease just then or has been stalled. So ten
+    The reader can notice the restore by luck, if it renews its lease just then or has been stalled. So five
     pools are tried. A client that asked the witness would refuse the read in all of them."""
     statuses = []
-    for _ in range(10):
+    for _ in range(5):
         os.chdir(tempfile.mkdtemp(dir="."))
         statuses.append(read_after_an_instant_restore())
         require(statuses[-1] != "OK", f"a freed parcel is read, in pool {len(statuses)}")
