@@ -64,6 +64,10 @@ Every list of marks now has a fence, which on RDMA holds up the witness's sessio
 We ship the second version. Its tests are the seeds `INSTANT` and `STALLED` of `restores`, with the planted bugs `age-unchecked-after-a-take`, `-free` and `-list`, and `age-question-*`. With real nodes it is `a_running_member_refuses_a_server_that_has_forgotten_what_another_did`.
 A take has no test with real nodes, because a busy machine can make a witness miss the 30 ms, and the test would then fail by chance.
 
+A read of a parcel at first asked nobody, and so could give a parcel that was freed in the lost time. It now has the background thread ask about the server of the parcel's root, before it returns.
+That costs a call to that thread and two round trips. On loopback, one thread made 2,000 tiny reads a second instead of 6,800. Only the library does this, so the simulator does not see it.
+Its test is `a_reader_of_a_parcel_refuses_a_server_that_has_forgotten_what_another_did`.
+
 ## What is still open
 
 A restore of under 700 ms can still go unnoticed in these cases. Seed 2000000004 of `restores` shows the first, and the others are from reading the code.
@@ -71,7 +75,7 @@ A restore of under 700 ms can still go unnoticed in these cases. Seed 2000000004
 - No witness that has the mark is prompt. The pool has one server, or the witnesses are silent, over 30 ms late or much further away than the server, for either client.
 - A third client's mark has replaced the evidence, or a reclaim has raised the dead client's number, before anybody asks.
 - The restore undoes only the claims of a take that has yet to commit.
-- The call is not one of those four. A read of a parcel by its reference asks no witness, and so can find a parcel that was freed in the lost time, or miss one that was sealed then. `instant-restore-brings-a-freed-parcel-back`, in `testing/known-issues`, shows that.
+- The call is not one of those five. To open a parcel asks no witness, and nor does a read that finds its parcel gone. That parcel may have been sealed in the lost time, and is then lost anyway.
 
 **Why no check can cover every restore.** We assume that the restore takes back all of the server's state, that a message can take any time, and that promise 5 holds with any number of other servers silent.
 Compare two runs, in which B has an idle session with server S, and hears from nobody else for a second. In the first, A takes a batch, and S is restored to the moment before. In the second, S only pauses, and the other servers are dead.

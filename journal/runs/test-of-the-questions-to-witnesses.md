@@ -14,7 +14,7 @@ By the second, a new client [counts dead clients' leases while it waits for a sl
 
 ## What did not
 
-A read by reference still gave a freed parcel after an instant restore, as the README says. `instant-restore-brings-a-freed-parcel-back`, in `testing/known-issues`, now shows that.
+A read by reference still gave a freed parcel after an instant restore, as the README said. That has been fixed since.
 
 A client that could reach neither witness read its page again only 1.2 to 1.6 s after its server had ended a pause. That is [a known issue](../bug-slow-witness-delays-a-return.md#what-is-still-open), and the control was no quicker.
 

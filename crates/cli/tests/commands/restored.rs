@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::time::Duration;
 
-use keelring::{Client, Error, Options, PAGE_SIZE, ParcelRef, Pool};
+use keelring::{Client, Error, Group, Options, PAGE_SIZE, ParcelRef, Pool};
 use keelring_conformance::{load, run};
 use keelring_node::local::{Scratch, free_address};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout, LeaseWord};
@@ -113,9 +113,8 @@ fn a_server_that_has_forgotten_a_frozen_holder_is_refused_for_what_another_remem
 }
 
 /// The reader's session neither breaks nor lapses, and its own seat stays as it is. Only the witness knows.
-/// A list may pass a witness over that is late, so the reader gets more than one try.
-#[test]
-fn a_running_member_refuses_a_server_that_has_forgotten_what_another_did() {
+/// A call may pass a witness over that is late, so the reader gets more than one try.
+fn refuses_what_another_did(succeeds: impl Fn(&Client, &Group, &ParcelRef) -> bool) {
     let cluster = cluster(&spec(2));
     let (pool, layout) = (cluster.pool(), Layout::new(spec(2).geometry(), 0));
     let word = |at| tamper(pool, 1, |work| work.read_word(at));
@@ -123,10 +122,15 @@ fn a_running_member_refuses_a_server_that_has_forgotten_what_another_did() {
     let [reading, writing] =
         [&reader, &writer].map(|it| eventually(|| it.join_group("job", KEEP).ok()));
     let saved = Vec::from_iter((0..16).map(|seat| (seat, word(layout.sequence(seat)))));
-    writing.put(b"sealed", &vec![7; (PAGES as usize + 1) * PAGE_SIZE]).unwrap();
+    let mut pages = Vec::new();
+    writer.grab_exact(PAGES as usize + 1, TIMEOUT, &mut pages).unwrap();
+    pages.retain(|page| page.server() == 1);
+    pages.truncate(1);
+    let parcel = writing.seal(b"sealed", &mut pages, 8).unwrap();
     drop(writing);
     writer.close().unwrap();
-    assert!(eventually(|| reading.list().ok()).len() == 1 && !is_poisoned(pool, 1));
+    eventually(|| succeeds(&reader, &reading, &parcel).then_some(()));
+    assert!(!is_poisoned(pool, 1));
 
     for (seat, sequence) in saved {
         let lease = u64::from_le_bytes(word(layout.lease_word(seat))[..].try_into().unwrap());
@@ -134,7 +138,21 @@ fn a_running_member_refuses_a_server_that_has_forgotten_what_another_did() {
             tamper(pool, 1, |work| work.write(layout.sequence(seat), &sequence));
         }
     }
-    eventually(|| (reading.list().is_err() && is_poisoned(pool, 1)).then_some(()));
+    eventually(|| (!succeeds(&reader, &reading, &parcel) && is_poisoned(pool, 1)).then_some(()));
+}
+
+#[test]
+fn a_running_member_refuses_a_server_that_has_forgotten_what_another_did() {
+    refuses_what_another_did(|_, group, _| {
+        group.list().inspect(|it| assert_eq!(it.len(), 1)).is_ok()
+    });
+}
+
+#[test]
+fn a_reader_of_a_parcel_refuses_a_server_that_has_forgotten_what_another_did() {
+    refuses_what_another_did(|client, _, parcel| {
+        client.read_parcel(parcel, 0, &mut [0; 8]).is_ok()
+    });
 }
 
 /// No time passes and no connection breaks. The holder may get an error, but not the old bytes.
