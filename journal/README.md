@@ -515,3 +515,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [test-of-the-core-at-8cd8b78.md](runs/test-of-the-core-at-8cd8b78.md) | A test of the core at 8cd8b78 |
 | [test-of-the-guess.md](runs/test-of-the-guess.md) | A test of the guess at a node's clock, and of turns on a narrow link |
 | [test-of-paced-channels.md](runs/test-of-paced-channels.md) | A test of paced channels, and of a busy member's keep time |
+| [test-of-the-questions-to-witnesses.md](runs/test-of-the-questions-to-witnesses.md) | A test of the questions to witnesses, at 6f40454a |
