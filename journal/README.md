@@ -513,3 +513,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [operators-tools-at-8cd8b781.md](runs/operators-tools-at-8cd8b781.md) | A third test of the operator's tools, at 8cd8b781 |
 | [test-of-the-core-at-8cd8b78.md](runs/test-of-the-core-at-8cd8b78.md) | A test of the core at 8cd8b78 |
 | [test-of-the-guess.md](runs/test-of-the-guess.md) | A test of the guess at a node's clock, and of turns on a narrow link |
+| [attack-on-three-late-fixes.md](runs/attack-on-three-late-fixes.md) | An attack on the fixes for Dask's futures, overlapping additions and a sleeping member |
