@@ -27,10 +27,19 @@
 
 **The cost.** Such a side is planned once more. If its source is random, it has other values than the futures have.
 
+**What that fix missed.** [A third tester](runs/attack-on-three-late-fixes.md) put the lazy siblings on the other side, and again lost a fifth of the rows to a future that no side was given.
+Delayed partitions now count as persisted only if neither side still needs a task behind them. The test is `test_a_future_that_no_side_was_given_is_not_mixed_with_a_new_run`.
+The cost is that persisted partitions are computed again if they have a lazy twin and share a task with the other side's lazy ones, as before the second fix.
+
 ## What is still open
 
 While `from_delayed([whole[0]])` exists, Dask gives that very plan for `from_delayed([held[0]])` too, where `held` is `whole` persisted. The adapter then cannot tell the two apart, and computes `whole` again if the map tasks share work.
 Taking any future that the client has would bring back [the results of other jobs](bug-dask-took-another-jobs-results.md), and was not tried. `test_pieces_of_a_persisted_delayed_keep_their_rows_beside_the_lazy_ones` is expected to fail.
+
+If one input is given both a future and the lazy siblings of that future's task, it gets parts of two runs, as it does in Dask's own shuffle. Of 2,000 ids, about 1,640 were left. Before the second fix the lazy task could take the future's place, and all ids stayed.
+One graph has only one node for that key, so either choice is wrong for some input. A fix would have to give the future a key of its own before Dask plans the input, which has not been tried. `test_one_side_with_a_future_and_its_lazy_siblings_comes_from_one_run` is expected to fail.
+
+If the client has computed each delayed partition by itself and holds those futures, they pass for a persisted input whose source has run again. With a random source the call then raises a `RuntimeError`.
 
 A fallback is as lazy as Dask's own shuffle, so each `compute` is a new run of its input. If the key is random, partitions that are computed one by one come from different runs. Of 4,000 ids, 2,727 were left, and 2,733 with Dask's own shuffle.
 The fallback would have to persist its blocks on the workers, which has not been tried. `test_the_partitions_of_a_fallback_come_from_one_run` is expected to fail.

@@ -650,3 +650,30 @@ def test_pieces_of_a_persisted_delayed_keep_their_rows_beside_the_lazy_ones(thre
         joined = exchange.merge(dd.from_delayed([held[0]], meta=meta), lazy, on="id")
         lots = held.compute(scheduler=threads)[0].lot
         assert list(joined.compute(scheduler=threads).lot_x) == list(lots)
+
+
+@pytest.mark.filterwarnings("ignore::keelring.dask.FallbackWarning")
+@pytest.mark.parametrize("way", ["pool", "fallback"])
+@pytest.mark.parametrize("rest", ["other side", "both sides"])
+def test_a_future_that_no_side_was_given_is_not_mixed_with_a_new_run(threads, pool, way, rest):
+    meta, parts = {"id": "int64", "lot": "int64"}, dealt()
+    file = pool.pool_file if way == "pool" else "/missing/pool.toml"
+    with threads.as_current(), Exchange(file, client=threads) as exchange:
+        preview = threads.compute(parts[0])
+        preview.result()
+        first, lazy = dd.from_delayed(parts[:1], meta=meta), dd.from_delayed(parts[1:], meta=meta)
+        if rest == "other side":
+            joined = exchange.merge(first, lazy, on="id", how="outer")
+        else:
+            joined = exchange.merge(dd.concat([first, lazy]), first, on="id", how="left")
+        assert ids(threads, joined) == list(range(ROWS))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue; see the README")
+def test_one_side_with_a_future_and_its_lazy_siblings_comes_from_one_run(threads, pool):
+    meta, parts = {"id": "int64", "lot": "int64"}, dealt()
+    with threads.as_current(), Exchange(pool.pool_file, client=threads) as exchange:
+        kept = dd.from_delayed([threads.compute(parts[0])], meta=meta)
+        ids(threads, kept)
+        joined = dd.from_delayed(parts, meta=meta).merge(kept, on="id", how="left")
+        assert ids(threads, exchange.shuffle(joined, "id")) == list(range(ROWS))

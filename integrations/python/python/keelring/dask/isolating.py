@@ -57,6 +57,17 @@ def by_side(outputs: list[Any]) -> list[list[Any]]:
     return list(sides.values())
 
 
+def whole_runs(graph: dict[Any, Any], outputs: list[Any], sources: list[set[Any]]) -> set[Any]:
+    """The keys of those `sources` whose futures would leave no task behind them to run again."""
+    while keys := set[Any]().union(*sources):
+        rest = {key: node for key, node in graph.items() if key not in keys}
+        anew = {key for key in needed_by(rest, outputs) if isinstance(rest.get(key), Task)}
+        if anew.isdisjoint(needed_by(graph, list(keys))):
+            break
+        sources = [it for it in sources if anew.isdisjoint(needed_by(graph, list(it)))]
+    return keys
+
+
 def keep_one_run(
     graph: dict[Any, Any], side: list[Any], outputs: list[Any], lazy: dict[Any, Any], held: set[Any]
 ) -> None:

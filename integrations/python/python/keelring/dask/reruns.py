@@ -14,7 +14,7 @@ import hashlib
 import io
 import pickle
 import uuid
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import dask.dataframe as dd
@@ -61,12 +61,18 @@ def in_one_graph(
     stacked = dd.concat(sides, ignore_unknown_divisions=True).to_delayed()
     # A persisted partition has the key of the task that made it, and that task may be here too.
     # Or the graph has only a future's key, and would not keep its data alive.
-    held = [{it.key: it for it in _futures(client, side)} for side in sides]
+    found = [_futures(client, side) for side in sides]
+    held = [given for given, _ in found]
     nodes = dict(stacked[0].dask) | {key: it for own in held for key, it in own.items()}
-    futures = {key: node for key, node in nodes.items() if isinstance(node, distributed.Future)}
     graph = convert_legacy_graph(nodes)
     # `concat` adds an alias of each task, which would wait its turn and delay the result.
     keys = [getattr(graph[task.key], "target", task.key) for task in stacked]
+    if whole := isolating.whole_runs(graph, keys, [it for _, own in found for it in own]):
+        for own, (_, computed) in zip(held, found, strict=True):
+            own |= {key: distributed.Future(key, client) for it in computed for key in it & whole}
+            nodes |= own
+        graph = convert_legacy_graph(nodes)
+    futures = {key: node for key, node in nodes.items() if isinstance(node, distributed.Future)}
     for side, own, outputs in zip(sides, held, isolating.by_side(keys), strict=False):
         foreign = futures.keys() - own.keys()
         if foreign and not foreign.isdisjoint(isolating.needed_by(graph, outputs)):
@@ -96,9 +102,12 @@ def _lazy_tasks(side: Any, joint: Any, own: dict[Any, Any]) -> Any:
     return convert_legacy_graph(tasks, {key for key, _ in nodes})
 
 
-def _futures(client: Any, frame: Any) -> Iterator[Any]:
-    """The futures of each source. In the graph of all steps, a task can take a future's place."""
-    computed, behind_lazy = [], set()
+def _futures(client: Any, frame: Any) -> tuple[dict[Any, Any], list[set[Any]]]:
+    """The futures of the sources, and the keys of each delayed source that may be persisted.
+
+    In the graph of all steps, a task can take a future's place.
+    """
+    given, computed, behind_lazy = dict[Any, Any](), [], set()
     for source in (step for step in frame.expr.walk() if not step.dependencies()):
         parts = [it for it in source.operands if isinstance(it, Delayed)]
         # Many delayed partitions may have one large graph.
@@ -106,18 +115,16 @@ def _futures(client: Any, frame: Any) -> Iterator[Any]:
         graphs += {id(part.dask): part.dask for part in parts}.values()
         layers = {id(it): it for one in graphs for it in getattr(one, "layers", {0: one}).values()}
         nodes = [*source.operands, *(node for it in layers.values() for node in it.values())]
-        yield from (node for node in nodes if isinstance(node, distributed.Future))
+        given |= {node.key: node for node in nodes if isinstance(node, distributed.Future)}
         # For persisted partitions, `from_delayed` gives the lazy ones' plan if that still exists.
         states = (client.futures.get(part.key) for part in parts)
         behind = {key for it in layers.values() for key in it} - {part.key for part in parts}
         if all(state and state.status in ("pending", "finished", "lost") for state in states):
-            computed.append((parts, behind))
+            computed.append(({part.key for part in parts}, behind))
         else:
             behind_lazy |= behind
     # Partitions whose siblings will come from a new run must come from that run too.
-    for parts, behind in computed:
-        if behind.isdisjoint(behind_lazy):
-            yield from (distributed.Future(part.key, client) for part in parts)
+    return given, [keys for keys, behind in computed if keys and behind.isdisjoint(behind_lazy)]
 
 
 def share_work(map_tasks: list[Any]) -> bool:
