@@ -9,6 +9,7 @@
 | A pool's only server was replaced within a second. A member that had no parcel just then got `GroupEnded` for good. | A removal passed a group's last entry on only if the group had lost parcels. | It passes every last entry on. |
 | A member was paused during such a replacement. It got `GroupEnded`, and its close succeeded although the group lived on. | The member dropped its retired tokens before it had matched them with the new entries. | A member that has only retired tokens takes the entries that those lead to. It keeps the tokens while a server is silent. |
 | A member was paused while every server was replaced under its old number. It renewed nothing afterwards, and a fellow's parcel expired. | No record had any of its tokens left. | Such a member renews the name's group without linking it, and never closes it. At worst, another run's group ends late. |
+| [A later tester](runs/attack-on-three-late-fixes.md) lost that parcel again, when the member woke beside a silent server. | The member renewed the name's group only once its own seemed to have ended, and a silent server kept it from that verdict. | It renews as soon as its retired tokens lead to none of the entries that it finds. The test is the seed `BESIDE_SILENCE`. |
 
 **The tests.** The scripts in [`replacements.rs`](../testing/sim/src/suites/groups/replacements.rs), with the planted bugs `added-servers-outvote-an-idle-group`, `removals-leave-a-group-a-minority`, `removal-ends-a-whole-group`, `member-misses-the-heirs`, `member-without-tokens-renews-nothing` and `member-misses-a-silent-heir`.
 Two older scripts made a twin by growing a pool. They now erase the mark, so that they still try the rules for a twin.
@@ -26,4 +27,5 @@ The tests are in [`overlaps.rs`](../testing/sim/src/suites/groups/overlaps.rs). 
 ## What is still open
 
 A record has only one token for each server's number, and a new entry does not inherit retired tokens. So a member that misses a replacement of all its servers under their old numbers, or two replacements in a row, finds nothing that it knows.
+It renews the entries that it then finds, but follows no further replacement. So after the next rolling upgrade, the parcels expire unless another member runs.
 It gets `GroupEnded`, and its close ends nothing. Taking the name's group instead would let it close the job's next run. The test is in [`seeds.py`](../testing/known-issues/seeds.py).

@@ -19,6 +19,9 @@ const COUNT: u64 = 7;
 
 pub(super) const SEEDS: Range<u64> = super::dates::SPENT.end..super::dates::SPENT.end + 2 * COUNT;
 
+/// In this seed, a member that has missed two replacements cannot reach one more server.
+pub(super) const BESIDE_SILENCE: u64 = super::far_members::PAUSED_NARROW.end;
+
 /// This seed shows a known issue, and is expected to fail.
 pub(super) const OPEN: u64 = 2_000_000_900;
 
@@ -34,6 +37,12 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         6 => keep_a_group_that_seems_ended(pool).await,
         _ => miss_a_replacement(pool, false, 2).await,
     })
+}
+
+pub(super) fn run_beside_silence(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    scenario.geometry.parcel_slots = 24;
+    World::run_pool(vec![scenario; 4], traced, keep_a_group_that_seems_ended)
 }
 
 async fn remove(pool: &[Rc<World>], server: usize) {
@@ -132,10 +141,10 @@ async fn miss_a_replacement(pool: &[Rc<World>], has_fellow: bool, heirs: usize) 
 }
 
 /// A member misses two replacements in a row, and cannot tell that the group is its own. When its fellow
-/// dies, the parcels must stay all the same.
+/// dies, the parcels must stay all the same, even if it cannot reach a fourth server.
 async fn keep_a_group_that_seems_ended(pool: &[Rc<World>]) {
     let (world, runner, keep) = (&pool[0], Runner::start(pool, ms(0)).await, ms(20_000));
-    for server in [1, 2] {
+    for server in 1..pool.len() {
         remove(pool, server).await;
     }
     let member = runner.join("job", keep).await;
@@ -152,6 +161,10 @@ async fn keep_a_group_that_seems_ended(pool: &[Rc<World>]) {
     fellow.seal(&fellows, 2, 1).await;
     dismiss(pool, 1).await;
     operations::switch_off(&pool[1]);
+    if let Some(fourth) = pool.get(3) {
+        runner.suffer(3, Kind::CutBoth, heals_at + 3 * keep - world.now());
+        operations::add(pool, fourth).await;
+    }
     world.executor.sleep_until(heals_at).await;
     fellow.suffer(0, Kind::Crash, ms(0));
     world.sleep(3 * keep).await;
