@@ -31,3 +31,22 @@ The same command ran in turn again, after the age marks and the write serials ha
 | Returns through the ring, % | 100, 99.9, 100 | 99.7, 100, 100 |
 
 **The clients' background threads took about a fifth more CPU** in each pair, or about one core for the whole fleet. So did the nodes in two pairs of three. The misses were slightly higher in each pair.
+
+## With 6f40454a
+
+The same command ran in turn once more, after clients had begun to [ask the witnesses at every take](../bug-restored-server-answered.md). No run reported a violation.
+
+| | 5e5ad6e | 6f40454a |
+|---|---|---|
+| Million pages a second | 25.5, 25.5, 25.5 | 25.5, 25.5, 25.5 |
+| Misses, % | 0.060, 0.056, 0.064 | 0.073, 0.057, 0.074 |
+| The p99, us | 2.6, 2.7, 2.7 | 2.6, 2.7, 2.6 |
+| Thousand round trips a second | 31.4, 31.1, 31.3 | 49.5, 49.4, 49.5 |
+| Background cores | 4.96, 4.96, 4.85 | 7.21, 6.64, 6.97 |
+| The nodes' cores | 2.64, 2.46, 2.26 | 3.47, 3.21, 3.18 |
+| Returns through the ring, % | 100, 100, 100 | 100, 100, 100 |
+
+**All the fixes together cost about 40% more CPU in the clients' background threads, and a third more in the nodes.** At ba3b43af, before the witnesses were asked at every take, the background threads needed 32% more.
+
+The earlier commit a35eec74 asks the witnesses too, and also ran three times. Two of those runs were like the above. **In the third, the machine stalled 99 times, 13% of the calls were late, and the ring carried only 85% of the returns.**
+Its virtual cores waited for their host for 26 s, but other runs waited longer without harm. So the extra work may leave too little room on one machine.
