@@ -249,6 +249,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A close abandoned a healthy server in the middle of its release](bug-close-abandoned-an-unchecked-server.md)
 - [A close missed a new entry](bug-close-misses-a-new-entry.md)
 - [A close succeeded, but left an earlier run's group to the next join](bug-close-left-an-earlier-run.md)
+- [A close waits for a member that died in mid-seal](bug-close-waits-for-a-dead-sealer.md)
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
 - [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
 - [A crowd kept its stopped waiters on the list](bug-crowd-kept-its-stopped-waiters.md)
