@@ -144,3 +144,17 @@ Both runs went through the Rust API, and had an exact census. Some builds were s
 
 A third run, of `--acts lull` with a log of every review, ended with "client 616 does not answer". The machine had run out of process ids while that run started, and a client that could not start a worker then waited for ever in silence.
 That is the likely cause, but it is not proven. Such a client now says so and exits, and the director describes the threads of a client that does not answer.
+
+## At 8cd8b781 and 6f40454a
+
+All four runs went through the Rust API on an otherwise idle machine, and had an exact census. Every check that is not named counted 0. No other run was made of these commits.
+
+| Commit | Run | Violations |
+|---|---|---|
+| 8cd8b781 | `--seed 1` | None |
+| 8cd8b781 | `--seed 4 --acts storm,lull` | **`not_serving` 4, `starved` 1** |
+| 6f40454a | `--seed 1` | None |
+| 6f40454a | `--seed 4 --acts storm,lull` | **`not_serving` 2** |
+
+Each violation came while at least two of the four servers were down, paused or cut off, and the one hunger lasted for 1.9 s.
+That fits [the wait for silent witnesses](../bug-slow-witness-delays-a-return.md#why-one-witness-is-not-enough), which we keep because a shorter wait could give a page two holders. We read this from the schedule of faults, and did not trace the clients.
