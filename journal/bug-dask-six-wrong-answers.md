@@ -39,6 +39,9 @@ Taking any future that the client has would bring back [the results of other job
 If one input is given both a future and the lazy siblings of that future's task, it gets parts of two runs, as it does in Dask's own shuffle. Of 2,000 ids, about 1,640 were left. Before the second fix the lazy task could take the future's place, and all ids stayed.
 One graph has only one node for that key, so either choice is wrong for some input. A fix would have to give the future a key of its own before Dask plans the input, which has not been tried. `test_one_side_with_a_future_and_its_lazy_siblings_comes_from_one_run` is expected to fail.
 
+An input that concatenates computed `from_delayed` parts with the lazy rest of their data frame loses rows too, and did before these fixes. No test shows that.
+Cancelling such futures after a fallback makes its result raise a `FutureCancelledError`.
+
 If the client has computed each delayed partition by itself and holds those futures, they pass for a persisted input whose source has run again. With a random source the call then raises a `RuntimeError`.
 
 A fallback is as lazy as Dask's own shuffle, so each `compute` is a new run of its input. If the key is random, partitions that are computed one by one come from different runs. Of 4,000 ids, 2,727 were left, and 2,733 with Dask's own shuffle.
