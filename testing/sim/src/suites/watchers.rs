@@ -70,7 +70,7 @@ fn lease_word(world: &World, seat: u16) -> LeaseWord {
     LeaseWord::from_word(world.node.word(world.node.layout.lease_word(seat)))
 }
 
-fn is_group_live(world: &World) -> bool {
+pub(super) fn is_group_live(world: &World) -> bool {
     let word = |entry| GroupWord::from_word(world.node.word(world.node.layout.group_word(entry)));
     (0..world.node.layout.groups as u16).any(|entry| word(entry).state == GroupState::Live)
 }

@@ -22,8 +22,16 @@ use crate::world::World;
 
 pub(super) const SEEDS: Range<u64> = replacements::SEEDS.end..replacements::SEEDS.end + 80;
 
+/// These repeat the cases in which both additions were begun and got far, with other schedules.
+pub(super) const RACES: Range<u64> =
+    replacements::BESIDE_SILENCE + 1..replacements::BESIDE_SILENCE + 401;
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
-    let case = seed - SEEDS.start;
+    let case = if RACES.contains(&seed) {
+        8 * (5 + seed % 5) + 3 + seed / 5 % 5
+    } else {
+        seed - SEEDS.start
+    };
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
     World::run_pool(vec![scenario; 3], traced, async move |pool| {

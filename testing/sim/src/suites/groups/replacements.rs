@@ -12,6 +12,7 @@ use crate::actors::operator;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::suites::operations;
+use crate::suites::watchers::is_group_live;
 use crate::world::World;
 use crate::world::injection::Kind;
 
@@ -93,6 +94,9 @@ async fn shrink_around_an_idle_group(pool: &[Rc<World>]) {
     world.sleep(ms(12_000)).await;
     for server in [4, 3] {
         remove(pool, server).await;
+    }
+    if pool[..3].iter().filter(|world| is_group_live(world)).count() < 2 {
+        world.fail("parcel_gone", "the removals have left a group on a minority".into());
     }
     let second = Runner::start(&pool[..3], ms(0)).await;
     world.executor.sleep_until(left_at + keep - ms(20_000)).await;

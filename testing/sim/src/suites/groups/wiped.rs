@@ -22,13 +22,21 @@ pub(super) const SEEDS: std::ops::Range<u64> = outages::SEEDS.end..outages::SEED
 pub(super) const TOGETHER: std::ops::Range<u64> =
     super::guards::SEEDS.end..super::guards::SEEDS.end + 4;
 
+/// The same, with more schedules.
+pub(super) const RACES: std::ops::Range<u64> =
+    super::overlaps::RACES.end..super::overlaps::RACES.end + 200;
+
+pub(super) fn is_together(seed: u64) -> bool {
+    TOGETHER.contains(&seed) || RACES.contains(&seed)
+}
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
     if seed >= SEEDS.start + 6 {
         let servers = 3 + seed as usize % 2;
         return World::run_pool(vec![scenario; servers], traced, async move |pool| {
-            dwindle(pool, seed % 4 >= 2, TOGETHER.contains(&seed)).await
+            dwindle(pool, seed % 4 >= 2, is_together(seed)).await
         });
     }
     World::run_pool(vec![scenario; 3 + seed as usize % 3], traced, restart_beside_a_wiped_server)
