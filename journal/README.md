@@ -517,5 +517,6 @@ These are records of runs, and the throwaway programs that made some of them.
 | [test-of-the-guess.md](runs/test-of-the-guess.md) | A test of the guess at a node's clock, and of turns on a narrow link |
 | [test-of-paced-channels.md](runs/test-of-paced-channels.md) | A test of paced channels, and of a busy member's keep time |
 | [test-of-the-questions-to-witnesses.md](runs/test-of-the-questions-to-witnesses.md) | A test of the questions to witnesses, at 6f40454a |
+| [attack-on-the-last-four-fixes.md](runs/attack-on-the-last-four-fixes.md) | An attack on the last four fixes, and the history check of 4c6ee385 |
 | [attack-on-three-late-fixes.md](runs/attack-on-three-late-fixes.md) | An attack on the fixes for Dask's futures, overlapping additions and a sleeping member |
 | [seeds-of-6f40454.md](runs/seeds-of-6f40454.md) | Fresh seeds at commit 6f40454 |

@@ -68,6 +68,13 @@ A read of a parcel at first asked nobody, and so could give a parcel that was fr
 That costs a call to that thread and two round trips. On loopback, one thread made 2,000 tiny reads a second instead of 6,800. Only the library does this, so the simulator does not see it.
 Its test is `a_reader_of_a_parcel_refuses_a_server_that_has_forgotten_what_another_did`.
 
+## A silent server can fail a hasty read of other parcels
+
+This bug is open. A read of many parcels asks about all of their roots' servers at once. If one of those falls silent just then, the question waits for a second, until that session ends.
+A shorter deadline passes first, and every read of that call fails with `Busy`, although a silent server should fail only its own. No bytes are wrong, and the default deadline of 30 s is not affected.
+The same symptom was seen less often before reads asked the witnesses, so it has a second cause, which has not been found. [An independent tester](runs/attack-on-the-last-four-fixes.md) found it after the last change of code, and no fix has been tried.
+Its test is `a-silent-server-fails-other-parcels` in `testing/known-issues`.
+
 ## What is still open
 
 A restore of under 700 ms can still go unnoticed in these cases. Seed 2000000004 of `restores` shows the first, and the others are from reading the code.
