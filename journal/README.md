@@ -340,6 +340,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A test of the Dask adapter sometimes waited for the loss of a lease that did not exist](bug-dask-test-had-no-lease-to-lose.md)
 - [A tombstone went before anybody had heard of it](bug-tombstone-went-untold.md)
 - [A single returned page stayed away for about four seconds](bug-single-return-kept-for-seconds.md)
+- [A returned page stayed away for 2.3 s in a long shortage](bug-late-return-in-a-long-shortage.md)
 - [A train of pauses cost a client its lease or its group](bug-trains-of-pauses.md)
 - [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
 - [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
