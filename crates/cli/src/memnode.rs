@@ -42,6 +42,9 @@ pub struct Args {
     /// Serve a region whose age the node cannot tell. If it was restored, pages get two holders
     #[arg(long)]
     assume_current: bool,
+    /// The word that the hypervisor changes at a restore, such as /dev/vmclock0@16
+    #[arg(long, value_name = "PATH@OFFSET")]
+    generation: Option<keelring_node::GenerationPlace>,
     /// Where to listen, such as 0.0.0.0:7400 [default: the server's address, if that is loopback]
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
@@ -92,6 +95,7 @@ pub fn run(args: Args) -> Result<()> {
         atomics_per_s: args.atomics_per_s.unwrap_or(defaults.atomics_per_s),
         number: ServerNumber::new(args.relayed),
         assume_current: args.assume_current,
+        generation: args.generation.clone(),
         keep_alive: !args.no_keep_alive,
         threads: args.threads.map_or(defaults.threads, usize::from),
         ..defaults

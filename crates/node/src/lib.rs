@@ -31,6 +31,7 @@ use keelring_verbs::Keyring;
 pub use node::Node;
 pub use region::Origin;
 use region::Region;
+pub use region::generation::GenerationPlace;
 pub use region::room::Room;
 use region::space::{NoSpace, RangeUse};
 
@@ -48,6 +49,8 @@ pub struct Config {
     /// default, because an old copy would give pages two holders. Turn it on for one start, if you know
     /// that the region is the latest. See `journal/bug-restored-server-answered.md`.
     pub assume_current: bool,
+    /// The word that the hypervisor changes when it restores this machine. The node then stops.
+    pub generation: Option<GenerationPlace>,
     /// Clients must prove one of these keys. A session ends when its key is taken off the ring.
     pub keyring: Keyring,
     /// Where to listen. The default is a free port on loopback.
@@ -77,6 +80,7 @@ impl Config {
             region_path: region_path.into(),
             region_len,
             assume_current: false,
+            generation: None,
             keyring: keyring.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             number: ServerNumber::default(),
@@ -129,6 +133,12 @@ pub enum Error {
          or add --assume-current if nothing has restored the file, or delete it to start blank"
     )]
     AgeUnknown(PathBuf),
+    /// The hypervisor's word has changed since the region was last served. The files were left as they are.
+    #[error(
+        "this machine was restored or moved since {0} was last served, or --generation is missing; \
+         delete the file to start blank, or add --assume-current after a live migration"
+    )]
+    OtherGeneration(PathBuf),
     /// The region's file system needs new space whenever a page is written again.
     #[error(
         "{path} is on {kind}, which copies on write, so the node would crash once that is full; \

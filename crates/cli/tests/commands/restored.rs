@@ -91,6 +91,25 @@ fn a_node_whose_files_are_restored_under_it_serves_nothing_from_them() {
     assert_eq!(read(), Some(0));
 }
 
+/// A file stands in for the hypervisor's word. The session was open before the restore.
+#[test]
+fn a_node_whose_machine_is_restored_answers_no_further_request() {
+    let scratch = Scratch::new(64 << 20).unwrap();
+    let [file, region, word] = ["pool.toml", "r", "word"].map(|it| scratch.path().join(it));
+    let pool = Pool::new("tide", vec![free_address(None).unwrap()]);
+    pool.save(&file).unwrap();
+    fs::write(&word, [0; 8]).unwrap();
+    let flags = format!("--region {} --generation {}@0", region.display(), word.display());
+    let mut node = start(command(&file, &format!("memnode --server 0 --size 8 {flags}"))).0;
+    run(async {
+        let session = pool.fabric(0).connect().await.unwrap();
+        assert_eq!(load(&*session, 0).await.ok(), Some(0));
+        File::options().write(true).open(&word).unwrap().write_all_at(&[1], 0).unwrap();
+        assert_eq!(load(&*session, 0).await.ok(), None);
+    });
+    eventually(|| node.child().try_wait().unwrap());
+}
+
 fn is_poisoned(pool: &Pool, server: usize) -> bool {
     tamper(pool, server, |work| work.read_word(FORMAT_WORD)) == FormatWord::POISONED.0.to_le_bytes()
 }

@@ -44,6 +44,7 @@ impl Node {
                 &config.region_path,
                 config.region_len,
                 config.assume_current,
+                config.generation.as_ref(),
             )?);
             if !device.on_demand {
                 region.populate(&config.region_path)?;

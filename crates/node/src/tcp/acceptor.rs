@@ -48,7 +48,12 @@ pub(crate) struct Acceptor {
 impl Acceptor {
     pub(crate) fn open(config: Config) -> Result<Self, Error> {
         let listener = Listener::open(config.listen, config.keyring, config.number)?;
-        let region = Region::open(&config.region_path, config.region_len, config.assume_current)?;
+        let region = Region::open(
+            &config.region_path,
+            config.region_len,
+            config.assume_current,
+            config.generation.as_ref(),
+        )?;
         let origin = region.origin();
         let server_hello = region.first_hello(config.keep_alive);
         let ordinary = config.threads.max(1);
