@@ -52,7 +52,7 @@ pub use base::fault::{Fault, Unusable};
 pub use base::ids::{LeaseId, SERVERS_MAX, ServerId};
 pub use base::runtime::{Instant, Runtime};
 pub use base::server_set::ServerSet;
-pub use client::driver::{AddressListener, SessionListener, run_warden, tell_witnesses};
+pub use client::driver::{AddressListener, SessionListener, run_warden};
 pub use client::policy::{Policy, RingView};
 pub use client::{Background, ClientConfig, UndrivenServer};
 pub use connection::{Connection, Server};

@@ -43,7 +43,6 @@ pub use configuration::{
     format, remove_lost_server, remove_server, request_key_reload, set_limit,
 };
 use keelring_protocol::client::parcels;
-use keelring_protocol::{Connection, Fault};
 
 #[cfg(doc)]
 use crate::Error;
@@ -126,7 +125,7 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
 ///
 /// Fails with the [errors of all these calls](self#errors). It is harmless to repeat.
 pub fn end_group(pool: &Pool, server: usize, name: &str) -> Result<bool> {
-    ending(pool, server, async |conn| parcels::end_group(conn, name).await)
+    on_session(pool, server, async |conn| parcels::end_group(conn, name).await)
 }
 
 /// Ends the groups that a [`Snapshot`] of this server has shown, and waits until their pages are back.
@@ -136,25 +135,11 @@ pub fn end_group(pool: &Pool, server: usize, name: &str) -> Result<bool> {
 ///
 /// Fails as [`end_group`] does.
 pub fn end_groups(pool: &Pool, server: usize, groups: &[GroupSnapshot]) -> Result<()> {
-    ending(pool, server, async |conn| {
+    on_session(pool, server, async |conn| {
         for group in groups {
             group.end(conn).await?;
         }
         Ok(())
-    })
-}
-
-/// Runs a task that frees parcels, and tells the other servers of that.
-fn ending<T: Send>(
-    pool: &Pool,
-    server: usize,
-    task: impl AsyncFnOnce(&Connection) -> Result<T, Fault> + Send,
-) -> Result<T> {
-    on_session(pool, server, async |conn| {
-        let outcome = task(conn).await;
-        let dial = |other| pool.address(other).map(|_| blocking::dial(pool, other));
-        keelring_protocol::tell_witnesses(conn, dial).await;
-        outcome
     })
 }
 

@@ -1,7 +1,6 @@
 //! What an operator does to a server, using only the four verbs that clients use.
 
 mod add;
-mod age;
 mod audit;
 mod claim;
 mod evict;

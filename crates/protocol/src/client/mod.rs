@@ -19,7 +19,6 @@ pub(crate) mod policy;
 mod servers;
 pub mod store;
 pub mod transfer;
-pub(crate) mod witnesses;
 
 use std::rc::Rc;
 use std::sync::Arc;

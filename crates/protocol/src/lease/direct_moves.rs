@@ -55,7 +55,7 @@ impl Seat {
         self.commit_behind(conn, work, commit).await
     }
 
-    /// Step 4, behind the verbs in `work`. A renewal goes along, so that an age mark covers the step.
+    /// Step 4, behind the verbs in `work`. A renewal goes along, so that the sequence number covers the step.
     pub async fn finish_behind(
         &mut self,
         conn: &Connection,

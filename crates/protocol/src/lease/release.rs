@@ -19,13 +19,6 @@ impl Seat {
         self.leave(conn).await
     }
 
-    /// The same for a borrowed seat whose work a restore of the server must not undo unnoticed.
-    pub async fn release_with_mark(&mut self, conn: &Connection) -> Result<(), Fault> {
-        let outcome = self.release(conn).await;
-        self.lease.leave_mark(conn);
-        outcome
-    }
-
     /// Empties the ledger, and frees its segments.
     pub(super) async fn give_everything_back(&mut self, conn: &Connection) -> Result<(), Fault> {
         self.finish(conn).await?;

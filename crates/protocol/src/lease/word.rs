@@ -20,7 +20,7 @@ use crate::base::timing::{
     WAKING, WRITE_AGE_MAX,
 };
 use crate::connection::probe;
-use crate::layout::{AgeMark, HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord};
+use crate::layout::{HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// After this many CASes by others, a lease word may have wrapped round to a value that we know.
@@ -47,8 +47,6 @@ pub(super) struct Lease {
     pub serials: Option<Arc<WriteSerials>>,
     /// Those serials as a CAS that won has last found them. The sequence number covers their WRITEs.
     covered: Option<[u64; Layout::WRITE_SERIALS]>,
-    /// Whether the last CAS that won did more than renew the lease.
-    was_news: bool,
     /// When the last CAS that won was *posted*. The lease runs from then.
     pub renewed_at: Instant,
     /// When the reply to that CAS came.
@@ -87,7 +85,6 @@ impl Lease {
             sequence: None,
             serials: None,
             covered: None,
-            was_news: false,
             renewed_at: conn.now(),
             confirmed_at: conn.now(),
             token: conn.session.token(),
@@ -264,9 +261,6 @@ impl Lease {
             return Ok((replies, Err(loss)));
         }
 
-        let is_news = (to.log_tail, to.state) != (self.word.log_tail, self.word.state);
-        // A commit's moves are finished behind it, so the next CAS gets a mark too.
-        let is_marked = std::mem::replace(&mut self.was_news, is_news) || is_news;
         self.confirm(conn, to);
         self.covered = expected;
         self.sequence = Some(sequence.plus(addend));
@@ -287,26 +281,8 @@ impl Lease {
             }
             conn.renewed_at.set(posted_at);
             conn.renewed.notify();
-            if let Some(on_mark) = conn.on_mark.get().filter(|_| is_marked) {
-                let (server, format_id, seat) = (conn.server, self.format_id, self.seat);
-                on_mark(AgeMark { server, format_id, seat, sequence: sequence.plus(addend) });
-            }
         }
         Ok((replies, Ok(())))
-    }
-
-    /// Has the other servers remember what a borrowed seat has done so far.
-    pub fn leave_mark(&self, conn: &Connection) {
-        let Some(sequence) = self.sequence else { return };
-        let (server, format_id, seat) = (conn.server, self.format_id, self.seat);
-        let mark = AgeMark { server, format_id, seat, sequence };
-        match conn.on_mark.get() {
-            Some(listener) => listener(mark),
-            None => {
-                conn.kept_mark.set(Some(mark));
-                conn.mark_kept.notify();
-            }
-        }
     }
 
     /// Runs `work`, and renews the lease beside it whenever a renewal is a tick overdue. On a slow

@@ -3,19 +3,17 @@
 //! A deadline runs only while the promises' own conditions hold: the server is reachable, a
 //! returner keeps running, and some client or warden is there to recover a dead one's pages.
 
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::admin::Holder;
 use keelring_protocol::layout::{Slot, SlotState};
-use keelring_verbs::SILENCE_MAX;
 
 use super::{Checker, Ownership, Page, Stage, Verdict};
 use crate::base::executor::{Time, extend, ms};
 use crate::base::orders::NOTICE;
 use crate::checker::client_view::{ClientView, Refusal};
 use crate::machines::environment::Environment;
-use crate::machines::process::Process;
 
 /// A page that is grabbable goes to a client that asks for this long, unless another gets it.
 pub(crate) const REFUSAL_LIMIT: Duration = ms(300);
@@ -142,7 +140,7 @@ impl Checker {
             }
             Refusal::Busy if env.now() >= began + REFUSAL_LIMIT => {
                 let healed_at = who.troubled_until().max(env.node.troubled_until());
-                let settled_at = healed_at + RETURN + wait_for_witnesses(client, healed_at);
+                let settled_at = healed_at + RETURN;
                 let is_seated = client.opened_at.get().is_some_and(|at| at <= began);
                 let mut owed = self.overdue(env, began).filter(|at| at.2.promise != "false_empty");
                 match owed.next().filter(|_| is_seated && settled_at <= began) {
@@ -165,33 +163,6 @@ impl Checker {
         let is_out = |page: &Page| matches!(page.holder, Some(Holder::Seat(_)));
         !self.pages.iter().any(|page| is_out(page) && matches!(page.ownership, Ownership::Orphaned))
     }
-}
-
-/// How much longer a client that has its server back may wait to hear whether that one was restored.
-/// It asks that only in a new session or after a lapse, and only silent or slow servers keep it waiting.
-/// One silent server costs nothing, unless it is the only other one, or a second cannot answer either.
-fn wait_for_witnesses(client: &ClientView, healed_at: Time) -> Duration {
-    let asked_at = client.process.back_in_touch_at.get();
-    let since = healed_at.max(asked_at);
-    let others = Vec::from_iter(client.elsewhere.borrow().iter().filter_map(Weak::upgrade));
-    let others = || others.iter().map(|it| &it.process).filter(|it| !it.env.is_removed.get());
-    let is_silent = |it: &Rc<Process>| it.silent_until() > since;
-    let lacking = others().filter(|it| is_silent(it) || it.env.node.refuses_after(since)).count();
-    let is_held_up = others().any(is_silent) && lacking >= others().count().min(2);
-    let slow = others().filter(|it| it.slow_until() > since);
-    let wait = match slow.map(|it| it.delay()).max() {
-        Some(distance) => 2 * SILENCE_MAX + 6 * distance,
-        None if is_held_up => 2 * SILENCE_MAX,
-        // A silent server is given six of the round trips that it had before it fell silent.
-        None => {
-            6 * others()
-                .filter(|it| is_silent(it))
-                .map(|it| it.delay_at(Time::ZERO))
-                .max()
-                .unwrap_or_default()
-        }
-    };
-    wait.saturating_sub(since - asked_at)
 }
 
 /// Whether the server is withdrawn from lending, or the client may not know yet that it lends

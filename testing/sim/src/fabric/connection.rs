@@ -3,8 +3,6 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use keelring_protocol::base::timing::VALIDITY_WINDOW;
-use keelring_protocol::{Instant, Runtime};
 use keelring_verbs::{
     InDoubt, KeepAliveToken, Pending, Replies, SILENCE_MAX, ServerHello, Session,
     WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
@@ -22,16 +20,12 @@ use crate::world::World;
 pub(super) struct Connection {
     ends: Endpoints,
     pipelines: [Pipeline; 2],
-    /// When the last reply came, by the client's clock.
-    answered_at: Cell<Instant>,
 }
 
 impl Connection {
     pub fn open(world: &Rc<World>, process: &Rc<Process>) -> Rc<Connection> {
         let (ends, keep_alive) = (Endpoints::new(world, process), world.scenario.keep_alive);
-        let answered_at = Cell::new(process.now());
-        let connection = Rc::new(Connection { ends, pipelines: Default::default(), answered_at });
-        process.back_in_touch_at.set(world.now());
+        let connection = Rc::new(Connection { ends, pipelines: Default::default() });
         trace!(world, process, "opens a session");
 
         extend(&process.link_troubled_until, process.stalled_until.take().min(world.now()));
@@ -138,15 +132,7 @@ impl Session for Handle {
             "a work list is too large"
         );
         connection.check(&work);
-        let (ends, process) = (&connection.ends, &connection.ends.process);
-        let replies = connection.pipelines[Queue::Control as usize].post(ends, work, None);
-        Box::pin(async move {
-            let (replies, now) = (replies.await?, process.now());
-            if now > connection.answered_at.replace(now) + VALIDITY_WINDOW {
-                process.back_in_touch_at.set(process.time());
-            }
-            Ok(replies)
-        })
+        Box::pin(connection.pipelines[Queue::Control as usize].post(&connection.ends, work, None))
     }
 
     fn is_node_behind(&self) -> bool {

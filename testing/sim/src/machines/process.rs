@@ -73,8 +73,6 @@ pub(crate) struct Process {
     /// The times in which a fault of its own link kept it from renewing.
     pub cuts: RefCell<Vec<Range<Time>>>,
     pub session_ended_at: Cell<Time>,
-    /// When it last opened a session, or got the first reply after a lapse.
-    pub back_in_touch_at: Cell<Time>,
     /// When the last fault of its link ends.
     pub link_troubled_until: Cell<Time>,
     /// Until when the process's session is stalled. A new session ends that.
@@ -134,7 +132,6 @@ impl Process {
             own_link: Network::default(),
             cuts: RefCell::default(),
             session_ended_at: Cell::default(),
-            back_in_touch_at: Cell::default(),
             link_troubled_until: Cell::default(),
             stalled_until: Cell::default(),
             broken_commits: RefCell::default(),
@@ -263,18 +260,6 @@ impl Process {
     pub fn fault_ends_at(&self) -> Time {
         let link = self.link_troubled_until.get().max(self.stalled_until.get());
         self.life.frozen_until.get().max(link)
-    }
-
-    /// Until when it gets no answer from its server. A node that is down or blank answers at once.
-    pub fn silent_until(&self) -> Time {
-        let node = &self.env.node;
-        let cut = self.requests_cut.until().max(self.replies_cut.until());
-        cut.max(self.stalled_until.get()).max(node.deaf.until()).max(node.paused_until())
-    }
-
-    /// Until when its server's answers are slow.
-    pub fn slow_until(&self) -> Time {
-        self.slow_link.until().max(self.env.node.slow.until())
     }
 
     /// Notes that a session ended with a commit unanswered.

@@ -185,6 +185,16 @@ pub(crate) fn restore(world: &World, copy: Vec<u8>) {
     world.checker(|checker| checker.stepped(&world.env, None));
 }
 
+/// Restores the whole machine. The hypervisor changes the generation word, so the node stops before its next
+/// reply, and does not start again. With `KEELRING_SIM_NO_GENERATION`, the machine has no such word.
+pub(crate) fn restore_machine(world: &World, copy: Vec<u8>) {
+    restore(world, copy);
+    if std::env::var_os("KEELRING_SIM_NO_GENERATION").is_none() {
+        world.node.restart(world.now(), Duration::from_secs(86_400));
+        world.node.has_stopped.set(true);
+    }
+}
+
 /// A real node refuses to vouch for a copy. This one is fooled, to try the clients' own defence.
 fn roll_back(world: &Rc<World>, span: Duration) {
     let (world, copy) = (world.clone(), world.node.memory.borrow().clone());

@@ -11,7 +11,7 @@ use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::{Handle, Refusal};
 use keelring_protocol::client::parcels::{Failure, Member, ParcelRef, end_group};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout, PAGE_SIZE};
-use keelring_protocol::{Policy, Runtime, ServerSet, tell_witnesses};
+use keelring_protocol::{Policy, Runtime, ServerSet};
 use keelring_verbs::SILENCE_MAX;
 
 use super::operations;
@@ -21,7 +21,7 @@ use crate::base::executor::{ms, us};
 use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
 use crate::checker::REFUSAL_LIMIT;
-use crate::run::faults::{restore, slow_link};
+use crate::run::faults::{restore, restore_machine, slow_link};
 use crate::run::lifecycle;
 use crate::world::World;
 use crate::world::failpoints::Failpoint;
@@ -61,7 +61,10 @@ pub(super) const STALLED: Range<u64> = INSTANT.end..INSTANT.end + 8;
 /// In these, slow witnesses keep the only watcher from joining.
 pub(super) const UNSEATED: Range<u64> = STALLED.end..STALLED.end + 8;
 
-/// This seed and the next four show known issues.
+/// In these, the machine has no generation word, and its restore takes a millisecond more for each seed.
+const UNSIGNALLED: Range<u64> = 3_000_000_000..3_000_002_000;
+
+/// This seed and the next four showed known issues.
 const OPEN: u64 = 2_000_000_000;
 
 /// The server that is restored.
@@ -87,6 +90,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if STALLED.contains(&seed) => 36,
         _ if PAUSED.contains(&seed) => 37,
         _ if UNSEATED.contains(&seed) => 38,
+        _ if UNSIGNALLED.contains(&seed) => 39,
         OPEN => 22,
         _ => seed % COUNT,
     };
@@ -165,6 +169,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             34 => list_after_an_instant_restore(pool).await,
             35 => free_after_an_instant_restore(pool).await,
             37 => pause_often_in_the_check(pool).await,
+            39 => outlast_the_window(pool, ms(seed - UNSIGNALLED.start)).await,
             38 => watch_before_the_join(pool).await,
             _ => meet_the_second_witness(pool).await,
         }
@@ -184,7 +189,7 @@ fn save(pool: &[Rc<World>]) -> Vec<u8> {
 }
 
 fn is_poisoned(world: &World) -> bool {
-    FormatWord(world.node.word(FORMAT_WORD)) == FormatWord::POISONED
+    world.node.has_stopped.get() || FormatWord(world.node.word(FORMAT_WORD)) == FormatWord::POISONED
 }
 
 async fn start(pool: &[Rc<World>]) -> Facets {
@@ -218,7 +223,7 @@ async fn forget_a_holder(pool: &[Rc<World>]) {
     grab(&holder, PAGES).await;
     suffer(&holder[0], Kind::Crash, ms(0));
     pool[0].sleep(ms(1)).await;
-    restore(&pool[OLD], copy);
+    restore_machine(&pool[OLD], copy);
 }
 
 /// Demands that the server is poisoned within a second, and that it has not served this client meanwhile.
@@ -245,7 +250,7 @@ async fn lend_held_pages(pool: &[Rc<World>], are_witnesses_far: bool) {
     grab(&holder, PAGES).await;
     suffer(&holder[0], Kind::Pause, ms(2_000));
     pool[0].sleep(ms(1)).await;
-    restore(&pool[OLD], copy);
+    restore_machine(&pool[OLD], copy);
     let newcomer = Client::start_on(pool, Policy::PLAIN);
     let far = witnesses(&newcomer).filter(|_| are_witnesses_far);
     far.for_each(|facet| slow_link(&facet.process, ms(20), HOUR));
@@ -270,7 +275,7 @@ async fn hear_distant_witnesses(pool: &[Rc<World>], is_connected: bool, is_reset
     early.iter().for_each(|client| suffer(&client[OLD], Kind::CutBoth, ms(6_100)));
     world.sleep(ms(6_000)).await;
     suffer(&holder[0], Kind::Crash, ms(0));
-    restore(world, copy);
+    restore_machine(world, copy);
     let client = early.unwrap_or_else(connect);
     if is_reset {
         witnesses(&client).for_each(|facet| suffer(facet, Kind::Reset, ms(0)));
@@ -304,7 +309,7 @@ async fn lose_every_session(pool: &[Rc<World>], is_asleep: bool) {
         witnesses(pool).for_each(|at| at.node.restart(at.now(), back_at - at.now() - ms(1)));
     }
     world.executor.sleep_until(back_at - ms(1)).await;
-    restore(world, copy);
+    restore_machine(world, copy);
     let opened_at = client[OLD].opened_at.get();
     let is_used = || is_served() && client[OLD].opened_at.get() > opened_at;
     let is_decided = || is_poisoned(world) || is_used();
@@ -335,7 +340,7 @@ async fn sleep_through_a_restore(pool: &[Rc<World>], client: &Facets, span: Dura
     world.sleep(ms(100)).await;
     suffer(&holder[0], Kind::Crash, ms(0));
     world.executor.sleep_until(wakes_at - ms(1)).await;
-    restore(world, copy);
+    restore_machine(world, copy);
 }
 
 /// A client sleeps through the end of its sessions. The witnesses were near, and are far when it wakes.
@@ -416,7 +421,7 @@ async fn overwrite_the_evidence(pool: &[Rc<World>]) {
         .values()
         .filter(|it| !it[0].process.life.is_dead())
         .for_each(|it| suffer(&it[0], Kind::Crash, ms(0)));
-    restore(world, copy);
+    restore_machine(world, copy);
     expect_late_refusal(&client).await;
 }
 
@@ -444,9 +449,8 @@ async fn close_over_the_evidence(pool: &[Rc<World>]) {
     world.sleep(ms(10)).await;
     suffer(&holder[0], Kind::Crash, ms(0));
     world.sleep(ms(1)).await;
-    restore(world, copy);
+    restore_machine(world, copy);
     client[0].give_back_anywhere(&pages);
-    client[OLD].flush().await;
     client[0].close();
     world.sleep(ms(500)).await;
     expect_refusal(&Client::start_on(pool, Policy::PLAIN)).await;
@@ -496,7 +500,7 @@ async fn mark_after_the_check(pool: &[Rc<World>]) {
     world.sleep(ms(2_000)).await;
     suffer(&client[0], Kind::Crash, ms(0));
     world.sleep(ms(1)).await;
-    restore(world, copy);
+    restore_machine(world, copy);
     expect_refusal(&Client::start_on(pool, Policy::PLAIN)).await;
 }
 
@@ -557,7 +561,7 @@ async fn list_old_parcels(pool: &[Rc<World>]) {
     job[0].parcels.free(&[freed], job[0].process.now() + HOUR).await.expect("it is there");
     job[0].close();
     pool[0].sleep(ms(100)).await;
-    restore(&pool[OLD], copy);
+    restore_machine(&pool[OLD], copy);
     expect_no_list(&Client::start_on(pool, Policy::PLAIN)).await;
 }
 
@@ -578,14 +582,12 @@ async fn raise_an_ended_group(pool: &[Rc<World>], ender: u64) {
     if ender == 2 {
         let conn = fabric::server(world, &process).open().await.expect("it answers");
         assert_eq!(end_group(&conn, "job").await, Ok(true));
-        let dial = |other| pool.get(other).map(|at| fabric::server(at, &at.new_operator()));
-        tell_witnesses(&conn, dial).await;
     } else {
         world.sleep(2 * LEASE).await;
     }
     world.inject(Injection { kind: Kind::Crash, span: ms(0) }, &process);
     world.sleep(ms(1)).await;
-    restore(world, copy);
+    restore_machine(world, copy);
     expect_refusal(&Client::start_on(pool, Policy::PLAIN)).await;
 }
 
@@ -627,7 +629,7 @@ async fn resume_after_the_lost_time(pool: &[Rc<World>], asks: bool) {
     suffer(&writer[0], Kind::Crash, ms(0));
     suffer(&sleeper[OLD], Kind::Reset, ms(0));
     pool[0].executor.sleep_until(wakes_at - ms(1)).await;
-    restore(&pool[OLD], copy);
+    restore_machine(&pool[OLD], copy);
     witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(200), HOUR));
     if !asks {
         return expect_refusal(&sleeper).await;
@@ -649,7 +651,7 @@ async fn sleep_through_the_lost_time(pool: &[Rc<World>]) {
     grab(&holder, 1).await;
     suffer(&holder[0], Kind::Crash, ms(0));
     pool[0].sleep(ms(1)).await;
-    restore(&pool[OLD], copy);
+    restore_machine(&pool[OLD], copy);
     pool[0].executor.sleep_until(wakes_at + ms(1)).await;
     expect_poison(&pool[OLD], ms(0)).await;
 }
@@ -668,7 +670,7 @@ async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
     pool[0].sleep(ms(1)).await;
     suffer(&holder[0], Kind::Crash, ms(0));
     pool[0].executor.sleep_until(wakes_at - ms(1)).await;
-    restore(&pool[OLD], copy);
+    restore_machine(&pool[OLD], copy);
     witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
     if lists {
         // This call is the first to use the session again.
@@ -700,7 +702,7 @@ async fn wake_with_a_question(pool: &[Rc<World>]) {
     pool[0].sleep(ms(1)).await;
     suffer(&holder[0], Kind::Crash, ms(0));
     pool[0].executor.sleep_until(wakes_at - ms(1)).await;
-    restore(&pool[OLD], copy);
+    restore_machine(&pool[OLD], copy);
     witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
     let answer = sleeper[0].parcels.is_absent(pool.len()).await;
     if answer != Err(Failure::Refused(Refusal::Unreachable(ServerSet::only(OLD)))) {
@@ -725,7 +727,7 @@ async fn post_into_a_cut(pool: &[Rc<World>]) {
     world.sleep(ms(1)).await;
     suffer(&holder[0], Kind::Crash, ms(0));
     world.executor.sleep_until(heals_at - ms(1)).await;
-    restore(world, copy);
+    restore_machine(world, copy);
     while world.now() < heals_at + ms(500) {
         if client[0].cache.is_valid(world.id(), client[0].process.now()) {
             world.fail("double_hold", format!("{} uses a restored server", client[0].process));
@@ -760,9 +762,8 @@ async fn take_after_an_instant_restore(
     let copy = save_after_a_renewal(pool, &client).await;
     let held = grab(&holder, 1).await[0];
     suffer(&holder[0], Kind::Crash, ms(0));
-    restore(world, copy);
+    restore_machine(world, copy);
     client[0].give_back_anywhere(&own);
-    client[OLD].flush().await;
     let until = world.now() + ms(300);
     while world.now() < until {
         let got = client[0].grab_anywhere(1..=1, ms(5)).await.unwrap_or_default();
@@ -820,7 +821,7 @@ async fn list_after_an_instant_restore(pool: &[Rc<World>]) {
     let copy = save_after_a_renewal(pool, &reader).await;
     seal(&writer, &writing, &pages).await;
     suffer(&writer[0], Kind::Crash, ms(0));
-    restore(&pool[OLD], copy);
+    restore_machine(&pool[OLD], copy);
     expect_list_to_fail(&reader, &member).await;
 }
 
@@ -832,7 +833,7 @@ async fn free_after_an_instant_restore(pool: &[Rc<World>]) {
     let copy = save_after_a_renewal(pool, &second).await;
     first[0].parcels.free(&[parcel], first[0].process.now() + HOUR).await.expect("it is there");
     suffer(&first[0], Kind::Crash, ms(0));
-    restore(&pool[OLD], copy);
+    restore_machine(&pool[OLD], copy);
     _ = second[0].parcels.free(&[parcel], second[0].process.now() + ms(100)).await;
     expect_poison(&pool[OLD], ms(0)).await;
 }
@@ -846,9 +847,7 @@ async fn leave_it_to_a_warden(pool: &[Rc<World>], are_witnesses_late: bool) {
     expect_poison(&pool[OLD], LEASE - ms(100)).await;
 }
 
-/// Nobody can tell the restore from a pause, so the server must lend as soon as the newcomer has found the
-/// witnesses silent. It is refused as soon as a witness answers. A client that resumes waits only until a new attempt has failed,
-/// whether the witnesses have been silent for long or have just fallen silent.
+/// All other servers are silent. A restored server is refused all the same, and any other lends at once.
 async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
     if is_restored {
         forget_a_holder(pool).await;
@@ -857,12 +856,12 @@ async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
     let silence = ms(if is_restored { 3_000 } else { 6_000 });
     witnesses(pool).for_each(|world| world.node.away.begin(world.now(), silence));
     let newcomer = Client::start_on(pool, Policy::PLAIN);
+    if is_restored {
+        return expect_refusal(&newcomer).await;
+    }
     let is_served = || newcomer[OLD].is_served.get();
     pool[0].sleep(SILENCE_MAX).await;
     lifecycle::expect(&pool[OLD], "the server lends", ms(50), is_served).await;
-    if is_restored {
-        return expect_poison(&pool[OLD], ms(4_000) - SILENCE_MAX).await;
-    }
     let resume_within = async |limit| {
         suffer(&newcomer[OLD], Kind::Reset, ms(0));
         while is_served() {
@@ -871,10 +870,10 @@ async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
         lifecycle::expect(&pool[OLD], "the client has resumed", limit, is_served).await;
     };
     pool[0].sleep(ms(1_000)).await;
-    resume_within(2 * SILENCE_MAX + ms(200)).await;
+    resume_within(ms(300)).await;
     pool[0].executor.sleep_until(pool[0].node.away.until() + ms(3_000)).await;
     witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(3_000)));
-    resume_within(2 * SILENCE_MAX + ms(200)).await;
+    resume_within(ms(300)).await;
 }
 
 /// A session breaks just as the witnesses fall silent. They might only be slow, so the client waits too long.
@@ -914,7 +913,7 @@ async fn mark_late(pool: &[Rc<World>]) {
     grab(&holder, 1).await;
     pool[0].sleep(ms(8_000)).await;
     suffer(&holder[0], Kind::Crash, ms(0));
-    restore(&pool[OLD], copy);
+    restore_machine(&pool[OLD], copy);
     expect_refusal(&Client::start_on(pool, Policy::PLAIN)).await;
 }
 
@@ -930,7 +929,7 @@ async fn undo_only_a_finish(pool: &[Rc<World>], lives_on: Duration) {
     let copy = save(pool);
     world.sleep(lives_on).await;
     suffer(&job[0], Kind::Crash, ms(0));
-    restore(world, copy);
+    restore_machine(world, copy);
     expect_no_list(&Client::start_on(pool, Policy::PLAIN)).await;
 }
 
@@ -1080,4 +1079,27 @@ async fn check_beside_commits(pool: &[Rc<World>]) {
         pages = grab(&busy, 1).await;
         world.sleep(ms(10)).await;
     }
+}
+
+/// The holder cannot reach the restored server, and so cannot have it refused. If the restore has outlasted
+/// the holder's validity window, the page still never has two users.
+async fn outlast_the_window(pool: &[Rc<World>], downtime: Duration) {
+    let (client, holder, world) = (start(pool).await, start(pool).await, &pool[OLD]);
+    let copy = save_after_a_renewal(pool, &client).await;
+    grab(&holder, PAGES).await;
+    suffer(&holder[OLD], Kind::CutBoth, downtime + ms(world.rng.pick(&[300, 1_500])));
+    world.node.away.begin(world.now(), downtime);
+    restore(world, copy);
+    let (until, mut has_page) = (world.now() + downtime + ms(3_000), false);
+    while world.now() < until {
+        if !has_page {
+            let got = client[0].grab_anywhere(1..=1, ms(5)).await.unwrap_or_default();
+            has_page = got.iter().any(|page| page.server().get() == OLD);
+        }
+        if has_page && holder[0].cache.is_valid(world.id(), holder[0].process.now()) {
+            world.fail("double_hold", format!("two clients may use a page after {downtime:?}"));
+        }
+        world.sleep(ms(1)).await;
+    }
+    expect_poison(world, ms(0)).await;
 }

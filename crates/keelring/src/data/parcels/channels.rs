@@ -10,7 +10,6 @@ use keelring_verbs::channel::{Direction, Extent};
 use crate::data::store::{Attempt, BlockingStore, classify};
 use crate::data::transfer::{TransferPlan, attempt};
 use crate::os::clock;
-use crate::runtime::calls::Context;
 use crate::shared::Shared;
 use crate::{Error, LeaseId, Result, StoreOptions};
 
@@ -83,18 +82,6 @@ impl Remote for ChannelReader<'_> {
         let answer = answer.map_err(|why| match why {
             Failure::Refused(Refusal::Closed) => why,
             _ => Failure::Refused(Refusal::Unreachable(ServerSet::only(server))),
-        });
-        Ok(answer??)
-    }
-
-    async fn ask_witnesses(&self, servers: ServerSet) -> Attempt<()> {
-        if servers.is_empty() {
-            return Ok(());
-        }
-        let ask = async move |at: &Context| at.parcels.ask_witnesses(servers).await;
-        let answer = self.shared.calls.run_until(self.until, ask).map_err(|why| match why {
-            Failure::Refused(Refusal::Closed) => why,
-            _ => Failure::Refused(Refusal::Unreachable(servers)),
         });
         Ok(answer??)
     }

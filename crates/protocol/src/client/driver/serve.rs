@@ -2,7 +2,6 @@
 //! keeps the lease in between.
 
 use std::cell::Cell;
-use std::future::pending;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -10,14 +9,12 @@ use std::sync::Arc;
 use futures_util::future::select;
 
 use super::Driver;
-use super::age::AgeCheck;
 use super::search::{Search, Takes};
 use crate::base::timing::TICK;
 use crate::client::cache::{Availability, Plan, Refiller};
 use crate::client::parcels::PartQueue;
 use crate::client::policy::Backoff;
 use crate::client::transfer::DataPath;
-use crate::client::witnesses::Question;
 use crate::lease::Seat;
 use crate::ring::is_outrun;
 use crate::{Branch, Connection, Fault, Instant, RingView, ServerId};
@@ -57,10 +54,9 @@ struct Announcer<'a> {
 }
 
 impl Announcer<'_> {
-    /// Gives workers the path, as soon as the server's age is checked. Our own seat shows no rollback if
-    /// we were away for all the time that was lost. Until then the service only gives.
+    /// Gives workers the path.
     fn open(&self) {
-        if self.conn.is_age_checked.get() && !self.is_open.replace(true) {
+        if !self.is_open.replace(true) {
             self.driver.prober.path.replace(Some(self.path.clone()));
             self.driver.listener.opened(self.path.clone());
         }
@@ -82,7 +78,7 @@ impl Announcer<'_> {
             self.conn.renewed.notified().await;
             let renewed_at = self.conn.renewed_at.get();
             let is_safe = self.driver.refiller.is_within_limit(self.driver.number());
-            if renewed_at > self.announced.get() && self.conn.is_age_checked.get() && is_safe {
+            if renewed_at > self.announced.get() && is_safe {
                 self.announce(renewed_at);
             }
         }
@@ -113,12 +109,12 @@ impl<'a> Service<'a> {
     }
 
     /// Serves until the client closes, or has nothing left on a draining server.
-    pub async fn run(mut self, age_check: &AgeCheck<'_>) -> Result<(), Fault> {
+    pub async fn run(mut self) -> Result<(), Fault> {
         let conn = self.conn;
         self.seat.renew(conn).await?;
         self.parcel_queue.resume(conn, self.seat, self.refiller);
         let announcer = self.announcer.clone();
-        select(pin!(self.serve(age_check)), pin!(announcer.run())).await.factor_first().0?;
+        select(pin!(self.serve()), pin!(announcer.run())).await.factor_first().0?;
 
         if self.refiller.cache().is_closing() {
             self.driver.listener.releasing();
@@ -135,7 +131,7 @@ impl<'a> Service<'a> {
         Ok(())
     }
 
-    async fn serve(&mut self, age_check: &AgeCheck<'_>) -> Result<(), Fault> {
+    async fn serve(&mut self) -> Result<(), Fault> {
         loop {
             self.announcer.open();
             while self.seat.must_renew_first(self.conn) {
@@ -148,13 +144,12 @@ impl<'a> Service<'a> {
             if self.refiller.cache().is_closing() || self.is_drained() {
                 return Ok(());
             }
-            self.step(age_check).await?;
+            self.step().await?;
         }
     }
 
-    /// Seals and frees wait for the check of a new session.
     fn has_parts_to_move(&self) -> bool {
-        !self.parcel_queue.is_idle() && self.announcer.is_open.get()
+        !self.parcel_queue.is_idle()
     }
 
     /// Whether the server lends nothing more, and every page that we had of it is back in its ring.
@@ -176,9 +171,7 @@ impl<'a> Service<'a> {
     /// Seals or frees some parts of parcels. Freed pages serve the workers, unless they are many.
     async fn move_parts(&mut self) -> Result<(), Fault> {
         self.refiller.expect_reply(self.server, self.conn.now());
-        self.parcel_queue
-            .serve(self.conn, self.seat, self.refiller, &self.driver.membership.pool)
-            .await?;
+        self.parcel_queue.serve(self.conn, self.seat, self.refiller).await?;
         let is_batch = self.seat.arrived.len() >= self.conn.layout.geometry.batch as usize;
         if is_batch || !self.driver.membership.lends(self.server) {
             self.seat.leaving.append(&mut self.seat.arrived);
@@ -187,7 +180,7 @@ impl<'a> Service<'a> {
     }
 
     /// Does the next thing that needs doing, or waits for one.
-    async fn step(&mut self, age_check: &AgeCheck<'_>) -> Result<(), Fault> {
+    async fn step(&mut self) -> Result<(), Fault> {
         let conn = self.conn;
         let plan = self.plan();
         let is_search = plan.takes > 0 || plan.polls;
@@ -226,13 +219,7 @@ impl<'a> Service<'a> {
                 let wake_at = renew_at.min(give_at);
                 self.refiller.expect_reply(self.server, wake_at);
                 let work = select(self.refiller.work(self.server), self.parcel_queue.work());
-                let checked = pin!(async {
-                    if conn.is_age_checked.get() {
-                        return pending().await;
-                    }
-                    age_check.passed().await
-                });
-                select(select(work, checked), conn.runtime.sleep_until(wake_at)).await;
+                select(work, conn.runtime.sleep_until(wake_at)).await;
             }
             Ok(())
         }
@@ -279,9 +266,6 @@ impl<'a> Service<'a> {
         if self.must_give_first() {
             plan.takes = 0;
         }
-        if !self.conn.is_age_checked.get() {
-            (plan.takes, plan.polls) = (0, false);
-        }
         plan.has_spare |= !self.seat.arrived.is_empty();
         self.seat.has_spare = plan.has_spare;
         plan
@@ -325,14 +309,6 @@ impl<'a> Service<'a> {
         } else {
             self.give_backoff.reset();
         }
-        // A server that has just been restored may have given us pages that another client holds.
-        // While the witnesses answer, we make the last round trip.
-        let pool = &self.driver.membership.pool;
-        let question = (!self.seat.arrived.is_empty()).then(|| Question::ask(conn, pool)).flatten();
-        if let Some(question) = &question {
-            self.finish().await?;
-            self.seat.keep_during(conn, question.settle(conn, pool)).await?;
-        }
         let has_failed = batches > 0 && self.seat.arrived.is_empty();
         if has_failed {
             self.search.failed(was_by_ticket);
@@ -351,7 +327,7 @@ impl<'a> Service<'a> {
         }
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
-        if question.is_some() { Ok(()) } else { self.finish().await }
+        self.finish().await
     }
 
     async fn finish(&mut self) -> Result<(), Fault> {
@@ -367,9 +343,7 @@ impl<'a> Service<'a> {
     /// Passes on to the workers what the seat has achieved: its lease, its takes and its gives.
     fn hand_over(&mut self) {
         let (renewed_at, seat) = (self.seat.renewed_at(), &mut *self.seat);
-        // A session that has lapsed may have slept through a restore. Until we know, it only gives.
-        let is_trusted = self.conn.is_age_checked.get();
-        if is_trusted && self.announcer.announced.get() != renewed_at {
+        if self.announcer.announced.get() != renewed_at {
             self.refiller.trim_to_limit(self.server, &mut seat.leaving);
             self.announcer.announce(renewed_at);
         }
@@ -378,9 +352,7 @@ impl<'a> Service<'a> {
             self.refiller
                 .delivered(self.server, if seat.is_finished() { 0 } else { self.collected });
         }
-        if is_trusted {
-            self.refiller.refill(self.server, &mut seat.arrived, &mut seat.leaving);
-        }
+        self.refiller.refill(self.server, &mut seat.arrived, &mut seat.leaving);
     }
 }
 

@@ -67,11 +67,6 @@ pub trait Remote {
         async { Ok(()) }
     }
 
-    /// Fails if the witnesses of one of these servers know that it has just been restored.
-    fn ask_witnesses(&self, _servers: ServerSet) -> impl Future<Output = Result<(), Self::Error>> {
-        async { Ok(()) }
-    }
-
     /// The layout that a server has now.
     fn layout(&self, server: usize) -> impl Future<Output = Result<Layout, Self::Error>>;
 
@@ -324,9 +319,6 @@ impl Manifest {
                 outcomes[number] = Err(damage);
             }
         }
-        // A freed parcel can come back only with its root.
-        let read = touched.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
-        remote.ask_witnesses(read.map(|(at, _)| usize::from(at[0].link.server)).collect()).await?;
         check_servers(remote, &touched, silent, &mut outcomes).await.map(|()| outcomes)
     }
 

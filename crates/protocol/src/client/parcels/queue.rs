@@ -15,8 +15,6 @@ use super::sessions::Sessions;
 use crate::base::notify::Notify;
 use crate::base::timing::TICK;
 use crate::client::cache::{Refiller, Refusal};
-use crate::client::servers::KnownPool;
-use crate::client::witnesses::Question;
 use crate::layout::{EntryId, Link, Part};
 use crate::lease::Seat;
 use crate::ring::SlotRef;
@@ -183,20 +181,13 @@ impl PartQueue {
         conn: &Connection,
         seat: &mut Seat,
         refiller: &Refiller,
-        pool: &KnownPool,
     ) -> Result<(), Fault> {
-        let commits = seat.commits();
         self.begin(conn, refiller);
         let begun = self.begun.borrow().clone();
         match begun.first().map(|first| first.group()) {
             None => {}
             Some(Some(group)) => seal(conn, seat, group, &begun).await?,
             Some(None) => free(conn, seat, &begun).await?,
-        }
-        if seat.commits() != commits
-            && let Some(question) = Question::ask(conn, pool)
-        {
-            seat.keep_during(conn, question.settle(conn, pool)).await?;
         }
         self.settle(conn, seat, refiller);
         if !self.is_idle() {

@@ -37,12 +37,11 @@ impl Sessions {
     }
 
     /// The session of a server's driver, while it has one. A restarted node may have been removed or
-    /// replaced, so only a client that has a seat there believes it before it has caught up. Nobody
-    /// believes a server before its age is checked.
+    /// replaced, so only a client that has a seat there believes it before it has caught up.
     pub fn conn(&self, server: usize) -> Option<Rc<Connection>> {
         let is_member =
             |conn: &Rc<Connection>| conn.has_caught_up() || conn.own_seat.get().is_some();
-        self.known.session(server).filter(is_member).filter(|conn| conn.is_age_checked.get())
+        self.known.session(server).filter(is_member)
     }
 
     /// The numbers of the pool's servers.
@@ -75,26 +74,11 @@ impl Sessions {
         loop {
             if let Some(conn) = self.conn(server)
                 && let Ok(outcome) = work(&conn).await
-                && conn.is_age_checked.get()
             {
                 return Ok(outcome);
             }
             self.pause(server, &mut waited, patience).await?;
         }
-    }
-
-    /// Waits for those of some servers that answer, but whose age is being checked. Says whether any of the
-    /// servers can be used now. A check can follow a pause that is too brief for any watcher to notice.
-    pub async fn await_age_checks(&self, servers: &[usize]) -> bool {
-        let is_being_checked = |server: &&usize| {
-            let session = self.known.session(**server);
-            session.is_some_and(|conn| conn.has_caught_up() && !conn.is_age_checked.get())
-        };
-        let mut waited = self.silence();
-        while let Some(&server) = servers.iter().find(is_being_checked)
-            && self.pause(server, &mut waited, SILENCE_MAX).await.is_ok()
-        {}
-        servers.iter().any(|&server| self.conn(server).is_some_and(|conn| conn.has_caught_up()))
     }
 
     /// Begins to count the time for [`pause`](Self::pause).

@@ -17,7 +17,7 @@ use super::{
     serve, silence, start_client, until_done,
 };
 use crate::fabric;
-use crate::run::faults::restore;
+use crate::run::faults::restore_machine;
 
 pub(super) async fn run(pool: &[Rc<World>], script: u64) {
     let has_warden = script % 2 == 1;
@@ -210,7 +210,7 @@ async fn add_beside_an_unheard_of_server(pool: &[Rc<World>]) {
 async fn remove_a_restored_server(pool: &[Rc<World>]) {
     let copy = memory(&pool[2]);
     seal_on(pool, &[2]).await;
-    restore(&pool[2], copy);
+    restore_machine(&pool[2], copy);
     until_done(pool, async |it: &Operator| it.drain(2).await).await;
     expect_failure(pool, async |it: &Operator| it.remove(2, false).await).await;
     until_done(pool, async |it: &Operator| it.remove(2, true).await).await;
