@@ -85,7 +85,9 @@ impl Acceptor {
         spawn_local(keep_checking_in(self.machine.clone(), self.workers_each(), shortage.clone()));
         loop {
             let make_room = |hello: &Hello| {
-                self.relayed.end_earlier(hello.session) || self.relayed.end_silent(0, now())
+                self.relayed.end_earlier(hello.session)
+                    || self.relayed.end_silent(0, now())
+                    || self.relayed.end_stalest()
             };
             let next = self.listener.next(&self.machine.region, make_room);
             let client = match select(pin!(next), pin!(shortage.has_lasted())).await {

@@ -75,6 +75,12 @@ impl RelayedSessions {
         earlier.map(|(_, session)| session.hang_up()).sum::<usize>() > 0
     }
 
+    /// Ends the session that was heard from least recently, if there is any.
+    pub(crate) fn end_stalest(&mut self) -> bool {
+        self.0.retain(|_, session| !session.open_sockets().is_empty());
+        self.0.values().min_by_key(|it| it.heard.load(Relaxed)).is_some_and(|it| it.hang_up() > 0)
+    }
+
     /// Ends the silent sessions if they have more files than `allowed`, and says whether they had.
     pub(crate) fn end_silent(&mut self, allowed: u64, now: u64) -> bool {
         self.0.retain(|_, session| !session.open_sockets().is_empty());
