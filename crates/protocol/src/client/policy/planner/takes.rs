@@ -16,10 +16,15 @@ impl Planner {
         let Review { now, window, wanted, demand, .. } = *review;
         let may_take = now >= demand.takes_from;
         if may_take {
-            self.hedge(review);
+            let is_busy = !self.is_idle(now);
+            if is_busy {
+                self.hedge(review);
+            }
             self.fill_window(review);
             self.feed_grabs(review);
-            self.fill_slow_reserves(review);
+            if is_busy {
+                self.fill_slow_reserves(review);
+            }
             self.fill_awaited_reserves(review);
             self.plan_waits(review);
         } else {
@@ -139,7 +144,10 @@ impl Planner {
 
     fn fill_window(&mut self, review: &Review) {
         let Review { now, is_tick, window, wanted, .. } = *review;
-        let in_window: usize = self.sources().filter(|at| at.is_prompt).map(Source::level).sum();
+        // An idle client does not replace the reserve of a server that has become slow. It would trim the
+        // surplus a moment later, and a fleet that does so keeps its servers slow.
+        let counts = |at: &&Source| at.is_prompt || self.is_idle(now) && !at.stock.is_draining;
+        let in_window: usize = self.sources().filter(counts).map(Source::level).sum();
         let is_urgent = in_window < window.low.max(wanted);
         let is_giving = self.sources().any(|source| source.work.gives);
         // At its tick, an idle client last read the counters a whole period ago. A take could get the
