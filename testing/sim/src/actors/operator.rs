@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::pin::pin;
 use std::rc::Rc;
 
-use futures_util::future::select;
+use futures_util::future::{LocalBoxFuture, select};
 use keelring_protocol::admin::{ChangeError, Operator, PoolSettings};
 
 use crate::base::executor::{Signal, ms};
@@ -43,21 +43,34 @@ pub(crate) fn start<T: 'static>(
     pool: &[Rc<World>],
     command: impl AsyncFnOnce(&Operator) -> T + 'static,
 ) -> Running<T> {
+    let (outcome, ended) = (Rc::new(RefCell::new(None)), Rc::<Signal>::default());
+    let (kept, raised) = (outcome.clone(), ended.clone());
+    let facets = spawn(
+        pool,
+        Box::new(|operator| {
+            Box::pin(async move {
+                kept.replace(Some(command(operator).await));
+                raised.raise();
+            })
+        }),
+    );
+    Running { facets, outcome, ended }
+}
+
+type Command = Box<dyn for<'a> FnOnce(&'a Operator<'a>) -> LocalBoxFuture<'a, ()>>;
+
+/// Is not generic, so that it is compiled once, and not once for each command.
+fn spawn(pool: &[Rc<World>], command: Command) -> Vec<Rc<Process>> {
     let first = pool[0].new_operator();
     let others = pool[1..].iter().map(|world| world.new_facet(&first));
     let facets: Vec<_> = std::iter::once(first.clone()).chain(others).collect();
-    let running = Running { facets, outcome: Rc::default(), ended: Rc::default() };
-    let (own, outcome, ended) =
-        (running.facets.clone(), running.outcome.clone(), running.ended.clone());
+    let own = facets.clone();
     let (file, worlds, clock) = (pool_file(pool), pool.to_vec(), pool[0].now().as_micros() as u64);
     first.spawn(async move {
         let dial = |server: usize, _: &str| fabric::server(&worlds[server], &own[server]);
-        outcome.replace(Some(
-            command(&Operator { file: &file, added: &[].into(), dial: &dial, clock }).await,
-        ));
-        ended.raise();
+        command(&Operator { file: &file, added: &[].into(), dial: &dial, clock }).await;
     });
-    running
+    facets
 }
 
 impl<T> Running<T> {

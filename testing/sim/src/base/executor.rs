@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::future::poll_fn;
+use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
@@ -115,10 +116,14 @@ impl Executor {
     }
 
     pub fn spawn(&self, life: &Rc<Life>, future: impl Future<Output = ()> + 'static) {
+        self.spawn_boxed(life, Box::pin(future));
+    }
+
+    fn spawn_boxed(&self, life: &Rc<Life>, future: Pin<Box<dyn Future<Output = ()>>>) {
         self.tasks.borrow_mut().insert(|index| {
             let waker = Waker::from(Arc::new(Ticket(index, self.ready.clone())));
             waker.wake_by_ref();
-            Task { future: Some(Box::pin(future)), life: life.clone(), waker }
+            Task { future: Some(future), life: life.clone(), waker }
         });
     }
 

@@ -7,10 +7,14 @@ pub mod report;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
+use futures_util::future::LocalBoxFuture;
+
 use self::lifecycle::format_at_once;
 use crate::base::outcome::Outcome;
 use crate::base::scenario::Scenario;
 use crate::world::World;
+
+type Lifecycle = Box<dyn FnOnce(&[Rc<World>]) -> LocalBoxFuture<'_, ()>>;
 
 impl World {
     /// Runs `lifecycle` on a formatted server, until it ends or a promise is broken.
@@ -28,6 +32,15 @@ impl World {
         traced: bool,
         lifecycle: impl AsyncFnOnce(&[Rc<World>]) + 'static,
     ) -> Outcome {
+        World::run_boxed(
+            scenarios,
+            traced,
+            Box::new(|pool| Box::pin(async move { lifecycle(pool).await })),
+        )
+    }
+
+    /// Is not generic, so that it is compiled once, and not once for each scene.
+    fn run_boxed(scenarios: Vec<Scenario>, traced: bool, lifecycle: Lifecycle) -> Outcome {
         let pool = World::create(scenarios, traced, faults::inject);
         let (world, stages) = (&pool[0], pool.clone());
         world.spawn(async move {
