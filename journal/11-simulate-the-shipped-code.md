@@ -101,7 +101,7 @@ for itself. Two other bugs planted in the planner, which need several servers, w
 
 ## Planted bugs
 
-`scripts/mutants` plants the 33 bugs of [mutants.toml](../scripts/mutants.toml), each in a copy of the
+`scripts/mutants` plants the 33 bugs of [mutants.toml](../testing/planted), each in a copy of the
 source. Only a broken promise counts as a catch; a missed branch or a compile error does not. It took
 3 minutes on 8 busy cores, and 7.5 on 2.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Millions of simulated runs passed, while reviewers found bugs by hand. Some of those bugs lay under an excuse of the checker, and others needed a fault that no storm had.
 
-**The test.** Each narrower rule has a bug in [`mutants.toml`](../scripts/mutants.toml) that it catches. The scripts named below are among the first seeds of [the suite `hazards`](../testing/sim/src/suites/hazards.rs). They assert nothing, and leave the verdict to the checker.
+**The test.** Each narrower rule has a bug in [`mutants.toml`](../testing/planted) that it catches. The scripts named below are among the first seeds of [the suite `hazards`](../testing/sim/src/suites/hazards.rs). They assert nothing, and leave the verdict to the checker.
 
 **The cost.** The new suite takes about six seconds on four cores.
 

@@ -4,6 +4,8 @@ pub(crate) mod event;
 pub(crate) mod fault;
 pub(crate) mod ids;
 pub mod notify;
+#[doc(hidden)]
+pub mod planted;
 pub(crate) mod round_trips;
 pub(crate) mod runtime;
 pub(crate) mod server_set;
