@@ -114,15 +114,12 @@ fn a_slow_server_is_asked_for_the_pages_that_collect_there() {
 }
 
 /// Four round trips and a scan for each server in each period are 45 a second. A renewal of its own
-/// would add 9. Age marks come on top: two for each commit, of which there are about 10 a second, and
-/// one comparison for each take.
+/// would add 9.
 #[test]
 fn a_busy_client_visits_each_server_about_once_in_a_period() {
     let model = small("steady");
-    let (found, clients) = (measure(model), model.clients as f64);
-    let trips = (found.round_trips_per_s - found.age_marks_per_s) / clients;
+    let trips = measure(model).round_trips_per_s / model.clients as f64;
     expect("a client's round trips a second", trips, 52.0);
-    expect("a client's age marks a second", found.age_marks_per_s / clients, 33.0);
 }
 
 #[test]

@@ -43,8 +43,6 @@ pub struct Figures {
     pub slow_refusal_share: f64,
     /// The round trips in a second, at all servers together.
     pub round_trips_per_s: f64,
-    /// Those among them that carry age marks, for which nobody waits.
-    pub age_marks_per_s: f64,
     /// The bytes that all servers read and wrote in a second. A scaled model moves fewer.
     pub bytes_per_s: f64,
     /// How often in a second workers woke their background threads.
@@ -76,8 +74,6 @@ pub struct Second {
     pub refused: u64,
     /// The round trips at all servers.
     pub round_trips: u64,
-    /// Those among them that carry age marks.
-    pub age_marks: u64,
     /// The bytes that all servers read and wrote.
     pub bytes: u64,
     /// The times that workers woke their background threads.
@@ -145,13 +141,12 @@ impl Log {
 
     /// Takes the counts of the sample period that ends now.
     pub fn sample(&mut self, world: &World, reserved: u64) {
-        let Counts { round_trips, age_marks, bytes, wake_ups, trimmed, reused, branches, .. } =
+        let Counts { round_trips, bytes, wake_ups, trimmed, reused, branches, .. } =
             world.counts.take();
         let (scale, reserve_share) = (self.model.scale, reserved as f64 / self.model.pages());
         self.reserve_shares.push(reserve_share);
         let second = self.second(world.now() - SAMPLE_PERIOD).expect("it is being measured");
         second.round_trips += round_trips;
-        second.age_marks += age_marks;
         second.bytes += bytes;
         second.wake_ups += wake_ups;
         second.skip_finds += branches.get(&Branch::SkippedBatchFound).unwrap_or(&0);
@@ -187,7 +182,6 @@ impl Log {
             refused_share: share(refused, grabs),
             slow_refusal_share: share(self.slow_refusals, refused),
             round_trips_per_s: rate(|at| at.round_trips),
-            age_marks_per_s: rate(|at| at.age_marks),
             bytes_per_s: rate(|at| at.bytes),
             wake_ups_per_s: rate(|at| at.wake_ups),
             reserve_share: reserve_shares.iter().sum::<f64>() / reserve_shares.len() as f64,
