@@ -16,6 +16,7 @@ impl Planner {
         let Review { now, window, wanted, demand, .. } = *review;
         let may_take = now >= demand.takes_from;
         if may_take {
+            // Nothing is urgent to an idle client, and its haste would add to the load of slow servers.
             let is_busy = !self.is_idle(now);
             if is_busy {
                 self.hedge(review);
@@ -41,6 +42,7 @@ impl Planner {
         let backoffs = self.sources().filter(|at| at.lends()).map(|source| source.backoff.until());
         // But a grab must not wait for the end of a slow server's refill, if a quick server has pages.
         let is_quick = self.is_quick();
+        let is_quick = |at: &&Source| is_quick(at) || crate::planted!("deaf-during-a-slow-refill");
         let is_under_way = prompt.clone().any(|at| is_quick(&at) && at.is_fetching());
         let can_refill = !is_under_way && backoffs.clone().any(|until| until <= now);
         outlook.is_listening = can_refill;
@@ -64,6 +66,8 @@ impl Planner {
         outlook.wake_below = match () {
             () if !may_take => window.low,
             () if can_refill && in_window >= window.low => window.wake_below + beside_window,
+            // The refill that an idle client has put off is due with the first grabs.
+            () if can_refill && self.is_idle(now) => window.low + beside_window,
             () if in_window >= second => second + beside_window,
             () => 0,
         };
@@ -113,7 +117,9 @@ impl Planner {
         // A far waiter can be too busy to draw until the batch that was left for it is overdue. So half of
         // such a batch goes back, and is left for that waiter again.
         let waiting = source.ring.waiting;
-        let is_theirs = waiting.has_far_rival && waiting.before_us() > 0;
+        let is_theirs = waiting.has_far_rival
+            && waiting.before_us() > 0
+            && !crate::planted!("far-waiter-gets-one-chance");
         let share = if is_theirs { pages.div_ceil(2) } else { pages };
         let kept = if source.work.is_rationed { pages.min(RATION).min(share) } else { pages };
         let kept = kept.min(keeps);

@@ -70,6 +70,13 @@ impl Client {
         client
     }
 
+    /// A client that asks for little, and has done so just now.
+    fn awake(depth: usize) -> Client {
+        let mut client = Client::new(depth);
+        client.planner.asked.1 = client.now;
+        client
+    }
+
     /// A client whose reserves hold exactly its window.
     fn full() -> Client {
         let mut client = Client::new(STOCKED);

@@ -90,7 +90,7 @@ fn a_server_that_is_visited_anyway_is_taken_from_until_it_has_twice_its_part() {
 fn a_server_that_is_suspect_or_draining_is_neither_asked_nor_counted_on() {
     let changes: [fn(&mut Stock); 2] = [|at| at.is_answering = false, |at| at.is_draining = true];
     for change in changes {
-        let mut client = Client::new(STOCKED);
+        let mut client = Client::awake(STOCKED);
         client.stock(3).pushed = 100 * BATCH as u64;
         change(client.stock(3));
         client.review();
@@ -107,7 +107,7 @@ fn a_server_that_is_suspect_or_draining_is_neither_asked_nor_counted_on() {
 #[test]
 fn a_slow_server_is_a_flow_of_its_own_beside_the_window() {
     let quotas = |refill_ms: [u64; 2], slow_reserve: usize, fails: bool| {
-        let mut client = Client::new(STOCKED);
+        let mut client = Client::awake(STOCKED);
         (0..4).for_each(|at| client.stock(at).refill_time = ms(refill_ms[at / 3]));
         let third = client.window().size.div_ceil(3) as u64;
         (0..3).for_each(|server| client.stock(server).pushed = third);
@@ -323,7 +323,7 @@ fn only_new_work_wakes_a_driver() {
 
 #[test]
 fn a_late_refill_is_hedged_once_at_the_fastest_other_server() {
-    let mut client = Client::new(STOCKED);
+    let mut client = Client::awake(STOCKED);
     let Window { size, wake_below: low, .. } = client.window();
     for (server, millis) in [1, 9, 8, 9].into_iter().enumerate() {
         client.stock(server).refill_time = ms(millis);
@@ -349,4 +349,35 @@ fn an_idle_client_does_not_top_its_window_up_from_the_counters_of_the_last_tick(
         client.after(RENEWAL).review();
         assert_eq!(client.takes(), takes);
     }
+}
+
+#[test]
+fn an_idle_client_takes_nothing_on_account_of_a_slow_server_until_a_worker_grabs() {
+    let changes: [fn(&mut Stock); 2] =
+        [|at| at.is_answering = false, |at| at.refill_time = ms(500)];
+    for (change, server) in changes.into_iter().flat_map(|change| [(change, 0), (change, 1)]) {
+        let mut client = Client::new(STOCKED);
+        let size = client.window().size;
+        client.stock(0).pushed = size as u64;
+        change(client.stock(server));
+        let wake_below = client.review().wake_below;
+        assert_eq!(client.takes(), 0);
+        if server == 0 {
+            assert!(wake_below > client.planner.reserved(), "the first grabs must wake it");
+            client.demand.asked += 1;
+            client.after(ms(1)).review();
+            assert!(client.takes() * BATCH >= size);
+        }
+    }
+}
+
+#[test]
+fn an_idle_client_replaces_a_draining_servers_reserve_and_hedges_no_refill() {
+    let mut client = Client::new(STOCKED);
+    (client.stock(0).pushed, client.stock(0).is_draining) = (client.window().size as u64, true);
+    client.review();
+    let quotas = client.quotas();
+    assert!(client.takes() * BATCH >= client.window().size);
+    client.review();
+    assert_eq!(client.quotas(), quotas);
 }

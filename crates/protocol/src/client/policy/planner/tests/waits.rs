@@ -115,7 +115,7 @@ fn the_rationing_ends_when_the_ring_has_batches_for_everybody() {
         |client| client.stock(0).refill_time = ms(500),
     ];
     for taker in takers {
-        let mut client = Client::new(STOCKED);
+        let mut client = Client::awake(STOCKED);
         client.stock(1).pushed = client.window().size as u64;
         client.see(0, |ring| ring.depth *= 2);
         client.source(0).work.is_rationed = true;
