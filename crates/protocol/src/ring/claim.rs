@@ -127,6 +127,12 @@ impl Attempt {
             SlotState::Empty if !self.is_take() && found.stamp.is_before(self.claim.word.stamp) => {
                 Some(Attempt { expect: found, ..self })
             }
+            SlotState::Empty if crate::planted!("giver-trusts-ticket") && !self.is_take() => {
+                Some(Attempt { expect: found, ..self })
+            }
+            SlotState::Filling(_) if crate::planted!("wait-on-hole") && self.is_take() => {
+                Some(self)
+            }
             _ if self.extra_tries > 0 && self.is_ahead_of_giver(found) => {
                 Some(Attempt { extra_tries: self.extra_tries - 1, ..self })
             }
@@ -155,7 +161,7 @@ impl Claims {
     ) -> Result<(), Fault> {
         let filled = self.filling.len();
         assert!(filled + request.gives <= MOVES_MAX, "one commit gives too many batches");
-        if request.gives > 0 && at_hand.found_no_room {
+        if request.gives > 0 && at_hand.found_no_room && !crate::planted!("giver-crawls") {
             pass_occupied_slots(conn).await?;
         }
         let take =
@@ -185,13 +191,18 @@ impl Claims {
             && conn.now() < request.waiting.overdue_at()
             && distance(conn).is_none();
         let (mut own, mut has_reached_givers) = (None, false);
-        for trip in 1..=TRIPS_MAX {
+        let trips_max = if crate::planted!("wait-on-hole") { usize::MAX } else { TRIPS_MAX };
+        for trip in 1..=trips_max {
             if conn.now() > request.until {
                 break;
             }
-            if request.is_called_off.is_some_and(|is_called_off| is_called_off()) {
+            if request.is_called_off.is_some_and(|is_called_off| is_called_off())
+                && !crate::planted!("take-is-not-called-off")
+            {
                 // A ticket that is not used in time leaves a skipped batch, as a crash here would.
-                let takes = attempts.extract_if(.., |attempt| attempt.is_take());
+                let takes = attempts.extract_if(.., |attempt| {
+                    attempt.is_take() && !crate::planted!("drawn-ticket-outlives-confirming")
+                });
                 for pending in takes.filter_map(|attempt| attempt.pending) {
                     at_hand.keep_pending(pending, conn.now());
                 }
@@ -241,6 +252,7 @@ impl Claims {
                 attempts.push(give(ticket));
             }
 
+            let overlooks_it = crate::planted!("second-look-comes-late") && self.taking.is_empty();
             // A batch that is readable at the second look counts as won, or we would take one too many.
             self.read_again(conn, unreadable).await?;
 
@@ -250,8 +262,9 @@ impl Claims {
                 let none_left = attempts.iter().all(|attempt| attempt.is_take() != is_take);
                 if trip < TICKET_TRIPS_MAX && none_won && none_left { count } else { 0 }
             };
+            let has_none = self.taking.is_empty() || overlooks_it;
             lacking = (
-                again(true, self.taking.is_empty() && !has_reached_givers, request.takes),
+                again(true, has_none && !has_reached_givers, request.takes),
                 again(false, self.filling.len() == filled, request.gives),
             );
             // Near givers can lap a small ring within a distant one's round trip. Its waiting grabs
@@ -278,7 +291,9 @@ impl Claims {
         replies: &Replies,
     ) -> Option<Slot> {
         let (found, claim) = (replies.word(found), attempt.claim);
-        if found != attempt.expect.word() {
+        if found != attempt.expect.word()
+            && !(crate::planted!("taker-trusts-ticket") && attempt.is_take())
+        {
             return Some(Slot::from_word(found));
         }
         let decode = |body| conn.layout.decode_body(claim.slot, claim.word.stamp, body);
@@ -293,7 +308,7 @@ impl Claims {
     /// Reads the `unreadable` bodies from the `first` on once more. The earlier READ may have
     /// overtaken the CAS that claimed the slot, and have come before the giver's WRITE.
     async fn read_again(&mut self, conn: &Connection, first: usize) -> Result<(), Fault> {
-        if self.unreadable.len() == first {
+        if self.unreadable.len() == first || crate::planted!("body-read-once") {
             return Ok(());
         }
         let (layout, mut work) = (&conn.layout, WorkList::labelled("take.claim"));

@@ -128,7 +128,8 @@ impl Sweeper {
         }
         let shared = SharedStart::read_all(conn).await?;
         for (scan_from, start) in self.scan_from.iter_mut().zip(&shared) {
-            *scan_from = start.ticket(&conn.layout).max(*scan_from);
+            let later = if crate::planted!("scan-start-not-shared") { u64::min } else { u64::max };
+            *scan_from = later(start.ticket(&conn.layout), *scan_from);
         }
         Ok(shared)
     }
@@ -149,6 +150,7 @@ impl Sweeper {
     /// The ticket below which every slot of a lane is known to be settled.
     fn settled_below(&self, lane: u32) -> u64 {
         let unsettled = self.unsettled_slots.iter().filter(|(at, _)| *at == lane);
+        let unsettled = unsettled.filter(|_| !crate::planted!("scan-start-passes-batch"));
         unsettled.map(|&(_, ticket)| ticket).fold(self.scan_from[lane as usize], u64::min)
     }
 
@@ -160,7 +162,8 @@ impl Sweeper {
         let unsettled = self.unsettled_slots.iter().filter(is_ahead).map(|&(_, ticket)| ticket);
         let to = unsettled.fold(self.scan_from[lane as usize].min(seen.tail), u64::min);
         let (address, from) = (conn.layout.head(lane), seen.head);
-        (to > from).then_some(CasOp { step: "sweep", address, from, to })
+        let moves = to > from && !crate::planted!("sweep-leaves-stale-tickets");
+        moves.then_some(CasOp { step: "sweep", address, from, to })
     }
 
     /// The tickets to inspect, cut so that one READ fetches each stretch.
@@ -174,7 +177,7 @@ impl Sweeper {
         for (lane, (scan_from, seen)) in self.scan_from.iter_mut().zip(lanes).enumerate() {
             *scan_from = seen.tail.saturating_sub(len).max(*scan_from);
             let mut start = *scan_from;
-            while start < seen.tail {
+            while start < seen.tail && !crate::planted!("no-sweep") {
                 let count = (seen.tail - start).min(len - start % len).min(CHUNK as u64 / 16);
                 stretches.push((lane as u32, start..start + count));
                 start += count;
@@ -249,6 +252,7 @@ impl Sweeper {
         // A closed generation's FILLING slot holds no page, and stays quarantined. Its TAKING slot
         // has a batch that was never committed to its ledger.
         let stuck = closed.iter().filter(|slot_ref| !slot_ref.word.is_filling());
+        let stuck = stuck.filter(|_| !crate::planted!("claims-never-undone"));
         let undos: Vec<CasOp> = stuck.clone().map(|slot_ref| slot_ref.undo(&conn.layout)).collect();
         if conn.cas_all(&undos).await? > 0 {
             conn.took(Branch::ClaimUndone);
@@ -307,7 +311,8 @@ impl Sweeper {
         let bare = |(seat, lease_word): (u16, LeaseWord)| {
             Some(seat) == conn.own_seat.get()
                 || !lease_word.state.is_leased()
-                || lease_word.state == SeatState::Live && !lease_word.has_spare
+                || lease_word.state == SeatState::Live
+                    && (!lease_word.has_spare || crate::planted!("empty-ignores-reserves"))
         };
         let clean = (0..).zip(replies.words(read).map(LeaseWord::from_word)).all(bare) && still();
         self.bare_scan = clean.then_some((now + BARE_SCAN_AGE, lanes));

@@ -50,7 +50,10 @@ impl Tickets {
     /// How many pending tickets are worth another try. Old tickets do not count, or an idle client
     /// would take a dry ring for stocked, and keep its reserve for ever.
     pub fn due_for_retry(&self, now: Instant) -> usize {
-        self.pending.iter().filter(|pending| now < pending.until).count()
+        self.pending
+            .iter()
+            .filter(|pending| now < pending.until || crate::planted!("old-tickets-count"))
+            .count()
     }
 
     pub(super) fn keep_pending(&mut self, pending: PendingTicket, now: Instant) {
@@ -123,7 +126,9 @@ impl TicketRequest {
         waiting: Waiting,
     ) -> Option<TicketRequest> {
         let lanes = conn.lanes();
-        let is_distant_front = waiting.ahead == Some(0) && distance(conn).is_some();
+        let is_distant_front = waiting.ahead == Some(0)
+            && distance(conn).is_some()
+            && !crate::planted!("distant-waiter-races");
         let yields = !is_distant_front && waiting.must_yield(conn.now());
         let first = lanes.iter().position(|lane| lane.depth() > 0);
         let depth = |&lane: &usize| {

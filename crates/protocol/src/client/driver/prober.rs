@@ -39,13 +39,19 @@ impl Prober {
         server: ServerId,
     ) -> Infallible {
         // The driver of an earlier server with this number may have ended in the middle of a probe.
-        refiller.expect_probe(server, None);
+        if !crate::planted!("probe-outlives-its-server") {
+            refiller.expect_probe(server, None);
+        }
         loop {
             refiller.probe_asked_for(server).await;
             let path = self.path.borrow().clone();
             if let Some(path) = path.filter(|path| path.liveness() != Liveness::Heard) {
                 // The server becomes suspect, as with any reply that is overdue.
-                refiller.expect_probe(server, Some(runtime.now() + path.usual_round_trip()));
+                let due = Some(runtime.now() + path.usual_round_trip());
+                refiller.expect_probe(
+                    server,
+                    due.filter(|_| !crate::planted!("doubt-turns-no-grab-away")),
+                );
                 self.settle(runtime, &path).await;
                 refiller.expect_probe(server, None);
             }
@@ -54,7 +60,12 @@ impl Prober {
 
     /// Probes until the server has been heard, the path has been replaced, or no hope is left.
     async fn settle(&self, runtime: &dyn Runtime, path: &Arc<DataPath>) {
-        let limit = SILENT_AFTER - PROBE_AFTER + path.slack();
+        let slack = if crate::planted!("distant-server-is-silent") {
+            Default::default()
+        } else {
+            path.slack()
+        };
+        let limit = SILENT_AFTER - PROBE_AFTER + slack;
         let mut silence = Silence::new(runtime.now(), PROBE_PERIOD + PROBE_PERIOD / 2);
         let (token, doubt) = (self.token(), path.doubts());
         self.answered.clear();
@@ -71,7 +82,9 @@ impl Prober {
             let is_newest = self.path.borrow().as_ref().is_some_and(|at| Arc::ptr_eq(at, path));
             // The server may have been heard and doubted again since the last look. That doubt has
             // asked for a probe of its own.
-            let was_heard = path.liveness() == Liveness::Heard || path.doubts() != doubt;
+            let is_new_doubt =
+                path.doubts() != doubt && !crate::planted!("two-doubts-count-as-one");
+            let was_heard = path.liveness() == Liveness::Heard || is_new_doubt;
             if was_heard || !is_newest {
                 return;
             } else if silence.look(runtime.now()) >= limit {

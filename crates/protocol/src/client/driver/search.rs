@@ -50,18 +50,21 @@ impl Search {
         plan: &Plan,
     ) -> Result<(Takes, Availability), Fault> {
         let (began, waiting) = (conn.now(), seat.wait_list.view(conn));
-        if self.has_expired(began) {
+        if self.has_expired(began) && !crate::planted!("expired-finding-blocks-sweeps") {
             self.untried.clear();
         }
         let distrusts_counters = std::mem::take(&mut self.were_tickets_stale);
-        let beyond = if plan.polls { waiting.before_us() } else { 0 };
+        let is_waiter = plan.polls && !crate::planted!("waiter-does-not-sweep");
+        let beyond = if is_waiter { waiting.before_us() } else { 0 };
         let shows_none = seat.batches_in_sight(conn) <= beyond;
         if self.taken.0 != conn.taken() {
             self.taken = (conn.taken(), began);
         }
         // If nobody takes, the clients that should sweep may all have stopped. So a waiter that has
         // lost the lots looks for skipped batches all the same, and leaves only the proof to others.
-        let must_look = plan.polls && began >= self.taken.1 + BACKOFF_MAX;
+        let must_look = plan.polls
+            && began >= self.taken.1 + BACKOFF_MAX
+            && !crate::planted!("stopped-crowd-wins-the-lots");
         let mut availability = Availability::Unknown;
         if !self.untried.is_empty() {
             if std::mem::take(&mut self.is_untried_stale) || plan.polls {
@@ -102,24 +105,28 @@ impl Search {
     /// a dry ring for stocked, and keep its reserve for ever.
     fn has_expired(&self, now: Instant) -> bool {
         now >= self.found_at.max(self.free_at) + TICKET_KEPT_FOR
+            && !crate::planted!("old-findings-count")
     }
 
     /// How many batches of the last sweep are worth a try. A batch behind a head may belong to a
     /// distant waiter that has drawn its ticket and is about to claim it.
     pub fn found(&self, now: Instant) -> usize {
-        let are_free = now >= self.free_at;
+        let are_free = now >= self.free_at || crate::planted!("distant-ticket-swept");
         if are_free && !self.has_expired(now) { self.untried.len() } else { 0 }
     }
 
     /// Whether some of those batches have lain there for as long as a near waiter's turn lasts.
     pub fn has_found_unclaimed(&self, now: Instant) -> bool {
-        now >= self.found_at + 2 * BACKOFF_MAX && self.found(now) > 0
+        let has_waited = now >= self.found_at + 2 * BACKOFF_MAX;
+        (has_waited || crate::planted!("finder-does-not-wait")) && self.found(now) > 0
     }
 
     /// Whether the waiters ahead of us have let that turn pass, and so must have stopped. A finder that
     /// only took its batch would go to the back of the list, and wait a turn for each further batch.
     pub fn has_outwaited(&self, now: Instant, waiting: Waiting) -> bool {
-        let has_stood_still = waiting.ahead > Some(0) && waiting.departures == self.departures;
+        let has_stood_still = waiting.ahead > Some(0)
+            && waiting.departures == self.departures
+            && !crate::planted!("finder-skips-nobody");
         let has_left_a_batch = waiting.ahead > Some(0) && now >= waiting.overdue_at();
         has_left_a_batch || has_stood_still && self.has_found_unclaimed(now)
     }

@@ -67,7 +67,8 @@ impl Announcer<'_> {
         self.announced.set(renewed_at);
         self.path.renewed(renewed_at);
         self.path.answered(self.conn);
-        self.driver.refiller.renewed(self.driver.number(), renewed_at);
+        let opens_at = if crate::planted!("no-lease-check") { self.conn.now() } else { renewed_at };
+        self.driver.refiller.renewed(self.driver.number(), opens_at);
         self.driver.listener.renewed(renewed_at);
     }
 
@@ -78,7 +79,10 @@ impl Announcer<'_> {
             self.conn.renewed.notified().await;
             let renewed_at = self.conn.renewed_at.get();
             let is_safe = self.driver.refiller.is_within_limit(self.driver.number());
-            if renewed_at > self.announced.get() && is_safe {
+            if renewed_at > self.announced.get()
+                && is_safe
+                && !crate::planted!("renewals-announced-after-the-work")
+            {
                 self.announce(renewed_at);
             }
         }
@@ -116,14 +120,15 @@ impl<'a> Service<'a> {
         let announcer = self.announcer.clone();
         select(pin!(self.serve()), pin!(announcer.run())).await.factor_first().0?;
 
-        if self.refiller.cache().is_closing() {
+        if self.refiller.cache().is_closing() && !crate::planted!("close-is-not-told-of-a-release")
+        {
             self.driver.listener.releasing();
         }
         self.seat.wait_list.leave(conn).await?;
         // A write that is still on its way must land before its page changes hands.
         self.path.end();
         let mut backoff = Backoff::default();
-        while !self.path.is_idle() {
+        while !self.path.is_idle() && !crate::planted!("close-outruns-write") {
             backoff.fail(conn.now(), conn.runtime.phase(), 1);
             conn.runtime.sleep_until(backoff.until()).await;
             self.seat.renew_or_yield(conn).await?;
@@ -165,7 +170,9 @@ impl<'a> Service<'a> {
     /// page is leaving, so takes and frees must not keep adding pages. A ring that has no room for
     /// those pages holds nothing else up.
     fn must_give_first(&self) -> bool {
-        self.has_unplanned && self.conn.now() >= self.give_backoff.until()
+        self.has_unplanned
+            && self.conn.now() >= self.give_backoff.until()
+            && !crate::planted!("returns-wait-behind-other-pages")
     }
 
     /// Seals or frees some parts of parcels. Freed pages serve the workers, unless they are many.
@@ -280,7 +287,8 @@ impl<'a> Service<'a> {
         let (takes, mut availability) = self.search.find(self.conn, self.seat, plan).await?;
         // The sweep leaves our own seat out, so our own returns must not be on their way.
         let has_returns = takes.len() == 0
-            && (!self.seat.leaving.is_empty() || self.refiller.has_returns(self.server));
+            && (!self.seat.leaving.is_empty() || self.refiller.has_returns(self.server))
+            && !crate::planted!("empty-with-own-returns");
         if has_returns || takes.len() > 0 {
             availability = Availability::Unknown;
         }
@@ -325,6 +333,9 @@ impl<'a> Service<'a> {
                 &mut self.seat.leaving,
             );
         }
+        if crate::planted!("confirmed-early") && self.seat.leaving.is_empty() {
+            self.refiller.delivered(self.server, 0);
+        }
         // The commit has won, so workers need not wait for the last round trip.
         self.hand_over();
         self.finish().await
@@ -349,8 +360,8 @@ impl<'a> Service<'a> {
         }
         self.refiller.expect_reply(self.server, self.conn.now());
         if seat.leaving.is_empty() {
-            self.refiller
-                .delivered(self.server, if seat.is_finished() { 0 } else { self.collected });
+            let is_finished = seat.is_finished() || crate::planted!("confirmed-unfinished");
+            self.refiller.delivered(self.server, if is_finished { 0 } else { self.collected });
         }
         self.refiller.refill(self.server, &mut seat.arrived, &mut seat.leaving);
     }

@@ -28,6 +28,9 @@ impl Planner {
         // The server may be silent, so its pages get only a part of what the client's limit allows.
         let in_reach: usize = self.sources().map(|source| source.stock.reserved()).sum();
         let mut allowed = (demand.allowance / 2).saturating_sub(in_reach);
+        if crate::planted!("backlog-is-not-reused") {
+            return;
+        }
         for (server, source) in self.sources.iter_mut().enumerate() {
             let Some(source) = source.as_mut().filter(|at| at.backlog(now) > 0) else { continue };
             outlook.review_at = outlook.review_at.min(now + OVERDUE_AFTER);

@@ -50,6 +50,7 @@ impl Source {
         let gives = work.gives || trim > 0 || work.quota > 0 && stock.outbox >= batch;
         // Returns that would have to wait for a later transaction stay where they can be reused.
         let room = (ring.gives_max * batch).saturating_sub(trim).max(batch);
+        let room = if crate::planted!("backlog-is-collected-at-once") { most } else { room };
         let returns = if gives { stock.outbox.min(most).min(room) } else { 0 };
         work.gives &= returns < stock.outbox;
         // The reserve tops a short batch up.

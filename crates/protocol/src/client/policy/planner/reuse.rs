@@ -68,6 +68,8 @@ impl Planner {
 impl Source {
     /// Whether nobody is waiting for this server's returns: no other client, and no flush.
     fn may_reuse(&self) -> bool {
-        self.lends() && !self.stock.is_flushing && !self.ring.is_contested()
+        let is_contested =
+            self.ring.is_contested() && !crate::planted!("reuse-at-a-contested-ring");
+        self.lends() && !self.stock.is_flushing && !is_contested
     }
 }

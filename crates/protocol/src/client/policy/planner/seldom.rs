@@ -33,7 +33,7 @@ pub(super) struct SeldomCaller {
 impl SeldomCaller {
     /// Whether one page is to be at hand for the caller.
     pub fn is_expected(&self) -> bool {
-        self.refusal.is_some()
+        self.refusal.is_some() && !crate::planted!("seldom-caller-is-forgotten")
     }
 
     /// Hears of the grabs since the last review, before which the client `was_idle` or not.
@@ -44,8 +44,10 @@ impl SeldomCaller {
         // when the caller is back.
         let is_busy = served > 1
             || is_served && self.served_at.replace(now).is_some_and(|at| now < at + RETRY_GAP);
+        let at_work =
+            if crate::planted!("busy-caller-is-a-seldom-caller") { AT_WORK / 100 } else { AT_WORK };
         self.busy_at =
-            if is_busy { Some(now) } else { self.busy_at.filter(|&at| now < at + AT_WORK) };
+            if is_busy { Some(now) } else { self.busy_at.filter(|&at| now < at + at_work) };
         self.is_rested = (self.is_rested || was_idle) && self.busy_at.is_none();
         self.refusal.take_if(|&mut (at, _)| is_served || now >= at + STARVATION);
         if demand.refused == 0 {

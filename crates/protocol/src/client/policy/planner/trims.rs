@@ -35,7 +35,9 @@ impl Planner {
             let unused =
                 source.unused().min(if is_needed_elsewhere { usize::MAX } else { surplus });
             let is_worth_it = source.stock.reserved() >= source.ring.least_give();
-            let must = source.stock.reserved().min(must).max(source.stock.overdue);
+            let overdue =
+                if crate::planted!("reused-page-never-overdue") { 0 } else { source.stock.overdue };
+            let must = source.stock.reserved().min(must).max(overdue);
             source.work.trim = must.max(if is_worth_it { unused } else { 0 });
             outlook.review_at = outlook.review_at.min(source.stock.next_due_at);
             surplus = surplus.saturating_sub(source.work.trim);
