@@ -83,7 +83,7 @@ impl Quarantine {
         let slack = (conn.layout.shallow * conn.layout.geometry.lanes) as usize;
         let quarantined: usize = self.broken_commits.iter().map(|(_, count)| count).sum();
         self.broken_commits.len() > BROKEN_COMMITS_FREE
-            && quarantined > slack / conn.clients.get().max(1)
+            && quarantined > slack / conn.peers.clients.get().max(1)
     }
 }
 

@@ -136,11 +136,11 @@ impl Lease {
 
     /// Whether a client must renew before it does anything else, and above all before it posts a WRITE.
     pub fn must_renew_first(&self, conn: &Connection) -> bool {
-        self.is_own(conn) && conn.write_gate.is_shut() || self.wants_to_guess(conn)
+        self.is_own(conn) && conn.own.write_gate.is_shut() || self.wants_to_guess(conn)
     }
 
     fn is_own(&self, conn: &Connection) -> bool {
-        conn.own_seat.get() == Some(self.seat)
+        conn.own.seat.get() == Some(self.seat)
     }
 
     /// Whether a client has been held up since it last renewed, and its session needs a [guess](Self::guess).
@@ -160,10 +160,10 @@ impl Lease {
     /// until a renewal has won that was posted at most a prompt reply before the node saw the guess. A crash
     /// here leaves a session on which no WRITE is on its way.
     async fn guess(&self, conn: &Connection) -> bool {
-        if !conn.write_gate.shut() {
+        if !conn.own.write_gate.shut() {
             conn.sleep(WAKING).await;
         }
-        let is_idle = conn.write_gate.is_idle();
+        let is_idle = conn.own.write_gate.is_idle();
         if is_idle {
             let passed = (conn.now() - self.renewed_at).saturating_sub(GUESS_LAG);
             let guess = KeepAliveToken(self.token.0.saturating_add(passed.as_nanos() as u64));
@@ -267,9 +267,9 @@ impl Lease {
         let (newer_token, now) = (conn.session.token(), conn.now());
         (self.renewed_at, self.confirmed_at) = (posted_at, now);
         self.token = newer_token;
-        if conn.own_seat.get() == Some(self.seat) {
+        if conn.own.seat.get() == Some(self.seat) {
             if !has_guessed || now - posted_at <= PROMPT_REPLY {
-                conn.write_gate.open();
+                conn.own.write_gate.open();
             }
             // The token is at most a prompt reply newer than this renewal, so the session dies
             // before the lease does.
@@ -279,8 +279,8 @@ impl Lease {
             if was_away && now - posted_at <= PROMPT_REPLY {
                 drop(conn.session.post(probe()));
             }
-            conn.renewed_at.set(posted_at);
-            conn.renewed.notify();
+            conn.own.renewed_at.set(posted_at);
+            conn.own.renewed.notify();
         }
         Ok((replies, Ok(())))
     }

@@ -309,7 +309,7 @@ impl Sweeper {
         work.fence();
         let replies = conn.post_and_read_counters(work).await?;
         let bare = |(seat, lease_word): (u16, LeaseWord)| {
-            Some(seat) == conn.own_seat.get()
+            Some(seat) == conn.own.seat.get()
                 || !lease_word.state.is_leased()
                 || lease_word.state == SeatState::Live
                     && (!lease_word.has_spare || crate::planted!("empty-ignores-reserves"))

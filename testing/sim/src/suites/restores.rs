@@ -10,7 +10,7 @@ use keelring_protocol::admin::{Format, Operator};
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::{Handle, Refusal};
 use keelring_protocol::client::parcels::{Failure, Member, ParcelRef, end_group};
-use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout, PAGE_SIZE};
+use keelring_protocol::layout::{FORMAT_WORD, FormatWord, PAGE_SIZE};
 use keelring_protocol::{Policy, Runtime, ServerSet};
 use keelring_verbs::SILENCE_MAX;
 
@@ -361,7 +361,7 @@ async fn hear_the_second_witness(pool: &[Rc<World>], is_connected: bool) {
     let far = || witnesses(&client).filter(|facet| facet.world().index != first.index);
     far().for_each(|facet| slow_link(&facet.process, ms(if is_connected { 0 } else { 300 }), HOUR));
     first.sleep(ms(4_000)).await;
-    let marks = Layout::AGE_MARKS.start as usize..Layout::AGE_MARKS.end as usize;
+    let marks = 2576..3984;
     sleep_through_a_restore(pool, &client, ms(1_800)).await;
     first.node.memory.borrow_mut()[marks].fill(0);
     suffer(&client[OLD], Kind::Reset, ms(0));
@@ -375,7 +375,7 @@ async fn hear_the_second_witness(pool: &[Rc<World>], is_connected: bool) {
 /// The same for a new client, which cannot know yet how far away they are.
 async fn meet_the_second_witness(pool: &[Rc<World>]) {
     forget_a_holder(pool).await;
-    let marks = Layout::AGE_MARKS.start as usize..Layout::AGE_MARKS.end as usize;
+    let marks = 2576..3984;
     pool[OLD + 1].node.memory.borrow_mut()[marks].fill(0);
     let client = Client::start_on(pool, Policy::PLAIN);
     let far = witnesses(&client).filter(|facet| facet.world().index != OLD + 1);
@@ -461,7 +461,7 @@ async fn close_over_the_evidence(pool: &[Rc<World>]) {
 async fn wake_after_a_witness_has_restarted(pool: &[Rc<World>]) {
     let (client, world) = (start(pool).await, &pool[OLD]);
     sleep_through_a_restore(pool, &client, ms(1_500)).await;
-    let marks = Layout::AGE_MARKS.start as usize..Layout::AGE_MARKS.end as usize;
+    let marks = 2576..3984;
     pool[OLD + 1].node.memory.borrow_mut()[marks].fill(0);
     suffer(&client[0], Kind::Reset, ms(0));
     let until = world.now() + ms(500);

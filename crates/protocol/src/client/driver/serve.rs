@@ -76,8 +76,8 @@ impl Announcer<'_> {
     /// transaction lasts for longer than a validity window.
     async fn run(&self) -> Result<(), Fault> {
         loop {
-            self.conn.renewed.notified().await;
-            let renewed_at = self.conn.renewed_at.get();
+            self.conn.own.renewed.notified().await;
+            let renewed_at = self.conn.own.renewed_at.get();
             let is_safe = self.driver.refiller.is_within_limit(self.driver.number());
             if renewed_at > self.announced.get()
                 && is_safe
@@ -243,7 +243,7 @@ impl<'a> Service<'a> {
             is_outrun: is_outrun(conn),
             has_shallow_lane: conn.has_shallow_lane(),
             gives_max: self.seat.batches_allowed(conn),
-            clients: conn.clients.get(),
+            clients: conn.peers.clients.get(),
             taken: conn.taken(),
             waiting,
         }
@@ -321,7 +321,7 @@ impl<'a> Service<'a> {
         if has_failed {
             self.search.failed(was_by_ticket);
         } else if batches > 0 {
-            conn.has_had_turn.set(true);
+            conn.ring.has_had_turn.set(true);
         }
         // Further batches of the last sweep are worth a look before the client backs off.
         let has_more = self.search.found(conn.now()) > 0;

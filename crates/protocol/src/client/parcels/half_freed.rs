@@ -9,13 +9,10 @@ use std::rc::Rc;
 
 use futures_util::future::join_all;
 
-use super::directory::read_records;
-use super::ending::free_from_any_seat;
-use super::entries::read_range;
+use super::groups::{Role, free_from_any_seat, read_range, read_records};
 use super::manifest::{LEVELS_MAX, read_parts};
 use super::sessions::{READS_MAX, SILENCE_MAX};
 use super::strays::find_strays;
-use super::watcher::Role;
 use super::{Failure, ParcelRef, Parcels};
 use crate::connection::CasOp;
 use crate::layout::{Link, ServerState, SlotState};

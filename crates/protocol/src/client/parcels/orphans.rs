@@ -15,10 +15,9 @@ use std::time::Duration;
 
 use futures_util::future::try_join;
 
-use super::ending::free_from_any_seat;
+use super::groups::{Role, free_from_any_seat};
 use super::half_freed::{Parent, finish_frees, read_parents};
 use super::strays::{heads, read_table};
-use super::watcher::Role;
 use crate::layout::{ClientId, HolderWord, LeaseWord, SealedBy, SeatState, SequenceWord};
 use crate::ring::SlotRef;
 use crate::settings::{self, Revision, Settings};
@@ -135,12 +134,14 @@ async fn is_searcher(
     role: Role<'_>,
     is_candidate: &mut bool,
 ) -> Result<bool, Fault> {
-    let (Role::Client(_), Some(own)) = (role, conn.own_seat.get()) else {
+    let (Role::Client(_), Some(own)) = (role, conn.own.seat.get()) else {
         return Ok(matches!(role, Role::Warden(_)));
     };
-    let is_high = u32::from(own) + 1 + conn.watched_seats.get() >= conn.layout.geometry.seats;
-    let is_picked =
-        || !conn.link.allowance.get().is_narrow() && conn.pick(conn.clients.get().max(1)) < PICKED;
+    let is_high = u32::from(own) + 1 + conn.peers.watched_seats.get() >= conn.layout.geometry.seats;
+    let is_picked = || {
+        !conn.link.allowance.get().is_narrow()
+            && conn.pick(conn.peers.clients.get().max(1)) < PICKED
+    };
     if !is_high && !*is_candidate && !is_picked() {
         return Ok(false);
     }
@@ -190,8 +191,11 @@ async fn judge_from_afar(
     doubtful: &mut Vec<Suspect>,
 ) -> Vec<Suspect> {
     let Some(conn) = role.reach(server).await else { return Vec::new() };
-    let orphans =
-        if conn.founding == own.founding { judge(&conn, doubtful).await } else { Ok(Vec::new()) };
+    let orphans = if conn.standing.founding == own.standing.founding {
+        judge(&conn, doubtful).await
+    } else {
+        Ok(Vec::new())
+    };
     role.release(&conn);
     orphans.unwrap_or_default()
 }

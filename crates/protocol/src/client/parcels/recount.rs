@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use super::entries::{Entry, read_range};
+use super::groups::{Entry, read_range};
 use super::sessions::READS_MAX;
 use crate::base::notify::Notify;
 use crate::base::timing::PAUSE;
@@ -74,7 +74,7 @@ async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
     if entry.count != earlier.count || used.iter().any(|at| at.word.state != SlotState::Full) {
         return Ok(false);
     }
-    let _turn = conn.listers.take().await;
+    let _turn = conn.groups.listers.take().await;
     for slots in used.chunks(READS_MAX) {
         let parts = conn.read_parts("group.read", slots).await?;
         pages += parts.iter().flatten().map(|part| part.pages.len() as u64).sum::<u64>();

@@ -40,7 +40,7 @@ impl Sessions {
     /// replaced, so only a client that has a seat there believes it before it has caught up.
     pub fn conn(&self, server: usize) -> Option<Rc<Connection>> {
         let is_member =
-            |conn: &Rc<Connection>| conn.has_caught_up() || conn.own_seat.get().is_some();
+            |conn: &Rc<Connection>| conn.has_caught_up() || conn.own.seat.get().is_some();
         self.known.session(server).filter(is_member)
     }
 
@@ -216,7 +216,9 @@ impl Remote for Sessions {
         let own = short_format(conn.layout.format_id);
         for &source in sources {
             match source {
-                Source::Format(hash) if hash != own && !conn.earlier_formats.contains(&hash) => {
+                Source::Format(hash)
+                    if hash != own && !conn.standing.earlier_formats.contains(&hash) =>
+                {
                     self.expect_no_successor(&conn).await?;
                 }
                 // Every member stores an addition before the new server lends a page.

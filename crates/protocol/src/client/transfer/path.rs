@@ -68,7 +68,7 @@ impl DataPath {
             opened_at,
             fences_earlier,
             serials,
-            writes: conn.write_gate.clone(),
+            writes: conn.own.write_gate.clone(),
             ..DataPath::bare(conn.layout)
         })
     }

@@ -45,12 +45,12 @@ impl SeatWindow {
     /// window reaches round the end. Without a seat of its own, a detector reads every seat.
     pub fn ranges(&mut self, conn: &Connection) -> [Range<u32>; 2] {
         let seats = conn.layout.geometry.seats;
-        let Some(own) = conn.own_seat.get() else {
+        let Some(own) = conn.own.seat.get() else {
             self.len = seats;
             return [0..0, 0..seats];
         };
         self.len = self.len.max(SUCCESSORS as u32).min(seats);
-        conn.watched_seats.set(self.len);
+        conn.peers.watched_seats.set(self.len);
         let (first, end) = (u32::from(own) + 1, u32::from(own) + 1 + self.len);
         [0..end.saturating_sub(seats), first..end.min(seats)]
     }
@@ -81,7 +81,7 @@ impl SeatWindow {
         let mut earlier = self.earlier.iter().peekable();
         for (seat, word) in ranges.iter().cloned().flatten().zip(words) {
             let (word, index) = (LeaseWord::from_word(word), seat as u16);
-            if word.state == SeatState::Free || conn.own_seat.get() == Some(index) {
+            if word.state == SeatState::Free || conn.own.seat.get() == Some(index) {
                 continue;
             }
             while earlier.next_if(|before| before.seat < index).is_some() {}
@@ -140,7 +140,7 @@ impl SeatWindow {
 
     /// Fits the window to the clients that are running, and says whether it has grown.
     pub fn resize(&mut self, conn: &Connection) -> bool {
-        let Some(own) = conn.own_seat.get() else { return false };
+        let Some(own) = conn.own.seat.get() else { return false };
         let (seats, now, before) = (conn.layout.geometry.seats, conn.now(), self.len);
         let split = self.observations.partition_point(|seen| seen.seat < own);
         let (wrapped, after) = self.observations.split_at(split);

@@ -13,13 +13,13 @@ use std::time::Duration;
 use futures_util::future::{Either, join_all, select};
 use futures_util::{TryStreamExt, stream};
 
-use super::KEEP_MAX;
 use super::directory::{Namesake, look_up, read_records};
 use super::entries::{Entry, read_entries, read_names, still_in, update};
 use super::removals::is_removed;
 use super::survey::Found;
 use super::watcher::Role;
 use crate::base::timing::{PAUSE, RENEWAL, SCAN_PERIOD, VALIDITY_WINDOW, with_drift};
+use crate::client::parcels::KEEP_MAX;
 use crate::connection::CasOp;
 use crate::layout::{CaughtUpWord, Deadline, GroupRecord, GroupState, GroupWord, RECORD_LEN};
 use crate::settings::Settings;
@@ -220,7 +220,7 @@ fn uptime_min(conn: &Connection) -> Duration {
 
 /// For how long a server is known to have let members in, under its present format. A pause counts too.
 fn service_min(conn: &Connection) -> Duration {
-    let word = conn.caught_up.get().filter(|_| conn.has_caught_up()).map(CaughtUpWord);
+    let word = conn.standing.caught_up.get().filter(|_| conn.has_caught_up()).map(CaughtUpWord);
     word.map_or(Duration::ZERO, |word| uptime_min(conn).saturating_sub(word.uptime()))
 }
 
@@ -249,7 +249,8 @@ impl Cleared {
     /// any gap in which that may have happened. That includes our own pauses, which the server may have shared.
     pub fn scanned(&self, conn: &Connection, can_join: bool) {
         let now = conn.now();
-        let (gap, silence) = (now - self.scanned_at.replace(now), conn.longest_silence.take());
+        let (gap, silence) =
+            (now - self.scanned_at.replace(now), conn.groups.longest_silence.take());
         // A long scan of a narrow link has many replies, which show that the server was there.
         let gap = if conn.link.allowance.get().is_narrow() { gap.min(silence) } else { gap };
         if !can_join || gap > VALIDITY_WINDOW + conn.round_trips.get().shortest() {

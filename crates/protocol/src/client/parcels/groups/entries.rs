@@ -41,14 +41,14 @@ pub(crate) async fn read_entries(conn: &Connection) -> Result<Vec<Entry>, Fault>
     read_range(conn, 0..conn.groups_used()).await
 }
 
-pub(super) async fn read_range(conn: &Connection, range: Range<u32>) -> Result<Vec<Entry>, Fault> {
+pub(crate) async fn read_range(conn: &Connection, range: Range<u32>) -> Result<Vec<Entry>, Fault> {
     let (first, count) = (range.start as u16, range.len() as u32);
     let words = conn.read_words("group.read", conn.layout.group_word(first), 2 * count).await?;
     Ok(Entry::from_words(first, &words).collect())
 }
 
 /// Reads scattered entries. Each may be in a later life than its id names.
-pub(super) async fn read_each(conn: &Connection, ids: &[EntryId]) -> Result<Vec<Entry>, Fault> {
+pub(crate) async fn read_each(conn: &Connection, ids: &[EntryId]) -> Result<Vec<Entry>, Fault> {
     let mut entries = Vec::new();
     for ids in ids.chunks(WORK_LIST_VERBS_MAX - 1) {
         let mut work = WorkList::labelled("group.read");

@@ -15,13 +15,13 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{try_join, try_join3};
 
-use super::Parcels;
 use super::ahead::{Cleared, LOOK_TIME, SeenMark, clear_for_ending, pass_time_on};
 use super::directory::quarantined;
 use super::ending::{ended, ending, give_back, handicap, lend_seat};
 use super::entries::{Change, Entry, change_all, read_entries, read_range};
-use super::orphans::free_orphans;
 use crate::base::timing::{BRIEF_SESSION, LEASE, PAUSE, SCAN_PERIOD, with_drift};
+use crate::client::parcels::Parcels;
+use crate::client::parcels::orphans::free_orphans;
 use crate::client::servers::KnownPool;
 use crate::layout::{EntryId, GroupState, GroupWord, ServerState, SlotState};
 use crate::lease::{Doubt, Evidence, Jobs, Scan, ServiceHistory, alongside};
@@ -121,7 +121,7 @@ impl GroupWatcher {
         }
         let first_group = async || {
             while conn.groups_used() == 0 {
-                conn.groups_changed.notified().await;
+                conn.groups.changed.notified().await;
             }
         };
         let Role::Client(Parcels { groups, .. }) = role else {
@@ -249,7 +249,7 @@ impl GroupWatcher {
         let (mut entries, wrapped, absences) = try_join3(first, wrapped, absences).await?;
         let scan = Scan::answered(conn, posted_at, absences[0]);
         let evidence = self.history.record_scan(scan, conn.now(), lease);
-        let comeback = COMEBACK_ROUND_TRIPS * conn.farthest.get().unwrap_or(FARTHEST_ASSUMED);
+        let comeback = COMEBACK_ROUND_TRIPS * conn.peers.farthest.get().unwrap_or(FARTHEST_ASSUMED);
         evidence.has_stalled().then(|| self.meet_outage());
         self.awaits_members = evidence.since_stall.unwrap_or(evidence.session_age) < comeback;
         entries.extend(wrapped);
@@ -349,9 +349,10 @@ impl GroupWatcher {
 /// watches them all. A warden always does.
 fn share(conn: &Connection) -> [Range<u32>; 2] {
     let (opened, seats) = (conn.groups_used(), conn.layout.geometry.seats);
-    let Some(seat) = conn.own_seat.get().map(u32::from) else { return [0..opened, 0..0] };
+    let Some(seat) = conn.own.seat.get().map(u32::from) else { return [0..opened, 0..0] };
     let start = opened * seat / seats;
-    let end = (opened * (seat + 1 + conn.watched_seats.get())).div_ceil(seats).min(start + opened);
+    let end =
+        (opened * (seat + 1 + conn.peers.watched_seats.get())).div_ceil(seats).min(start + opened);
     [start..end.min(opened), 0..end.saturating_sub(opened)]
 }
 

@@ -174,7 +174,7 @@ impl Survey {
     /// servers be more than half together with those that may have lost a group which others never had.
     pub fn is_majority(&self, count: usize) -> bool {
         let is_over_half = |count| 2 * count > self.answered.len() + self.silent.len();
-        let forgetful = self.answered.iter().filter(|conn| conn.may_hide_groups).count();
+        let forgetful = self.answered.iter().filter(|conn| conn.standing.may_hide_groups).count();
         let may_hide_a_group =
             !self.silent.is_empty() && is_over_half(self.silent.len() + forgetful);
         is_over_half(count) && !may_hide_a_group

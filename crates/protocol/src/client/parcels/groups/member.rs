@@ -9,12 +9,12 @@ use std::time::Duration;
 use futures_util::future::{select, try_join, try_join_all};
 use keelring_verbs::{SILENCE_MAX, Silence, WORK_LIST_VERBS_MAX};
 
-use super::ParcelError;
+use super::calls::EXTENSIONS_MAX;
 use super::directory::read_records;
 use super::ending::closed;
 use super::entries::{Change, Entry, read_each, read_entries, read_names, try_all};
-use super::groups::EXTENSIONS_MAX;
 use crate::base::timing::{PAUSE, PROBE_AFTER, SCAN_PERIOD};
+use crate::client::parcels::ParcelError;
 use crate::layout::{EntryId, GroupRecord, GroupState, GroupWord, TIME_STEP};
 use crate::{Connection, Fault, Instant, SERVERS_MAX};
 
@@ -41,7 +41,7 @@ const ROUNDS_KEPT: u32 = 6;
 /// A membership. The client renews the group for as long as this exists.
 #[derive(Debug)]
 pub struct Member {
-    pub(super) name: String,
+    pub(crate) name: String,
     keep: Duration,
     /// The longest keep time that the group is known to have.
     longest: Cell<Duration>,
@@ -77,12 +77,12 @@ impl Member {
     }
 
     /// The entry into which parts may be sealed on a server. The group may have ended since.
-    pub(super) fn entry_on(&self, conn: &Connection) -> Option<EntryId> {
+    pub(crate) fn entry_on(&self, conn: &Connection) -> Option<EntryId> {
         self.place(conn).filter(|place| place.is_linked).map(|place| place.id)
     }
 
     /// The format under which the member last had an entry on a server.
-    pub(super) fn format_of(&self, server: usize) -> Option<u64> {
+    pub(crate) fn format_of(&self, server: usize) -> Option<u64> {
         self.places[server].get().map(|place| place.format_id)
     }
 

@@ -49,7 +49,7 @@ pub(super) struct Wanted<'a> {
 
 /// An entry that has the name which was looked for.
 #[derive(Clone, Debug)]
-pub(super) struct Namesake {
+pub(crate) struct Namesake {
     pub entry: Entry,
     pub record: GroupRecord,
     /// The words from which `record` was read.
@@ -224,7 +224,7 @@ pub(crate) async fn has_partial_group(
 }
 
 /// Reads the records of those entries that are still in the same life.
-pub(super) async fn read_records(
+pub(crate) async fn read_records(
     conn: &Connection,
     entries: &[Entry],
 ) -> Result<Vec<Namesake>, Fault> {
@@ -284,7 +284,7 @@ pub(super) async fn find_or_create(
     will_do: impl Fn(&Namesake) -> bool,
     clear: impl AsyncFn(&[Entry]) -> bool,
 ) -> Result<Option<Namesake>, Fault> {
-    let _turn = conn.creators.take().await;
+    let _turn = conn.groups.creators.take().await;
     let (mut waiting_since, mut losses, mut can_clear) = (conn.now(), 0, true);
     loop {
         let posted_at = conn.now();

@@ -11,14 +11,14 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, select};
 
-use super::Parcels;
 use super::directory::{look_up, read_records};
 use super::entries::{Change, Entry, read_each, still_in, update};
-use super::moves::{self, parts_per_commit};
-use super::queue::Placed;
 use super::removals::is_given_up;
 use super::watcher::Role;
 use crate::base::timing::{LEASE_ROUND_TRIPS, PAUSE, RECLAIMER_LEASE, SCAN_PERIOD, TICK};
+use crate::client::parcels::Parcels;
+use crate::client::parcels::moves::{self, parts_per_commit};
+use crate::client::parcels::queue::Placed;
 use crate::connection::BORROWED_SEATS_MAX;
 use crate::layout::{EntryId, GroupState, GroupWord, Link, SeatState, SlotState};
 use crate::lease::Seat;
@@ -37,7 +37,7 @@ pub(super) const REST: Duration = Duration::from_secs(1);
 
 /// For how long a tombstone rests. No remnant of its group on a watched server has more time than that.
 /// One that may prove a loss stays until a creator [clears it away](super::tombstones).
-const TOMBSTONE_REST: Duration = super::KEEP_MAX;
+const TOMBSTONE_REST: Duration = crate::client::parcels::KEEP_MAX;
 
 /// Lets a tombstone go, because nobody needs to hear of it any more. A crash leaves it to its time.
 pub(super) async fn forget(conn: &Connection, id: EntryId) -> Result<(), Fault> {
@@ -213,7 +213,7 @@ pub(super) async fn free_from_own_seat(
 async fn free_share(conn: &Connection, parts: &mut Vec<SlotRef>) -> Result<(), Fault> {
     let mut remaining = Vec::new();
     let steps = async {
-        let _turn = conn.borrowers.take().await;
+        let _turn = conn.groups.borrowers.take().await;
         let mut seat = Seat::join_as_reclaimer(conn, "end of a group").await?;
         let mut due: Vec<_> = parts.iter().map(SlotRef::as_full).collect();
         // The first round undoes the frees of the dead, and the second frees those parts.
@@ -237,7 +237,7 @@ async fn free_share(conn: &Connection, parts: &mut Vec<SlotRef>) -> Result<(), F
 }
 
 /// The same for a searcher. If that is a client, it uses the seat that it holds when there is no other.
-pub(super) async fn free_from_any_seat(
+pub(crate) async fn free_from_any_seat(
     conn: &Connection,
     role: Role<'_>,
     parts: &mut Vec<SlotRef>,
@@ -259,7 +259,7 @@ async fn has_spare_seat(conn: &Connection) -> Result<bool, Fault> {
 }
 
 /// The places of the parts in some slots.
-pub(super) fn placed(conn: &Connection, parts: &[SlotRef]) -> Vec<Placed> {
+pub(crate) fn placed(conn: &Connection, parts: &[SlotRef]) -> Vec<Placed> {
     let link =
         |at: &SlotRef| Link { server: conn.server as u8, slot: at.slot, stamp: at.word.stamp.0 };
     parts.iter().map(|at| (conn.layout.format_id, link(at))).collect()
@@ -273,7 +273,7 @@ pub(super) async fn lend_seat(
     ids: Vec<EntryId>,
 ) -> Result<(), Fault> {
     conn.sleep(SCAN_PERIOD).await;
-    if conn.own_seat.get().is_none() || still_in(conn, GroupState::Ending, &ids).await?.is_empty() {
+    if conn.own.seat.get().is_none() || still_in(conn, GroupState::Ending, &ids).await?.is_empty() {
         return Ok(());
     }
     if has_spare_seat(conn).await? {

@@ -27,12 +27,12 @@ use super::ending::{closed, end, forget};
 use super::entries::{Entry, still_in, update};
 use super::member::{Member, Pace, find_unplaced, renew, was_held_up};
 use super::removals::{heed_removals, outlast_removal};
-use super::sessions::{READS_MAX, SILENCE_MAX, Sessions, has_caught_up};
 use super::survey::{Fate, Found, Survey, on_each};
 use super::tombstones::clear_away;
-use super::{Failure, ParcelError, ParcelRef};
 use crate::base::timing::{LEASE, RECONNECT, SCAN_PERIOD};
 use crate::client::cache::Refusal;
+use crate::client::parcels::sessions::{READS_MAX, SILENCE_MAX, Sessions, has_caught_up};
+use crate::client::parcels::{Failure, ParcelError, ParcelRef, Source};
 use crate::layout::{EntryId, Facts, GroupState, Link, Part, ServerState, SlotState};
 use crate::lease::{Jobs, alongside};
 use crate::{Connection, Fault, SERVERS_MAX};
@@ -73,7 +73,7 @@ pub(crate) struct Groups {
 }
 
 impl Groups {
-    pub(super) fn new(sessions: Rc<Sessions>) -> Groups {
+    pub(in crate::client::parcels) fn new(sessions: Rc<Sessions>) -> Groups {
         Groups {
             sessions,
             members: RefCell::default(),
@@ -81,7 +81,7 @@ impl Groups {
         }
     }
 
-    pub(super) async fn join(&self, name: &str, keep: Duration) -> Result<Rc<Member>, Failure> {
+    pub(crate) async fn join(&self, name: &str, keep: Duration) -> Result<Rc<Member>, Failure> {
         let mut waited = self.sessions.silence();
         loop {
             let member = Rc::new(Member::new(name, keep));
@@ -131,7 +131,7 @@ impl Groups {
 
     /// The error of a seal that has found its entry ended. If no entry is seen to live, only a silent
     /// server could tell a loss from the group's end.
-    pub(super) async fn why_ended(&self, member: &Member, server: usize) -> Failure {
+    pub(crate) async fn why_ended(&self, member: &Member, server: usize) -> Failure {
         member.lose(server);
         let survey = self.gather(member, Duration::ZERO, false).await;
         let silent = survey.silent.first().copied().or(survey.server_with(Fate::Unknown));
@@ -142,9 +142,9 @@ impl Groups {
         }
     }
 
-    /// The entry into which a member may seal parts on a server. The group is extended to that server
-    /// if it has no entry there yet.
-    pub(super) async fn entry(
+    /// Opens the group's *share* of a server, and gives the entry into which a member may seal parts
+    /// there. This posts no verb if the share is open already. It is all that a seal needs of a group.
+    pub(crate) async fn open_share(
         &self,
         member: &Member,
         server: usize,
@@ -169,7 +169,7 @@ impl Groups {
         }
     }
 
-    pub(super) async fn list(&self, member: &Member) -> Result<Listing, Failure> {
+    pub(crate) async fn list(&self, member: &Member) -> Result<Listing, Failure> {
         loop {
             if let Some(listing) = self.try_list(member).await? {
                 return Ok(listing);
@@ -211,7 +211,7 @@ impl Groups {
     ///
     /// An earlier group of the name may belong to a job that still needs it, so the close that ends our
     /// own group only reports that one.
-    pub(super) async fn close(&self, member: &Member) -> Result<(), Failure> {
+    pub(crate) async fn close(&self, member: &Member) -> Result<(), Failure> {
         let was_open = member.ended_on.get().is_none();
         // A group that has all its entries can meet no namesake that it should take in, so it ends at
         // once. The survey finds the entries for which this fails.
@@ -586,14 +586,14 @@ async fn list_roots(conn: &Connection, id: EntryId) -> Result<Option<Listing>, F
     let mut slots = conn.read_table("parcel.read").await?;
     let (mut parcels, mut unreadable) = (Vec::new(), Vec::new());
     slots.retain(|at| at.word.state == SlotState::Full && at.word.stamp.group() == id.entry);
-    let _turn = if slots.len() > READS_MAX { Some(conn.listers.take().await) } else { None };
+    let _turn = if slots.len() > READS_MAX { Some(conn.groups.listers.take().await) } else { None };
     for slots in slots.chunks(READS_MAX) {
         for (at, part) in slots.iter().zip(conn.read_parts("parcel.read", slots).await?) {
             unreadable.extend(part.is_none().then_some(*at));
             if let Some(Part { nonce, len, key: Some(key), .. }) = part {
                 let root =
                     Link { server: conn.server as u8, slot: at.slot, stamp: at.word.stamp.0 };
-                let source = super::Source::format(conn.layout.format_id);
+                let source = Source::format(conn.layout.format_id);
                 parcels
                     .push(ListedParcel { key, reference: ParcelRef { root, nonce, len, source } });
             }

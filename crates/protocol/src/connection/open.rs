@@ -1,0 +1,109 @@
+//! Opening a session, and refusing a region that is not the one that was meant.
+
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures_util::future::select;
+use keelring_verbs::{Fabric, Session, WorkList};
+
+use super::Connection;
+use crate::base::timing::PROBE_PERIOD;
+use crate::layout::{FORMAT_WORD, FormatWord, HEADER_LEN, Header};
+use crate::{Fault, Runtime, Unusable};
+
+/// A memory server as the pool file describes it, and the means to reach it.
+pub struct Server {
+    /// The pool's name.
+    pub pool: String,
+    /// The `id` in the pool file. Zero means that the name alone must do.
+    pub pool_id: u64,
+    /// The server's place in the pool file.
+    pub index: u32,
+    /// The means of opening sessions to the server.
+    pub fabric: Box<dyn Fabric>,
+    /// The clock and the randomness of the machine that we run on.
+    pub runtime: Rc<dyn Runtime>,
+}
+
+impl Server {
+    /// Opens a session, if the server is formatted as this member of this pool.
+    pub async fn open(&self) -> Result<Connection, Fault> {
+        self.open_noting(&mut None).await
+    }
+
+    /// The same, and notes the id of the format that the header names, even if that is refused.
+    pub(crate) async fn open_noting(&self, named: &mut Option<u64>) -> Result<Connection, Fault> {
+        let dialled_at = self.runtime.now();
+        let session = self.fabric.connect().await?;
+        let (header, format_word) =
+            with_probes(&*session, &*self.runtime, read_header(&*session)).await?;
+        *named = Some(header.format_id);
+        self.recognise(&header, format_word)?;
+        let conn = Connection::new(session, self.runtime.clone(), &header)?;
+        conn.with_probes(conn.read_counters()).await?;
+        conn.dialled_at.set(Some(dialled_at));
+        Ok(conn)
+    }
+
+    /// Refuses a region that is not completely formatted, or that is not this member of this pool.
+    pub(crate) fn recognise(
+        &self,
+        header: &Header,
+        format_word: FormatWord,
+    ) -> Result<(), Unusable> {
+        if (&header.pool, header.server) != (&self.pool, self.index) {
+            return Err(Unusable::Foreign { pool: header.pool.clone(), server: header.server });
+        }
+        if self.pool_id != 0 && self.pool_id != header.pool_id {
+            return Err(Unusable::Namesake);
+        }
+        format_word.admits(header.format_id)
+    }
+}
+
+/// A work list that only asks for a reply.
+pub(crate) fn probe() -> WorkList {
+    let mut work = WorkList::labelled("probe");
+    work.read_word(FORMAT_WORD);
+    work
+}
+
+/// Posts probes for as long as `call` waits. A packet that arrives behind a lost packet has that
+/// repeated at once. A new session has no other traffic, and may end before a timer repeats anything.
+async fn with_probes<T>(
+    session: &dyn Session,
+    runtime: &dyn Runtime,
+    call: impl Future<Output = T>,
+) -> T {
+    let probing = async {
+        loop {
+            runtime.sleep_until(runtime.now() + PROBE_PERIOD).await;
+            drop(session.post(probe()));
+        }
+    };
+    select(pin!(call), pin!(probing)).await.factor_first().0
+}
+
+/// Reads a region's header and format word.
+async fn read_header(session: &dyn Session) -> Result<(Header, FormatWord), Fault> {
+    if session.server_hello().region_len < FORMAT_WORD + 8 {
+        return Err(Unusable::Blank.into());
+    }
+    let mut work = WorkList::new();
+    let (header, format_word) = (work.read(0, HEADER_LEN), work.read_word(FORMAT_WORD));
+    let replies = session.post(work).await?;
+    let format_word = FormatWord(replies.word(format_word));
+    Ok((decode_header(replies.bytes(header), format_word)?, format_word))
+}
+
+/// Under a claim, a header that cannot be read is one that the formatter has yet to finish.
+pub(crate) fn decode_header(bytes: &[u8], word: FormatWord) -> Result<Header, Unusable> {
+    Header::decode(bytes).map_err(|why| if word.is_claim() { Unusable::Unfinished } else { why })
+}
+
+impl Connection {
+    /// Runs a step on the way back to a seat, during which the lease runs out. See [`with_probes`].
+    pub(crate) async fn with_probes<T>(&self, call: impl Future<Output = T>) -> T {
+        with_probes(&*self.session, &*self.runtime, call).await
+    }
+}

@@ -1,0 +1,83 @@
+//! What a session knows of its own seat and of the others', and the READs of all seats.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Connection;
+use super::gate::WriteGate;
+use crate::base::notify::Notify;
+use crate::layout::{ClientInfo, HolderWord, LeaseWord};
+use crate::{Fault, Instant};
+
+#[derive(Default)]
+pub(crate) struct OwnSeat {
+    /// The seat whose pages this session may write. While there is one, only that seat's
+    /// renewals keep the session alive; until then, any reply does.
+    pub seat: Cell<Option<u16>>,
+    /// When the last CAS that won on that seat was posted. Each such CAS notifies `renewed`.
+    pub renewed_at: Cell<Instant>,
+    pub renewed: Notify,
+    /// Is shut while the session may outlive that seat's lease.
+    pub write_gate: Arc<WriteGate>,
+}
+
+/// The failure detector's findings about the server's other clients.
+#[derive(Default)]
+pub(crate) struct Peers {
+    /// About how many clients the server has.
+    pub clients: Cell<usize>,
+    /// The same for all seats that are not free, which includes those in quarantine.
+    pub seats_in_use: Cell<usize>,
+    /// How many seats after our own the failure detector watches.
+    pub watched_seats: Cell<u32>,
+    /// The longest round trip that another client has published, if every seat has been read.
+    pub farthest: Cell<Option<Duration>>,
+}
+
+impl Connection {
+    /// Whether a client must make do with the ledger segments that the layout has for each seat. Without
+    /// the keep-alive, all that it might still write to stays out of use for a quarantine if it dies.
+    pub(crate) fn is_ledger_space_tight(&self) -> bool {
+        !self.session.server_hello().keep_alive
+            && self.peers.seats_in_use.get() > self.layout.roomy_seats()
+    }
+
+    /// Reads every seat's lease word.
+    pub(crate) async fn read_lease_words(
+        &self,
+        step: &'static str,
+    ) -> Result<Vec<LeaseWord>, Fault> {
+        let words =
+            self.read_words(step, self.layout.lease_word(0), self.layout.geometry.seats).await?;
+        Ok(words.into_iter().map(LeaseWord::from_word).collect())
+    }
+
+    /// Reads the holder words of the first `count` seats.
+    pub(crate) async fn read_holders(
+        &self,
+        step: &'static str,
+        count: usize,
+    ) -> Result<Vec<HolderWord>, Fault> {
+        let words = self.read_words(step, self.layout.holder(0), count as u32).await?;
+        Ok(words.into_iter().map(HolderWord).collect())
+    }
+
+    /// Reads the client infos of the first `count` seats. An info has no name and no id while it shows
+    /// another client than the seat's holder word does.
+    pub(crate) async fn read_client_infos(
+        &self,
+        step: &'static str,
+        count: usize,
+    ) -> Result<Vec<ClientInfo>, Fault> {
+        let words = (count * ClientInfo::LEN / 8) as u32;
+        let words = self.read_words(step, self.layout.client_info(0), words).await?;
+        let bytes: Vec<u8> = words.into_iter().flat_map(u64::to_le_bytes).collect();
+        let infos = bytes.chunks(ClientInfo::LEN).filter_map(ClientInfo::decode);
+        let checked = |(info, holder): (ClientInfo, HolderWord)| match holder.names(info.id) {
+            true => info,
+            false => ClientInfo { name: String::new(), id: Default::default(), ..info },
+        };
+        Ok(infos.zip(self.read_holders(step, count).await?).map(checked).collect())
+    }
+}

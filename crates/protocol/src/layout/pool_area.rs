@@ -1,0 +1,19 @@
+//! The addresses of what a server knows of its pool.
+
+use super::{Layout, SettingsWord};
+
+impl Layout {
+    /// The address of the word by which the founders of a pool agree on its founding's id.
+    pub const FOUNDING_WORD: u64 = Self::LEASE_WORDS / 2 - 16;
+
+    /// The address of the [`CaughtUpWord`], which names the last start of the node that is known
+    /// to have missed no removal.
+    pub fn caught_up(&self) -> u64 {
+        self.groups_used() + 8
+    }
+
+    /// The address of the buffer for the copy of the settings with this serial number.
+    pub fn settings(&self, serial: u32) -> u64 {
+        self.settings + u64::from(serial % SettingsWord::BUFFERS) * SettingsWord::BUFFER_LEN as u64
+    }
+}
