@@ -1,0 +1,112 @@
+//! The real ways to a pool's wardens.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Deref;
+use std::rc::{Rc, Weak};
+
+use keelring_protocol::Runtime;
+use keelring_protocol::council::roll::WARDENS_MAX;
+use keelring_protocol::council::{Board, Caller, Reach, ServerBoard};
+use keelring_verbs::rpc::Line;
+use keelring_verbs::{ConnectError, Pending};
+
+use crate::runtime::{self, OsRuntime};
+use crate::{Options, Pool, Result};
+
+/// Runs a task on a new event loop, on this thread, which must not be inside another.
+///
+/// # Errors
+///
+/// Fails if this machine has no file descriptor to spare.
+pub fn run_event_loop<T>(task: impl Future<Output = T>) -> Result<T> {
+    Ok(OsRuntime::new()?.block_on(task))
+}
+
+/// A [`Caller`] for a pool. It must be used inside one of this crate's event loops.
+pub struct Wardens(Caller);
+
+impl Wardens {
+    /// Finds the wardens through the servers that `pool` lists.
+    pub fn new(pool: &Pool) -> Wardens {
+        let pool = pool.clone();
+        Wardens(Caller::new(Rc::new(PoolReach::new(move || pool.clone()))))
+    }
+}
+
+impl Deref for Wardens {
+    type Target = Caller;
+
+    fn deref(&self) -> &Caller {
+        &self.0
+    }
+}
+
+/// Reaches servers by the pool's transport, and wardens over TCP.
+pub struct PoolReach {
+    pool: Box<dyn Fn() -> Pool>,
+    runtime: Rc<dyn Runtime>,
+    /// A board's session lasts for as long as somebody keeps a roll that was read from it.
+    boards: RefCell<BTreeMap<(usize, String), Weak<ServerBoard>>>,
+    lines: RefCell<BTreeMap<String, Rc<Line>>>,
+}
+
+impl PoolReach {
+    /// `pool` gives the pool, with its servers as they are at the time.
+    pub fn new(pool: impl Fn() -> Pool + 'static) -> PoolReach {
+        let (boards, lines) = Default::default();
+        let runtime = runtime::machine(0, 0, Default::default());
+        PoolReach { pool: Box::new(pool), runtime, boards, lines }
+    }
+
+    fn line(&self, address: &str) -> Rc<Line> {
+        let mut lines = self.lines.borrow_mut();
+        if lines.len() > 4 * WARDENS_MAX {
+            lines.clear();
+        }
+        let dial = || Line::new(address.into(), (self.pool)().keyring()).into();
+        lines.entry(address.into()).or_insert_with(dial).clone()
+    }
+}
+
+impl Reach for PoolReach {
+    fn runtime(&self) -> &dyn Runtime {
+        &*self.runtime
+    }
+
+    fn boards(&self) -> Vec<Rc<dyn Board>> {
+        let (pool, mut boards) = ((self.pool)(), self.boards.borrow_mut());
+        boards.retain(|_, board| board.strong_count() > 0);
+        let board = |number: usize| -> Rc<dyn Board> {
+            let kept = boards.entry((number, pool.servers[number].clone())).or_default();
+            let board = kept.upgrade().unwrap_or_else(|| {
+                let (options, counters) = (Options::default(), Default::default());
+                ServerBoard::new(runtime::server(&pool, number, &options, 0, counters)).into()
+            });
+            *kept = Rc::downgrade(&board);
+            board
+        };
+        pool.numbers().map(board).collect()
+    }
+
+    fn send<'a>(
+        &'a self,
+        address: &'a str,
+        request: &'a [u8],
+    ) -> Pending<'a, Result<Vec<u8>, ConnectError>> {
+        Box::pin(async { self.line(address).send(request).await })
+    }
+}
+
+impl fmt::Debug for Wardens {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("Wardens").finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for PoolReach {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.debug_struct("PoolReach").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,151 @@
+//! The wardens as everybody else sees them: how to find their leader and call it, and what they
+//! need from the state that they replicate. Raft itself is in the crate `keelring-warden`.
+
+mod board;
+mod caller;
+mod removal;
+pub mod roll;
+
+use std::cell::Ref;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use keelring_verbs::{ConnectError, Pending};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use board::{Board, ServerBoard};
+pub use caller::{Caller, Unanswered};
+pub use removal::{NotRemoved, remove};
+
+use crate::Runtime;
+
+/// The most bytes in a request to an [`Office`].
+pub const REQUEST_LEN_MAX: usize = 1 << 20;
+
+/// A warden that has not answered a simple question within this time counts as silent.
+pub const PATIENCE: Duration = Duration::from_secs(1);
+
+/// A state of which every warden has a copy. It must have no clock and no randomness.
+pub trait Replicated: Default + Serialize + DeserializeOwned + 'static {
+    /// A change.
+    type Command: Serialize + DeserializeOwned;
+    /// What the change gives back.
+    type Outcome: Serialize + DeserializeOwned;
+
+    /// Makes the change.
+    fn apply(&mut self, command: Self::Command) -> Self::Outcome;
+}
+
+/// This warden does not lead, or cannot answer yet. A command that it was committing is in doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this warden does not lead")]
+pub struct Deposed;
+
+/// What a warden can do while it leads.
+pub trait Leadership<S: Replicated> {
+    /// A random number, never zero, which is drawn when the wardens start without any log.
+    fn history(&self) -> u64;
+
+    /// A number that each cold start raises.
+    fn era(&self) -> u32;
+
+    /// The state, with every command that [`commit`](Self::commit) has confirmed. Do not hold it
+    /// across an `await`.
+    fn state(&self) -> Ref<'_, S>;
+
+    /// Stores a command on the disks of most voters, and applies it.
+    fn commit(&self, command: S::Command) -> Pending<'_, Result<S::Outcome, Deposed>>;
+
+    /// Waits until the state has everything that any leader had confirmed when this call began.
+    fn confirm(&self) -> Pending<'_, Result<(), Deposed>>;
+
+    /// The bytes with which a format by this leader begins the [`roll`]. A new warden then never
+    /// finds that server formatted and without wardens.
+    fn roll(&self) -> Vec<u8> {
+        vec![0; roll::LEN]
+    }
+}
+
+/// The work of one leader. It is dropped, with its futures, when the warden stops leading.
+pub trait Office {
+    /// The leader's duties. If this ends, the warden opens a new office.
+    fn run(&self) -> Pending<'_, Deposed>;
+
+    /// Answers a [`Caller`], which repeats its request after [`Deposed`]. Many run at once.
+    fn answer<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Deposed>>;
+}
+
+/// A process's ways to the servers and to the wardens.
+pub trait Reach {
+    /// The process's clock and randomness.
+    fn runtime(&self) -> &dyn Runtime;
+
+    /// The roll of each of the pool's servers.
+    fn boards(&self) -> Vec<Rc<dyn Board>>;
+
+    /// Sends bytes to the warden at `host:port`, and gives its reply. This may never end.
+    fn send<'a>(
+        &'a self,
+        address: &'a str,
+        request: &'a [u8],
+    ) -> Pending<'a, Result<Vec<u8>, ConnectError>>;
+}
+
+/// What a warden is asked. Each reply is an `Option`, in which `None` is a refusal.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request<'a> {
+    /// Asks for a [`Report`].
+    Report,
+    /// Bytes for the leader's [`Office`].
+    Call(&'a [u8]),
+    /// Bytes from another warden.
+    Peer(&'a [u8]),
+}
+
+/// What a warden says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    /// It leads these wardens, itself among them.
+    Leads(Vec<Standing>),
+    /// It has heard from a leader lately.
+    Follows,
+    /// It knows no leader, for this reason.
+    Waits(String),
+}
+
+/// How the leader sees a warden.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Where the warden listens.
+    pub address: String,
+    /// Whether it votes. Otherwise it stands by.
+    pub votes: bool,
+    /// Whether it answers, and has caught up.
+    pub is_up: bool,
+}
+
+/// The bytes of a value, as they are sent and stored.
+pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data has an encoding")
+}
+
+/// The value that has these bytes, if there is one.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    rest.is_empty().then_some(value)
+}
+
+/// The outcome of `task`, unless that takes longer than `patience`.
+pub async fn within<T>(
+    runtime: &dyn Runtime,
+    patience: Duration,
+    task: impl Future<Output = T>,
+) -> Option<T> {
+    match select(pin!(task), runtime.sleep_until(runtime.now() + patience)).await {
+        Either::Left((outcome, _)) => Some(outcome),
+        Either::Right(_) => None,
+    }
+}

@@ -1,0 +1,140 @@
+//! Requests to a warden, and its replies, over TCP.
+//!
+//! A connection begins with the [handshake](crate::handshake), up to the client's proof. The two
+//! ends then take turns to send a message. A message's length and its bytes are signed apart, so a
+//! stranger who passes a handshake on cannot even make an end set memory aside. Nothing is encrypted.
+
+use std::cell::RefCell;
+use std::io;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::handshake::{self, Hello, Opening, Purpose, Signer};
+use crate::{ConnectError, Dialer, KeptSocket, Key, Keyring, patiently};
+
+/// The most bytes in a message. The largest are copies of the wardens' whole state.
+pub const MESSAGE_LEN_MAX: usize = 256 << 20;
+
+/// The most connections that are kept for later requests to one warden.
+const IDLE_MAX: usize = 8;
+
+/// The way to one warden. Each request that is under way has a connection of its own.
+pub struct Line {
+    dialer: Dialer,
+    idle: RefCell<Vec<(KeptSocket, Signer)>>,
+}
+
+impl Line {
+    /// A line to the warden at `host:port`, which connects when it is first used.
+    pub fn new(address: String, keyring: Keyring) -> Line {
+        Line { dialer: Dialer::new(address, keyring), idle: RefCell::default() }
+    }
+
+    /// Gives the warden's reply. The request may arrive twice. The caller bounds the time.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the connection breaks, or if no warden with one of our keys answers.
+    pub async fn send(&self, request: &[u8]) -> Result<Vec<u8>, ConnectError> {
+        let idle = self.idle.borrow_mut().pop();
+        if let Some(connection) = idle {
+            match self.exchange(connection, request).await {
+                Ok(reply) => return Ok(reply),
+                // The warden has restarted, or has closed connections that were idle or had an old key.
+                Err(_) => self.idle.borrow_mut().clear(),
+            }
+        }
+        Ok(self.exchange(self.connect().await?, request).await?)
+    }
+
+    async fn connect(&self) -> Result<(KeptSocket, Signer), ConnectError> {
+        let mut stream = self.dialer.connect().await?;
+        let (session, server) = (self.dialer.next_session(), self.dialer.server_name(&stream)?);
+        let hello = Hello { purpose: Purpose::Warden, session, server };
+        let proving = handshake::prove(&mut *stream, self.dialer.keyring(), hello);
+        let signer = patiently(proving).await??;
+        Ok((stream, signer))
+    }
+
+    async fn exchange(&self, idle: (KeptSocket, Signer), request: &[u8]) -> io::Result<Vec<u8>> {
+        let (mut stream, mut signer) = idle;
+        send(&mut stream, &mut signer, request).await?;
+        let reply = receive(&mut stream, &mut signer).await?;
+        if self.idle.borrow().len() < IDLE_MAX {
+            self.idle.borrow_mut().push((stream, signer));
+        }
+        Ok(reply)
+    }
+}
+
+/// A warden's end of a connection. The caller bounds the time of each step.
+pub struct Served {
+    stream: TcpStream,
+    signer: Signer,
+    keyring: Keyring,
+    key: Key,
+}
+
+impl Served {
+    /// The warden's side of the handshake. It reads a fixed number of bytes.
+    ///
+    /// # Errors
+    ///
+    /// Says why the peer is refused.
+    pub async fn accept(mut stream: TcpStream, keyring: Keyring) -> io::Result<Served> {
+        stream.set_nodelay(true)?;
+        let opening = Opening::receive(&mut stream, &keyring).await?;
+        // Every message is signed, so the client need not know how long we have listened.
+        let proof = opening.verify(&mut stream, Duration::ZERO).await?;
+        if proof.hello.purpose != Purpose::Warden {
+            return Err(io::Error::other("it takes this warden for a memory node"));
+        }
+        Ok(Served { stream, signer: proof.signer, keyring, key: proof.key })
+    }
+
+    /// The next request.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the connection breaks, the request is forged, or the peer's key has been retired.
+    pub async fn request(&mut self) -> io::Result<Vec<u8>> {
+        let request = receive(&mut self.stream, &mut self.signer).await?;
+        match self.keyring.keys().iter().any(|key| *key == self.key) {
+            true => Ok(request),
+            false => Err(io::Error::other("its key has been retired")),
+        }
+    }
+
+    /// Answers the last request.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the connection breaks.
+    pub async fn reply(&mut self, reply: &[u8]) -> io::Result<()> {
+        send(&mut self.stream, &mut self.signer, reply).await
+    }
+}
+
+fn checked(len: usize) -> io::Result<usize> {
+    if len <= MESSAGE_LEN_MAX { Ok(len) } else { Err(io::Error::other("a message is too long")) }
+}
+
+async fn send(stream: &mut TcpStream, signer: &mut Signer, bytes: &[u8]) -> io::Result<()> {
+    let len = (checked(bytes.len())? as u32).to_le_bytes();
+    let message = [&signer.sign(&[&len])[..], &len, &signer.sign(&[bytes]), bytes].concat();
+    stream.write_all(&message).await
+}
+
+async fn receive(stream: &mut TcpStream, signer: &mut Signer) -> io::Result<Vec<u8>> {
+    let mut part = async |len: usize| {
+        let mut bytes = vec![0; Signer::LEN + checked(len)?];
+        stream.read_exact(&mut bytes).await?;
+        let body = bytes.split_off(Signer::LEN);
+        let is_signed = signer.accepts(&bytes, &body);
+        if is_signed { Ok(body) } else { Err(io::Error::other("a message has a wrong signature")) }
+    };
+    let len = u32::from_le_bytes(part(4).await?.as_chunks().0[0]);
+    part(len as usize).await
+}
