@@ -28,6 +28,7 @@
 //! | [`base`] | time, errors, events, and the numbers on which promises and performance rest |
 //! | [`layout`] | what a server's memory holds, and how each word is packed |
 //! | `connection`  | one session with a formatted server |
+//! | [`council`] | how the wardens are found and called |
 //! | [`settings`] | what an operator can change while the pool runs |
 //! | `ring`    | tickets, claims on slots, and the sweep for skipped batches |
 //! | `ledger`  | the log of what a seat holds |
@@ -41,6 +42,7 @@ pub mod admin;
 pub mod base;
 pub mod client;
 mod connection;
+pub mod council;
 pub mod layout;
 mod lease;
 mod ledger;

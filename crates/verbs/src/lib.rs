@@ -34,6 +34,8 @@ pub mod ibverbs;
 pub mod keep_alive;
 pub mod memory;
 mod rdma_device;
+#[cfg(feature = "tcp")]
+pub mod rpc;
 mod session;
 mod silence;
 #[cfg(feature = "tcp")]

@@ -48,6 +48,8 @@ use keelring_protocol::client::parcels;
 use crate::Error;
 #[cfg(any(doc, feature = "rdma"))]
 use crate::Invalid;
+#[doc(hidden)]
+pub use crate::council::Wardens;
 use crate::{Pool, Result};
 
 /// How often an audit starts again because pages moved under it.

@@ -81,6 +81,8 @@ pub enum Purpose {
     TcpSmallChannel = 4,
     /// To add a channel for bulk transfers to a TCP session.
     TcpBulkChannel = 5,
+    /// To send [requests](crate::rpc) to a warden. A memory node refuses this.
+    Warden = 32,
 }
 
 /// What a client asks for.
@@ -395,6 +397,7 @@ impl Opening {
             3 => Purpose::Report,
             4 => Purpose::TcpSmallChannel,
             5 => Purpose::TcpBulkChannel,
+            32 => Purpose::Warden,
             _ => return Err(refusal("it asks for something unknown")),
         };
         let (fabric, attempt) = (fields.read_u128_le().await?, fields.read_u64_le().await?);
