@@ -234,7 +234,7 @@ impl Dialer {
         .await?
     }
 
-    async fn connect(&self) -> Result<KeptSocket, ConnectError> {
+    pub(crate) async fn connect(&self) -> Result<KeptSocket, ConnectError> {
         let stream = patiently(async {
             match self.connect_afresh().await {
                 Err(error) if is_out_of_files(&error) || self.spare.is_needed() => {
