@@ -26,8 +26,8 @@ use keelring_protocol::{Background, ClientConfig};
 use keelring_verbs::shield_log;
 use tokio::task::spawn_local;
 
-pub(crate) use event_loop::{OsRuntime, server};
-use event_loop::{machine, random};
+use event_loop::random;
+pub(crate) use event_loop::{OsRuntime, machine, server};
 use headroom::Headroom;
 pub(crate) use keys::reload as reload_keys;
 use listener::{RefillHook, ServerListener};
