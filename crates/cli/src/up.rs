@@ -24,8 +24,8 @@ pub struct Args {
     pool: PoolFile,
     /// How many memory nodes to start
     #[arg(long, value_name = "N", default_value_t = 4)]
-    #[arg(value_parser = clap::value_parser!(u8).range(1..=Pool::SERVERS_MAX as i64))]
-    servers: u8,
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=Pool::SERVERS_MAX as i64))]
+    servers: u16,
     /// Pages on each [default: 1048576, or as many as fit in half of the free memory]
     #[arg(long, value_name = "N")]
     pages: Option<u32>,

@@ -18,8 +18,8 @@ use crate::{handle, message};
 /// KEELRING_FORKED and leaves the parent unharmed. The child may connect a client of its own.
 pub struct Client {
     pub(crate) inner: keelring::Client,
-    /// The tables of the servers in the pool file, closer at hand for the fast grab.
-    pub(crate) first_tables: [Option<&'static Table>; Pool::SERVERS_MAX],
+    /// The tables of the first servers in the pool file, closer at hand for the fast grab.
+    pub(crate) first_tables: [Option<&'static Table>; Tables::AT_HAND],
     pub(crate) hints: Hints,
     tables: Arc<Tables>,
 }

@@ -82,7 +82,7 @@ unsafe fn grab_one(client: *const Client, deadline_us: Option<u64>, out: *mut Ha
             prefetch(out.addr());
             hints.own().prefetch();
             if let Some(grabbed) = inner.try_grab() {
-                if let Some(table) = first_tables[grabbed.server()]
+                if let Some(&Some(table)) = first_tables.get(grabbed.server())
                     && let Some(run) = table.take_at_hand()
                 {
                     out.write(Handle::in_slot(table, grabbed, run));
@@ -117,7 +117,8 @@ unsafe fn finish_grab(
         (None, Some(deadline_us)) => client.grab_within(Duration::from_micros(deadline_us))?,
         (None, None) => client.grab()?,
     };
-    let table = first_tables[page.server()].unwrap_or_else(|| table_for(page.lease()));
+    let table = first_tables.get(page.server()).copied().flatten();
+    let table = table.unwrap_or_else(|| table_for(page.lease()));
     hints.own().note(client.likely_addresses(), table.addresses());
     // SAFETY: the caller's promise.
     unsafe { out.write(Handle::issue(page, table)?) };

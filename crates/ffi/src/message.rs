@@ -11,9 +11,13 @@ use std::io::Write;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use keelring::{Busy, Error, LeaseId, Pool};
+use keelring::{Busy, Error, LeaseId, Pool, ServerSet};
 
 const MESSAGE_LEN: usize = 1024;
+
+const DETAIL_BITS: usize = 60;
+const SERVER_BITS: usize = Pool::SERVERS_MAX.ilog2() as usize;
+const LISTED_MAX: usize = DETAIL_BITS / SERVER_BITS;
 
 thread_local! {
     /// The text of the thread's last error. This variable has no destructor, so it works while the
@@ -63,24 +67,36 @@ fn set_code(code: u64) -> bool {
     key != NO_KEY && unsafe { libc::pthread_setspecific(key, code) } == 0
 }
 
-/// The kind of a refusal in the high half, and its one detail in the low half.
+/// The kind of a refusal in the top four bits, and its one detail below them.
 fn encode(error: &Error) -> Option<u64> {
     let (kind, detail) = match error {
         Error::Empty => (1, 0),
         Error::Busy(Busy::Contention) => (2, 0),
         Error::Busy(Busy::TooFew) => (3, 0),
-        Error::Busy(Busy::Unreachable(servers)) => (4, servers.iter().map(|at| 1 << at).sum()),
-        Error::LeaseLost { lease, .. } => (5, lease.to_raw()),
+        Error::Busy(Busy::Unreachable(servers)) => encode_servers(*servers)?,
+        Error::LeaseLost { lease, .. } => (5, lease.to_raw().into()),
         Error::Busy(Busy::OverLimit) => (6, 0),
         Error::Evicted => (7, 0),
         _ => return None,
     };
-    Some(kind << 32 | u64::from(detail))
+    Some(kind << DETAIL_BITS | detail)
+}
+
+/// Any set of the first 60 servers as a bit for each, or else up to six servers as their numbers.
+fn encode_servers(servers: ServerSet) -> Option<(u64, u64)> {
+    if servers.iter().all(|at| at < DETAIL_BITS) {
+        return Some((4, servers.iter().map(|at| 1 << at).sum()));
+    }
+    let numbers = servers.iter().cycle().take(LISTED_MAX);
+    (servers.len() <= LISTED_MAX)
+        .then(|| (8, numbers.fold(0, |list, at| list << SERVER_BITS | at as u64)))
 }
 
 fn decode(code: u64) -> Option<Error> {
-    let (lease, servers) = (LeaseId::from_raw(code as u32), 0..Pool::SERVERS_MAX);
-    Some(match code >> 32 {
+    let (lease, servers) = (LeaseId::from_raw(code as u32), 0..DETAIL_BITS);
+    let listed =
+        (0..LISTED_MAX).map(|at| (code >> (at * SERVER_BITS)) as usize % Pool::SERVERS_MAX);
+    Some(match code >> DETAIL_BITS {
         1 => Error::Empty,
         2 => Error::Busy(Busy::Contention),
         3 => Error::Busy(Busy::TooFew),
@@ -88,6 +104,7 @@ fn decode(code: u64) -> Option<Error> {
         5 => Error::LeaseLost { server: lease.server(), lease },
         6 => Error::Busy(Busy::OverLimit),
         7 => Error::Evicted,
+        8 => Error::Busy(Busy::Unreachable(listed.collect())),
         _ => return None,
     })
 }
@@ -120,7 +137,9 @@ mod tests {
             Error::Busy(Busy::OverLimit),
             Error::Busy(Busy::Contention),
             Error::Busy(Busy::TooFew),
-            Error::Busy(Busy::Unreachable([0, 31].into_iter().collect())),
+            Error::Busy(Busy::Unreachable([0, 31, 59].into_iter().collect())),
+            Error::Busy(Busy::Unreachable([0, 60, 1023].into_iter().collect())),
+            Error::Busy(Busy::Unreachable((60..70).collect())),
             Error::LeaseLost { server: lease.server(), lease },
         ] {
             set_error(&Error::Empty);

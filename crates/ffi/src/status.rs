@@ -93,9 +93,11 @@ impl From<Error> for Failure {
                 Status::KEELRING_GONE
             }
             Error::Parcel(ParcelError::GroupEnded { .. }) => Status::KEELRING_GROUP_ENDED,
-            Error::Parcel(ParcelError::TableFull { .. } | ParcelError::TooManyGroups { .. }) => {
-                Status::KEELRING_TABLE_FULL
-            }
+            Error::Parcel(
+                ParcelError::TableFull { .. }
+                | ParcelError::TooManyGroups { .. }
+                | ParcelError::TooManyServers { .. },
+            ) => Status::KEELRING_TABLE_FULL,
             Error::Parcel(ParcelError::Corrupt { .. }) | Error::Corrupt { .. } => {
                 Status::KEELRING_CORRUPT
             }

@@ -10,8 +10,9 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use keelring_protocol::client::cache::{Cache, Flush, Grab, Refusal, Sink};
-use keelring_protocol::{SERVERS_MAX, ServerId, Unusable};
+use keelring_protocol::{ServerSet, Unusable};
 use keelring_verbs::channel::Direction;
+use smallvec::SmallVec;
 
 use crate::data::parcels;
 use crate::data::transfer::{TransferPlan, lay_out, run, whole_pages};
@@ -292,16 +293,20 @@ impl Client {
         fork::check(self.number)?;
         let mut stale = None;
         let drop_pages = || {
-            let mut leases = [None; SERVERS_MAX];
+            let (mut leases, mut servers) =
+                (SmallVec::<[LeaseId; 32]>::new(), ServerSet::default());
             for page in pages {
                 if self.shared.holds(page.lease()) {
                     // If the lease changes meanwhile, the flush reports the older one as lost.
-                    leases[page.server()].get_or_insert(page.lease());
+                    if !servers.contains(page.server()) {
+                        servers |= page.lease().server_id();
+                        leases.push(page.lease());
+                    }
                 } else {
                     stale.get_or_insert(page.lease());
                 }
             }
-            leases.into_iter().flatten()
+            leases
         };
         // The pages are dropped only once the flush has stopped this client's takes.
         self.flush_leases(std::iter::once_with(drop_pages).flatten(), deadline)?;
@@ -318,12 +323,12 @@ impl Client {
     pub fn flush(&self, deadline: Duration) -> Result<()> {
         fork::check(self.number)?;
         // A lease that is read here either is flushed, or has its predecessor's loss reported below.
-        let leases: [_; SERVERS_MAX] =
-            std::array::from_fn(|server| self.cache.lease(ServerId::new(server)));
+        let leases: SmallVec<[LeaseId; 32]> =
+            self.cache.server_numbers().filter_map(|server| self.cache.lease(server)).collect();
         if let Some(lease) = self.cache.report_any_loss() {
             return Err(self.shared.explain(Refusal::LeaseLost(lease)));
         }
-        self.flush_leases(leases.into_iter().flatten(), deadline)
+        self.flush_leases(leases.into_iter(), deadline)
     }
 
     fn flush_leases(

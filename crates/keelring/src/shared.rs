@@ -7,7 +7,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use arc_swap::ArcSwap;
 use keelring_protocol::client::cache::{Cache, Refusal};
-use keelring_protocol::{Fault, ServerId, Unusable};
+use keelring_protocol::{Fault, ServerId, ServerTable, Unusable};
 
 use crate::io::Io;
 use crate::os::platform::{self, Os};
@@ -50,7 +50,7 @@ pub(crate) struct Shared {
     file: Pool,
     pub cache: Arc<Cache<Os>>,
     /// What the drivers have reported, by server.
-    pub servers: Box<[Arc<ServerCounters>]>,
+    pub servers: ServerTable<Arc<ServerCounters>>,
     /// Whether the background thread has ended.
     pub stopped: AtomicBool,
     /// The channels that page data travels on.
@@ -75,7 +75,7 @@ impl Shared {
             calls: Calls::new(cache.clone(), options.transfer_deadline),
             io: Io::new(&cache, options),
             cache,
-            servers: (0..Pool::SERVERS_MAX).map(|_| Arc::default()).collect(),
+            servers: ServerTable::default(),
             stopped: AtomicBool::new(false),
         });
         shared.set_entry(Some(shared.clone()));
@@ -195,7 +195,12 @@ impl Shared {
             ..Stats::default()
         };
         let pool = self.pool.load();
-        for (server, counters) in ServerId::all().zip(&self.servers) {
+        for server in ServerId::all() {
+            // A server that has left the pool still counts in the totals.
+            if server.get() >= pool.servers.len() && cache.lease(server).is_none() {
+                continue;
+            }
+            let counters = &self.servers[server];
             let levels = cache.levels(server);
             stats.outbox += levels.outbox;
             let server = ServerStats {

@@ -54,6 +54,7 @@ pub use base::fault::{Fault, Unusable};
 pub use base::ids::{LeaseId, SERVERS_MAX, ServerId};
 pub use base::runtime::{Instant, Runtime};
 pub use base::server_set::ServerSet;
+pub use base::server_table::ServerTable;
 pub use client::driver::{AddressListener, SessionListener, run_warden};
 pub use client::policy::{Policy, RingView};
 pub use client::{Background, ClientConfig, UndrivenServer};

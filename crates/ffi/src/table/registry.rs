@@ -29,7 +29,6 @@ struct TableNode {
 }
 
 /// One client's tables, by server. Dropping them forgets the client's handles.
-#[derive(Default)]
 pub(crate) struct Tables([OnceLock<&'static TableNode>; Pool::SERVERS_MAX]);
 
 impl Table {
@@ -43,21 +42,24 @@ impl Table {
 }
 
 impl Tables {
+    /// For so many servers, a client keeps the table beside what else a grab reads.
+    pub const AT_HAND: usize = 64;
+
     /// Takes tables for so many servers, unless there is no memory for them.
     ///
     /// Their memory is mapped here, by the thread that connects. On full cores, `mmap` could stall
     /// the background thread for longer than a lease.
     pub fn new(servers: usize) -> Option<Tables> {
-        let tables = Tables::default();
+        let tables = Tables([const { OnceLock::new() }; _]);
         for node in tables.0.iter().take(servers) {
             node.get_or_init(TableNode::take).table.memory.map(FIRST_BLOCK)?;
         }
         Some(tables)
     }
 
-    /// The tables that have been taken so far, by server. A server keeps its table.
-    pub fn taken(&self) -> [Option<&'static Table>; Pool::SERVERS_MAX] {
-        self.0.each_ref().map(|node| node.get().map(|node| &node.table))
+    /// The first servers' tables that have been taken so far. A server keeps its table.
+    pub fn taken(&self) -> [Option<&'static Table>; Tables::AT_HAND] {
+        std::array::from_fn(|server| self.0[server].get().map(|node| &node.table))
     }
 
     /// Readies a lease's table for a reserve of so many pages. The client's background thread calls

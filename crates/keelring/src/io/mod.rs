@@ -17,7 +17,7 @@ mod sleep;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use keelring_protocol::SERVERS_MAX;
+use keelring_protocol::ServerTable;
 use keelring_protocol::client::cache::Cache;
 use keelring_protocol::client::transfer::{
     Awaited, ChannelPool, DataPath, Job, JobError, Pipeline,
@@ -41,7 +41,8 @@ pub(crate) const CHANNELS_MAX: usize = 24;
 
 /// A client's means of moving page data.
 pub(crate) struct Io {
-    servers: Box<[ServerIo]>,
+    cache: Arc<Cache<Os>>,
+    servers: ServerTable<OnceLock<ServerIo>>,
     channels: Option<usize>,
     /// The deadline of the calls that take none.
     pub deadline: Duration,
@@ -60,18 +61,23 @@ struct ServerIo {
 impl Io {
     /// For the client that has this cache.
     pub fn new(cache: &Arc<Cache<Os>>, options: &Options) -> Io {
-        let server = |server| {
-            let route = Arc::new(Route::new(server, cache.clone()));
-            let thread = Arc::new(IoThread::new(route.clone()));
-            ServerIo { route, pools: OnceLock::new(), thread }
-        };
         Io {
-            servers: (0..SERVERS_MAX).map(server).collect(),
+            servers: ServerTable::default(),
+            cache: cache.clone(),
             channels: options.channels,
             deadline: options.transfer_deadline,
             counters: Default::default(),
             disposer: Arc::default(),
         }
+    }
+
+    /// A server's pages come after its first session, so it is [`attach`](Self::attach) that makes this.
+    fn server(&self, server: usize) -> &ServerIo {
+        self.servers[server].get_or_init(|| {
+            let route = Arc::new(Route::new(server, self.cache.clone()));
+            let thread = Arc::new(IoThread::new(route.clone()));
+            ServerIo { route, pools: OnceLock::new(), thread }
+        })
     }
 
     /// Takes over the path of a session that has just begun. Only the background thread calls this.
@@ -83,8 +89,8 @@ impl Io {
                 self.channels.or(suggested).unwrap_or(1).clamp(1, CHANNELS_MAX),
             )
         };
-        self.servers[server].pools.get_or_init(|| Class::ALL.map(pool));
-        self.servers[server].route.path.store(Some(path));
+        self.server(server).pools.get_or_init(|| Class::ALL.map(pool));
+        self.server(server).route.path.store(Some(path));
     }
 
     /// Runs jobs on the calling thread, and takes their extents. It fails with the first server on
@@ -97,7 +103,7 @@ impl Io {
         let mut pipelines = Vec::with_capacity(jobs.len());
         for job in jobs.iter_mut().filter(|job| !job.extents.is_empty()) {
             let (server, extents) = (job.lease.server(), std::mem::take(&mut job.extents));
-            let io = &self.servers[server];
+            let io = self.server(server);
             // Nothing is posted to any server if one of them is already known to be unreachable.
             let is_worth_trying = io
                 .route
@@ -141,12 +147,12 @@ impl Io {
     pub unsafe fn submit(&self, class: Class, job: Job, transfer: Arc<dyn JobListener>) {
         let server = job.lease.server();
         // SAFETY: the caller's promise.
-        unsafe { self.servers[server].thread.submit(class, job, Share::new(transfer, server)) };
+        unsafe { self.server(server).thread.submit(class, job, Share::new(transfer, server)) };
     }
 
     /// Closes the channels and ends the I/O threads. Every path has ended by now.
     pub fn close(&self) {
-        for server in &self.servers {
+        for server in self.servers.values().filter_map(OnceLock::get) {
             server.thread.close();
             server.pools.get().into_iter().flatten().for_each(ChannelPool::close_idle);
         }
@@ -164,7 +170,7 @@ impl Io {
 
     /// The path of the newest session with a server, if there has been one.
     pub fn path(&self, server: usize) -> Option<Arc<DataPath>> {
-        self.servers[server].route.path.load_full()
+        self.servers.get(server)?.get()?.route.path.load_full()
     }
 }
 

@@ -3,9 +3,8 @@
 //! A return reads only what is here, and that memory is never freed. So a return needs no reference
 //! count, no lock and no thread-local variable, and is harmless while its client closes.
 
-use std::ptr::null_mut;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU16, AtomicU32, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use keelring_protocol::client::cache::ReturnSet;
@@ -13,27 +12,24 @@ use keelring_protocol::{SERVERS_MAX, ServerId};
 
 use crate::{Invalid, LeaseId, Result};
 
-/// What is known of the client that has one number.
-struct NumberEntry {
-    /// The serial number of the last lease that any client with this number had.
-    serial: AtomicU32,
-    is_taken: AtomicBool,
-}
-
-static ENTRIES: [NumberEntry; LeaseId::CLIENTS_MAX] =
-    [const { NumberEntry { serial: AtomicU32::new(0), is_taken: AtomicBool::new(false) } }; _];
+static IS_TAKEN: [AtomicBool; LeaseId::CLIENTS_MAX] = [const { AtomicBool::new(false) }; _];
 
 /// All that a return needs to know of one client number and one server.
 struct Current {
-    /// One more than the id of the current lease; or zero.
-    lease: AtomicU64,
+    /// One more than the serial number of the current lease; or zero.
+    lease: AtomicU32,
+    /// The serial number of the last lease that an earlier client with this number had here.
+    serial_before: AtomicU16,
+    /// How many leases the present client has had here.
+    issued: AtomicU16,
     /// The one of [`RETURN_SETS`] that the client uses. It is set before `lease` is.
     return_set: AtomicPtr<ReturnSet>,
 }
 
-static CURRENT: [[Current; SERVERS_MAX]; LeaseId::CLIENTS_MAX] = [const {
-    [const { Current { lease: AtomicU64::new(0), return_set: AtomicPtr::new(null_mut()) } }; _]
-}; _];
+/// It is all zeros at first, so only the entries in use cost memory.
+static CURRENT: [[Current; SERVERS_MAX]; LeaseId::CLIENTS_MAX] =
+    // SAFETY: zero is a value of every atomic.
+    unsafe { std::mem::zeroed() };
 
 #[inline]
 fn current(lease: LeaseId) -> &'static Current {
@@ -47,7 +43,7 @@ static RETURN_SETS: [(AtomicBool, OnceLock<Arc<ReturnSet>>); LeaseId::CLIENTS_MA
 /// Whether a lease is the current one of an open client.
 #[inline]
 pub(crate) fn is_current(lease: LeaseId) -> bool {
-    current(lease).lease.load(Acquire) == u64::from(lease.to_raw()) + 1
+    current(lease).lease.load(Acquire) == lease.serial() + 1
 }
 
 /// Where the pages of a lease are returned to, if that lease is current.
@@ -64,8 +60,8 @@ pub(crate) struct ClientNumber {
     pub number: usize,
     /// The place of its return set in [`RETURN_SETS`].
     set: usize,
-    /// The serial number just before that of this client's first lease.
-    serial_before: u32,
+    /// One more than the highest number of a server on which it has had a lease.
+    servers: AtomicUsize,
 }
 
 impl ClientNumber {
@@ -75,48 +71,82 @@ impl ClientNumber {
         static NEXT: AtomicUsize = AtomicUsize::new(0);
         let take = |flag: &AtomicBool| !flag.swap(true, Acquire);
         let first = NEXT.fetch_add(1, Relaxed);
-        let number = (first..first + ENTRIES.len())
-            .map(|number| number % ENTRIES.len())
-            .find(|&number| take(&ENTRIES[number].is_taken))
-            .ok_or(Invalid::TooManyClients { limit: ENTRIES.len() })?;
+        let number = (first..first + IS_TAKEN.len())
+            .map(|number| number % IS_TAKEN.len())
+            .find(|&number| take(&IS_TAKEN[number]))
+            .ok_or(Invalid::TooManyClients { limit: IS_TAKEN.len() })?;
         let mut sets = (0..RETURN_SETS.len()).cycle();
         let set = sets.find(|&set| take(&RETURN_SETS[set].0)).expect("the search is endless");
         let returns = RETURN_SETS[set].1.get_or_init(Arc::default);
-        // Pairs with the load in `return_set`, which may be for a lease of this number's last client.
-        for Current { return_set, .. } in &CURRENT[number] {
-            return_set.store(Arc::as_ptr(returns).cast_mut(), Release);
-        }
-        let registration =
-            ClientNumber { number, set, serial_before: ENTRIES[number].serial.load(Relaxed) };
-        Ok((registration, returns.clone()))
+        Ok((ClientNumber { number, set, servers: AtomicUsize::new(0) }, returns.clone()))
     }
 
-    /// Makes a new lease the current one on a server.
+    /// Makes a new lease the current one on a server. Only the background thread calls this.
     pub fn next_lease(&self, server: ServerId) -> LeaseId {
-        let entry = &ENTRIES[self.number];
-        let serial = entry.serial.fetch_add(1, Relaxed).wrapping_add(1);
-        let lease = LeaseId::new(self.number, server, serial);
-        current(lease).lease.store(u64::from(lease.to_raw()) + 1, Release);
+        let entry = &CURRENT[self.number][server.get()];
+        self.servers.fetch_max(server.get() + 1, Release);
+        let serial =
+            entry.serial_before.load(Relaxed).wrapping_add(entry.issued.fetch_add(1, Relaxed) + 1);
+        let lease = LeaseId::new(self.number, server, serial.into());
+        let returns = RETURN_SETS[self.set].1.get().expect("`new` has made it");
+        // Pairs with the load in `return_set`, which may be for a lease of this number's last client.
+        entry.return_set.store(Arc::as_ptr(returns).cast_mut(), Release);
+        entry.lease.store(lease.serial() + 1, Release);
         lease
+    }
+
+    /// Whether the client has lost so many leases on a server that their ids are about to come round.
+    pub fn is_out_of_ids(&self, server: ServerId) -> bool {
+        u32::from(CURRENT[self.number][server.get()].issued.load(Relaxed)) >= LeaseId::SERIAL_MASK
     }
 
     /// Whether a lease with this client's number is this client's, and not an earlier client's.
     pub fn has_issued(&self, lease: LeaseId) -> bool {
-        let age = |serial: u32| serial.wrapping_sub(self.serial_before) & LeaseId::SERIAL_MASK;
-        (1..=age(ENTRIES[self.number].serial.load(Relaxed))).contains(&age(lease.to_raw()))
+        let Current { serial_before, issued, .. } = current(lease);
+        let first = u32::from(serial_before.load(Relaxed)) + 1;
+        lease.serial().wrapping_sub(first) & LeaseId::SERIAL_MASK < issued.load(Relaxed).into()
     }
 
     /// Ends all of the client's leases. Its pages do nothing from now on.
     pub fn end_leases(&self) {
-        CURRENT[self.number].iter().for_each(|current| current.lease.store(0, Release));
+        self.entries().iter().for_each(|current| current.lease.store(0, Release));
+    }
+
+    fn entries(&self) -> &'static [Current] {
+        &CURRENT[self.number][..self.servers.load(Acquire)]
     }
 }
 
 impl Drop for ClientNumber {
     fn drop(&mut self) {
-        let entry = &ENTRIES[self.number];
         self.end_leases();
+        for Current { serial_before, issued, .. } in self.entries() {
+            serial_before.fetch_add(issued.swap(0, Relaxed), Relaxed);
+        }
         RETURN_SETS[self.set].0.store(false, Release);
-        entry.is_taken.store(false, Release);
+        IS_TAKEN[self.number].store(false, Release);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_client_runs_out_of_ids_on_one_server_before_it_repeats_one() {
+        let (client, _) = ClientNumber::new().unwrap();
+        let [first, last] = [0, SERVERS_MAX - 1].map(ServerId::new);
+        let (other, mut seen) = (client.next_lease(first), BTreeSet::new());
+        while !client.is_out_of_ids(last) {
+            assert!(seen.insert(client.next_lease(last)));
+        }
+        // The loss that closes the client takes one more.
+        let newest = client.next_lease(last);
+        assert!(seen.iter().all(|&lease| client.has_issued(lease) && !is_current(lease)));
+        assert!(is_current(newest) && is_current(other) && !client.is_out_of_ids(first));
+        client.end_leases();
+        assert!(!is_current(newest) && !is_current(other));
     }
 }

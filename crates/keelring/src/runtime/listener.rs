@@ -124,6 +124,16 @@ impl SessionListener for ServerListener {
     }
 
     fn lease_lost(&self) {
+        // A page that a caller has kept from the first lease would otherwise be taken for a new one.
+        if self.shared.cache.platform().registration.is_out_of_ids(self.server) {
+            keelring_verbs::shield_log(|| {
+                log::error!(
+                    "this client closes, since it has lost 4,095 leases on server {}; connect a new one",
+                    self.server
+                );
+            });
+            self.shared.close();
+        }
         let LastRenewal { posted_at, thread_times, session_end, retries } =
             &*self.last_renewal.borrow();
         let session = session_end.as_ref().map_or(String::new(), |(ended_at, why)| {

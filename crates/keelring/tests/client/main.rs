@@ -10,6 +10,7 @@ mod parcels;
 mod stream;
 mod transfer_faults;
 mod transfers;
+mod wide;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

@@ -4,13 +4,13 @@ use std::fmt;
 use std::ops::{Index, IndexMut};
 
 /// The most servers in a pool. They are numbered from zero.
-pub const SERVERS_MAX: usize = 32;
+pub const SERVERS_MAX: usize = 1 << 10;
 
 /// A server's number in its pool. It indexes any table that has an entry for each server.
 ///
 /// Operators and callers give plain numbers, which become ids once they are known to be in range.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ServerId(u8);
+pub struct ServerId(u16);
 
 impl ServerId {
     /// # Panics
@@ -19,7 +19,7 @@ impl ServerId {
     #[inline]
     pub const fn new(number: usize) -> ServerId {
         assert!(number < SERVERS_MAX, "no pool has a server with so high a number");
-        ServerId(number as u8)
+        ServerId(number as u16)
     }
 
     /// The server's place in the pool file.
@@ -65,11 +65,11 @@ impl<T> IndexMut<ServerId> for [T] {
     }
 }
 
-/// One client's one lease on one server. A process repeats an id only after 131,072 later leases
-/// of the same client, or 134 million later clients.
+/// One client's one lease on one server. A process repeats an id only after four million later
+/// clients, or fewer if those lose leases. A client never repeats one.
 ///
-/// The client's number in its process is in bits 31..22, the server in 21..17, and a serial number
-/// in 16..0.
+/// The client's number in its process is in bits 31..22, the server in 21..12, and a serial number
+/// in 11..0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LeaseId(u32);
 
@@ -77,11 +77,11 @@ impl LeaseId {
     /// The most clients that a process can have open.
     pub const CLIENTS_MAX: usize = 1 << 10;
     #[doc(hidden)]
-    pub const SERIAL_MASK: u32 = (1 << 17) - 1;
+    pub const SERIAL_MASK: u32 = (1 << 12) - 1;
 
     #[doc(hidden)]
     pub fn new(client: usize, server: ServerId, serial: u32) -> LeaseId {
-        LeaseId((client as u32) << 22 | u32::from(server.0) << 17 | serial & LeaseId::SERIAL_MASK)
+        LeaseId((client as u32) << 22 | u32::from(server.0) << 12 | serial & LeaseId::SERIAL_MASK)
     }
 
     /// The client's number in its process. A later client may get it once this one has closed.
@@ -93,13 +93,19 @@ impl LeaseId {
     /// The server's place in the pool file.
     #[inline]
     pub fn server(self) -> usize {
-        (self.0 >> 17) as usize % SERVERS_MAX
+        (self.0 >> 12) as usize % SERVERS_MAX
     }
 
     #[doc(hidden)]
     #[inline]
     pub fn server_id(self) -> ServerId {
         ServerId::new(self.server())
+    }
+
+    #[doc(hidden)]
+    #[inline]
+    pub fn serial(self) -> u32 {
+        self.0 & LeaseId::SERIAL_MASK
     }
 
     /// The id as a number, to store or to pass through another language.

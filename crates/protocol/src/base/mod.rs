@@ -9,6 +9,7 @@ pub mod planted;
 pub(crate) mod round_trips;
 pub(crate) mod runtime;
 pub(crate) mod server_set;
+pub(crate) mod server_table;
 pub mod timing;
 pub mod tuning;
 pub(crate) mod turns;

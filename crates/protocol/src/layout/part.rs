@@ -16,6 +16,9 @@ const ORIGIN_LEN: usize = 25;
 const RUN_LEN: usize = 6;
 const LINK_LEN: usize = 9;
 
+// A part names other servers in one byte.
+const _: () = assert!(super::GROUP_SERVERS <= 256);
+
 /// The low bits of a table slot's stamp name the group's entry, and the others count the slot's
 /// uses. So the slots' words alone say which parts are a group's, even while they are being sealed.
 const ENTRY_BITS: u32 = 14;
@@ -57,7 +60,7 @@ impl Stamp {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Link {
     /// Its server.
-    pub server: u8,
+    pub server: u16,
     /// Its slot there.
     pub slot: u32,
     /// That slot's stamp.
@@ -70,13 +73,13 @@ impl Link {
         Slot { state: SlotState::Full, stamp: Stamp(self.stamp) }
     }
 
-    pub(crate) fn encode(self, out: &mut Vec<u8>) {
-        out.push(self.server);
+    fn encode(self, out: &mut Vec<u8>) {
+        out.push(self.server as u8);
         put_ids(out, &[self.slot, self.stamp]);
     }
 
     pub(crate) fn decode(reader: &mut ByteReader) -> Option<Link> {
-        Some(Link { server: reader.bytes(1)?[0], slot: reader.u32()?, stamp: reader.u32()? })
+        Some(Link { server: reader.bytes(1)?[0].into(), slot: reader.u32()?, stamp: reader.u32()? })
     }
 }
 
@@ -90,19 +93,19 @@ pub struct SealedBy {
     /// That format's revision, or `u64::MAX` if the sealer did not know it.
     pub revision: u64,
     /// The root's server.
-    pub server: u8,
+    pub server: u16,
 }
 
 impl SealedBy {
     fn encode(self) -> Vec<u8> {
         let words = [self.sealer.0, self.format_id, self.revision].map(u64::to_le_bytes);
-        [words.as_flattened(), &[self.server]].concat()
+        [words.as_flattened(), &[self.server as u8]].concat()
     }
 
     fn decode(bytes: &[u8]) -> Option<SealedBy> {
         let mut reader = ByteReader(bytes);
         let (sealer, format_id, revision) = (ClientId(reader.u64()?), reader.u64()?, reader.u64()?);
-        Some(SealedBy { sealer, format_id, revision, server: reader.bytes(1)?[0] })
+        Some(SealedBy { sealer, format_id, revision, server: reader.bytes(1)?[0].into() })
     }
 }
 

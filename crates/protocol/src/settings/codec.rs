@@ -7,11 +7,11 @@ use super::{
 use crate::SERVERS_MAX;
 use crate::layout::{ByteReader, ClientId, HEADER_LEN, NAME_LEN_MAX, SettingsWord, checksum};
 
-// The largest settings fit their buffer.
+// The largest settings of 31 servers fit their buffer.
 const _: () = assert!(
     4 * 2
-        + SERVERS_MAX * (20 + 8 * RETIRED_FORMATS_MAX + ADDRESS_LEN_MAX + 25 + HEADER_LEN)
-        + SERVERS_MAX * (1 + 4 * EARLIER_MACHINES_MAX)
+        + 31 * (22 + 8 * RETIRED_FORMATS_MAX + ADDRESS_LEN_MAX + 25 + HEADER_LEN)
+        + 31 * (1 + 4 * EARLIER_MACHINES_MAX)
         + LIMIT_ENTRIES_MAX * (18 + NAME_LEN_MAX)
         + EVICTIONS_MAX * 16
         + 4 * 8
@@ -25,7 +25,8 @@ impl Settings {
         let mut out = Vec::new();
         out.extend((self.servers.len() as u16).to_le_bytes());
         for (&server, entry) in &self.servers {
-            out.extend([server, u8::from(entry.is_removed) << 1 | u8::from(entry.is_draining)]);
+            out.extend(server.to_le_bytes());
+            out.push(u8::from(entry.is_removed) << 1 | u8::from(entry.is_draining));
             out.extend([entry.added.0, entry.revised.0].map(u64::to_le_bytes).as_flattened());
             put_text(&mut out, &entry.address);
             out.push(entry.retired_formats.len() as u8);
@@ -35,7 +36,7 @@ impl Settings {
         }
         out.extend((self.formats.len() as u16).to_le_bytes());
         for (&server, FormatRecord { revision, boot, place, header }) in &self.formats {
-            out.push(server);
+            out.extend(server.to_le_bytes());
             out.extend([revision.0, *boot, *place].map(u64::to_le_bytes).as_flattened());
             out.extend(header);
         }
@@ -71,7 +72,7 @@ impl Settings {
         }
         let (reader, mut settings) = (&mut ByteReader(bytes), Settings::default());
         for _ in 0..reader.u16()? {
-            let (server, flags) = (byte(reader)?, byte(reader)?);
+            let (server, flags) = (reader.u16()?, byte(reader)?);
             let entry = ServerEntry {
                 is_removed: flags & 2 != 0,
                 is_draining: flags & 1 != 0,
@@ -87,7 +88,7 @@ impl Settings {
             settings.servers.insert((usize::from(server) < SERVERS_MAX).then_some(server)?, entry);
         }
         for _ in 0..reader.u16()? {
-            let (server, revision) = (byte(reader)?, Revision(reader.u64()?));
+            let (server, revision) = (reader.u16()?, Revision(reader.u64()?));
             let (boot, place) = (reader.u64()?, reader.u64()?);
             let record =
                 FormatRecord { revision, boot, place, header: reader.bytes(HEADER_LEN)?.into() };

@@ -1,10 +1,12 @@
 //! Runs the protocol's reads of parcels on the calling thread.
 
+use std::collections::btree_map::{BTreeMap, Entry};
+
 use keelring_protocol::client::cache::Refusal;
 use keelring_protocol::client::parcels::{Denial, Failure, Reads, Remote, Span};
 use keelring_protocol::client::store::StoreError;
 use keelring_protocol::layout::Layout;
-use keelring_protocol::{Instant, SERVERS_MAX, ServerId, ServerSet};
+use keelring_protocol::{Instant, ServerId, ServerSet};
 use keelring_verbs::channel::{Direction, Extent};
 
 use crate::data::store::{Attempt, BlockingStore, classify};
@@ -96,7 +98,7 @@ impl Remote for ChannelReader<'_> {
 
     async fn read_in_turn(&self, first: Vec<Reads<'_>>, last: Reads<'_>) -> Attempt<()> {
         let (mut plan, mut known) =
-            (TransferPlan::new(Direction::Read, self.until - clock::now()), [None; SERVERS_MAX]);
+            (TransferPlan::new(Direction::Read, self.until - clock::now()), BTreeMap::new());
         let before_fence = first.len();
         for (number, (spans, mut into)) in
             first.into_iter().chain([(last.0, &mut *last.1)]).enumerate()
@@ -105,10 +107,10 @@ impl Remote for ChannelReader<'_> {
                 plan.fence();
             }
             for &Span { server, address, len } in spans {
-                let (lease, first_page) = match known[server] {
-                    Some(known) => known,
-                    None => {
-                        *known[server].insert(self.server(server).map(|(id, at)| (id, at.page(0)))?)
+                let (lease, first_page) = match known.entry(server) {
+                    Entry::Occupied(known) => *known.get(),
+                    Entry::Vacant(unknown) => {
+                        *unknown.insert(self.server(server).map(|(id, at)| (id, at.page(0)))?)
                     }
                 };
                 let local =

@@ -2,20 +2,20 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
+use smallvec::SmallVec;
+
 use super::grab::{Refusal, Step};
 use super::platform::Platform;
 use super::state::Cache;
 use crate::base::timing::CONFIRMED_PAUSE;
-use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet};
+use crate::{Instant, LeaseId, ServerSet};
 
 /// A wait for every page of some leases that was returned before the flush began.
 pub struct Flush<'a, P: ?Sized> {
     cache: &'a Cache<P>,
     until: Instant,
-    /// The servers that the flush covers.
-    servers: ServerSet,
-    /// For each of those servers, the lease and the number of the flush.
-    requests: [(LeaseId, u64); SERVERS_MAX],
+    /// For each server that the flush covers, the lease and the number of the flush.
+    requests: SmallVec<[(LeaseId, u64); 32]>,
 }
 
 impl<'a, P: Platform + ?Sized> Flush<'a, P> {
@@ -28,12 +28,10 @@ impl<'a, P: Platform + ?Sized> Flush<'a, P> {
         leases: impl IntoIterator<Item = LeaseId>,
         until: Instant,
     ) -> Self {
-        let mut flush = Flush { cache, until, servers: ServerSet(0), requests: Default::default() };
+        let mut flush = Flush { cache, until, requests: Default::default() };
         cache.takes_from.fetch_max((cache.platform().now() + CONFIRMED_PAUSE).0, SeqCst);
         for lease in leases {
-            let server = lease.server_id();
-            flush.requests[server] = (lease, cache.servers[server].flushes.ask());
-            flush.servers |= server;
+            flush.requests.push((lease, cache.servers[lease.server()].flushes.ask()));
         }
         cache.platform().wake_background();
         flush
@@ -42,12 +40,14 @@ impl<'a, P: Platform + ?Sized> Flush<'a, P> {
     /// Says whether the flush has ended. If it fails, the pages are still on their way.
     pub fn poll(&self) -> Step<()> {
         let (cache, now) = (self.cache, self.cache.platform().now());
-        let is_done = |&at: &ServerId| {
-            cache.servers[at].flushes.is_done(self.requests[at].1) || cache.lease(at).is_none()
+        let is_done = |&(lease, flush): &(LeaseId, u64)| {
+            let server = lease.server_id();
+            cache.servers[server].flushes.is_done(flush) || cache.lease(server).is_none()
         };
-        let pending: ServerSet = self.servers.ids().filter(|at| !is_done(at)).collect();
+        let pending = self.requests.iter().filter(|request| !is_done(request));
+        let pending: ServerSet = pending.map(|(lease, _)| lease.server_id()).collect();
         // A lost lease also ends its flushes, so this check must come second.
-        let lost = self.servers.ids().map(|at| self.requests[at].0).find(|&at| !cache.holds(at));
+        let lost = self.requests.iter().map(|&(lease, _)| lease).find(|&at| !cache.holds(at));
         Step::Done(match lost {
             Some(_) if cache.is_closing() => Err(Refusal::Closed),
             Some(lease) => {
@@ -57,7 +57,7 @@ impl<'a, P: Platform + ?Sized> Flush<'a, P> {
             None if pending.is_empty() => Ok(()),
             None if now < self.until => return Step::Wait(self.until),
             None => match pending.and(cache.unreachable(now)) {
-                ServerSet(0) => Err(Refusal::Contention),
+                none if none.is_empty() => Err(Refusal::Contention),
                 servers => Err(Refusal::Unreachable(servers)),
             },
         })

@@ -9,7 +9,7 @@ use super::platform::Platform;
 use super::server_cache::Availability;
 use super::state::{Cache, POP_MAX};
 use crate::base::timing::EMPTY_AGE_MAX;
-use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet};
+use crate::{Instant, LeaseId, ServerId, ServerSet};
 
 /// Why a call got no result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,7 +120,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
 
     /// The servers of the pool whose pages will do.
     fn servers(&self) -> ServerSet {
-        let members = self.cache.member_set();
+        let members: ServerSet = self.cache.server_numbers().collect();
         self.only.map_or(members, |server| members.and(server.into()))
     }
 
@@ -228,15 +228,18 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             self.got += count;
         }
         if self.got > before && cache.likely_server() != number {
-            cache.choice().store(number.get() as u8, Relaxed);
+            cache.choice().store(number.get() as u16, Relaxed);
         }
     }
 
     /// The servers of the pool, starting with the one that this thread used last.
-    fn rotation(&self) -> impl Iterator<Item = ServerId> + use<P> {
-        let first = self.cache.likely_server().get();
-        let offsets = ServerSet(self.servers().0.rotate_right(first as u32)).iter();
-        offsets.map(move |offset| ServerId::new((first + offset) % SERVERS_MAX))
+    fn rotation(&self) -> impl Iterator<Item = ServerId> + use<'a, P> {
+        let (first, only) = (self.cache.likely_server(), self.only);
+        let servers = self.cache.server_numbers().filter(move |&at| only.is_none_or(|it| it == at));
+        servers
+            .clone()
+            .skip_while(move |&at| at < first)
+            .chain(servers.take_while(move |&at| at < first))
     }
 
     fn has_enough(&self, now: Instant) -> bool {
@@ -311,7 +314,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             return Refusal::OverLimit;
         } else if !are_rings_empty {
             return match cache.unreachable_lenders(now).and(self.servers()) {
-                ServerSet(0) => Refusal::Contention,
+                none if none.is_empty() => Refusal::Contention,
                 servers => Refusal::Unreachable(servers),
             };
         }

@@ -19,7 +19,7 @@ use crate::base::notify::Notify;
 use crate::base::timing::VALIDITY_WINDOW;
 use crate::base::tuning;
 use crate::client::policy::{Demand, Planner, Policy, RingView, Source, Stock, Work};
-use crate::{Instant, LeaseId, Runtime, SERVERS_MAX, ServerId, ServerSet};
+use crate::{Instant, LeaseId, Runtime, ServerId, ServerTable};
 
 /// Hears of pages that pass between the cache and the drivers. It runs on the background thread.
 pub trait PageListener {
@@ -64,7 +64,7 @@ pub struct Refiller {
     cache: Arc<Cache<dyn Platform>>,
     listener: Rc<dyn PageListener>,
     planner: RefCell<Planner>,
-    servers: [ServerSide; SERVERS_MAX],
+    servers: ServerTable<ServerSide>,
     cycle_rate: CycleRate,
     gathered_at: Cell<Instant>,
     review_at: Cell<Instant>,
@@ -95,6 +95,10 @@ struct ServerSide {
     round_trips: Cell<[Duration; 2]>,
     /// Whether the server has ever been in the pool. Its lease id outlasts its membership.
     has_lease: Cell<bool>,
+    /// The driver's work, and whether it was flushing, when the latest review began.
+    before_review: Cell<(Work, bool)>,
+    /// The lease, the last flush that was asked for, and the outbox's length, when the latest gathering began.
+    before_gather: Cell<(LeaseId, u64, usize)>,
     /// Wakes the server's driver.
     work: Notify,
 }
@@ -142,7 +146,7 @@ impl Refiller {
             entry.lease.begin(self.cache.platform().next_lease(server));
         }
         entry.lends.store(true, Relaxed);
-        self.cache.members.fetch_or(ServerSet::from(server).0, Release);
+        self.cache.members.insert(server);
     }
 
     /// Makes a server lend no more pages and give its reserve back, or undoes that.
@@ -187,23 +191,20 @@ impl Refiller {
         let cache = &*self.cache;
         if cache.is_closing() {
             self.servers
-                .iter()
+                .values()
                 .map(|server| &server.work)
                 .chain([&self.timer])
                 .for_each(Notify::notify);
             return Instant::NEVER;
         }
-        ServerSet(cache.probes.swap(0, SeqCst))
-            .ids()
-            .for_each(|server| self.servers[server].probe.notify());
+        cache.probes.drain(|server| self.servers[server].probe.notify());
         // From here on a worker that begins to wait wakes us, so none is overlooked.
         cache.shortage.waiters.listen();
         let now = self.gather();
         let mut planner = self.planner.borrow_mut();
-        let mut before = [(Work::default(), false); SERVERS_MAX];
         for (server, _) in cache.members() {
             if let Some(source) = planner.source(server.get()) {
-                before[server] = (source.work, source.stock.is_flushing);
+                self.servers[server].before_review.set((source.work, source.stock.is_flushing));
                 source.stock = self.stock(server, now);
             }
         }
@@ -223,7 +224,7 @@ impl Refiller {
         for (server, _) in cache.members() {
             // Only new work wakes a driver. Two drivers that cannot do their work yet would
             // otherwise wake each other for ever.
-            let (work, was_flushing) = before[server];
+            let (work, was_flushing) = self.servers[server].before_review.get();
             let has_news = |source: &mut Source| {
                 source.work.exceeds(work) || source.stock.is_flushing && !was_flushing
             };
@@ -256,22 +257,26 @@ impl Refiller {
         let (cache, now) = (&*self.cache, self.cache.platform().now());
         let since = self.gathered_at.replace(now);
         // A flush covers what was returned before it was asked for, so read the requests first.
-        let mut targets = [const { None }; SERVERS_MAX];
         for (server, entry) in cache.members() {
-            let outbox = self.servers[server].outbox.borrow_mut();
-            let asked = entry.flushes.last_asked();
-            targets[server] = Some((entry.lease.current(), asked, outbox.pages.len(), outbox));
+            let (side, asked) = (&self.servers[server], entry.flushes.last_asked());
+            side.before_gather.set((
+                entry.lease.current(),
+                asked,
+                side.outbox.borrow().pages.len(),
+            ));
         }
         cache.returns.drain(|page| {
             // A page of any other lease belongs to somebody else by now.
-            if let Some((lease, .., outbox)) = &mut targets[page.server()]
-                && *lease == page.lease()
+            if let Some(side) = self.servers.get(page.server().get())
+                && side.has_lease.get()
+                && side.before_gather.get().0 == page.lease()
             {
-                outbox.pages.push_back(page.index());
+                side.outbox.borrow_mut().pages.push_back(page.index());
             }
         });
         for (server, entry) in cache.members() {
-            let (_, asked, before, mut outbox) = targets[server].take().expect("it is a member");
+            let (_, asked, before) = self.servers[server].before_gather.get();
+            let mut outbox = self.servers[server].outbox.borrow_mut();
             let count = outbox.pages.len() - before;
             entry.released.add(count);
             outbox.date(count, since);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
 use crossbeam_utils::CachePadded;
 
@@ -13,8 +13,9 @@ use super::return_set::{Pushed, ReturnSet};
 use super::server_cache::{Availability, ServerCache};
 use super::shortage::Shortage;
 use super::sync::CURSORS;
+use crate::base::server_set::SharedServerSet;
 use crate::base::timing::PAUSE;
-use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet};
+use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet, ServerTable};
 
 /// The most pages in one pop. Its buffer is on the stack, which is cold in a thread that has just
 /// woken. Workers also add up the reserves each time that one has fallen by so many pages.
@@ -28,25 +29,25 @@ pub(super) const POP_MAX: usize = 64;
 pub struct Cache<P: ?Sized> {
     /// The number of lost leases that no caller has been told of.
     unreported: AtomicU32,
-    /// A bit for each server that is in the pool.
-    pub(super) members: AtomicU32,
     /// Until when the client takes nothing from a ring because of a flush, or zero if a grab has
     /// begun since the last flush did.
     pub(super) takes_from: AtomicU64,
     /// The worker that brings the reserves below this wakes the background thread.
     pub(super) wake_below: AtomicUsize,
     /// For each thread hint, the server whose reserve those threads try first.
-    choices: [AtomicU8; CURSORS],
+    choices: [AtomicU16; CURSORS],
     pub(super) is_closing: AtomicBool,
     pub(super) is_evicted: AtomicBool,
     /// The most pages that workers and reserves may have together.
     pub(super) limit: AtomicU64,
-    /// A bit for each server that a transfer wants probed.
-    pub(super) probes: AtomicU32,
     pub(super) returns: Arc<ReturnSet>,
+    /// The servers that are in the pool.
+    pub(super) members: SharedServerSet,
+    /// The servers that a transfer wants probed.
+    pub(super) probes: SharedServerSet,
     pub(super) shortage: CachePadded<Shortage>,
     pub(super) counters: CachePadded<Counters>,
-    pub(super) servers: [ServerCache; SERVERS_MAX],
+    pub(super) servers: ServerTable<ServerCache>,
     platform: P,
 }
 
@@ -55,14 +56,14 @@ impl<P: Platform> Cache<P> {
     pub fn new(platform: P, returns: Arc<ReturnSet>) -> Cache<P> {
         Cache {
             unreported: AtomicU32::new(0),
-            members: AtomicU32::new(0),
+            members: SharedServerSet::default(),
             takes_from: AtomicU64::new(0),
             wake_below: AtomicUsize::new(0),
-            choices: std::array::from_fn(|_| AtomicU8::new(0)),
+            choices: std::array::from_fn(|_| AtomicU16::new(0)),
             is_closing: AtomicBool::new(false),
             is_evicted: AtomicBool::new(false),
             limit: AtomicU64::new(u64::MAX),
-            probes: AtomicU32::new(0),
+            probes: SharedServerSet::default(),
             returns,
             shortage: CachePadded::default(),
             counters: CachePadded::default(),
@@ -110,7 +111,7 @@ impl<P: Platform + ?Sized> Cache<P> {
 
     /// The server whose reserve the calling thread tries first.
     #[inline]
-    pub(super) fn choice(&self) -> &AtomicU8 {
+    pub(super) fn choice(&self) -> &AtomicU16 {
         &self.choices[self.platform.thread_hint() % CURSORS]
     }
 
@@ -139,7 +140,7 @@ impl<P: Platform + ?Sized> Cache<P> {
         let current = self.likely_server();
         let members = self.server_numbers();
         let next = members.clone().find(|&number| number > current).or(members.min());
-        self.choice().store(next.unwrap_or(current).get() as u8, Relaxed);
+        self.choice().store(next.unwrap_or(current).get() as u16, Relaxed);
     }
 
     /// Hears that a grab has begun. That ends the pause in refills which follows a flush.
@@ -185,20 +186,21 @@ impl<P: Platform + ?Sized> Cache<P> {
 
     /// Has a server's driver find out whether that server is silent.
     pub fn ask_for_probe(&self, server: ServerId) {
-        self.probes.fetch_or(ServerSet::from(server).0, SeqCst);
+        self.probes.insert(server);
         self.platform.wake_background();
     }
 
     /// Whether the pages of a lease are still this client's.
     #[inline]
     pub fn holds(&self, lease: LeaseId) -> bool {
-        self.servers[lease.server_id()].lease.current() == lease && !self.is_closing()
+        self.servers.get(lease.server()).is_some_and(|server| server.lease.current() == lease)
+            && !self.is_closing()
     }
 
     /// The current lease on a server, if that server is in the pool.
     #[inline]
     pub fn lease(&self, server: ServerId) -> Option<LeaseId> {
-        self.member_set().contains(server.get()).then(|| self.servers[server].lease.current())
+        self.members.contains(server).then(|| self.servers[server].lease.current())
     }
 
     /// Takes on the duty to tell the caller of some lost lease. Exactly one caller gets each.
@@ -207,7 +209,7 @@ impl<P: Platform + ?Sized> Cache<P> {
         if self.unreported.load(Relaxed) == 0 {
             return None;
         }
-        self.servers.iter().find_map(|server| self.report_if(server, |_| true))
+        self.servers.values().find_map(|server| self.report_if(server, |_| true))
     }
 
     /// The same, for the servers that `matters` chooses. It is called only if some loss is unreported.
@@ -251,7 +253,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Makes [`try_grab`](Self::try_grab) fail until the background thread hears from a server. This
     /// only stores to atomics.
     pub fn stop_fast_grabs(&self) {
-        self.servers.iter().for_each(|server| server.answering.set(None));
+        self.servers.values().for_each(|server| server.answering.set(None));
     }
 
     /// Whether [`close`](Self::close) has been called.
@@ -265,20 +267,15 @@ impl<P: Platform + ?Sized> Cache<P> {
         self.is_evicted.load(Acquire)
     }
 
-    #[inline]
-    pub(super) fn member_set(&self) -> ServerSet {
-        ServerSet(self.members.load(Acquire))
-    }
-
     /// The servers that are in the pool, with their numbers.
     #[inline]
     pub(super) fn members(&self) -> impl Iterator<Item = (ServerId, &ServerCache)> + Clone {
-        self.member_set().ids().map(|number| (number, &self.servers[number]))
+        self.members.ids().map(|number| (number, &self.servers[number]))
     }
 
     /// The numbers of the servers that are in the pool.
-    pub fn server_numbers(&self) -> impl Iterator<Item = ServerId> + Clone + use<P> {
-        self.member_set().ids()
+    pub fn server_numbers(&self) -> impl Iterator<Item = ServerId> + Clone {
+        self.members.ids()
     }
 
     /// The numbers of those that are neither draining nor removed.
@@ -288,7 +285,7 @@ impl<P: Platform + ?Sized> Cache<P> {
 
     /// Whether a server's validity window is open.
     pub fn is_valid(&self, server: ServerId, now: Instant) -> bool {
-        self.servers[server].is_valid(now)
+        self.servers.get(server.get()).is_some_and(|server| server.is_valid(now))
     }
 
     /// Whether a server's reply is overdue, so that its pages are a last resort.
@@ -340,7 +337,7 @@ impl<P: Platform + ?Sized> Cache<P> {
 
     /// The pages that workers have ever been given.
     pub fn grabbed(&self) -> u64 {
-        let handed_out: u64 = self.servers.iter().map(ServerCache::handed_out).sum();
+        let handed_out: u64 = self.servers.values().map(ServerCache::handed_out).sum();
         handed_out.saturating_sub(self.counters.put_back.get())
     }
 

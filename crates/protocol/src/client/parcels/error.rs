@@ -51,6 +51,14 @@ pub enum ParcelError {
         /// The server's place in the pool file.
         server: usize,
     },
+    /// The pool has a server with a number of 32 or more, which groups cannot use.
+    #[error(
+        "groups work only on servers 0 to 31, but this pool has server {server}; use a smaller pool"
+    )]
+    TooManyServers {
+        /// The server's place in the pool file.
+        server: usize,
+    },
     /// The parcel would take its group beyond the most pages that the operator lets it hold.
     #[error("the group is at its limit; free some parcels, or raise it with `keelring limit`")]
     OverLimit,

@@ -15,10 +15,10 @@ use super::sessions::{READS_MAX, SILENCE_MAX};
 use super::strays::find_strays;
 use super::{Failure, ParcelRef, Parcels};
 use crate::connection::CasOp;
-use crate::layout::{Link, ServerState, SlotState};
+use crate::layout::{GROUP_SERVERS, Link, ServerState, SlotState};
 use crate::ring::{SlotRef, closed_claims};
 use crate::settings::Settings;
-use crate::{Connection, Fault, SERVERS_MAX};
+use crate::{Connection, Fault};
 
 impl Parcels {
     /// Marks some roots as abandoned. A crash after that leaves the rest of their frees to a searcher.
@@ -108,7 +108,11 @@ pub(super) async fn finish_frees(
         if group.is_some_and(|it| {
             it.is_live() && (it.facts().lost_on.is_none() || freed.contains(nonce))
         }) {
-            roots.insert(Link { server: conn.server as u8, slot: at.slot, stamp: at.word.stamp.0 });
+            roots.insert(Link {
+                server: conn.server as u16,
+                slot: at.slot,
+                stamp: at.word.stamp.0,
+            });
         }
     }
     let trees = Trees { own: conn, role, settings, nonces };
@@ -159,7 +163,7 @@ impl Trees<'_> {
 
     /// Frees the parts of some parcels to which no link leads any more.
     async fn free_strays(&self, nonces: &BTreeSet<u64>) -> Option<()> {
-        let pool = (0..SERVERS_MAX).filter(|&at| self.settings.lists(at) || self.role.knows(at));
+        let pool = (0..GROUP_SERVERS).filter(|&at| self.settings.lists(at) || self.role.knows(at));
         let frees = pool.map(|server| {
             self.on_server(server, async |conn| {
                 self.free_all(conn, find_strays(conn, nonces).await.ok()?).await

@@ -13,6 +13,7 @@
 //! The root is what makes a parcel exist. Once a group has ended on the root's server, no free can
 //! find the parts on other servers, and those parts may outlast a free that has succeeded.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -139,7 +140,7 @@ impl Manifest {
     ///
     /// The parcel is gone or corrupt, or a READ has failed.
     pub async fn load<R: Remote>(remote: &R, reference: ParcelRef) -> Result<Manifest, R::Error> {
-        Ok(Manifest::load_all(remote, &[reference], ServerSet(0)).await?.remove(0)?)
+        Ok(Manifest::load_all(remote, &[reference], ServerSet::default()).await?.remove(0)?)
     }
 
     /// Step 1 for many parcels, with one round trip for each level of links. A parcel that needs a
@@ -239,7 +240,7 @@ impl Manifest {
         offset: u64,
         into: &mut [u8],
     ) -> Result<(), R::Error> {
-        Ok(Manifest::read_all(remote, &mut [(self, offset, into)], ServerSet(0))
+        Ok(Manifest::read_all(remote, &mut [(self, offset, into)], ServerSet::default())
             .await?
             .remove(0)?)
     }
@@ -348,17 +349,17 @@ async fn check_servers<R: Remote>(
     silent: ServerSet,
     outcomes: &mut [Result<(), Failure>],
 ) -> Result<(), R::Error> {
-    let mut formats = [None; SERVERS_MAX];
+    let mut formats = BTreeMap::new();
     for (parts, outcome) in touched.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_ok()) {
         for at in parts {
             let server = usize::from(at.link.server);
             if silent.contains(server) {
                 *outcome = Err(Failure::unreachable(server));
                 continue;
-            } else if formats[server].is_none() {
-                formats[server] = Some(layout_of(remote, server).await?.map(|it| it.format_id));
+            } else if let Entry::Vacant(format) = formats.entry(server) {
+                format.insert(layout_of(remote, server).await?.map(|it| it.format_id));
             }
-            if formats[server] != Some(Some(at.format_id)) {
+            if formats.get(&server) != Some(&Some(at.format_id)) {
                 *outcome = Err(ParcelError::Gone.into());
                 break;
             }
@@ -489,7 +490,7 @@ mod tests {
     }
 
     impl Servers {
-        fn seal(&self, server: u8, part: &Part) -> Link {
+        fn seal(&self, server: u16, part: &Part) -> Link {
             let link = Link { server, slot: layout().table().start, stamp: 0 };
             let body = layout().encode_part(link.slot, Stamp(0), part);
             self.store(link, layout().part(link.slot), &body);
@@ -616,7 +617,7 @@ mod tests {
             let mut part = Part::new(server.into(), LEN, &[]);
             (part.key, _) = (Some(Vec::new()), part.push(0, 5));
             let root = servers.seal(server, &part);
-            servers.store(root, layout().page(5) + 9, &[server; 4]);
+            servers.store(root, layout().page(5) + 9, &[server as u8; 4]);
             reference(root, server.into())
         });
         let references: Vec<_> =
@@ -626,7 +627,7 @@ mod tests {
         assert!(errors.eq([Failure::unreachable(1), ParcelError::Gone.into()]));
         assert_eq!(servers.round_trips.take(), 1);
 
-        let manifests = load(ServerSet(0)).unwrap().unwrap().split_off(2);
+        let manifests = load(ServerSet::default()).unwrap().unwrap().split_off(2);
         assert_eq!(servers.round_trips.take(), 2);
         servers.store(references[4].root, layout().slot(references[4].root.slot), &[0; 8]);
         let mut buffers = [[1; 4]; 28];

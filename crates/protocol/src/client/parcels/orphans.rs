@@ -18,10 +18,12 @@ use futures_util::future::try_join;
 use super::groups::{Role, free_from_any_seat};
 use super::half_freed::{Parent, finish_frees, read_parents};
 use super::strays::{heads, read_table};
-use crate::layout::{ClientId, HolderWord, LeaseWord, SealedBy, SeatState, SequenceWord};
+use crate::layout::{
+    ClientId, GROUP_SERVERS, HolderWord, LeaseWord, SealedBy, SeatState, SequenceWord,
+};
 use crate::ring::SlotRef;
 use crate::settings::{self, Revision, Settings};
-use crate::{Connection, Fault, SERVERS_MAX};
+use crate::{Connection, Fault};
 
 /// How often a searcher looks whether a client has left.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -160,7 +162,7 @@ async fn is_searcher(
 }
 
 /// The revision of each server's latest format.
-fn formats(settings: &Settings) -> [Option<Revision>; SERVERS_MAX] {
+fn formats(settings: &Settings) -> [Option<Revision>; GROUP_SERVERS] {
     std::array::from_fn(|server| Some(settings.latest_format(server)?.revision))
 }
 

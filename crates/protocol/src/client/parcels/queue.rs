@@ -270,8 +270,11 @@ async fn seal(
         Ok(claims) => {
             for (request, claim) in begun.iter().zip(claims) {
                 let PartMove::Seal { part, .. } = &request.work else { continue };
-                let link =
-                    Link { server: conn.server as u8, slot: claim.slot, stamp: claim.word.stamp.0 };
+                let link = Link {
+                    server: conn.server as u16,
+                    slot: claim.slot,
+                    stamp: claim.word.stamp.0,
+                };
                 request.claim.set(Some(((conn.layout.format_id, link), seat.commits() + 1)));
                 parts.push((claim, part));
             }

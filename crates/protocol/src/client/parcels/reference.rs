@@ -1,13 +1,23 @@
 //! The name of a parcel, as it passes between clients.
+//!
+//! ```text
+//! "k3", server u16, slot u32, stamp u32, nonce u64, length u48, format's hash u16, checksum u32
+//! ```
+//!
+//! A format's hash is never zero. Zero is kept for parcels that can move between servers: the stamp's
+//! four bytes then name a set of root slots, and the server is where the parcel was first put.
+//!
+//! References of format 7 began with "kp2" and one byte for the server. Users may have stored them.
 
 use std::fmt;
 use std::str::FromStr;
 
 use crate::SERVERS_MAX;
-use crate::layout::{ByteReader, Link, checksum, short_format};
+use crate::layout::{ByteReader, Link, checksum, put_ids, short_format};
 
 /// The first bytes of a reference, which include the version of this encoding.
-const MAGIC: [u8; 3] = *b"kp2";
+const MAGIC: &[u8] = b"k3";
+const MAGIC_OF_FORMAT_7: &[u8] = b"kp2";
 
 /// A reference has so many bytes for the length. A parcel has at most 2³² pages, so that is ample.
 const LEN_BYTES: usize = 6;
@@ -30,7 +40,7 @@ pub(super) enum Source {
     /// The part was sealed under a format with this hash. Every reference that a caller has is of this kind.
     Format(u16),
     /// A part on this server links to the part, and was sealed after it.
-    LinkOn(u8),
+    LinkOn(u16),
     /// This client has sealed the part, and so refuses every earlier format.
     Own,
 }
@@ -70,7 +80,8 @@ impl ParcelRef {
     /// The reference as bytes, which are the same on every machine.
     pub fn to_bytes(&self) -> [u8; ParcelRef::LEN] {
         let mut out = MAGIC.to_vec();
-        self.root.encode(&mut out);
+        out.extend(self.root.server.to_le_bytes());
+        put_ids(&mut out, &[self.root.slot, self.root.stamp]);
         out.extend(self.nonce.to_le_bytes());
         out.extend(&self.len.to_le_bytes()[..LEN_BYTES]);
         out.extend(if let Source::Format(hash) = self.source { hash } else { 0 }.to_le_bytes());
@@ -85,21 +96,28 @@ impl ParcelRef {
     /// The bytes have the wrong length, or fail their checksum.
     pub fn from_bytes(bytes: &[u8]) -> Result<ParcelRef, BadReference> {
         let decode = || {
-            let mut reader = ByteReader(bytes.get(MAGIC.len()..)?);
-            let root =
-                Link::decode(&mut reader).filter(|at| usize::from(at.server) < SERVERS_MAX)?;
+            let (fields, sum) = bytes.split_last_chunk().filter(|_| bytes.len() == Self::LEN)?;
+            let mut reader = ByteReader(fields);
+            let root = if fields.starts_with(MAGIC_OF_FORMAT_7) {
+                reader.bytes(MAGIC_OF_FORMAT_7.len())?;
+                Link::decode(&mut reader)?
+            } else {
+                reader.bytes(MAGIC.len()).filter(|&magic| magic == MAGIC)?;
+                Link { server: reader.u16()?, slot: reader.u32()?, stamp: reader.u32()? }
+            };
             let (nonce, mut len) = (reader.u64()?, [0; 8]);
             len[..LEN_BYTES].copy_from_slice(reader.bytes(LEN_BYTES)?);
             let source = Source::Format(reader.u16()?);
-            Some(ParcelRef { root, nonce, len: u64::from_le_bytes(len), source })
+            (checksum([], fields).to_le_bytes() == *sum && usize::from(root.server) < SERVERS_MAX)
+                .then_some(ParcelRef { root, nonce, len: u64::from_le_bytes(len), source })
         };
-        decode().filter(|reference| reference.to_bytes() == bytes).ok_or(BadReference)
+        decode().ok_or(BadReference)
     }
 }
 
 impl fmt::Display for ParcelRef {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.to_bytes().iter().try_for_each(|byte| write!(out, "{byte:02x}"))
+        out.write_str(&hex::encode(self.to_bytes()))
     }
 }
 
@@ -113,10 +131,7 @@ impl FromStr for ParcelRef {
     type Err = BadReference;
 
     fn from_str(text: &str) -> Result<ParcelRef, BadReference> {
-        let digit = |at: Option<&u8>| char::from(*at?).to_digit(16);
-        let byte = |pair: &[u8]| Some((digit(pair.first())? << 4 | digit(pair.get(1))?) as u8);
-        let bytes: Option<Vec<u8>> = text.as_bytes().chunks(2).map(byte).collect();
-        ParcelRef::from_bytes(&bytes.ok_or(BadReference)?)
+        ParcelRef::from_bytes(&hex::decode(text).map_err(|_| BadReference)?)
     }
 }
 
@@ -126,7 +141,7 @@ mod tests {
 
     #[test]
     fn a_reference_survives_bytes_and_text_but_no_damage() {
-        let root = Link { server: 31, slot: u32::MAX, stamp: 9 };
+        let root = Link { server: 1023, slot: u32::MAX, stamp: 9 };
         let reference =
             ParcelRef { root, nonce: u64::MAX, len: 1 << 44, source: Source::format(7) };
         assert_eq!(ParcelRef::from_bytes(&reference.to_bytes()), Ok(reference));
@@ -138,5 +153,22 @@ mod tests {
             assert_eq!(ParcelRef::from_bytes(&reference.to_bytes()[..bit / 8]), Err(BadReference));
         }
         assert_eq!("é".repeat(32).parse::<ParcelRef>(), Err(BadReference));
+    }
+
+    #[test]
+    fn a_reference_names_no_server_beyond_the_last() {
+        let root = Link { server: 1024, slot: 1, stamp: 1 };
+        let reference = ParcelRef { root, nonce: 1, len: 1, source: Source::format(7) };
+        assert_eq!(ParcelRef::from_bytes(&reference.to_bytes()), Err(BadReference));
+    }
+
+    #[test]
+    fn a_reference_of_format_7_is_still_understood() {
+        let mut old =
+            hex::decode("6b70321f05000000090000000700000000000000002000000000cdab").unwrap();
+        old.extend(checksum([], &old).to_le_bytes());
+        let root = Link { server: 31, slot: 5, stamp: 9 };
+        let reference = ParcelRef { root, nonce: 7, len: 8192, source: Source::Format(0xabcd) };
+        assert_eq!(ParcelRef::from_bytes(&old), Ok(reference));
     }
 }

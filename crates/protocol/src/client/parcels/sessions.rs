@@ -1,6 +1,7 @@
 //! The drivers' sessions, which the calls on groups and parcels share, and the pool's settings.
 
 use std::cell::Ref;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -46,7 +47,8 @@ impl Sessions {
 
     /// The numbers of the pool's servers.
     pub fn pool(&self) -> impl Iterator<Item = usize> {
-        (0..SERVERS_MAX).filter(|&server| self.known.has(server))
+        let len = self.known.addresses.borrow().len();
+        (0..len).filter(|&server| self.known.has(server))
     }
 
     /// Fails if the pool file's machine of this number may have parcels of which our founding knows nothing.
@@ -237,12 +239,12 @@ impl Remote for Sessions {
     }
 
     async fn read(&self, spans: &[Span], mut into: &mut [u8]) -> Result<(), Failure> {
-        let mut by_server: [Vec<(u64, &mut [u8])>; SERVERS_MAX] = Default::default();
+        let mut by_server = BTreeMap::<usize, Vec<(u64, &mut [u8])>>::new();
         for span in spans {
             let bytes = into.split_off_mut(..span.len).expect("`into` has room for the spans");
-            by_server[span.server].push((span.address, bytes));
+            by_server.entry(span.server).or_default().push((span.address, bytes));
         }
-        let reads = by_server.iter_mut().enumerate().map(async |(server, reads)| {
+        let reads = by_server.iter_mut().map(async |(&server, reads)| {
             for reads in reads.chunks_mut(READS_MAX) {
                 let mut work = WorkList::labelled("parcel.read");
                 let places: Vec<_> =

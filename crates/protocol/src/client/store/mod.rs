@@ -50,7 +50,7 @@ impl<H: StoreHost> Store<H> {
             full_wait,
             is_one_server,
             home: None,
-            avoided: ServerSet(0),
+            avoided: ServerSet::default(),
             pause: STORE_PAUSE_MIN,
         }
     }
@@ -151,7 +151,7 @@ impl<H: StoreHost> Store<H> {
         // The time that it takes to find out whether the pool is full counts as waiting too.
         let (mut findings_from, mut full_at) = (self.now(), self.now() + self.full_wait);
         // `unasked` has the servers that were silent during this turn of the servers.
-        let (mut has_waited, mut unasked) = (false, ServerSet(0));
+        let (mut has_waited, mut unasked) = (false, ServerSet::default());
         while pages.len() < count {
             let (began, lacking, server) = (self.now(), count - pages.len(), self.choose(pages));
             unasked |= self.host.cache().unreachable_lenders(began);
@@ -243,7 +243,7 @@ impl<H: StoreHost> Store<H> {
             return Some(server);
         } else if self.candidates().next().is_none() {
             // Every server has had its turn, so those that failed get another.
-            self.avoided = ServerSet(0);
+            self.avoided = ServerSet::default();
         }
         if !self.is_one_server && self.avoided.is_empty() {
             return None;

@@ -21,9 +21,11 @@ use super::watcher::Role;
 use crate::base::timing::{PAUSE, RENEWAL, SCAN_PERIOD, VALIDITY_WINDOW, with_drift};
 use crate::client::parcels::KEEP_MAX;
 use crate::connection::CasOp;
-use crate::layout::{CaughtUpWord, Deadline, GroupRecord, GroupState, GroupWord, RECORD_LEN};
+use crate::layout::{
+    CaughtUpWord, Deadline, GROUP_SERVERS, GroupRecord, GroupState, GroupWord, RECORD_LEN,
+};
 use crate::settings::Settings;
-use crate::{Connection, Fault, Instant, SERVERS_MAX, settings};
+use crate::{Connection, Fault, Instant, settings};
 
 /// The most marked entries whose time one watcher passes on at once.
 const PASSES_MAX: usize = 64;
@@ -79,9 +81,9 @@ async fn date_marks(conn: &Connection, entries: &[Entry], slack: Duration) -> Re
     });
     let dates = marked.iter().filter_map(|Namesake { entry, words, .. }| {
         let (heartbeat, uptime) = (entry.word.heartbeat, uptime_max + entry.word.time_left());
-        let address = conn.layout.group_token(entry.number, SERVERS_MAX + 1);
+        let address = conn.layout.group_token(entry.number, GROUP_SERVERS + 1);
         let to = Deadline { heartbeat, uptime }.word(entry.id())?;
-        Some(CasOp { step: "group.link", address, from: words[SERVERS_MAX + 1], to })
+        Some(CasOp { step: "group.link", address, from: words[GROUP_SERVERS + 1], to })
     });
     let dates = Vec::from_iter(dates);
     Ok(conn.cas_all(&dates).await? == dates.len())
@@ -108,7 +110,7 @@ pub(super) async fn pass_time_on(
     let entries = Vec::from_iter(seen.iter().map(|it| it.entry));
     let mut marked = read_records(conn, &entries).await?;
     marked.retain(|at| at.entry.word.is_ahead);
-    let others = (0..SERVERS_MAX).filter(|&server| server != conn.server);
+    let others = (0..GROUP_SERVERS).filter(|&server| server != conn.server);
     let peers = join_all(others.map(|server| role.reach(server))).await;
     let peers: Vec<_> = peers.into_iter().flatten().collect();
     let steps = async {
@@ -138,7 +140,7 @@ async fn pass_one_on(
     let (mut record, found) = (at.record, Vec::from_iter(lookups.iter().flatten().flatten()));
     found.iter().for_each(|other| record.absorb(&other.namesake.record));
     // A lost entry may have been the only one to name another, so every server of the pool must answer.
-    let missing = Vec::from_iter((0..SERVERS_MAX).filter(|&server| {
+    let missing = Vec::from_iter((0..GROUP_SERVERS).filter(|&server| {
         let has_answered =
             peers.iter().zip(&lookups).any(|(peer, it)| peer.server == server && it.is_ok());
         let is_done = server == conn.server || has_answered || is_removed(settings, server);
@@ -303,7 +305,7 @@ pub(super) async fn clear_for_ending(
     }
     let settings = settings::load(conn).await?.settings;
     // A join may have marked only an entry that our record does not name, so every server is asked.
-    let servers = (0..SERVERS_MAX).filter(|&server| server != conn.server);
+    let servers = (0..GROUP_SERVERS).filter(|&server| server != conn.server);
     let looks = servers.map(async |server| {
         if is_removed(&settings, server) {
             return Some((server, Peer::default()));
@@ -336,7 +338,8 @@ pub(super) async fn clear_for_ending(
     };
     // A group may have reached a silent server while ours was away.
     let is_silent = |server| server != conn.server && !answered.contains(&server);
-    let mut pool = (0..SERVERS_MAX).filter(|&server| settings.lists(server) || role.knows(server));
+    let mut pool =
+        (0..GROUP_SERVERS).filter(|&server| settings.lists(server) || role.knows(server));
     let is_any_silent = pool.any(is_silent);
     let is_level = |at: &&Namesake| {
         !is_any_silent

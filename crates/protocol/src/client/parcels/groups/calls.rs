@@ -33,9 +33,11 @@ use crate::base::timing::{LEASE, RECONNECT, SCAN_PERIOD};
 use crate::client::cache::Refusal;
 use crate::client::parcels::sessions::{READS_MAX, SILENCE_MAX, Sessions, has_caught_up};
 use crate::client::parcels::{Failure, ParcelError, ParcelRef, Source};
-use crate::layout::{EntryId, Facts, GroupState, Link, Part, ServerState, SlotState};
+use crate::layout::{
+    EntryId, Facts, GROUP_SERVERS, GroupState, Link, Part, ServerState, SlotState,
+};
 use crate::lease::{Jobs, alongside};
-use crate::{Connection, Fault, SERVERS_MAX};
+use crate::{Connection, Fault, ServerTable};
 
 /// The most groups that a client extends to one server at once.
 pub(super) const EXTENSIONS_MAX: usize = 64;
@@ -69,16 +71,12 @@ const FEW_GROUPS: usize = 8;
 pub(crate) struct Groups {
     pub(super) sessions: Rc<Sessions>,
     members: RefCell<Vec<Weak<Member>>>,
-    paces: [Pace; SERVERS_MAX],
+    paces: ServerTable<Pace>,
 }
 
 impl Groups {
     pub(in crate::client::parcels) fn new(sessions: Rc<Sessions>) -> Groups {
-        Groups {
-            sessions,
-            members: RefCell::default(),
-            paces: std::array::from_fn(|_| Pace::default()),
-        }
+        Groups { sessions, members: RefCell::default(), paces: ServerTable::default() }
     }
 
     pub(crate) async fn join(&self, name: &str, keep: Duration) -> Result<Rc<Member>, Failure> {
@@ -98,7 +96,7 @@ impl Groups {
             if let Some(conn) = refusal {
                 return Err(ParcelError::TooManyGroups { server: conn.server }.into());
             }
-            let server = self.sessions.pool().next().ok_or(Failure::Refused(Refusal::Closed))?;
+            let server = self.servers().next().ok_or(Failure::Refused(Refusal::Closed))?;
             let outcome = self.sessions.pause(server, &mut waited, SILENCE_MAX).await;
             outcome.map_err(|failure| match failure {
                 Failure::Refused(Refusal::Unreachable(_)) if !survey.silent.is_empty() => {
@@ -142,6 +140,11 @@ impl Groups {
         }
     }
 
+    /// The pool's servers on which a group can have an entry.
+    fn servers(&self) -> impl Iterator<Item = usize> {
+        self.sessions.pool().take_while(|&server| server < GROUP_SERVERS)
+    }
+
     /// Opens the group's *share* of a server, and gives the entry into which a member may seal parts
     /// there. This posts no verb if the share is open already. It is all that a seal needs of a group.
     pub(crate) async fn open_share(
@@ -150,6 +153,9 @@ impl Groups {
         server: usize,
         patience: Duration,
     ) -> Result<EntryId, Failure> {
+        if server >= GROUP_SERVERS {
+            return Err(ParcelError::TooManyServers { server }.into());
+        }
         let (mut waited, mut silent) = (self.sessions.silence(), server);
         let entry = || member.entry_on(&*self.sessions.conn(server)?);
         loop {
@@ -215,7 +221,7 @@ impl Groups {
         let was_open = member.ended_on.get().is_none();
         // A group that has all its entries can meet no namesake that it should take in, so it ends at
         // once. The survey finds the entries for which this fails.
-        let placed = self.sessions.pool().map(|server| {
+        let placed = self.servers().map(|server| {
             self.sessions.conn(server).and_then(|conn| Some((member.entry_on(&conn)?, conn)))
         });
         let placed = placed.collect::<Option<Vec<_>>>().unwrap_or_default();
@@ -548,7 +554,7 @@ impl Groups {
         let (mut silent, mut known) =
             (silent.to_vec(), Vec::from_iter(member.record.get().tokens()));
         loop {
-            let asked: Vec<_> = self.sessions.pool().filter(|at| !silent.contains(at)).collect();
+            let asked: Vec<_> = self.servers().filter(|at| !silent.contains(at)).collect();
             let look = async |conn: &Rc<Connection>| {
                 let found = look_up(conn, &member.name).await?;
                 has_caught_up(conn).map(|()| (conn.clone(), found.namesakes))
@@ -565,7 +571,7 @@ impl Groups {
                 survey.found.extend(named.map(|namesake| Found { conn: conn.clone(), namesake }));
                 survey.answered.push(conn);
             }
-            survey.silent = self.sessions.pool().filter(|at| silent.contains(at)).collect();
+            survey.silent = self.servers().filter(|at| silent.contains(at)).collect();
             heed_removals(&self.sessions.settings(), &mut survey, member);
 
             // A token that was recorded during the survey may name an entry that was created after its
@@ -592,7 +598,7 @@ async fn list_roots(conn: &Connection, id: EntryId) -> Result<Option<Listing>, F
             unreadable.extend(part.is_none().then_some(*at));
             if let Some(Part { nonce, len, key: Some(key), .. }) = part {
                 let root =
-                    Link { server: conn.server as u8, slot: at.slot, stamp: at.word.stamp.0 };
+                    Link { server: conn.server as u16, slot: at.slot, stamp: at.word.stamp.0 };
                 let source = Source::format(conn.layout.format_id);
                 parcels
                     .push(ListedParcel { key, reference: ParcelRef { root, nonce, len, source } });

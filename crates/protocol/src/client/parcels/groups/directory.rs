@@ -17,11 +17,11 @@ use super::removals::is_given_up;
 use crate::base::timing::{WRITE_AGE_MAX, with_drift};
 use crate::connection::CasOp;
 use crate::layout::{
-    Deadline, EntryId, Facts, GROUP_NAME_LEN, GroupRecord, GroupState, GroupWord, RECORD_LEN,
-    checksum,
+    Deadline, EntryId, Facts, GROUP_NAME_LEN, GROUP_SERVERS, GroupRecord, GroupState, GroupWord,
+    RECORD_LEN, checksum,
 };
 use crate::settings::Settings;
-use crate::{Branch, Connection, Fault, SERVERS_MAX};
+use crate::{Branch, Connection, Fault};
 
 /// The entries in a bucket, and in the first level.
 const BUCKET: u32 = 32;
@@ -64,7 +64,7 @@ impl Namesake {
     }
 
     pub fn facts(&self) -> Facts {
-        Facts::from_word(self.words[SERVERS_MAX], self.entry.id())
+        Facts::from_word(self.words[GROUP_SERVERS], self.entry.id())
     }
 
     /// The machine's uptime by which this heartbeat runs out, if its renewer has recorded that.
@@ -74,7 +74,7 @@ impl Namesake {
 
     /// The last date that was recorded in this life of the entry.
     pub fn date(&self) -> Option<Deadline> {
-        Deadline::from_word(self.words[SERVERS_MAX + 1], self.entry.id())
+        Deadline::from_word(self.words[GROUP_SERVERS + 1], self.entry.id())
     }
 
     /// Adds the tokens of `record` that this entry lacks, and says whether the entry was live after
@@ -94,9 +94,9 @@ impl Namesake {
 /// Adds to the facts of one life of an entry. That is one CAS, so a crash leaves all of them or none.
 pub(crate) async fn note(conn: &Connection, entry: Entry, facts: Facts) -> Result<(), Fault> {
     while let Some(at) = read_records(conn, &[entry]).await?.pop() {
-        let (from, to) = (at.words[SERVERS_MAX], at.facts().and(facts).word(entry.id()));
+        let (from, to) = (at.words[GROUP_SERVERS], at.facts().and(facts).word(entry.id()));
         let mut work = WorkList::labelled("group.link");
-        let found = work.cas(conn.layout.group_token(entry.number, SERVERS_MAX), from, to);
+        let found = work.cas(conn.layout.group_token(entry.number, GROUP_SERVERS), from, to);
         if from == to || conn.post(work).await?.word(found) == from {
             break;
         }
@@ -211,7 +211,7 @@ pub(crate) async fn has_partial_group(
     let is_partial = |record: &GroupRecord| {
         let lacks = |&other: &usize| {
             let latest = settings.latest_format_id(other);
-            record.0[other].is_none_or(|token| latest.is_some_and(|id| !token.is_of_format(id)))
+            record.token(other).is_none_or(|token| latest.is_some_and(|id| !token.is_of_format(id)))
         };
         let is_lost = |at: (usize, _)| Some(at.0) == server || is_given_up(settings, at);
         // An idle group gets no entry on a new server, so additions alone can leave it on a minority.

@@ -261,7 +261,7 @@ async fn has_spare_seat(conn: &Connection) -> Result<bool, Fault> {
 /// The places of the parts in some slots.
 pub(crate) fn placed(conn: &Connection, parts: &[SlotRef]) -> Vec<Placed> {
     let link =
-        |at: &SlotRef| Link { server: conn.server as u8, slot: at.slot, stamp: at.word.stamp.0 };
+        |at: &SlotRef| Link { server: conn.server as u16, slot: at.slot, stamp: at.word.stamp.0 };
     parts.iter().map(|at| (conn.layout.format_id, link(at))).collect()
 }
 

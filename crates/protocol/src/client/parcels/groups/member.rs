@@ -15,8 +15,8 @@ use super::ending::closed;
 use super::entries::{Change, Entry, read_each, read_entries, read_names, try_all};
 use crate::base::timing::{PAUSE, PROBE_AFTER, SCAN_PERIOD};
 use crate::client::parcels::ParcelError;
-use crate::layout::{EntryId, GroupRecord, GroupState, GroupWord, TIME_STEP};
-use crate::{Connection, Fault, Instant, SERVERS_MAX};
+use crate::layout::{EntryId, GROUP_SERVERS, GroupRecord, GroupState, GroupWord, TIME_STEP};
+use crate::{Connection, Fault, Instant};
 
 /// A member leaves the renewal to the others for one scan, so a group's last renewal can be this
 /// much older than its last member's end.
@@ -51,7 +51,7 @@ pub struct Member {
     pub(super) is_bound: Cell<bool>,
     /// Whether the member has closed the group, or seen it closed. It then finishes the close.
     pub(super) is_closed: Cell<bool>,
-    places: [Cell<Option<Place>>; SERVERS_MAX],
+    places: [Cell<Option<Place>>; GROUP_SERVERS],
     /// The first server on which the group was found closed, or without any entry. From then on the
     /// member creates the group nowhere, so that a closed group stays closed.
     pub(super) ended_on: Cell<Option<usize>>,
@@ -83,11 +83,11 @@ impl Member {
 
     /// The format under which the member last had an entry on a server.
     pub(crate) fn format_of(&self, server: usize) -> Option<u64> {
-        self.places[server].get().map(|place| place.format_id)
+        self.places.get(server)?.get().map(|place| place.format_id)
     }
 
     fn place(&self, conn: &Connection) -> Option<Place> {
-        self.places[conn.server].get().filter(|place| place.format_id == conn.layout.format_id)
+        self.places.get(conn.server)?.get().filter(|place| place.format_id == conn.layout.format_id)
     }
 
     /// Renews an entry from now on. It replaces any other on its server, unless that one is linked.
@@ -194,7 +194,14 @@ pub(super) async fn find_unplaced(
     };
     members.retain(|member| is_unplaced(member));
     let token = |member: &Member| {
-        let token = member.record.get().0[conn.server].filter(|_| member.place(conn).is_none());
+        let token = member
+            .record
+            .get()
+            .0
+            .get(conn.server)
+            .copied()
+            .flatten()
+            .filter(|_| member.place(conn).is_none());
         token.filter(|token| token.is_of_format(conn.layout.format_id))
     };
     let wanted = BTreeSet::from_iter(members.iter().filter_map(|member| token(member)));

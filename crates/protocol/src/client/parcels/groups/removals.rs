@@ -14,9 +14,9 @@ use super::member::Member;
 use super::survey::{Fate, Found, Survey};
 use super::tombstones::clear_away;
 use crate::connection::CasOp;
-use crate::layout::{Facts, GroupRecord, GroupState, GroupWord, ServerState, Token};
+use crate::layout::{Facts, GROUP_SERVERS, GroupRecord, GroupState, GroupWord, ServerState, Token};
 use crate::settings::{self, Settings};
-use crate::{Connection, Fault, SERVERS_MAX};
+use crate::{Connection, Fault};
 
 /// Drops the retired tokens from a record. `conns` are the servers that answer.
 pub(super) fn drop_retired(
@@ -49,7 +49,7 @@ pub(super) fn is_given_up(settings: &Settings, (server, token): (usize, Token)) 
 
 /// Notes the removed servers in a survey, and drops the retired tokens from it and from the member.
 pub(super) fn heed_removals(settings: &Settings, survey: &mut Survey, member: &Member) {
-    survey.removed = (0..SERVERS_MAX).filter(|&server| is_removed(settings, server)).collect();
+    survey.removed = (0..GROUP_SERVERS).filter(|&server| is_removed(settings, server)).collect();
     let mut record = member.record.get();
     let (whole, found) = (record, survey.found.iter());
     let was_linked = Vec::from_iter(found.map(|at| at.namesake.record.is_linked_to(&whole)));
@@ -138,6 +138,7 @@ async fn try_to_keep_losses(
     others: &[Rc<Connection>],
     leaving: &Rc<Connection>,
 ) -> Result<bool, Obstacle> {
+    let others = &Vec::from_iter(others.iter().filter(|it| it.server < GROUP_SERVERS).cloned())[..];
     // An entry exists before a record names it, so the leaving server is read last.
     let conns = [others, std::slice::from_ref(leaving)].concat();
     let mut by_name = BTreeMap::<String, Vec<Found>>::new();
@@ -164,10 +165,11 @@ async fn try_to_keep_losses(
                 continue;
             }
             let mut record = survey.record;
-            let is_lost = record.0[leaving.server].take().is_some_and(|token| {
-                token.is_of_format(leaving.layout.format_id)
-                    && survey.fate((leaving.server, token)) == Fate::Lost
-            });
+            let is_lost =
+                record.0.get_mut(leaving.server).and_then(Option::take).is_some_and(|token| {
+                    token.is_of_format(leaving.layout.format_id)
+                        && survey.fate((leaving.server, token)) == Fate::Lost
+                });
             let is_lost = is_lost || survey.rival() == Some(leaving.server);
             let lost_on = is_lost.then_some(leaving.server);
             let facts = survey.facts().and(Facts { lost_on, ..Facts::default() });
@@ -281,7 +283,7 @@ pub(crate) async fn erase_tokens(
     let mut entries = read_entries(conn).await?;
     entries.retain(|entry| entry.word.may_have_parts());
     let mut found = read_records(conn, &entries).await?;
-    found.retain(|at| at.record.0[server].is_some_and(|token| token.is_of_format(format_id)));
+    found.retain(|at| at.record.token(server).is_some_and(|token| token.is_of_format(format_id)));
     let erasures = found.iter().map(|at| {
         let address = conn.layout.group_token(at.entry.number, server);
         CasOp { step: "remove", address, from: at.words[server], to: 0 }

@@ -1,0 +1,61 @@
+//! Pools with more than 32 servers, or with high numbers.
+
+use std::collections::BTreeSet;
+
+use keelring::admin::{self, Format};
+use keelring::{Busy, Client, Error, Options, ParcelError, Pool};
+use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
+
+use crate::{ids, small};
+
+#[test]
+fn a_client_gets_and_returns_every_page_of_seventy_servers() {
+    let fixture = Fixture::new(70, small(64));
+    let client = fixture.client();
+    let pages = drain(&client);
+    assert_eq!([pages.len(), ids(&pages).len()], [70 * 64; 2]);
+    client.return_confirmed(pages, TIMEOUT).unwrap();
+    let joined = client.join_group("job", TIMEOUT);
+    assert!(matches!(joined, Err(Error::Parcel(ParcelError::TooManyServers { server: 32 }))));
+    drop(joined);
+    client.close().unwrap();
+    fixture.assert_all_free();
+}
+
+#[test]
+fn servers_whose_numbers_share_their_low_bits_stay_apart() {
+    let numbers = [31, 255, 511, Pool::SERVERS_MAX - 1];
+    let mut fixture = Fixture::blank(numbers.len(), small(64));
+    let mut pool = fixture.pool.clone();
+    pool.servers = vec![String::new(); Pool::SERVERS_MAX];
+    for (number, address) in numbers.into_iter().zip(&fixture.pool.servers) {
+        pool.servers[number].clone_from(address);
+    }
+    let format = Format { geometry: fixture.geometry, shuffle: None, force: false };
+    numbers.into_iter().for_each(|server| admin::format(&pool, server, &format).unwrap());
+
+    let client = Client::connect(&pool, Options::default().with_deadline(TIMEOUT)).unwrap();
+    let mut pages = drain(&client);
+    assert_eq!(ids(&pages).len(), numbers.len() * 64);
+    assert_eq!(BTreeSet::from_iter(pages.iter().map(|page| page.server())), numbers.into());
+    for page in &mut pages {
+        let name = page.server().to_le_bytes();
+        page.write(0, &name).unwrap();
+    }
+    let mut name = [0; size_of::<usize>()];
+    for page in &pages {
+        page.read(0, &mut name).unwrap();
+        assert_eq!(name, page.server().to_le_bytes());
+    }
+
+    fixture.stop(3);
+    let page = pages.iter().find(|page| page.server() == numbers[3]).unwrap();
+    eventually(|| {
+        let read = page.read(0, &mut [0]);
+        matches!(read, Err(Error::Busy(Busy::Unreachable(servers))) if servers == [numbers[3]])
+            .then_some(())
+    });
+
+    pool.servers.push("127.0.0.1:1".into());
+    assert!(pool.check().unwrap_err().to_string().contains("1 to 1024 addresses"));
+}
