@@ -6,7 +6,9 @@
 
 **The cause.** A warden has no seat, so no removal waits for it. It learns of new servers only from those that it knows, and reads only the keys of its pool file again. A client that is paused past its lease is stranded in the same way, and gets errors.
 
-## What is still open
+## The fix
 
 The tester's patch has a warden that reaches no server merge the settings of the servers in its present pool file. It was not taken, because nobody had checked that it cannot spread [a removal from a replaced region](bug-confirm-lent-a-replaced-region.md), which would lose pages.
-The test is [`stranded_warden.py`](../testing/known-issues/stranded_warden.py).
+
+Instead, `keelring warden` executes itself again when no known server answers and its pool file lists other servers. It then believes nothing that a new warden would not.
+Its directory is unchanged, so to the other wardens this is an ordinary restart. The test is in [`wardens.rs`](../crates/cli/tests/commands/wardens.rs).

@@ -38,7 +38,9 @@ impl LocalPool {
         for outcome in at_once(0..servers, |server| admin::format(&local.pool, server, &format)) {
             outcome.context("cannot format the pool")?;
         }
-        let warden = local.command("warden")?.stdout(Stdio::null()).spawn();
+        let mut warden = local.command("warden")?;
+        warden.arg("--dir").arg(local.scratch.path().join("warden"));
+        let warden = warden.args(["--listen", "127.0.0.1:0"]).stdout(Stdio::null()).spawn();
         local.children.push(Some(warden.context("cannot start the warden")?));
         Ok(local)
     }

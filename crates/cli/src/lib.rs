@@ -47,7 +47,7 @@ pub enum Command {
     Memnode(memnode::Args),
     /// Make every page of the servers free
     Format(format::Args),
-    /// Watch the clients' leases, and take back the pages of those that die
+    /// Take back the pages of clients that die, and decide with the other wardens
     Warden(warden::Args),
     /// Show the servers and the clients
     Status(status::Args),

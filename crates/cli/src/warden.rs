@@ -1,13 +1,17 @@
-//! `keelring warden` takes back the pages of clients that die.
+//! `keelring warden` takes back the pages of clients that die, and decides with the other wardens.
+
+mod remove;
 
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::Result;
 use keelring::{Error, Options, Pool, Warden, admin};
+use keelring_warden::{Place, Running, enrol};
 
 use crate::flags::PoolFile;
 use crate::metrics;
@@ -16,7 +20,10 @@ use crate::parallel::at_once;
 use crate::signals::{serve_until, stop_signals};
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
     #[command(flatten)]
     pool: PoolFile,
     // This lets Prometheus watch the pool. It is no gain in speed, and nothing was measured. It is off by
@@ -25,16 +32,46 @@ pub struct Args {
     /// Serve Prometheus metrics here, such as 127.0.0.1:7410
     #[arg(long, value_name = "ADDR")]
     metrics: Option<SocketAddr>,
+    /// Keep the warden's log here [default: under $STATE_DIRECTORY, or ~/.local/state/keelring]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// Listen here for clients and wardens [default: the address that reaches the servers, from port 7420]
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<SocketAddr>,
+    /// How others reach this warden, if not at the address that it listens on
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Let the wardens go on without some that are dead
+    Remove(remove::Args),
 }
 
 pub fn run(args: Args) -> Result<()> {
+    if let Some(Action::Remove(args)) = args.action {
+        return remove::run(args);
+    }
     let signals = stop_signals()?;
     let pool = args.pool.load()?;
     let warden = Arc::new(Warden::start(&pool, Options::default())?);
     check_admission(&pool)?;
     let url = args.metrics.map(|address| metrics::serve(address, &pool, warden.clone()));
     let metrics = url.transpose()?.map(|url| format!("; metrics at {url}"));
-    say(format!("watching pool {:?}{}", pool.name, metrics.unwrap_or_default()));
+    let is_default = args.dir.is_none() && args.listen.is_none() && args.advertise.is_none();
+    let place = Place { dir: args.dir, listen: args.listen, advertise: args.advertise };
+    let enrolled = match enrol(warden.clone(), &place) {
+        Err(error) if is_default => {
+            log::error!("this warden reclaims, but cannot decide yet: {error}");
+            let warden = Arc::downgrade(&warden);
+            std::thread::Builder::new().spawn(move || enrol_later(&warden))?;
+            None
+        }
+        outcome => Some(outcome?),
+    };
+    let first_line = format!("watching pool {:?}{}", pool.name, metrics.unwrap_or_default());
+    say(enrolled.iter().fold(first_line, |first, it| format!("{first}\n{}", describe(it))));
     let watched = Arc::downgrade(&warden);
     std::thread::Builder::new().spawn(move || {
         loop {
@@ -53,6 +90,23 @@ pub fn run(args: Args) -> Result<()> {
         }
     })?;
     serve_until(signals)
+}
+
+fn describe(running: &Running) -> String {
+    format!("listening on {}, with its log in {:?}", running.address, running.dir)
+}
+
+/// Tries until the machine has a route to the servers, and a directory that can be written.
+fn enrol_later(warden: &Weak<Warden>) {
+    let mut enrolled = None;
+    loop {
+        std::thread::sleep(Duration::from_secs(1));
+        let Some(warden) = warden.upgrade() else { return };
+        if enrolled.is_none() {
+            enrolled = enrol(warden, &Place::default()).ok();
+            enrolled.iter().for_each(|it| log::warn!("this warden is now {}", describe(it)));
+        }
+    }
 }
 
 /// Whether the warden has missed the replacement of all its servers. It then starts afresh, and so believes

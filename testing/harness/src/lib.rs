@@ -11,8 +11,10 @@ pub mod intercept;
 mod launcher;
 mod process;
 mod relay;
+mod warden;
 
 pub use keelring_node::local::{Scratch, free_address};
 pub use launcher::{Launcher, Site};
 pub use process::{Process, SERVER_PRIORITY, promote};
 pub use relay::Relay;
+pub use warden::Warden;

@@ -159,6 +159,7 @@ impl<'a> Fleet<'a> {
         let log = File::options().create(true).append(true).open(self.directory().join("log"))?;
         let mut command = Command::new(env::current_exe()?.with_file_name("keelring"));
         command.args([subcommand, "--pool"]).arg(self.directory().join("pool.toml")).stderr(log);
+        command.env("STATE_DIRECTORY", self.directory());
         Ok(command)
     }
 }

@@ -177,6 +177,7 @@ impl World {
         let log = File::options().create(true).append(true).open(self.path("log"))?;
         let mut command = Command::new(env::current_exe()?.with_file_name("keelring"));
         command.args(words.split(' ')).env("KEELRING_POOL", self.path("pool.toml"));
+        command.env("STATE_DIRECTORY", self.path("state"));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(command)
     }

@@ -1,0 +1,59 @@
+//! Whether the wardens can decide, and how many failures they survive.
+
+use keelring::admin::{self, WardenReport, WardenStanding};
+use keelring::{ConnectError, Pool};
+
+use super::Report;
+
+pub(super) fn examine(pool: &Pool) -> keelring::Result<Report> {
+    let mut report = Report::new("the wardens".into());
+    let wardens = admin::wardens(pool)?;
+    let standings = wardens.iter().find_map(|(_, said)| match said {
+        Ok(WardenReport::Leads(standings)) => Some(standings),
+        _ => None,
+    });
+    for (address, said) in &wardens {
+        let votes = standings.into_iter().flatten().any(|it| it.address == *address && it.votes);
+        let (is_good, finding, advice) = match said {
+            Ok(WardenReport::Leads(_)) => (true, "leads", ""),
+            Ok(WardenReport::Follows) if votes => (true, "votes", ""),
+            Ok(WardenReport::Follows) if standings.is_some() => (true, "stands by", ""),
+            Ok(WardenReport::Follows) => (true, "follows a leader", ""),
+            Ok(WardenReport::Waits(why)) => (false, "has no leader", &why[..]),
+            Err(ConnectError::WrongKey) => (false, "has another key", "give it this pool file"),
+            Err(ConnectError::Unsuitable(_)) => {
+                (false, "is no warden of this release", "run the same release everywhere")
+            }
+            Err(_) => (
+                false,
+                "does not answer",
+                "start it and open its port, or run `keelring warden remove` if it is gone for good",
+            ),
+        };
+        report.check(is_good, format!("{} {finding}", address.escape_debug()), advice);
+    }
+    match standings {
+        Some(standings) => report.judge_voters(standings),
+        None if wardens.is_empty() => {
+            report.check(false, "the servers list none".into(), "start `keelring warden`");
+        }
+        // Grabs and returns go on, so this is no failure of the pool.
+        None => report.check(false, "none leads, so nothing is decided".into(), "see above"),
+    }
+    Ok(report)
+}
+
+impl Report {
+    fn judge_voters(&mut self, standings: &[WardenStanding]) {
+        let voters = standings.iter().filter(|it| it.votes).count();
+        let up = standings.iter().filter(|it| it.votes && it.is_up).count();
+        let survived = match up.saturating_sub(voters / 2 + 1) {
+            0 if voters == 1 => "no failure of that one; three wardens would survive one",
+            0 => "no further failure",
+            1 => "1 failure",
+            _ => "2 failures",
+        };
+        let finding = format!("voters up: {up} of {voters}, so decisions survive {survived}");
+        self.check(up == voters, finding, "start the missing wardens, or new ones");
+    }
+}

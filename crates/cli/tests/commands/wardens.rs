@@ -1,0 +1,149 @@
+//! Wardens that enrol themselves, with nothing but the pool file.
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use keelring::{Pool, admin};
+use keelring_harness::Process;
+
+use crate::fixture::{Holder, cluster, command, eventually, fails, spec, start, succeeds};
+
+fn warden(pool_file: &Path) -> Process {
+    start(command(pool_file, "warden")).0
+}
+
+/// Waits until `doctor` says all of this about the wardens.
+#[track_caller]
+fn doctor_says(pool_file: &Path, findings: &[&str]) -> String {
+    eventually(|| {
+        let said =
+            String::from_utf8(command(pool_file, "doctor").output().unwrap().stdout).unwrap();
+        let said = said.split_once("the wardens").unwrap().1;
+        println!("{said}");
+        findings.iter().all(|finding| said.contains(finding)).then(|| said.into())
+    })
+}
+
+fn addresses(pool: &Pool) -> Vec<String> {
+    admin::wardens(pool).unwrap().into_iter().map(|(address, _)| address).collect()
+}
+
+fn state(pool_file: &Path) -> PathBuf {
+    pool_file.with_file_name("state")
+}
+
+#[test]
+fn wardens_share_a_machine_keep_their_voters_odd_and_survive_a_reboot() {
+    let cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    doctor_says(&file, &["the servers list none: start `keelring warden`"]);
+    let mut wardens = vec![warden(&file), warden(&file)];
+    doctor_says(&file, &["leads", "stands by", "1 of 1, so decisions survive no failure"]);
+    wardens.push(warden(&file));
+    let healthy = "3 of 3, so decisions survive 1 failure";
+    doctor_says(&file, &[healthy]);
+
+    wardens.clear();
+    wardens.extend([warden(&file), warden(&file)]);
+    doctor_says(&file, &["it waits for the wardens at", "does not answer", "none leads"]);
+    wardens.push(warden(&file));
+    doctor_says(&file, &[healthy]);
+}
+
+#[test]
+fn one_command_lets_a_standby_go_on_without_the_dead_voter() {
+    let cluster = cluster(&spec(3));
+    let file = cluster.pool_file();
+    let voter = warden(&file);
+    doctor_says(&file, &["leads"]);
+    let address = addresses(cluster.pool()).remove(0);
+    let _standby = warden(&file);
+    doctor_says(&file, &["stands by"]);
+    let remove = format!("warden remove {address}");
+    fails(&file, &remove, "still answers");
+    fails(&file, &format!("warden remove {}", cluster.pool().servers[0]), "list no warden at");
+    fails(&file, "warden remove nonsense", "host:port");
+
+    drop(voter);
+    doctor_says(&file, &[&format!("it waits for the wardens at {{{address:?}}}")]);
+    succeeds(&file, &remove);
+    doctor_says(&file, &["voters up: 1 of 1"]);
+    assert!(!addresses(cluster.pool()).contains(&address));
+
+    let _returned = warden(&file);
+    doctor_says(&file, &["stands by", "voters up: 1 of 1"]);
+}
+
+#[test]
+fn a_lone_warden_leads_again_after_its_log_is_lost_or_damaged() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    let line = format!("warden --dir {} --listen 127.0.0.1:0", state(&file).display());
+    let lead = || {
+        let _warden = start(command(&file, &line));
+        doctor_says(&file, &["voters up: 1 of 1"]);
+    };
+    lead();
+    std::fs::remove_dir_all(state(&file)).unwrap();
+    lead();
+    let log = state(&file).read_dir().unwrap().next().unwrap().unwrap().path();
+    std::fs::write(&log, [0x5a; 9000]).unwrap();
+    lead();
+    assert_eq!(std::fs::read(log.with_extension("damaged")).unwrap(), [0x5a; 9000]);
+}
+
+#[test]
+fn a_warden_refuses_a_directory_or_an_address_that_it_cannot_use() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    let in_use = format!("warden --dir {}", state(&file).display());
+    let _warden = start(command(&file, &in_use));
+    fails(&file, &in_use, "another warden is using");
+    fails(&file, &format!("warden --dir {}", file.display()), "cannot use the directory");
+    fails(&file, &format!("warden --listen {}", cluster.pool().servers[0]), "cannot listen");
+    for address in ["nowhere", ":1", "0.0.0.0:1", "a:0", "a\nb:1", &format!("{:a<300}:1", "")] {
+        fails(&file, &format!("warden --advertise {address}"), "host:port");
+    }
+}
+
+#[test]
+fn a_warden_without_a_directory_reclaims_and_enrols_once_it_has_one() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    std::fs::write(state(&file), "in the way").unwrap();
+    let mut warden = command(&file, "warden");
+    warden.stderr(Stdio::null());
+    let _warden = start(warden);
+    reclaims(cluster.pool(), 0);
+    std::fs::remove_file(state(&file)).unwrap();
+    doctor_says(&file, &["voters up: 1 of 1"]);
+}
+
+/// Waits until somebody has taken back the pages of a client that stops.
+fn reclaims(pool: &Pool, server: usize) {
+    let holder = Holder::new(pool, "stopped", 100);
+    holder.freeze();
+    eventually(|| admin::audit(pool, server).ok().filter(|audit| audit.free == audit.pages));
+}
+
+#[test]
+fn a_warden_that_misses_the_replacement_of_its_last_server_follows_its_pool_file() {
+    let mut cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    let mut warden = warden(&file);
+    doctor_says(&file, &["leads"]);
+    let spare = format!(
+        "memnode --listen 127.0.0.1:0 --size 64MiB --region {}",
+        cluster.region(1).display()
+    );
+    let (_spare, line) = start(command(&file, &spare));
+    let address = line.split([' ', ',', ';']).nth(2).unwrap();
+    warden.pause();
+    succeeds(&file, &format!("server add {address} --pages 1024 --seats 16"));
+    succeeds(&file, "server drain 0");
+    succeeds(&file, "server remove 0");
+    cluster.kill(0);
+    warden.resume();
+    reclaims(&Pool::load(&file).unwrap(), 1);
+    doctor_says(&file, &["voters up: 1 of 1"]);
+}

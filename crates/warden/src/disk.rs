@@ -1,0 +1,174 @@
+//! Numbered rows in one `redb` file. Changes reach the disk in order, and those that arrive during
+//! one sync share the next.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::RangeInclusive;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use redb::{Database, DatabaseError, ReadableTable, TableDefinition};
+use tokio::sync::oneshot;
+
+use crate::host::{host, spawn};
+
+const ROWS: TableDefinition<u64, &[u8]> = TableDefinition::new("rows");
+
+pub type Rows = BTreeMap<u64, Vec<u8>>;
+
+/// Where a warden's file is.
+pub trait Medium: Send + Sync {
+    /// Opens the file, or creates it.
+    fn open(&self) -> Result<Database, DatabaseError>;
+
+    /// Moves a damaged file out of the way.
+    fn set_aside(&self) -> io::Result<()>;
+}
+
+pub enum Change {
+    Put(u64, Vec<u8>),
+    Remove(RangeInclusive<u64>),
+}
+
+/// The file, which the runs of a warden use one after another.
+pub struct File {
+    medium: Box<dyn Medium>,
+    database: Mutex<Option<Database>>,
+}
+
+impl File {
+    pub fn new(medium: Box<dyn Medium>) -> Arc<File> {
+        Arc::new(File { medium, database: Mutex::default() })
+    }
+
+    async fn offload<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&dyn Medium, &mut Option<Database>) -> Result<T, redb::Error> + Send + 'static,
+    ) -> io::Result<T> {
+        let (file, (sender, receiver)) = (self.clone(), oneshot::channel());
+        host().offload(Box::new(move || {
+            let mut database = file.database.lock().unwrap_or_else(PoisonError::into_inner);
+            _ = sender.send(guarded(|| work(&*file.medium, &mut database)));
+        }));
+        receiver.await.map_err(io::Error::other)?.map_err(io::Error::other)
+    }
+}
+
+/// `redb` panics on some damaged files.
+fn guarded<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, redb::Error> {
+    catch_unwind(AssertUnwindSafe(work))
+        .unwrap_or_else(|_| Err(redb::Error::Corrupted("it cannot be parsed".into())))
+}
+
+fn read(medium: &dyn Medium) -> Result<(Database, Rows), redb::Error> {
+    let (mut database, mut rows) = (medium.open()?, Rows::new());
+    database.check_integrity()?;
+    for row in database.begin_write()?.open_table(ROWS)?.iter()? {
+        let (key, value) = row?;
+        rows.insert(key.value(), value.value().into());
+    }
+    Ok((database, rows))
+}
+
+fn write(database: &Database, changes: Vec<Change>) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    let mut table = transaction.open_table(ROWS)?;
+    for change in changes {
+        match change {
+            Change::Put(key, value) => drop(table.insert(key, &*value)?),
+            Change::Remove(keys) => table.retain_in(keys, |_, _| false)?,
+        }
+    }
+    drop(table);
+    Ok(transaction.commit()?)
+}
+
+/// Whether the file's bytes are wrong. Other errors, such as a full disk, may pass.
+fn is_damage(error: &redb::Error) -> bool {
+    use io::ErrorKind::{InvalidData, UnexpectedEof};
+    match error {
+        redb::Error::Io(error) => matches!(error.kind(), InvalidData | UnexpectedEof),
+        other => matches!(other, redb::Error::Corrupted(_)),
+    }
+}
+
+type OnSync = Box<dyn FnOnce(io::Result<()>)>;
+
+/// One run's use of the file. After one change has failed, all later ones do.
+pub struct Disk {
+    file: Arc<File>,
+    queue: RefCell<Vec<(Vec<Change>, OnSync)>>,
+    is_syncing: Cell<bool>,
+    failure: RefCell<Option<String>>,
+}
+
+impl Disk {
+    /// Opens the file afresh, and reads all of it. A damaged file counts as an empty one.
+    pub async fn open(file: &Arc<File>) -> io::Result<(Rc<Disk>, Rows)> {
+        let reading = file.offload(|medium, held| {
+            *held = None;
+            let (database, rows) = match guarded(|| read(medium)) {
+                Err(error) if is_damage(&error) => {
+                    log::error!("the warden's log is damaged, and is set aside: {error}");
+                    medium.set_aside()?;
+                    read(medium)?
+                }
+                outcome => outcome?,
+            };
+            *held = Some(database);
+            Ok(rows)
+        });
+        let rows = reading.await?;
+        let (queue, is_syncing, failure) = Default::default();
+        Ok((Rc::new(Disk { file: file.clone(), queue, is_syncing, failure }), rows))
+    }
+
+    /// Makes these changes, all or none, and then calls `on_sync`.
+    pub fn submit(
+        self: &Rc<Self>,
+        changes: Vec<Change>,
+        on_sync: impl FnOnce(io::Result<()>) + 'static,
+    ) {
+        self.queue.borrow_mut().push((changes, Box::new(on_sync)));
+        if !self.is_syncing.replace(true) {
+            drop(spawn(self.clone().drain()));
+        }
+    }
+
+    /// Makes these changes, and waits until they are on the disk.
+    pub async fn write(self: &Rc<Self>, changes: Vec<Change>) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit(changes, |outcome| drop(sender.send(outcome)));
+        receiver.await.map_err(io::Error::other)?
+    }
+
+    /// Fails if a change has.
+    pub fn check(&self) -> io::Result<()> {
+        self.failure.borrow().clone().map_or(Ok(()), |why| Err(io::Error::other(why)))
+    }
+
+    /// Refuses every change that has not begun, so that none lands among the next run's.
+    pub fn close(&self) {
+        self.failure.borrow_mut().get_or_insert("the run has ended".into());
+    }
+
+    async fn drain(self: Rc<Self>) {
+        while !self.queue.borrow().is_empty() {
+            let (changes, waiting): (Vec<_>, Vec<_>) = self.queue.take().into_iter().unzip();
+            let writing = self.file.offload(|_, database| {
+                let database = database.as_ref().ok_or(redb::Error::DatabaseClosed)?;
+                write(database, changes.into_iter().flatten().collect())
+            });
+            if self.check().is_ok()
+                && let Err(error) = writing.await
+                && !keelring_protocol::planted!("warden-ignores-a-failed-write")
+            {
+                self.failure.replace(Some(error.to_string()));
+            }
+            waiting.into_iter().for_each(|on_sync| on_sync(self.check()));
+        }
+        self.is_syncing.set(false);
+    }
+}

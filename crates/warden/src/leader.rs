@@ -1,0 +1,208 @@
+//! One term of a leader: its commits, and its care of the voters and of the rolls.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use keelring_protocol::council::roll::{self, Cards, Change, Role, Rolls};
+use keelring_protocol::council::{Deposed, PATIENCE, Standing};
+use keelring_protocol::{Instant, planted};
+use keelring_verbs::Pending;
+use openraft::{ChangeMembers, ReadPolicy};
+
+use crate::host::{host, now, sleep, within};
+use crate::machine::Term;
+use crate::member::Member;
+use crate::peers::{Message, Stage, survey};
+use crate::plan::{Plan, Seen, plan};
+use crate::raft::{Command, RunId};
+
+/// How often the leader asks the other wardens how they are.
+const ROUND: Duration = Duration::from_millis(200);
+
+/// How often it reads the rolls while it has nothing new for them.
+const ROLL_PERIOD: Duration = Duration::from_millis(500);
+
+pub struct Leader {
+    member: Member,
+    term: u64,
+    /// What the rolls should say.
+    cards: RefCell<Cards>,
+    /// When each member last answered, and whether it is up.
+    heard: RefCell<BTreeMap<RunId, (Instant, bool)>>,
+    /// Whether the servers that answer have been told of this era.
+    pub has_posted: Cell<bool>,
+}
+
+/// The rolls show that another era has begun. Only an operator's removal of a live warden, or the
+/// loss of both disks and rolls, can lead to that.
+pub struct Superseded;
+
+impl Leader {
+    pub fn new(member: Member, term: u64) -> Leader {
+        let (cards, heard, has_posted) = Default::default();
+        let leader = Leader { member, term, cards, heard, has_posted };
+        leader.cards.replace(leader.cards_for(&BTreeSet::new()));
+        leader
+    }
+
+    pub fn check(&self) -> Result<(), Deposed> {
+        if self.member.leads() == Some(self.term) { Ok(()) } else { Err(Deposed) }
+    }
+
+    /// One line for each address. Of two runs there, a voter's counts.
+    pub fn standings(&self) -> Vec<Standing> {
+        let (membership, heard) = (self.member.membership(), self.heard.borrow());
+        let mut all = Vec::from_iter(membership.nodes().map(|(run, card)| Standing {
+            address: card.address.clone(),
+            votes: membership.voter_ids().any(|voter| voter == *run),
+            is_up: run == self.member.raft.node_id() || heard.get(run).is_some_and(|it| it.1),
+        }));
+        all.sort_by_key(|it| (it.address.clone(), !it.votes, !it.is_up));
+        all.dedup_by(|later, first| later.address == first.address);
+        all
+    }
+
+    /// Keeps the right wardens voting, and the rolls true.
+    pub async fn govern(&self) -> Superseded {
+        let (mut rolls, mut due, mut is_on_most_rolls) = (Rolls::default(), now(), false);
+        let own = *self.member.raft.node_id();
+        loop {
+            // The first round goes straight to the rolls, since the office waits for that.
+            let members = match self.has_posted.get() {
+                true => self.muster(&rolls).await,
+                false => Vec::new(),
+            };
+            let cards = self.cards_for(&plan(own, &members, |_| true).voters);
+            if self.cards.replace(cards.clone()) != cards || now() >= due {
+                rolls = Rolls::read(host().reach()).await;
+                if rolls.era() > self.member.store.era.word
+                    && !planted!("leader-ignores-a-later-era")
+                {
+                    return Superseded;
+                }
+                is_on_most_rolls = self.post(&mut rolls, cards, &members).await;
+                due = now() + ROLL_PERIOD;
+                self.has_posted.set(true);
+            }
+            // A cold start could overlook a voter that is not on most rolls.
+            let may_vote = |standby: &Seen| {
+                is_on_most_rolls
+                    || members.iter().any(|it| it.votes && it.card.address == standby.card.address)
+                    || planted!("warden-votes-before-it-is-on-the-rolls")
+            };
+            if !members.is_empty() {
+                self.carry_out(plan(own, &members, may_vote), &members).await;
+            }
+            sleep(ROUND).await;
+        }
+    }
+
+    async fn muster(&self, rolls: &Rolls) -> Vec<Seen> {
+        let (membership, own) = (self.member.membership(), self.member.raft.node_id());
+        let others = membership.nodes().filter(|(run, _)| *run != own);
+        let addresses = others.map(|(_, card)| card.address.clone()).collect();
+        let answers = survey(&addresses, &Message::Status).await;
+        let (now, struck, earlier) = (now(), rolls.cards(Role::Struck), self.heard.take());
+        let members = membership.nodes().map(|(run, card)| {
+            let answer = answers.iter().find(|status| status.card.address == card.address);
+            let stage = answer.filter(|status| status.run == *run).map(|status| status.stage);
+            let stage = if run == own { Some(Stage::Leading) } else { stage };
+            let heard_at = earlier.get(run).filter(|_| stage.is_none()).map_or(now, |it| it.0);
+            let is_up = stage >= Some(Stage::CaughtUp);
+            self.heard.borrow_mut().insert(*run, (heard_at, is_up));
+            Seen {
+                run: *run,
+                card: card.clone(),
+                votes: membership.voter_ids().any(|voter| voter == *run),
+                is_up,
+                silence: now - heard_at,
+                has_ended: answer.is_some() && stage.is_none(),
+                is_struck: answer.is_none()
+                    && stage.is_none()
+                    && struck.iter().any(|it| it.address == card.address),
+            }
+        });
+        members.collect()
+    }
+
+    /// A warden has a voter's card from before it votes until its leaving is committed.
+    fn cards_for(&self, planned: &BTreeSet<RunId>) -> Cards {
+        let mut cards = Cards::new();
+        self.member.metric(|now| {
+            for membership in [&now.membership_config, &now.committed_membership_config] {
+                for (run, card) in membership.nodes() {
+                    let role = cards.entry(card.clone()).or_insert(Role::Standby);
+                    if planned.contains(run) || membership.voter_ids().any(|voter| voter == *run) {
+                        *role = Role::Voter;
+                    }
+                }
+            }
+        });
+        cards
+    }
+
+    /// Says whether most servers now have the cards. An operator's word on a member stays on the
+    /// rolls until that member is dropped, or answers.
+    async fn post(&self, rolls: &mut Rolls, mut cards: Cards, members: &[Seen]) -> bool {
+        for struck in rolls.cards(Role::Struck) {
+            let is_up = members.iter().any(|it| it.is_up && it.card.address == struck.address);
+            if !is_up && cards.extract_if(.., |card, _| card.address == struck.address).count() > 0
+            {
+                cards.insert(struck, Role::Struck);
+            }
+        }
+        // The rolls were read before this, so a deposed leader's CAS finds none of its successor's words.
+        if within(PATIENCE, self.confirm()).await != Some(Ok(())) {
+            return false;
+        }
+        let change = Change { era: self.member.store.era.word, put: &cards, drops: &|_| true };
+        2 * rolls.change(change).await > rolls.servers
+    }
+
+    async fn carry_out(&self, plan: Plan, members: &[Seen]) {
+        let membership = self.member.membership();
+        let mustered = members.iter().filter(|it| it.votes).map(|it| it.run).collect();
+        let change = match &membership.get_joint_config()[..] {
+            // The leader that began this change may have died.
+            [_, .., newest] => ChangeMembers::ReplaceAllVoters(newest.clone()),
+            [voters] if *voters != mustered => return,
+            [voters] if *voters != plan.voters => ChangeMembers::ReplaceAllVoters(plan.voters),
+            _ if !plan.gone.is_empty() => ChangeMembers::RemoveNodes(plan.gone),
+            _ => return,
+        };
+        _ = within(PATIENCE, self.member.raft.change_membership(change, true)).await;
+    }
+}
+
+impl Term for Leader {
+    fn history(&self) -> u64 {
+        self.member.store.era.history
+    }
+
+    fn era(&self) -> u32 {
+        self.member.store.era.word.number()
+    }
+
+    fn commit(&self, command: Vec<u8>) -> Pending<'_, Result<Vec<u8>, Deposed>> {
+        Box::pin(async {
+            self.check()?;
+            let written = self.member.raft.client_write(Command(command)).await;
+            written.map(|reply| reply.data).map_err(|_| Deposed)
+        })
+    }
+
+    fn confirm(&self) -> Pending<'_, Result<(), Deposed>> {
+        Box::pin(async {
+            if planted!("leader-reads-without-a-majority") {
+                return Ok(());
+            }
+            let confirmed = self.member.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+            confirmed.map_err(|_| Deposed).and_then(|_| self.check())
+        })
+    }
+
+    fn roll(&self) -> Vec<u8> {
+        roll::image(self.member.store.era.word, &self.cards.borrow())
+    }
+}

@@ -1,0 +1,189 @@
+//! A warden's directory and port.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use keelring::Pool;
+use keelring_protocol::council::roll::{ADDRESS_LEN_MAX, Card, WARDENS_MAX};
+use redb::{Database, DatabaseError};
+use sha2::{Digest, Sha256};
+
+use crate::disk::Medium;
+
+/// The port of a machine's first warden. Further ones take the next.
+const FIRST_PORT: u16 = 7420;
+
+/// The ports of other wardens, which lie below those that Linux gives to outgoing connections.
+const SPARE_PORTS: std::ops::Range<u16> = 10_000..20_000;
+
+/// The file is read once, at the start of a run.
+const CACHE_LEN: usize = 8 << 20;
+
+/// Where an operator wants a warden. Whatever is left open has a default that a reboot does not change.
+#[derive(Clone, Debug, Default)]
+pub struct Place {
+    /// The directory of its log.
+    pub dir: Option<PathBuf>,
+    /// Where it listens.
+    pub listen: Option<SocketAddr>,
+    /// The `host:port` by which others reach it.
+    pub advertise: Option<String>,
+}
+
+/// Why a warden cannot take part.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The environment names no place for a default directory.
+    #[error("the warden has no directory for its log; give it one with --dir")]
+    NoDirectory,
+    /// The directory cannot be made or written.
+    #[error("cannot use the directory {0:?}: {1}; choose another with --dir")]
+    Directory(PathBuf, io::Error),
+    /// A running warden has locked the directory.
+    #[error("another warden is using the directory {0:?}; choose another with --dir")]
+    InUse(PathBuf),
+    /// The address cannot be bound.
+    #[error("cannot listen on {0}: {1}; choose another address with --listen")]
+    Listen(SocketAddr, io::Error),
+    /// No server's address can be looked up or routed to, so the warden cannot tell its own.
+    #[error("this machine has no route to any server; give the warden's address with --listen")]
+    NoRoute,
+    /// The advertised address is malformed.
+    #[error("--advertise {0:?} must be written as host:port, in {ADDRESS_LEN_MAX} bytes")]
+    Advertise(String),
+    /// The machine has no thread or file to spare.
+    #[error("cannot start the warden's threads: {0}")]
+    Start(#[from] io::Error),
+}
+
+/// A directory that this process has locked. Each pool has a file of its own there.
+pub struct Home {
+    pub dir: PathBuf,
+    file: PathBuf,
+    /// Which of the machine's default directories this is.
+    ordinal: Option<u16>,
+    lock: File,
+}
+
+fn hash(parts: &[&[u8]]) -> u64 {
+    u64::from_le_bytes(Sha256::digest(parts.join(&0)).as_chunks().0[0])
+}
+
+/// The directory that systemd has made for the service, or else the user's own.
+fn state_directory() -> Option<PathBuf> {
+    let given = |name| std::env::split_paths(&std::env::var_os(name)?).find(|it| it.is_absolute());
+    let own =
+        || given("XDG_STATE_HOME").or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+    given("STATE_DIRECTORY").or_else(|| Some(own()?.join("keelring")))
+}
+
+impl Home {
+    /// Locks `dir`, or else the first default directory that no warden is using.
+    pub fn take(pool: &Pool, dir: Option<&Path>) -> Result<Home, Error> {
+        let name = format!("{:016x}", hash(&[&pool.id.to_le_bytes(), pool.name.as_bytes()]));
+        if let Some(dir) = dir {
+            return Home::lock(dir, &name, None);
+        }
+        // Two pools of one name, and without ids, must not meet each other's logs.
+        let first_server = pool.servers.first().filter(|_| pool.id == 0).map_or("", String::as_str);
+        let parent = format!("{:016x}", hash(&[name.as_bytes(), first_server.as_bytes()]));
+        let parent = state_directory().ok_or(Error::NoDirectory)?.join(parent);
+        let mut homes = (0..WARDENS_MAX as u16).map(|ordinal| {
+            Home::lock(&parent.join(format!("warden-{ordinal}")), &name, Some(ordinal))
+        });
+        homes
+            .find(|home| !matches!(home, Err(Error::InUse(_))))
+            .unwrap_or(Err(Error::InUse(parent)))
+    }
+
+    fn lock(dir: &Path, name: &str, ordinal: Option<u16>) -> Result<Home, Error> {
+        let failed = |error| Error::Directory(dir.into(), error);
+        DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(failed)?;
+        let dir = dir.canonicalize().map_err(failed)?;
+        let lock = File::open(&dir).map_err(failed)?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(Error::InUse(dir)),
+            Err(TryLockError::Error(error)) => return Err(failed(error)),
+        }
+        rustix::fs::access(&dir, rustix::fs::Access::WRITE_OK).map_err(|it| failed(it.into()))?;
+        // A directory that was just made must survive a power cut.
+        for parent in dir.ancestors().skip(1).take(3) {
+            _ = File::open(parent).and_then(|parent| parent.sync_all());
+        }
+        Ok(Home { file: dir.join(format!("{name}.redb")), dir, ordinal, lock })
+    }
+
+    /// Listens, and gives the card of a warden that starts here with an empty directory. The same
+    /// place gives the same card, so the others know a warden that has lost its disk.
+    pub fn listen(&self, pool: &Pool, place: &Place) -> Result<(TcpListener, Card), Error> {
+        let bind = |address| TcpListener::bind(address).map_err(|it| Error::Listen(address, it));
+        let path = self.dir.as_os_str().as_bytes();
+        let listener = match place.listen {
+            Some(address) => bind(address)?,
+            None => {
+                let ip = own_ip(pool)?;
+                let spares = (0..16).map(|attempt| {
+                    SPARE_PORTS.start
+                        + (hash(&[path, &[attempt]]) % SPARE_PORTS.len() as u64) as u16
+                });
+                let ports = self.ordinal.map(|it| FIRST_PORT + it).into_iter().chain(spares);
+                let bound = ports.filter_map(|port| bind((ip, port).into()).ok()).next();
+                bound.map_or_else(|| bind((ip, 0).into()), Ok)?
+            }
+        };
+        let mut local = listener.local_addr()?;
+        if local.ip().is_unspecified() && place.advertise.is_none() {
+            local.set_ip(own_ip(pool)?);
+        }
+        let address = place.advertise.clone().unwrap_or_else(|| local.to_string());
+        let host = address.rsplit_once(':').filter(|_| is_address(&address));
+        let (host, _) = host.ok_or_else(|| Error::Advertise(address.clone()))?;
+        let id = hash(&[rustix::system::uname().nodename().to_bytes(), host.as_bytes(), path]);
+        Ok((listener, Card { address, id }))
+    }
+}
+
+/// Whether a warden could be known by this `host:port`.
+pub fn is_address(text: &str) -> bool {
+    let is_plain = text.len() <= ADDRESS_LEN_MAX && text.bytes().all(|it| it.is_ascii_graphic());
+    text.rsplit_once(':').is_some_and(|(host, port)| {
+        is_plain
+            && !["", "0.0.0.0", "[::]"].contains(&host)
+            && port.parse().is_ok_and(|port: u16| port != 0)
+    })
+}
+
+/// The address from which this machine reaches the servers. It is a loopback address only if all
+/// of theirs are. Connecting a UDP socket sends nothing.
+fn own_ip(pool: &Pool) -> Result<IpAddr, Error> {
+    let source = |server: SocketAddr| {
+        let socket = UdpSocket::bind(if server.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
+        socket.connect(server).and_then(|()| socket.local_addr()).ok().map(|local| local.ip())
+    };
+    let servers = pool.servers.iter().filter_map(|it| it.to_socket_addrs().ok()).flatten();
+    let mut found = Err(Error::NoRoute);
+    for ip in servers.filter_map(source) {
+        if !ip.is_loopback() {
+            return Ok(ip);
+        }
+        found = Ok(Ipv4Addr::LOCALHOST.into());
+    }
+    found
+}
+
+impl Medium for Home {
+    fn open(&self) -> Result<Database, DatabaseError> {
+        let database = Database::builder().set_cache_size(CACHE_LEN).create(&self.file)?;
+        self.lock.sync_all()?;
+        Ok(database)
+    }
+
+    fn set_aside(&self) -> io::Result<()> {
+        fs::rename(&self.file, self.file.with_extension("damaged"))
+    }
+}

@@ -1,0 +1,105 @@
+//! A warden on a real machine. Raft has one thread and its disk another, so neither can hold up the
+//! threads that reclaim.
+
+mod home;
+mod listener;
+
+use std::io;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+
+use keelring::Pool;
+use keelring::parts::{PoolReach, run_event_loop};
+use keelring_protocol::council::{Leadership, Office, Reach, Replicated};
+use keelring_verbs::Pending;
+use tokio::sync::oneshot;
+
+use crate::host::{Host, hosted, spawn};
+use crate::replica::{Replica, Setup};
+use home::Home;
+pub use home::{Error, Place, is_address};
+use listener::Listener;
+
+const SNAPSHOT_EVERY: u64 = 5000;
+
+struct Process {
+    reach: PoolReach,
+    disk: mpsc::Sender<Box<dyn FnOnce() + Send>>,
+}
+
+impl Host for Process {
+    fn reach(&self) -> &dyn Reach {
+        &self.reach
+    }
+
+    fn spawn(&self, task: Pending<'static, ()>) {
+        tokio::task::spawn_local(task);
+    }
+
+    fn offload(&self, work: Box<dyn FnOnce() + Send>) {
+        _ = self.disk.send(work);
+    }
+}
+
+/// A warden that takes part in the pool's decisions. Dropping this stops it.
+#[derive(Debug)]
+pub struct Running {
+    /// The `host:port` by which the others know it.
+    pub address: String,
+    /// The directory of its log.
+    pub dir: PathBuf,
+    stop: Option<oneshot::Sender<()>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Running {
+    /// Starts the warden, and does not wait for a leader. `pool` gives the pool with its servers as
+    /// they are at the time. `open_office` is called on Raft's thread whenever this warden begins to lead.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the directory or the address cannot be used.
+    pub fn start<S: Replicated>(
+        place: &Place,
+        pool: impl Fn() -> Pool + Send + 'static,
+        open_office: impl Fn(Rc<dyn Leadership<S>>) -> Rc<dyn Office> + Send + 'static,
+    ) -> Result<Running, Error> {
+        let first = pool();
+        let home = Home::take(&first, place.dir.as_deref())?;
+        let (socket, card) = home.listen(&first, place)?;
+        let ((stop, stopped), (started, start)) = (oneshot::channel(), mpsc::channel());
+        let (address, dir) = (card.address.clone(), home.dir.clone());
+        let mut running = Running { address, dir, stop: Some(stop), threads: Vec::new() };
+
+        let (disk, queue) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
+        running.add_thread("keelring-disk", move || queue.into_iter().for_each(|work| work()))?;
+        running.add_thread("keelring-raft", move || {
+            let process = Rc::new(Process { reach: PoolReach::new(pool), disk });
+            let setup = Setup { card, medium: Box::new(home), snapshot_every: SNAPSHOT_EVERY };
+            let outcome = run_event_loop(hosted(process, async {
+                let replica = Replica::new(setup, open_office);
+                drop(spawn(Listener::new(socket, first.keyring(), replica.clone())?.accept()));
+                drop(spawn(replica.take_part()));
+                _ = started.send(Ok(()));
+                _ = stopped.await;
+                Ok(())
+            }));
+            _ = started.send(outcome.map_err(io::Error::from).flatten());
+        })?;
+        start.recv().map_err(io::Error::other)??;
+        Ok(running)
+    }
+
+    fn add_thread(&mut self, name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        thread::Builder::new().name(name.into()).spawn(body).map(|thread| self.threads.push(thread))
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.stop = None;
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}

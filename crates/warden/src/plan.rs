@@ -1,0 +1,76 @@
+//! Which wardens should vote, and which should stand by.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keelring_protocol::council::roll::Card;
+use keelring_protocol::planted;
+
+use crate::raft::RunId;
+
+const VOTERS_MAX: usize = 5;
+
+/// After this long a silence, a standby is forgotten, or takes the place of a voter.
+const REPLACE_AFTER: Duration = Duration::from_secs(10);
+
+/// After this long a silence, a voter is dropped although nobody can take its place. That leaves
+/// fewer copies of each commit, but no cold start has to wait for it.
+const DROP_AFTER: Duration = Duration::from_secs(60);
+
+/// How many of so many wardens vote. An even number would survive no more failures than one fewer.
+pub fn voter_count(wardens: usize) -> usize {
+    let most = wardens.clamp(1, VOTERS_MAX);
+    if planted!("even-number-of-voters") { most } else { (most - 1) | 1 }
+}
+
+/// What the leader knows of a member.
+#[derive(Debug)]
+pub struct Seen {
+    pub run: RunId,
+    pub card: Card,
+    pub votes: bool,
+    /// It has just answered, and has caught up.
+    pub is_up: bool,
+    /// Zero if it has just answered.
+    pub silence: Duration,
+    /// Another run answers at its address.
+    pub has_ended: bool,
+    /// It is silent, and an operator has said that it is dead.
+    pub is_struck: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Plan {
+    pub voters: BTreeSet<RunId>,
+    /// The standbys to forget.
+    pub gone: BTreeSet<RunId>,
+}
+
+/// `may_vote` says which of the standbys can be chosen.
+pub fn plan(leader: RunId, members: &[Seen], may_vote: impl Fn(&Seen) -> bool) -> Plan {
+    let standbys = || members.iter().filter(|it| !it.votes && it.is_up && may_vote(it));
+    let succeeds = |standby: &Seen, voter: &Seen| {
+        let is_same =
+            standby.card.address == voter.card.address || standby.card.id == voter.card.id;
+        voter.votes && !voter.is_up && is_same
+    };
+    let keeps_all = planted!("leader-keeps-a-voter-that-is-gone");
+    let voters = members.iter().filter(|it| it.votes).filter_map(|voter| match voter.silence {
+        _ if voter.run == leader => Some((0, voter)),
+        _ if voter.is_struck || standbys().any(|standby| succeeds(standby, voter)) => None,
+        silence if silence < REPLACE_AFTER || keeps_all => Some((1, voter)),
+        silence => (silence < DROP_AFTER).then_some((3, voter)),
+    });
+    let newcomers = standbys().map(|standby| {
+        (if members.iter().any(|voter| succeeds(standby, voter)) { 1 } else { 2 }, standby)
+    });
+    let mut ranked = Vec::from_iter(voters.chain(newcomers));
+    ranked.sort_by_key(|(rank, member)| (*rank, member.silence));
+    ranked.truncate(voter_count(ranked.len()));
+    let is_gone =
+        |it: &&Seen| !it.votes && (it.has_ended || it.is_struck || it.silence >= REPLACE_AFTER);
+    Plan {
+        voters: ranked.iter().map(|(_, member)| member.run).collect(),
+        gone: members.iter().filter(is_gone).map(|member| member.run).collect(),
+    }
+}
