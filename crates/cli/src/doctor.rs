@@ -2,6 +2,7 @@
 
 #[cfg(feature = "rdma")]
 mod rdma;
+mod wardens;
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::PermissionsExt;
@@ -62,6 +63,7 @@ pub fn run(args: Args) -> Result<()> {
         report
     }));
     reports.push(whole_pool(&file, &configuration));
+    reports.push(wardens::examine(&pool)?);
     reports.iter().for_each(|report| say(&report.text));
     let failures: usize = reports.iter().map(|report| report.failures).sum();
     ensure!(failures == 0, "{failures} of the checks failed");

@@ -27,6 +27,8 @@ use std::time::Duration;
 use admission::credentials::Credential;
 use admission::listener::{Admitted, Listener};
 pub use admission::naming::ServerNumber;
+#[doc(hidden)]
+pub use admission::pending::{HandshakeTable, Network};
 use keelring_verbs::Keyring;
 pub use node::Node;
 pub use region::Origin;

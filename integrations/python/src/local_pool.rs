@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use keelring::admin::{self, Format, Geometry};
-use keelring::{Error, Invalid, Options, PAGE_SIZE, Pool, Warden};
+use keelring::{Error, Invalid, PAGE_SIZE, Pool};
 use keelring_node::{Config, Node, Room};
 use pyo3::exceptions::PyRuntimeWarning;
 use pyo3::prelude::*;
@@ -32,7 +32,7 @@ pub struct LocalPool {
 
 struct Running {
     /// Comes first, so that it stops before the servers that it watches.
-    _warden: Warden,
+    _warden: keelring_warden::Running,
     /// The memory nodes in the pool's order. A stopped one is `None`.
     nodes: Vec<Option<Node>>,
     pool: Pool,
@@ -53,7 +53,8 @@ impl Running {
             nodes.push(Some(node));
         }
         (0..servers).try_for_each(|server| format(&pool, server, geometry))?;
-        let _warden = Warden::start(&pool, Options::default())?;
+        let warden = keelring_warden::start_local(&pool, &folder.path().join("warden"));
+        let _warden = warden.map_err(std::io::Error::other)?;
         let running = Running { _warden, nodes, pool, geometry, directory, folder };
         running.pool.save(running.pool_file())?;
         Ok(running)

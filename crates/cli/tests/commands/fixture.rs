@@ -32,6 +32,7 @@ pub fn cluster(spec: &PoolSpec) -> Cluster {
 pub fn command(pool_file: &Path, line: &str) -> Command {
     let mut command = Command::new(KEELRING);
     command.args(line.split(' ')).env("KEELRING_POOL", pool_file);
+    command.env("STATE_DIRECTORY", pool_file.with_file_name("state"));
     command
 }
 

@@ -11,6 +11,7 @@ mod restarting;
 mod restored;
 mod setting_up;
 mod strays;
+mod wardens;
 mod watching;
 
 /// The program under test.

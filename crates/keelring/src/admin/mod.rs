@@ -25,6 +25,7 @@
 mod blocking;
 mod configuration;
 pub(crate) mod warden;
+mod wardens;
 
 use keelring_protocol::admin as protocol;
 pub use keelring_protocol::admin::{Audit, Format, GroupSnapshot, SeatSnapshot, Snapshot, Speed};
@@ -43,6 +44,11 @@ pub use configuration::{
     format, remove_lost_server, remove_server, request_key_reload, set_limit,
 };
 use keelring_protocol::client::parcels;
+#[doc(hidden)]
+pub use {
+    keelring_protocol::council::{Report as WardenReport, Standing as WardenStanding},
+    wardens::{remove_wardens, wardens},
+};
 
 #[cfg(doc)]
 use crate::Error;

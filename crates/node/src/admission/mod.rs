@@ -4,6 +4,6 @@ pub mod credentials;
 pub mod listener;
 pub mod naming;
 mod owners;
-mod pending;
+pub mod pending;
 mod reserve;
 pub mod shortage;

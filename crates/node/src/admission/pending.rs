@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv6Addr};
 
 /// Where a connection comes from. One host may have a whole IPv6 /64, so that counts as one source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Network(IpAddr);
+pub struct Network(IpAddr);
 
 impl From<IpAddr> for Network {
     fn from(address: IpAddr) -> Self {
@@ -21,31 +21,28 @@ impl From<IpAddr> for Network {
 /// with the most entries, then the source with the oldest entry.
 type Rank = (bool, usize, Reverse<u64>, Network);
 
+#[derive(Debug)]
 struct Entries<T> {
     is_unknown: bool,
     by_serial: BTreeMap<u64, T>,
 }
 
 /// Entries are named by their source and by a serial number that rises with time.
-pub(crate) struct HandshakeTable<T> {
+#[derive(Debug)]
+pub struct HandshakeTable<T> {
     room: usize,
     sources: HashMap<Network, Entries<T>>,
     ranks: BTreeSet<Rank>,
 }
 
 impl<T> HandshakeTable<T> {
-    pub(crate) fn new(capacity: usize) -> Self {
+    /// An empty table.
+    pub fn new(capacity: usize) -> Self {
         Self { room: capacity.max(1), sources: HashMap::new(), ranks: BTreeSet::new() }
     }
 
     /// Adds an entry, and returns the one that had to give way, if the table was full.
-    pub(crate) fn insert(
-        &mut self,
-        source: Network,
-        is_known: bool,
-        serial: u64,
-        entry: T,
-    ) -> Option<T> {
+    pub fn insert(&mut self, source: Network, is_known: bool, serial: u64, entry: T) -> Option<T> {
         let evicted = if self.room == 0 { self.evict() } else { None };
         self.room -= 1;
         self.change(source, |entries| {
@@ -56,12 +53,13 @@ impl<T> HandshakeTable<T> {
     }
 
     /// Removes the entry that gives way first.
-    pub(crate) fn evict(&mut self) -> Option<T> {
+    pub fn evict(&mut self) -> Option<T> {
         let (_, _, oldest, source) = self.ranks.last().copied()?;
         self.remove(source, oldest.0)
     }
 
-    pub(crate) fn remove(&mut self, source: Network, serial: u64) -> Option<T> {
+    /// Removes an entry, if it is still there.
+    pub fn remove(&mut self, source: Network, serial: u64) -> Option<T> {
         let removed = self.change(source, |entries| entries.by_serial.remove(&serial));
         self.room += usize::from(removed.is_some());
         removed

@@ -95,7 +95,7 @@ impl Cluster {
     /// Starts a `keelring warden` that lasts as long as the cluster.
     pub fn start_warden(&mut self) -> Result<()> {
         let mut command = self.command("warden");
-        command.stdout(Stdio::null());
+        command.env("STATE_DIRECTORY", self.dir()).stdout(Stdio::null());
         self.wardens.push(Process::spawn(command)?);
         Ok(())
     }

@@ -14,12 +14,13 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("ffi", &["keelring"]),
     ("outsider", &["keelring"]),
     ("conformance", &["verbs"]),
-    ("harness", &["verbs", "node", "keelring"]),
+    ("harness", &["verbs", "node", "keelring", "warden"]),
     ("guide", &["keelring", "harness"]),
     ("check", &[]),
     ("sim", &["verbs", "protocol", "check"]),
     ("lab", &["verbs", "protocol", "keelring", "check", "sim", "cli", "ffi", "harness"]),
-    ("cli", &["node", "keelring"]),
+    ("warden", &["verbs", "node", "protocol", "keelring"]),
+    ("cli", &["node", "keelring", "warden"]),
 ];
 
 /// The directory of each crate of the workspace.
@@ -54,6 +55,17 @@ fn built_from(package: &str) -> Vec<String> {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let lines = String::from_utf8(output.stdout).unwrap();
     lines.lines().filter_map(|line| line.split(' ').next()).map(String::from).collect()
+}
+
+#[test]
+fn neither_a_client_library_nor_a_memory_node_is_built_with_raft() {
+    for part in ["openraft", "redb"] {
+        let has_it = |package: &str| built_from(package).iter().any(|name| name == part);
+        assert!(has_it("keelring-cli"), "the check must be able to see {part}");
+        for package in ["keelring", "keelring-ffi", "keelring-node"] {
+            assert!(!has_it(package), "{package} is built from {part}");
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,23 @@
+//! Looks at a pool's wardens, and removes dead ones.
+
+use keelring_protocol::council::{self, NotRemoved, Report};
+
+use super::blocking::on_event_loop;
+use crate::council::{PoolReach, Wardens};
+use crate::{ConnectError, Pool, Result};
+
+/// The address of each warden that the servers list, and what that warden says of itself.
+pub fn wardens(pool: &Pool) -> Result<Vec<(String, Result<Report, ConnectError>)>> {
+    pool.check()?;
+    on_event_loop(async || Wardens::new(pool).reports().await)
+}
+
+/// Tells the other wardens, through the servers, that those at these addresses are dead. `force`
+/// accepts addresses that the servers do not list, and does without a majority of the servers.
+pub fn remove_wardens(pool: &Pool, dead: &[String], force: bool) -> Result<Result<(), NotRemoved>> {
+    pool.check()?;
+    let pool = pool.clone();
+    on_event_loop(async || {
+        council::remove(&PoolReach::new(move || pool.clone()), dead, force).await
+    })
+}
