@@ -5,6 +5,7 @@ mod rdma;
 mod wardens;
 
 use std::collections::BTreeMap;
+use std::net::ToSocketAddrs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use keelring::admin::{self, Configuration, NodeReport, Revision, Speed};
 use keelring::{Error, Options, Pool, Transport, Unusable};
+use keelring_node::RestoreGuard;
 use rustix::process::{Resource, getrlimit};
 
 use crate::flags::{PoolFile, not_a_member};
@@ -198,10 +200,32 @@ impl Report {
             ),
             "a frozen client could write to a page that it has lost; drop --no-keep-alive",
         );
-        self.judge_storage(server_hello.region_len, &admin::node_report(pool, server)?);
+        let node = admin::node_report(pool, server)?;
+        self.judge_restores(node.restore_guard, &pool.servers[server]);
+        self.judge_storage(server_hello.region_len, &node);
         self.check_speed(admin::measure(pool, server)?);
         usage.iter().for_each(|usage| self.check_usage(usage));
         Ok(())
+    }
+
+    fn judge_restores(&mut self, guard: RestoreGuard, address: &str) {
+        let finding = match guard {
+            RestoreGuard::BareMetal => "runs on bare metal, which nothing restores",
+            RestoreGuard::GenerationCounter => {
+                "watches VMClock's generation counter, and stops at a restore"
+            }
+            RestoreGuard::DisruptionMarker => {
+                "watches VMClock's disruption marker, and stops at a restore or a live migration"
+            }
+            RestoreGuard::NeverRestored => {
+                "runs in a virtual machine that is never restored, as its operator has stated"
+            }
+            RestoreGuard::OwnMachineOnly => "serves only its own virtual machine",
+        };
+        let mut addresses = address.to_socket_addrs().into_iter().flatten();
+        let suffices =
+            guard != RestoreGuard::OwnMachineOnly || addresses.all(|it| it.ip().is_loopback());
+        self.check(suffices, finding.into(), RestoreGuard::REFUSAL);
     }
 
     fn judge_storage(&mut self, region_len: u64, node: &NodeReport) {

@@ -42,9 +42,16 @@ pub struct Args {
     /// Serve a region whose age the node cannot tell. If it was restored, pages get two holders
     #[arg(long)]
     assume_current: bool,
-    /// The word that the hypervisor changes at a restore, such as /dev/vmclock0@16
-    #[arg(long, value_name = "PATH@OFFSET")]
-    generation: Option<keelring_node::GenerationPlace>,
+    // This lets a node that cannot notice a restore serve other machines. It is no gain in speed, and
+    // nothing was measured. It is off by default, because a restore would then give pages two holders. Turn
+    // it on in a virtual machine that has no VMClock, or on RDMA. See journal/310-ask-the-hypervisor.md.
+    /// Promise that this virtual machine is never restored from a snapshot, as
+    /// KEELRING_NEVER_RESTORED=1 does. The node then needs no VMClock to serve other machines
+    #[arg(long)]
+    never_restored: bool,
+    /// The device by which the hypervisor tells of a restore, which stops the node; or `none`
+    #[arg(long, value_name = "PATH", default_value = Config::VMCLOCK)]
+    vmclock: PathBuf,
     /// Where to listen, such as 0.0.0.0:7400 [default: the server's address, if that is loopback]
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
@@ -95,7 +102,8 @@ pub fn run(args: Args) -> Result<()> {
         atomics_per_s: args.atomics_per_s.unwrap_or(defaults.atomics_per_s),
         number: ServerNumber::new(args.relayed),
         assume_current: args.assume_current,
-        generation: args.generation.clone(),
+        vmclock: Some(args.vmclock).filter(|path| path != "none"),
+        never_restored: args.never_restored || defaults.never_restored,
         keep_alive: !args.no_keep_alive,
         threads: args.threads.map_or(defaults.threads, usize::from),
         ..defaults

@@ -30,10 +30,11 @@ pub use admission::naming::ServerNumber;
 #[doc(hidden)]
 pub use admission::pending::{HandshakeTable, Network};
 use keelring_verbs::Keyring;
+pub use keelring_verbs::RestoreGuard;
 pub use node::Node;
 pub use region::Origin;
 use region::Region;
-pub use region::generation::GenerationPlace;
+use region::restores::Executor;
 pub use region::room::Room;
 use region::space::{NoSpace, RangeUse};
 
@@ -51,8 +52,15 @@ pub struct Config {
     /// default, because an old copy would give pages two holders. Turn it on for one start, if you know
     /// that the region is the latest. See `journal/bug-restored-server-answered.md`.
     pub assume_current: bool,
-    /// The word that the hypervisor changes when it restores this machine. The node then stops.
-    pub generation: Option<GenerationPlace>,
+    /// The device by which a hypervisor says that it has restored this machine. **The node then ends its
+    /// process.** The default is [`Config::VMCLOCK`], which need not exist.
+    pub vmclock: Option<PathBuf>,
+    /// The operator's word that this machine is never restored from a snapshot. Without that, a node in a
+    /// virtual machine serves remote and relayed peers only if it has a VMClock, and only over TCP.
+    ///
+    /// It is no gain in speed, so nothing was measured. It is off unless `KEELRING_NEVER_RESTORED` is `1`,
+    /// because a restore would then give pages two holders. See `journal/310-ask-the-hypervisor.md`.
+    pub never_restored: bool,
     /// Clients must prove one of these keys. A session ends when its key is taken off the ring.
     pub keyring: Keyring,
     /// Where to listen. The default is a free port on loopback.
@@ -71,6 +79,9 @@ pub struct Config {
 }
 
 impl Config {
+    /// Where Linux offers VMClock.
+    pub const VMCLOCK: &str = "/dev/vmclock0";
+
     /// The defaults: a NIC of 3 us and 2 M atomics/s, and 2 to 8 threads, by the number of cores.
     pub fn new(
         region_path: impl Into<PathBuf>,
@@ -82,7 +93,8 @@ impl Config {
             region_path: region_path.into(),
             region_len,
             assume_current: false,
-            generation: None,
+            vmclock: Some(Self::VMCLOCK.into()),
+            never_restored: std::env::var_os("KEELRING_NEVER_RESTORED").is_some_and(|it| it == "1"),
             keyring: keyring.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             number: ServerNumber::default(),
@@ -137,8 +149,9 @@ pub enum Error {
     AgeUnknown(PathBuf),
     /// The hypervisor's word has changed since the region was last served. The files were left as they are.
     #[error(
-        "this machine was restored or moved since {0} was last served, or --generation is missing; \
-         delete the file to start blank, or add --assume-current after a live migration"
+        "this machine was restored or moved since {0} was last served, or the node has lost its \
+         VMClock; delete the file to start blank, or add --assume-current if nothing was restored, \
+         as after a live migration"
     )]
     OtherGeneration(PathBuf),
     /// The region's file system needs new space whenever a page is written again.

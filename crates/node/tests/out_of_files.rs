@@ -16,6 +16,7 @@ fn a_node_that_is_out_of_files_tells_its_old_sessions_that_it_is_behind() {
     let directory = tempfile::tempdir().unwrap();
     let mut config = Config::new(directory.path().join("region"), REGION_LEN, KEY);
     config.listen = ([127, 0, 0, 1], 0).into();
+    config.never_restored = true;
     let node = Node::start(config).unwrap();
     run(async {
         let old = TcpFabric::new(node.address().to_string(), KEY).connect().await.unwrap();

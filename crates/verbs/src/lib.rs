@@ -48,7 +48,7 @@ pub use handshake::{
     kept_socket::KeptSocket,
     key::{Key, Keyring, KeyringId, Keys},
     random,
-    report::NodeReport,
+    report::{NodeReport, RestoreGuard},
 };
 pub use rdma_device::RdmaDevice;
 pub use session::{

@@ -99,7 +99,8 @@ fn start_node(
     let folder = named.tempdir_in(directory).or_else(|_| named.tempdir());
     let folder = folder.or_else(|_| tempfile::tempdir())?;
     let config = Config::new(folder.path().join("region"), geometry.region_len(), pool.key.clone());
-    Ok(Node::start(Config { listen: listen.unwrap_or(config.listen), ..config })?)
+    // A node that learnt of a restore or a migration would end the user's process.
+    Ok(Node::start(Config { listen: listen.unwrap_or(config.listen), vmclock: None, ..config })?)
 }
 
 fn format(pool: &Pool, server: usize, geometry: Geometry) -> Result<()> {

@@ -30,7 +30,7 @@ impl Fixture {
             let config =
                 Config::new(site.region(server), geometry.region_len(), site.pool.key.clone());
             let listen = site.pool.servers[server].parse()?;
-            Ok(Node::start(Config { threads: 1, listen, ..config })?)
+            Ok(Node::start(Config { threads: 1, listen, never_restored: true, ..config })?)
         });
         let nodes = nodes.unwrap();
         Fixture { pool: nodes.pool.clone(), geometry, nodes }

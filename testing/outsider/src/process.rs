@@ -28,6 +28,8 @@ impl Process {
         };
         // SAFETY: the hook makes two system calls, and allocates nothing.
         unsafe { command.pre_exec(take_priority) };
+        // Clients come through proxies, or from other machines.
+        command.env("KEELRING_NEVER_RESTORED", "1");
         let (mut node, mut line) = (Process::spawn(command.stdout(Stdio::piped()))?, String::new());
         BufReader::new(node.0.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
         ensure!(line.starts_with("listening"), "{command:?} did not start");

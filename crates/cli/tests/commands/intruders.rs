@@ -48,7 +48,7 @@ impl LoneNode {
 
     fn start_on((directory, file, pool): (TempDir, PathBuf, Pool), flags: &str) -> Self {
         let line = "memnode --server 0 --region r --size 8 --threads 2 --no-keep-alive";
-        let mut node = command(&file, &format!("{line}{flags}"));
+        let mut node = command(&file, &format!("{line} --never-restored{flags}"));
         node.current_dir(&directory).stderr(File::create(directory.path().join("log")).unwrap());
         Self { process: start(node).0, pool, file, directory }
     }
@@ -277,6 +277,26 @@ fn silent_relayed_sessions_give_way_to_a_client_that_has_no_file() {
         assert!(busy.is_served().await);
         for session in &direct {
             assert_eq!(load(&**session, 0).await, Ok(0));
+        }
+    });
+    node.assert_no_shortage();
+}
+
+/// Each command is a new client, so a relay can have any number of sessions that are not silent yet.
+#[test]
+fn fresh_relayed_sessions_give_way_too_and_the_stalest_goes_first() {
+    let mut node = LoneNode::start();
+    node.limit_files(64);
+    run(async {
+        let (first, mut busy) = (node.session().await, node.used(0, 1).await);
+        let mut hoarded = Vec::new();
+        for fabric in 1..=4 * 64 {
+            hoarded.push(node.relayed(Purpose::TcpControl, fabric, 1).await);
+            assert!(busy.is_served().await);
+            node.assert_no_shortage();
+        }
+        for session in [node.session().await, first] {
+            assert_eq!(load(&*session, 0).await, Ok(0));
         }
     });
     node.assert_no_shortage();

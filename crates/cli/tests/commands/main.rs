@@ -9,6 +9,7 @@ mod intruders;
 mod memnode;
 mod restarting;
 mod restored;
+mod restored_machines;
 mod setting_up;
 mod strays;
 mod wardens;

@@ -1,21 +1,19 @@
-//! How a node knows its region's age, and how clients know it when the node cannot.
+//! How a node knows its region's age, and how holders know it when the node cannot.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::time::Duration;
 
-use keelring::{Client, Error, Group, Options, PAGE_SIZE, ParcelRef, Pool};
+use keelring::{Error, PAGE_SIZE, Pool};
 use keelring_conformance::{load, run};
 use keelring_node::local::{Scratch, free_address};
-use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout, LeaseWord};
+use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout};
 use tempfile::TempDir;
 
 use crate::fixture::{
-    Holder, KEELRING, PAGES, TIMEOUT, cluster, command, eventually, spec, start, tamper,
+    Holder, KEELRING, cluster, command, eventually, spec, start, tamper,
 };
-
-const KEEP: Duration = Duration::from_secs(600);
 
 /// Runs a script with System V segments of its own, and gives its output. `node FLAGS` starts a node
 /// there, prints its first line, and kills it. Gives nothing where namespaces are not allowed.
@@ -91,87 +89,8 @@ fn a_node_whose_files_are_restored_under_it_serves_nothing_from_them() {
     assert_eq!(read(), Some(0));
 }
 
-/// A file stands in for the hypervisor's word. The session was open before the restore.
-#[test]
-fn a_node_whose_machine_is_restored_answers_no_further_request() {
-    let scratch = Scratch::new(64 << 20).unwrap();
-    let [file, region, word] = ["pool.toml", "r", "word"].map(|it| scratch.path().join(it));
-    let pool = Pool::new("tide", vec![free_address(None).unwrap()]);
-    pool.save(&file).unwrap();
-    fs::write(&word, [0; 8]).unwrap();
-    let flags = format!("--region {} --generation {}@0", region.display(), word.display());
-    let mut node = start(command(&file, &format!("memnode --server 0 --size 8 {flags}"))).0;
-    run(async {
-        let session = pool.fabric(0).connect().await.unwrap();
-        assert_eq!(load(&*session, 0).await.ok(), Some(0));
-        File::options().write(true).open(&word).unwrap().write_all_at(&[1], 0).unwrap();
-        assert_eq!(load(&*session, 0).await.ok(), None);
-    });
-    eventually(|| node.child().try_wait().unwrap());
-}
-
 fn is_poisoned(pool: &Pool, server: usize) -> bool {
     tamper(pool, server, |work| work.read_word(FORMAT_WORD)) == FormatWord::POISONED.0.to_le_bytes()
-}
-
-/// WRITEs put the old state back, so the node notices as little as when its machine is restored.
-#[test]
-fn a_server_that_has_forgotten_a_frozen_holder_is_refused_for_what_another_remembers() {
-    const PIECE: usize = 256 << 10;
-    let cluster = cluster(&spec(2));
-    let (pool, layout) = (cluster.pool(), Layout::new(spec(2).geometry(), 0));
-    let mut holder = Holder::new(pool, "holder", 1);
-    let save = |at| (at, tamper(pool, 1, |work| work.read(at, PIECE)));
-    let saved = Vec::from_iter((0..layout.page(0)).step_by(PIECE).map(save));
-    holder.client.grab_exact(2 * PAGES as usize - 1, TIMEOUT, &mut holder.pages).unwrap();
-    holder.freeze();
-    std::thread::sleep(Duration::from_millis(100));
-    saved.iter().for_each(|(at, bytes)| drop(tamper(pool, 1, |work| work.write(*at, bytes))));
-    let _newcomer = Client::connect(pool, Options::default()).unwrap();
-    eventually(|| is_poisoned(pool, 1).then_some(()));
-}
-
-/// The reader's session neither breaks nor lapses, and its own seat stays as it is. Only the witness knows.
-/// A call may pass a witness over that is late, so the reader gets more than one try.
-fn refuses_what_another_did(succeeds: impl Fn(&Client, &Group, &ParcelRef) -> bool) {
-    let cluster = cluster(&spec(2));
-    let (pool, layout) = (cluster.pool(), Layout::new(spec(2).geometry(), 0));
-    let word = |at| tamper(pool, 1, |work| work.read_word(at));
-    let [reader, writer] = [(); 2].map(|()| Client::connect(pool, Options::default()).unwrap());
-    let [reading, writing] =
-        [&reader, &writer].map(|it| eventually(|| it.join_group("job", KEEP).ok()));
-    let saved = Vec::from_iter((0..16).map(|seat| (seat, word(layout.sequence(seat)))));
-    let mut pages = Vec::new();
-    writer.grab_exact(PAGES as usize + 1, TIMEOUT, &mut pages).unwrap();
-    pages.retain(|page| page.server() == 1);
-    pages.truncate(1);
-    let parcel = writing.seal(b"sealed", &mut pages, 8).unwrap();
-    drop(writing);
-    writer.close().unwrap();
-    eventually(|| succeeds(&reader, &reading, &parcel).then_some(()));
-    assert!(!is_poisoned(pool, 1));
-
-    for (seat, sequence) in saved {
-        let lease = u64::from_le_bytes(word(layout.lease_word(seat))[..].try_into().unwrap());
-        if !LeaseWord::from_word(lease).state.is_clients() {
-            tamper(pool, 1, |work| work.write(layout.sequence(seat), &sequence));
-        }
-    }
-    eventually(|| (!succeeds(&reader, &reading, &parcel) && is_poisoned(pool, 1)).then_some(()));
-}
-
-#[test]
-fn a_running_member_refuses_a_server_that_has_forgotten_what_another_did() {
-    refuses_what_another_did(|_, group, _| {
-        group.list().inspect(|it| assert_eq!(it.len(), 1)).is_ok()
-    });
-}
-
-#[test]
-fn a_reader_of_a_parcel_refuses_a_server_that_has_forgotten_what_another_did() {
-    refuses_what_another_did(|client, _, parcel| {
-        client.read_parcel(parcel, 0, &mut [0; 8]).is_ok()
-    });
 }
 
 /// No time passes and no connection breaks. The holder may get an error, but not the old bytes.
@@ -220,44 +139,4 @@ fn a_holder_that_has_been_away_notices_that_its_last_write_is_undone() {
     });
     let is_lost = |error| matches!(error, Error::LeaseLost { .. }).then_some(());
     eventually(|| is_lost(holder.client.read_pages(&holder.pages, &mut read).unwrap_err()));
-}
-
-/// A job seals a parcel that needs both servers, and exits. `change` then runs, and is undone on server 1.
-/// The job's next run may get an error, but no list of the old state.
-fn undo_a_change_to_a_group(change: impl FnOnce(&Pool, ParcelRef)) {
-    const PIECE: usize = 256 << 10;
-    let cluster = cluster(&spec(2));
-    let (pool, layout) = (cluster.pool(), Layout::new(spec(2).geometry(), 0));
-    let client = Client::connect(pool, Options::default()).unwrap();
-    let job = eventually(|| client.join_group("job", KEEP).ok());
-    let old = job.put(b"old", &vec![7; (PAGES as usize + 1) * PAGE_SIZE]).unwrap();
-    drop(job);
-    client.close().unwrap();
-    let save = |at| (at, tamper(pool, 1, |work| work.read(at, PIECE)));
-    let saved = Vec::from_iter((0..layout.page(0)).step_by(PIECE).map(save));
-    change(pool, old);
-    saved.iter().for_each(|(at, bytes)| drop(tamper(pool, 1, |work| work.write(*at, bytes))));
-    let next = Client::connect(pool, Options::default()).unwrap();
-    let listed = next.join_group("job", KEEP).and_then(|job| job.list());
-    assert!(listed.is_err(), "{listed:?}");
-    eventually(|| is_poisoned(pool, 1).then_some(()));
-}
-
-#[test]
-fn a_restored_server_gives_no_list_from_before_a_free_and_a_seal() {
-    undo_a_change_to_a_group(|pool, old| {
-        let client = Client::connect(pool, Options::default()).unwrap();
-        let job = eventually(|| client.join_group("job", KEEP).ok());
-        client.free_parcels(&[old]).unwrap();
-        job.put(b"new", b"precious").unwrap();
-        drop(job);
-        client.close().unwrap();
-    });
-}
-
-#[test]
-fn a_restored_server_does_not_bring_back_a_group_that_a_command_has_ended() {
-    undo_a_change_to_a_group(|pool, _| {
-        (0..2).for_each(|server| _ = keelring::admin::end_group(pool, server, "job").unwrap());
-    });
 }

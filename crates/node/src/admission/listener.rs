@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use keelring_verbs::handshake::{
     self, ClientSocket, Hello, Opening, Proof, Purpose, Signer, Verdict,
 };
-use keelring_verbs::{Keyring, NodeReport, SILENCE_MAX};
+use keelring_verbs::{Keyring, NodeReport, RestoreGuard, SILENCE_MAX};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv, sockopt};
@@ -198,6 +198,14 @@ impl Listener {
             return None;
         };
         self.handshakes.known.borrow_mut().insert(peer.ip().into());
+        region.restores.expect_none();
+        let is_local = is_direct && is_own_machine(peer, arrival.local);
+        let serves = is_local || region.restores.guard != RestoreGuard::OwnMachineOnly;
+        if !serves && purpose != Purpose::Report {
+            log::warn!("refused {peer}: {}", RestoreGuard::REFUSAL);
+            _ = handshake::answer(&mut stream, &proof.signer, Verdict::OwnMachineOnly).await;
+            return None;
+        }
         let credential = self.credentials.record(&proof, peer.ip(), recognition);
         if purpose != Purpose::Report {
             let (hello, seal) = (proof.hello, proof.signer);
@@ -230,6 +238,7 @@ impl Listener {
             shares_newest_key: asker.key == keys.newest,
             old_key_users: old_key_peers.len() as u64,
             old_key_peers,
+            restore_guard: region.restores.guard,
         }
     }
 }
@@ -487,6 +496,12 @@ impl Drop for Listing<'_> {
             self.0.borrow_mut().remove(&(doubt, self.1));
         }
     }
+}
+
+/// Whether a direct peer is on this machine, and so would be restored together with the node.
+fn is_own_machine(peer: SocketAddr, local: SocketAddr) -> bool {
+    let peer = peer.ip().to_canonical();
+    peer.is_loopback() || peer == local.ip().to_canonical()
 }
 
 fn is_lack_of_resources(error: &io::Error) -> bool {

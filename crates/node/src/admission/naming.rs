@@ -67,6 +67,10 @@ impl ServerNumber {
         }
     }
 
+    pub(crate) fn is_relayed(&self) -> bool {
+        self.is_relayed
+    }
+
     fn get(&self) -> Option<Arc<Place>> {
         self.held.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }

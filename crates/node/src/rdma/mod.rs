@@ -17,7 +17,7 @@ use keelring_verbs::ibverbs::Nic;
 use tokio::task::LocalSet;
 use tokio::time::sleep;
 
-use crate::{Config, Error, Listener, Node, Region};
+use crate::{Config, Error, Executor, Listener, Node, Region};
 use acceptor::RdmaAcceptor;
 use responder::Responder;
 
@@ -40,12 +40,7 @@ impl Node {
             // A machine without a suitable device keeps its region's file as it was.
             let nic = Nic::open(&device, address)?;
             nic.check_port()?;
-            let region = Rc::new(Region::open(
-                &config.region_path,
-                config.region_len,
-                config.assume_current,
-                config.generation.as_ref(),
-            )?);
+            let region = Rc::new(Region::open(&config, Executor::Nic)?);
             if !device.on_demand {
                 region.populate(&config.region_path)?;
             }

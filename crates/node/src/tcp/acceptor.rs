@@ -24,7 +24,7 @@ use crate::tcp::nic::EmulatedNic;
 use crate::tcp::peer::Peer;
 use crate::tcp::relayed::RelayedSessions;
 use crate::tcp::worker::Worker;
-use crate::{Admitted, Config, Error, Listener, Origin, Region};
+use crate::{Admitted, Config, Error, Executor, Listener, Origin, Region};
 
 /// The state of the thread that accepts connections.
 pub(crate) struct Acceptor {
@@ -47,13 +47,9 @@ pub(crate) struct Acceptor {
 
 impl Acceptor {
     pub(crate) fn open(config: Config) -> Result<Self, Error> {
-        let listener = Listener::open(config.listen, config.keyring, config.number)?;
-        let region = Region::open(
-            &config.region_path,
-            config.region_len,
-            config.assume_current,
-            config.generation.as_ref(),
-        )?;
+        let listener =
+            Listener::open(config.listen, config.keyring.clone(), config.number.clone())?;
+        let region = Region::open(&config, Executor::Node)?;
         let origin = region.origin();
         let server_hello = region.first_hello(config.keep_alive);
         let ordinary = config.threads.max(1);
@@ -182,6 +178,7 @@ fn files_max() -> u64 {
 /// A listener that cannot accept is behind too.
 async fn keep_checking_in(machine: Arc<EmulatedServer>, thread: usize, shortage: Rc<Shortage>) {
     loop {
+        machine.region.restores.expect_none();
         let time = now();
         if shortage.take_news() {
             machine.lag.fall_behind(time);

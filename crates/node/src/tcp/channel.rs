@@ -249,6 +249,8 @@ impl ChannelSocket {
         turn: &Turn<'_>,
         call: impl FnOnce(&mut IoVectors, &TcpStream) -> io::Result<bool>,
     ) -> Result<io::Result<bool>, WireFault> {
+        // The snapshot may have been taken in the middle of this request.
+        turn.machine.region.restores.expect_none();
         let (session, id) = (&*self.session, self.id);
         let work = || (!session.is_revoked(id)).then(|| call(&mut self.vectors, &self.socket));
         turn.machine.barrier.pass(turn.worker, session, work).flatten().ok_or(WireFault::Dead)

@@ -72,7 +72,7 @@ pub(crate) fn execute(request: &Request<'_>, reads: Reads, region: &Region, repl
     }
     catch_up(&mut late, region, replies);
     // The snapshot may have been taken in the middle of this request.
-    region.expect_same_generation();
+    region.restores.expect_none();
 }
 
 fn catch_up(late: &mut Vec<(u64, Range<usize>)>, region: &Region, replies: &mut [u8]) {

@@ -37,6 +37,7 @@ impl Fixture for RdmaFixture {
         let config = Config {
             listen: (ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), 0).into(),
             keep_alive,
+            never_restored: true,
             ..Config::new(directory.path().join("region"), REGION_LEN, KEY)
         };
         let mut fixture = Self { node: None, config, _directory: directory };

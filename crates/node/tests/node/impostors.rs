@@ -181,7 +181,7 @@ async fn forger(node: SocketAddr, len: usize, forge: fn(Option<Vec<u8>>) -> Vec<
 }
 
 /// The length of a signed report that names no peer.
-const REPORT_LEN: usize = 27 + Signer::LEN;
+const REPORT_LEN: usize = 28 + Signer::LEN;
 
 fn assert_forged<T>(outcome: Result<T, ConnectError>) {
     let Err(ConnectError::Unreachable(why)) = outcome else { panic!("the client believed it") };
@@ -461,10 +461,10 @@ fn whoever_held_a_nodes_port_behind_a_tunnel_gets_no_session() {
 fn a_client_of_the_previous_wire_version_is_told_the_nodes() {
     let fixture = TcpFixture::start(false);
     run(async {
-        for older in [b"KEELWIRE\x04", b"KEELWIRE\x05"] {
+        for older in [b"KEELWIRE\x04", b"KEELWIRE\x05", b"KEELWIRE\x06"] {
             let mut stream = TcpStream::connect(fixture.config.listen).await.unwrap();
             stream.write_all(&[&older[..], &[0; 140]].concat()).await.unwrap();
-            assert_eq!(receive(&mut stream, 9).await.unwrap(), b"KEELWIRE\x06");
+            assert_eq!(receive(&mut stream, 9).await.unwrap(), b"KEELWIRE\x07");
         }
     });
 }
@@ -491,7 +491,7 @@ impl Thief {
     /// Gives the node's nonce and age.
     async fn greet(&mut self) -> Option<Vec<u8>> {
         let tag = sign(&[b"tag", &self.opening]);
-        let message = [&b"KEELWIRE\x06"[..], &self.opening, &tag, &tag].concat();
+        let message = [&b"KEELWIRE\x07"[..], &self.opening, &tag, &tag].concat();
         self.stream.write_all(&message).await.ok()?;
         Some(receive(&mut self.stream, LENS[1]).await?[10..34].into())
     }

@@ -26,6 +26,7 @@ impl TcpFixture {
         // An address of its own, so that no other test can take its port while it is stopped.
         config.listen =
             ([127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255)], 0).into();
+        config.never_restored = true;
         adjust(&mut config);
         let node = Node::start(config.clone()).unwrap();
         config.listen = node.address();

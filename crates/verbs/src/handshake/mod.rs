@@ -44,13 +44,13 @@ use sha2::Sha256;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 pub use crate::keep_alive::SessionId;
-use crate::{ConnectError, KeepAliveToken, Key, Keyring, KeyringId, ServerHello};
+use crate::{ConnectError, KeepAliveToken, Key, Keyring, KeyringId, RestoreGuard, ServerHello};
 pub use mark::{Mark, MarkSecret};
 pub use signer::Signer;
 pub use socket::ClientSocket;
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 
 /// The purpose, the session's name, the keyring's name, the client's nonce, the server's name and
 /// the client's socket.
@@ -147,6 +147,8 @@ pub enum Verdict {
     WrongTransport,
     /// The node is not the server that the hello names, or cannot tell that it is.
     WrongServer,
+    /// The client is remote or relayed, and the node would not notice a restore of its machine.
+    OwnMachineOnly,
 }
 
 /// The client's side of a handshake whose first message has been sent. The caller bounds the time
@@ -320,6 +322,7 @@ pub(crate) async fn receive_verdict(
              or NAT"
                 .into(),
         )),
+        5 => Err(ConnectError::Unsuitable(RestoreGuard::REFUSAL.into())),
         _ => Err(ConnectError::Unsuitable(
             "the memory node serves another transport; use the pool file that it was started with"
                 .into(),
@@ -485,6 +488,7 @@ pub async fn answer(
         Verdict::WrongTransport => [2, 0, 0, 0, 0, 0, 0, 0],
         Verdict::WrongServer => [3, 0, 0, 0, 0, 0, 0, 0],
         Verdict::NotDirect => [4, 0, 0, 0, 0, 0, 0, 0],
+        Verdict::OwnMachineOnly => [5, 0, 0, 0, 0, 0, 0, 0],
     };
     stream.write_all(&signer.signed_answer(words.map(u64::to_le_bytes).as_flattened())).await
 }

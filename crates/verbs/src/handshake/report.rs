@@ -22,6 +22,38 @@ pub struct NodeReport {
     pub old_key_users: u64,
     /// The addresses of the first [`PEERS_MAX`](Self::PEERS_MAX) of those processes.
     pub old_key_peers: Vec<IpAddr>,
+    /// What keeps the node from serving old memory after a restore of its machine.
+    pub restore_guard: RestoreGuard,
+}
+
+/// What keeps a node from serving old memory after its machine was restored from a snapshot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RestoreGuard {
+    /// The node would not notice a restore, so it refuses remote and relayed clients.
+    #[default]
+    OwnMachineOnly = 0,
+    /// There is no hypervisor that could restore the machine.
+    BareMetal = 1,
+    /// The node watches VMClock's generation counter, and stops at a restore.
+    GenerationCounter = 2,
+    /// The node watches VMClock's disruption marker, and stops at a restore or a live migration.
+    DisruptionMarker = 3,
+    /// The operator has stated that the machine is never restored.
+    NeverRestored = 4,
+}
+
+impl RestoreGuard {
+    /// What both ends say when [`OwnMachineOnly`](Self::OwnMachineOnly) keeps a client out.
+    pub const REFUSAL: &str = "the memory node serves no remote or relayed client, because it would \
+        not notice a restore of its virtual machine; give it a VMClock device (a readable \
+        /dev/vmclock0, which helps over TCP only), or start it with `--never-restored` or \
+        KEELRING_NEVER_RESTORED=1 if that machine is never restored from a snapshot";
+
+    fn decode(byte: u8) -> io::Result<Self> {
+        use RestoreGuard::*;
+        let all = [OwnMachineOnly, BareMetal, GenerationCounter, DisruptionMarker, NeverRestored];
+        all.into_iter().find(|it| *it as u8 == byte).ok_or(io::ErrorKind::InvalidData.into())
+    }
 }
 
 impl NodeReport {
@@ -34,6 +66,7 @@ impl NodeReport {
         let peers = &self.old_key_peers[..self.old_key_peers.len().min(Self::PEERS_MAX)];
         let mut bytes =
             [self.allocated, self.available, self.old_key_users].map(u64::to_le_bytes).concat();
+        bytes.push(self.restore_guard as u8);
         bytes.extend([self.has_old_key.into(), self.shares_newest_key.into(), peers.len() as u8]);
         for peer in peers {
             bytes.extend(match peer {
@@ -52,6 +85,7 @@ impl NodeReport {
             allocated: stream.read_u64_le().await?,
             available: stream.read_u64_le().await?,
             old_key_users: stream.read_u64_le().await?,
+            restore_guard: RestoreGuard::decode(stream.read_u8().await?)?,
             has_old_key: stream.read_u8().await? != 0,
             shares_newest_key: stream.read_u8().await? != 0,
             old_key_peers: Vec::new(),
