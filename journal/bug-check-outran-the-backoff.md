@@ -1,5 +1,7 @@
 # A check gave up on a witness that it had not dialled
 
+**Outcome.** The age marks and their witnesses have since been deleted, with their tests and what was open here about restores. [Decision 310](310-ask-the-hypervisor.md) says why.
+
 **Who found it.** An independent tester of [the fixes for restored servers](bug-distant-witness-passed-for-silent.md#no-timer-until-a-witness-has-answered), with real processes.
 
 **How it showed.** A client was paused while one server was restored, and while the only witness with the mark restarted. It woke and got pages that another client held.

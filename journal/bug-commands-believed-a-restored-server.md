@@ -1,5 +1,7 @@
 # The commands believed a restored server
 
+**Outcome.** The age marks and their witnesses have since been deleted, with their tests and what was open here about restores. [Decision 310](310-ask-the-hypervisor.md) says why.
+
 **How it showed.** Two independent testers, of the operator's tools and of histories, restored a server to a snapshot that lacked a parcel. No client or warden was running. `status` and `audit` found nothing, and an orderly removal succeeded. The group's list then left the parcel out, without an error.
 
 **The cause.** Only clients and wardens read [the age marks](../docs/protocol.md#a-restored-machine-is-refused).

@@ -1,5 +1,7 @@
 # A distant witness passed for a silent one
 
+**Outcome.** The age marks and their witnesses have since been deleted, with their tests and what was open here about restores. [Decision 310](310-ask-the-hypervisor.md) says why.
+
 **How it showed.** An independent tester restored a server's machine, and let in a client that was 300 ms away from the two other servers. That client got a page which another client held, or read a parcel that had been freed. Both other servers were up, and knew better.
 The same tester's history check found that `connect` took eleven round trips, or 3.3 s from 300 ms away, which is more than that check allows.
 

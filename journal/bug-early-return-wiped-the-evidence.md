@@ -1,5 +1,7 @@
 # A return ahead of the check wiped out the evidence of a restore
 
+**Outcome.** The age marks and their witnesses have since been deleted, with their tests and what was open here about restores. [Decision 310](310-ask-the-hypervisor.md) says why.
+
 **Who found it.** An independent tester of [the fixes for restored servers](bug-distant-witness-passed-for-silent.md#no-timer-until-a-witness-has-answered), with real processes.
 
 **How it showed.** A client waited in a flush while a server was restored, and then closed. A later client read a parcel that had been freed in the lost time, and `doctor` found nothing.

@@ -1,5 +1,7 @@
 # A restore brought back the parcels of an ended group
 
+**Outcome.** The age marks and their witnesses have since been deleted, with their tests and what was open here about restores. [Decision 310](310-ask-the-hypervisor.md) says why.
+
 **How it showed.** An independent check by history had a command or a warden end a group, and then restored the server's machine with its RAM to just before that. A new client read the parcel, and nobody refused the server.
 
 **The cause.** Only the commits of a client's own seat left [age marks](bug-restored-server-answered.md#a-machine-that-is-restored-with-its-ram). An ender frees the parts through a borrowed seat.

@@ -1,5 +1,7 @@
 # A restored server answered from its old state
 
+**Outcome.** The age marks and their witnesses have since been deleted, with their tests and what was open here about restores. [Decision 310](310-ask-the-hypervisor.md) says why.
+
 **Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
 
 **How it showed.** A region and its `.witness` file were restored in place from a snapshot. The server then gave a paused holder's pages to a newcomer, gave contents that had been overwritten, and listed parcels that had been freed.

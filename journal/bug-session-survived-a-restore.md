@@ -1,5 +1,7 @@
 # A session survived a restore
 
+**Outcome.** The age marks and their witnesses have since been deleted, with their tests and what was open here about restores. [Decision 310](310-ask-the-hypervisor.md) says why.
+
 **How it showed.** A machine was restored with its RAM, and a client's connections survived that. The first two faults were [known](bug-restored-server-answered.md), and the simulator found the third with a fresh seed.
 
 1. A holder that was served again within 700 ms read contents that it had overwritten. It could also seal them into a parcel.

@@ -1,5 +1,7 @@
 # A slow witness delays a return or a reclaim
 
+**Outcome.** The age marks and their witnesses have since been deleted, with their tests and what was open here about restores. [Decision 310](310-ask-the-hypervisor.md) says why.
+
 **How it shows.** The simulator found it, as seed 72008523 of `parcels` at commit e55a8296. A client's server was paused, and its other server was 0.9 s away. A page that the client had returned was not back a second after the pause. In seed 73001064 of `hazards`, new clients waited for such a server before they began to watch, so a dead client's pages were late.
 
 **The cause.** In each new session, a client [asks the other servers whether this one was restored](bug-distant-witness-passed-for-silent.md), and moves no page until it knows. A client that resumes waits for up to 850 ms, on top of the time that it needs to reconnect.

@@ -25,11 +25,12 @@ Giving relayed sessions the keep-alive in any case would have been simpler. But 
 While a connection waits for such a file, the node says that it is behind, so failure detectors count time slowly.
 A stranger who carries a client's session can hold channels of that session, as the client itself could. All channels together get at most half of the files.
 
-## What is still open
+## Sessions that were not silent yet
 
 [Another independent tester](runs/test-of-the-last-edge-fixes.md) showed that the fix only narrows the hole. Each command and each `connect` is a new client, and a session gives way only after 3 s.
-So the stranger holds a file for each client that has dialled it in the last 3 s, even if that client has ended. That breaks the promise in [SECURITY.md](../SECURITY.md) that a peer without the key cannot use up a node's files.
+So the stranger held a file for each client that has dialled it in the last 3 s, even if that client has ended. That broke the promise in [SECURITY.md](../SECURITY.md) that a peer without the key cannot use up a node's files.
 
 Eight loops of `keelring status` gave the stranger about 600 files. On a node with only 128, direct commands failed, and the node ended every session once. No page was lost. With 1,024 files, or behind an honest relay, nothing failed.
 
-The node could end the relayed session that it has heard from least recently whenever a direct client has no file. That would also hit healthy clients in a real shortage, and has not been tried. The test is in [`hoarded_files.py`](../testing/known-issues/hoarded_files.py).
+The node now ends the relayed session that it has heard from least recently whenever a client has no file. We had feared for healthy clients in a real shortage, but sixty honest relayed holders on a node with 64 files all kept their pages, since they resume.
+TLS would not have helped, because a stranger can pass an encrypted handshake on just as well. The test is `fresh_relayed_sessions_give_way_too_and_the_stalest_goes_first`.

@@ -7,7 +7,7 @@ An independent tester tested commit e5d3abc4 on one busy machine, with real node
 - **A future for one partition made a lazy Dask input lose a fifth of its rows.** The fix for persisted sides had [caused that](../bug-dask-six-wrong-answers.md#what-the-second-fix-broke). It is fixed.
 - **A persisted `Delayed` can still be computed again** beside its lazy twin. That is not new, and is [open](../bug-dask-six-wrong-answers.md#what-is-still-open).
 - **`limit --restore` failed if its pool file was a pipe.** It is [fixed](../bug-restore-undid-a-limit.md).
-- **A stranger on a relay's port can still hold a file for each client that has dialled it in the last 3 s.** Eight loops of `keelring status` gave it about 600 files. On a node with only 128, direct commands failed, and the node ended every session once. No page was lost. That is [open](../bug-stranger-held-a-relayed-nodes-files.md#what-is-still-open).
+- **A stranger on a relay's port can still hold a file for each client that has dialled it in the last 3 s.** Eight loops of `keelring status` gave it about 600 files. On a node with only 128, direct commands failed, and the node ended every session once. No page was lost. That is [open](../bug-stranger-held-a-relayed-nodes-files.md#sessions-that-were-not-silent-yet).
 
 ## What held
 

@@ -634,8 +634,7 @@ impl Client {
     }
 
     /// Reads ranges of many parcels together. That takes one round trip, after those of
-    /// [`open_parcels`](Self::open_parcels) for the parcels that are not open. In a pool of several
-    /// servers, two more make sure that none has just been restored.
+    /// [`open_parcels`](Self::open_parcels) for the parcels that are not open.
     ///
     /// Each read has its own result, which is what [`Parcel::read_at`] would give. So a parcel that
     /// is gone, or a server that is silent, fails only its own reads. The opening and the reading

@@ -11,9 +11,7 @@ use keelring_node::local::{Scratch, free_address};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout};
 use tempfile::TempDir;
 
-use crate::fixture::{
-    Holder, KEELRING, cluster, command, eventually, spec, start, tamper,
-};
+use crate::fixture::{Holder, KEELRING, cluster, command, eventually, spec, start, tamper};
 
 /// Runs a script with System V segments of its own, and gives its output. `node FLAGS` starts a node
 /// there, prints its first line, and kills it. Gives nothing where namespaces are not allowed.
