@@ -44,18 +44,6 @@ def member_misses_two_replacements():
     find its group. This seed runs the script `miss_a_replacement`."""
     require_seed("groups", 2000000900)
 
-@expected_to_fail(r"double_hold: .* uses a restored server")
-def instant_restore_far_from_the_witnesses():
-    """A server's machine is restored in no time. A client that is near to it, and 100 ms from all other servers,
-    must not get a page that another has taken. This seed runs the script `take_after_an_instant_restore`."""
-    require_seed("restores", 2000000004)
-
-@expected_to_fail(r"double_hold: .* uses a restored server")
-def only_witness_with_the_mark_slows_down():
-    """A client meets a restored server. One witness answers but lacks the mark, and the other has just become far
-    slower. The client must not use that server. This seed runs the script `hear_the_second_witness`."""
-    require_seed("restores", 2000000000)
-
 @expected_to_fail(r"starved: client \d+ got no page in 5 s")
 def crowd_of_distant_callers_at_a_tiny_ring():
     """Sixteen callers that are 300 ms away share a ring whose lanes have seven slots. Each must get every
@@ -116,29 +104,11 @@ def removal_of_an_unwatched_server_puts_a_groups_end_off():
     be back 5 s after that time. This seed runs the script `remove_an_unwatched_server`."""
     require_seed("groups", 2000000101)
 
-@expected_to_fail(r"waited 1s in vain until the server lends again")
-def silent_witnesses_put_a_grab_off():
-    """A client's session breaks just as all other servers fall silent. It must be served again within a
-    second. This seed runs the script `resume_beside_silent_witnesses`."""
-    require_seed("restores", 2000000001)
-
-@expected_to_fail(r"waited 1s in vain until the woken client is served")
-def pauses_beside_a_silent_witness():
-    """In a pool of two with one silent server, a client is paused for 0.8 s. The other server must serve it
-    within a second. This seed runs the script `pause_often_beside_a_silent_witness`."""
-    require_seed("restores", 2000000002)
-
 @expected_to_fail(r"late_return: a return took")
 def return_waits_for_a_paused_servers_turn():
     """A client has 250 kbit/s to each server, and one server is paused. A return to another must take under a
     second. This seed runs the script `run_return_beside_a_paused_server`."""
     require_seed("leases", 2000000005)
-
-@expected_to_fail(r"waited 1s in vain until the server lends again")
-def one_silent_witness_puts_a_grab_off():
-    """A client's session breaks just as one other server falls silent, while the third one's node is down. It must
-    be served again within a second. This seed runs the script `resume_beside_silent_witnesses`."""
-    require_seed("restores", 2000000003)
 
 @expected_to_fail(r"starved: client \d+ got no page in 5s")
 def far_caller_that_gives_first():

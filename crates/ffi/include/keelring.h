@@ -442,8 +442,7 @@ enum keelring_status keelring_read_open_parcel(const struct keelring_parcel *par
                                                size_t len);
 
 // Reads ranges of many parcels together: in one round trip if the parcels are open, and otherwise in
-// two, or a few for large parcels. In a pool of several servers, two more make sure that none has just
-// been restored.
+// two, or a few for large parcels.
 //
 // `statuses` gets one code for each read, so a parcel that is gone, or a server that is silent,
 // fails only its own reads. The call returns the code of the last read that failed, if any did.

@@ -268,7 +268,7 @@ impl RdmaAcceptor {
             self.end_overdue();
         }
         self.revoker.until_clear(heard).await;
-        self.responder.region.expect_same_generation();
+        self.responder.region.restores.expect_none();
         _ = session.answers.send(Message::new(MessageKind::Pong, 0, heard));
     }
 
