@@ -39,5 +39,5 @@ pub use base::outcome::{Counts, Outcome, Violation};
 pub use model::watching::{IdleFleet, WatchingCost};
 pub use model::{Figures, Model, Second, Traffic};
 pub use run::report::Report;
-pub use suites::{Suite, fuzz};
+pub use suites::{Scene, Suite, fuzz};
 pub use world::failpoints::{PARCEL_STEPS, STEPS};

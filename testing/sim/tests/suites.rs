@@ -1,10 +1,11 @@
 //! Every suite, and proof that each reaches what it is meant to.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use keelring_protocol::Policy;
 use keelring_protocol::layout::Geometry;
-use keelring_sim::{Model, PARCEL_STEPS, Report, STEPS, Suite};
+use keelring_sim::{Model, PARCEL_STEPS, Report, STEPS, Scene, Suite};
 
 /// The rare paths that a storm seldom reaches, and an ordeal must.
 const BY_ORDEAL: [&str; 5] =
@@ -33,23 +34,59 @@ const BY_PARCELS: [&str; 9] = [
 ];
 
 /// `scripts/mutants` looks for these words.
-fn passes(name: &str) -> Report {
-    let (_, suite) = Suite::ALL.into_iter().find(|(known, _)| *known == name).unwrap();
+fn run(scene: &Scene, seeds: Range<u64>) -> Report {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let run = |seeds| {
-        let report = suite.run_all(seeds, threads, true);
-        if let Some((seed, how)) = report.failures.first_key_value() {
-            let command = format!("keelring-lab sim --suite {name} --trace {seed}");
-            panic!("a promise was broken: {how}\nsee `{command}`");
-        }
-        report
-    };
-    // The seed that caught a planted bug last time will probably catch it again.
-    let likely = std::env::var("LIKELY_SEED").ok().and_then(|seed| seed.parse::<u64>().ok());
-    if let Some(seed) = likely.filter(|&seed| seed < suite.usual_seeds()) {
-        run(seed..seed + 1);
+    let report = scene.run_all(seeds, threads, true);
+    if let Some((seed, how)) = report.failures.first_key_value() {
+        let command = format!("keelring-lab sim --suite {} --trace {seed}", scene.name);
+        panic!("a promise was broken: {how}\nsee `{command}`");
     }
-    run(0..suite.usual_seeds())
+    report
+}
+
+fn named(name: &str) -> Scene {
+    Scene::named(name).unwrap_or_else(|| panic!("no scene is called {name}"))
+}
+
+fn passes(name: &str) -> Report {
+    let scene = named(name);
+    let report = run(&scene, scene.seeds.clone());
+    for &what in scene.reaches {
+        let count = report.faults.get(what).or(report.branches.get(what));
+        assert!(count > Some(&0), "no seed of {name} reached {what}");
+    }
+    report
+}
+
+#[test]
+fn declared_scenes_break_no_promise() {
+    let scenes = Scene::declared();
+    for pair in scenes.windows(2) {
+        assert_ne!(pair[0].name, pair[1].name, "two scenes have one name");
+    }
+    for scene in scenes {
+        passes(scene.name);
+    }
+}
+
+/// Runs only `SCENE`, and of that only `SEED` if there is one. A suite includes its scenes.
+#[test]
+#[ignore = "a tool for scripts/mutants, and for work on one scene"]
+fn chosen() {
+    let name = std::env::var("SCENE").expect("SCENE must name a suite or a scene");
+    if let Ok(seed) = std::env::var("SEED") {
+        let (scene, seed) = (named(&name), seed.parse().expect("SEED must be a number"));
+        assert!(scene.seeds.contains(&seed), "the tests do not run seed {seed} of {name}");
+        run(&scene, seed..seed + 1);
+        return;
+    }
+    let is_chosen = |known: &&str| *known == name || known.starts_with(&format!("{name}/"));
+    let scenes: Vec<_> = Scene::names().filter(is_chosen).map(named).collect();
+    assert!(!scenes.is_empty(), "no scene is called {name}");
+    // The declared scenes are the shorter ones.
+    for scene in scenes.iter().rev() {
+        run(scene, scene.seeds.clone());
+    }
 }
 
 #[test]

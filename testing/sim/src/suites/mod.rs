@@ -1,5 +1,8 @@
 //! The kinds of run. Each makes a whole run from one number, its seed.
 
+#[macro_use]
+mod scene;
+
 mod additions;
 mod coincidences;
 mod congestion;
@@ -34,11 +37,10 @@ mod trains;
 mod turns;
 mod watchers;
 
-use std::ops::Range;
-
 pub use garbage::fuzz;
+pub use scene::Scene;
 
-use crate::{Outcome, Report};
+use crate::Outcome;
 
 /// A family of runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -224,10 +226,5 @@ impl Suite {
             Suite::Grabs => grabs::run(seed, traced),
             Suite::Turns => turns::run(seed, traced),
         }
-    }
-
-    /// Runs many seeds, on so many threads. `fail_fast` starts none after one has failed.
-    pub fn run_all(self, seeds: Range<u64>, threads: usize, fail_fast: bool) -> Report {
-        Report::gather(seeds, threads, fail_fast, |seed| self.run(seed, false))
     }
 }

@@ -5,7 +5,7 @@ use std::num::NonZero;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::PossibleValuesParser;
-use keelring_sim::{Model, Report, Suite};
+use keelring_sim::{Model, Report, Scene};
 
 use crate::model;
 
@@ -17,7 +17,7 @@ pub struct Args {
     /// Random faults on tiny pools; every fault between every two verbs of one script; long and
     /// large runs; a crowd that fights for too few pages; several servers; or corrupted memory
     #[arg(long, default_value = "storms")]
-    #[arg(value_parser = PossibleValuesParser::new(Suite::ALL.map(|(name, _)| name)))]
+    #[arg(value_parser = PossibleValuesParser::new(Scene::names()))]
     suite: String,
     /// How many seeds to run [default: as many as the tests do]
     #[arg(long)]
@@ -60,8 +60,7 @@ pub fn run(args: Args) -> Result<()> {
     } else if let Some(names) = &args.model {
         return model::run(names, args.scale, args.first_seed, threads, args.json);
     }
-    let named = Suite::ALL.into_iter().find(|(name, _)| *name == args.suite);
-    let (name, suite) = named.expect("only these names are parsed");
+    let (name, suite) = (&args.suite, Scene::named(&args.suite).expect("only names are parsed"));
     if let Some(seed) = args.trace {
         let (outcome, mut out) = (suite.run(seed, true), std::io::stdout().lock());
         // A reader such as `head` may stop early.
@@ -70,7 +69,7 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     }
 
-    let seeds = args.seeds.unwrap_or_else(|| suite.usual_seeds());
+    let seeds = args.seeds.unwrap_or(suite.seeds.end);
     let end = args.first_seed.checked_add(seeds).context("choose a lower --first-seed")?;
     let report = suite.run_all(args.first_seed..end, threads, args.fail_fast);
     if args.json {
