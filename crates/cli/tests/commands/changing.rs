@@ -129,7 +129,7 @@ fn settings_outlive_a_killed_writer_a_corrupt_copy_and_the_loss_of_each_server()
     cluster.kill(0);
     cluster.restart(1).unwrap();
     fails(&file, "limit 8", "keelring server confirm 1");
-    succeeds(&file, "server confirm 1");
+    succeeds(&file, "server confirm 1 --force");
     fails(&file, "limit 8", NOT_SAVED);
     cluster.restart(0).unwrap();
     assert_eq!(default(), Some(8));

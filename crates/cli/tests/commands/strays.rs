@@ -83,7 +83,28 @@ fn a_region_that_was_replaced_is_not_confirmed_while_the_other_server_is_down() 
     fails(&file, "server confirm 0", "has been replaced");
     drop(old);
     let _new = machines.node(&file, 0, "new");
-    succeeds(&file, "server confirm 0");
+    succeeds(&file, "server confirm 0 --force");
+}
+
+/// Only server 1, which is paused, and the other copy of the pool file know of the format.
+#[test]
+fn nor_is_a_region_that_was_replaced_with_another_copy_of_the_pool_file() {
+    let machines = Machines::new();
+    let file = machines.init("pool.toml", 2);
+    let (old, other) = (machines.node(&file, 0, "old"), machines.node(&file, 1, "other"));
+    succeeds(&file, FORMAT);
+    let copy = file.with_extension("copy");
+    fs::copy(&file, &copy).unwrap();
+    drop(old);
+    let new = machines.node(&file, 0, "new");
+    succeeds(&copy, &format!("{FORMAT} --server 0"));
+    other.pause();
+    drop(new);
+    let _old = machines.node(&file, 0, "old");
+    fails(&file, "server confirm 0", "servers [1] cannot be used");
+    let client = Client::connect(&Pool::load(&file).unwrap(), Options::default()).unwrap();
+    let outcome = client.grab_within(Duration::from_secs(1));
+    assert!(matches!(outcome, Err(Error::Busy(_))), "{outcome:?}");
 }
 
 #[test]

@@ -194,8 +194,9 @@ pub fn remove_lost_server(pool: &Pool, server: usize) -> Result<Configuration> {
 ///
 /// Fails with the [errors of all these calls](super#errors), or with [`Invalid::Change`] if the pool
 /// file or a server that answers says that there is no such server, or that its region was replaced.
-pub fn confirm_server(pool: &Pool, server: usize) -> Result<Configuration> {
-    operate(pool, async |operator| operator.confirm_unless(server, &pool.replaced).await)
+/// Without `force`, it fails in the same way while a server that could say so cannot be used.
+pub fn confirm_server(pool: &Pool, server: usize, force: bool) -> Result<Configuration> {
+    operate(pool, async |operator| operator.confirm_unless(server, &pool.replaced, force).await)
 }
 
 /// Runs a task with an operator of this pool. It must be called inside an event loop.

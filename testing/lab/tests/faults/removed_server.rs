@@ -102,7 +102,7 @@ fn a_member_that_restarts_alone_serves_its_holders_and_newcomers_wait_for_the_op
     assert_eq!(&found, b"kept");
     let newcomer = connect(&file);
     assert_waits_for(&newcomer, &[0]);
-    succeeds(&file, "server confirm 0");
+    succeeds(&file, "server confirm 0 --force");
     assert_eq!(grab(&newcomer).server(), 0);
 }
 
