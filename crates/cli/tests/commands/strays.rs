@@ -91,7 +91,7 @@ fn a_region_that_was_replaced_is_not_confirmed_while_the_other_server_is_down() 
 fn nor_is_a_region_that_was_replaced_with_another_copy_of_the_pool_file() {
     let machines = Machines::new();
     let file = machines.init("pool.toml", 2);
-    let (old, other) = (machines.node(&file, 0, "old"), machines.node(&file, 1, "other"));
+    let (old, mut other) = (machines.node(&file, 0, "old"), machines.node(&file, 1, "other"));
     succeeds(&file, FORMAT);
     let copy = file.with_extension("copy");
     fs::copy(&file, &copy).unwrap();
