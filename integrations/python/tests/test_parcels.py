@@ -89,10 +89,43 @@ def test_a_writer_is_a_file_until_it_is_sealed(pool, client, group):
         reference = file.seal(key=b"table")
     with group.writer() as abandoned:
         abandoned.write(bytes(2**21))
+    del abandoned
     with client.open_parcel(reference) as file:
         assert pq.read_table(file) == table
     assert group.parcels() == [(b"table", reference)]
     eventually(lambda: client.stats()["held"] == 0)
+
+
+@pytest.mark.parametrize("size", [4000, 3 * 2**20])
+def test_a_writer_that_a_wrapper_has_closed_can_be_sealed(
+    client: keelring.Client, group: keelring.Group, size: int
+) -> None:
+    writer, rows = group.writer(), random.Random(size).randbytes(size)
+    with pa.CompressedOutputStream(writer, "lz4") as compressed:
+        compressed.write(rows)
+    assert writer.closed
+    with pytest.raises(keelring.ClosedError):
+        writer.write(b"more")
+    with pa.CompressedInputStream(client.open_parcel(writer.seal()), "lz4") as file:
+        assert file.read() == rows
+
+
+def test_an_abort_or_an_exception_discards_only_what_is_unsealed(
+    client: keelring.Client, group: keelring.Group
+) -> None:
+    with group.writer() as aborted:
+        aborted.write(bytes(2**21))
+    aborted.abort()
+    with pytest.raises(KeyError), group.writer() as failed, group.writer() as sealed:
+        failed.write(bytes(2**21))
+        sealed.write(b"rows")
+        reference = sealed.seal()
+        raise KeyError
+    eventually(lambda: client.stats()["held"] == 0)
+    for writer in [aborted, failed, sealed]:
+        with pytest.raises(keelring.ClosedError):
+            writer.seal()
+    assert (group.parcels(), client.read_parcel(reference)) == ([(b"", reference)], b"rows")
 
 
 def test_sealing_uses_pages_up_unless_it_is_refused(pool, client, group):

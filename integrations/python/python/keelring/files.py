@@ -5,8 +5,11 @@ from __future__ import annotations
 import io
 from typing import TYPE_CHECKING
 
+from keelring.errors import ClosedError
+
 if TYPE_CHECKING:
     from collections.abc import Iterable
+    from types import TracebackType
 
     from keelring._native import ParcelRef, RawParcelWriter, RawReader, RawStream, _Buffer
 
@@ -31,10 +34,6 @@ class _Writer(io.BufferedIOBase):
         """Returns how many bytes have been written."""
         return self._appender.tell()
 
-    def close(self) -> None:
-        self._appender.close()
-        super().close()
-
 
 class Stream(_Writer):
     """A temporary file in the pool, made by `Client.stream`.
@@ -54,16 +53,28 @@ class Stream(_Writer):
         """Moves all but the last partial page out of local memory, and waits for that."""
         self._native.trim()
 
+    def close(self) -> None:
+        self._native.close()
+        super().close()
+
 
 class ParcelWriter(_Writer):
     """A file that becomes a parcel when it is sealed, made by `Group.writer`.
 
-    Closing it without `seal` discards what was written.
+    Closing it only ends the writing, since wrappers close the files that they wrap. It can still be
+    sealed. Its bytes are discarded by `abort`, by an exception that leaves its `with` block, and by
+    the garbage collector.
     """
 
     def __init__(self, native: RawParcelWriter) -> None:
         super().__init__(native)
         self._native = native
+
+    def write(self, data: _Buffer, /) -> int:
+        """Appends all the bytes of a contiguous buffer, and returns how many there were."""
+        if self.closed:
+            raise ClosedError("the writer has been closed; write to it only while open")
+        return self._native.write(data)
 
     def seal(self, *, key: bytes = b"") -> ParcelRef:
         """Hands the bytes to the group, and closes this file.
@@ -74,6 +85,22 @@ class ParcelWriter(_Writer):
         reference = self._native.seal(key)
         self.close()
         return reference
+
+    def abort(self) -> None:
+        """Discards the bytes, and closes this file. After a seal, it does nothing."""
+        self._native.close()
+        self.close()
+
+    def __exit__(
+        self,
+        kind: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        if kind is None:
+            self.close()
+        else:
+            self.abort()
 
 
 class Reader(io.BufferedIOBase):
