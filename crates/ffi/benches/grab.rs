@@ -1,6 +1,6 @@
 //! What a grab costs through the static and the shared library, beside one through Rust.
 //!
-//! `cargo bench -p keelring-ffi`. Each thread holds many pages from three clients, one of each kind.
+//! `cargo bench -p keelring-ffi --bench grab`. Each thread holds many pages from three clients, one of each kind.
 //! In turn, it returns a random few to each, and grabs as many. The turns are short, so noise falls
 //! on all alike. The figures are the median turn's, which is one that the reserve served.
 

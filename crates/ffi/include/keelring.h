@@ -292,7 +292,7 @@ enum keelring_status keelring_connect(const char *pool_file,
 // same, and that server's pages are taken back as after a crash.
 enum keelring_status keelring_close(struct keelring_client *client);
 
-// Grabs a page, within the deadline in the options. It holds whatever its last holder left there.
+// Grabs a page, within the deadline in the options. Its bytes read as zeros until written.
 //
 // After a lease is lost, one call fails with KEELRING_LEASE_LOST before any further page of that
 // server is given out.

@@ -114,7 +114,9 @@ pub unsafe extern "C" fn keelring_connect(
         let pool = Pool::load(pool_file)?;
         let tables = Arc::new(Tables::new(pool.servers.len()).ok_or_else(handle::no_memory)?);
         let prepared = tables.clone();
-        chosen.on_refill = Some(Arc::new(move |lease, pages| prepared.prepare(lease, pages)));
+        chosen.on_refill = Some(Arc::new(move |lease, pages| {
+            prepared.prepare(lease, pages.iter().map(|page| page.position()))
+        }));
         message::prepare();
         let (inner, first_tables) = (keelring::Client::connect(&pool, chosen)?, tables.taken());
         let hints = Hints::default();

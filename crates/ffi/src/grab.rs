@@ -8,9 +8,13 @@ use keelring::Page;
 use crate::handle::{Handle, table_for};
 use crate::hints::prefetch;
 use crate::status::{Result, Status, call};
+use crate::table::Word;
 use crate::{Client, args};
 
-/// Grabs a page, within the deadline in the options. It holds whatever its last holder left there.
+/// About one grab in so many brings its thread's hints up to date.
+const HINT_PERIOD: u32 = 16;
+
+/// Grabs a page, within the deadline in the options. Its bytes read as zeros until written.
 ///
 /// After a lease is lost, one call fails with KEELRING_LEASE_LOST before any further page of that
 /// server is given out.
@@ -83,9 +87,11 @@ unsafe fn grab_one(client: *const Client, deadline_us: Option<u64>, out: *mut Ha
             hints.own().prefetch();
             if let Some(grabbed) = inner.try_grab() {
                 if let Some(&Some(table)) = first_tables.get(grabbed.server())
-                    && let Some(run) = table.take_at_hand()
+                    && !grabbed.position().is_multiple_of(HINT_PERIOD)
+                    && let Some(generation) =
+                        table.early_word(grabbed.position()).and_then(Word::held)
                 {
-                    out.write(Handle::in_slot(table, grabbed, run));
+                    out.write(Handle::new(table, grabbed, generation));
                     return Ok(());
                 }
                 page = Some(grabbed);
@@ -95,8 +101,7 @@ unsafe fn grab_one(client: *const Client, deadline_us: Option<u64>, out: *mut Ha
     }
 }
 
-/// Does what a warm grab has left undone, and notes where the next grab will look. At least every
-/// sixteenth grab comes here, for a new word of the table.
+/// Does what a warm grab has left undone, and notes where the next grab will look.
 ///
 /// # Safety
 ///
@@ -119,7 +124,7 @@ unsafe fn finish_grab(
     };
     let table = first_tables.get(page.server()).copied().flatten();
     let table = table.unwrap_or_else(|| table_for(page.lease()));
-    hints.own().note(client.likely_addresses(), table.addresses());
+    hints.own().note(client.likely_addresses(), table.addresses(page.position()));
     // SAFETY: the caller's promise.
     unsafe { out.write(Handle::issue(page, table)?) };
     Ok(())
@@ -138,8 +143,13 @@ unsafe fn grab_array(
     out: NonNull<[Handle]>,
 ) -> Result<usize> {
     let (most, out) = (out.len(), out.as_ptr().cast::<Handle>());
-    let pages = out.map_addr(|start| start.next_multiple_of(align_of::<Page>())).cast::<Page>();
-    // SAFETY: the caller's promise. Aligning skips at most 4 bytes, and each handle has 12 to spare.
+    const {
+        assert!(
+            size_of::<Page>() <= size_of::<Handle>() && align_of::<Page>() <= align_of::<Handle>()
+        )
+    };
+    let pages = out.cast::<Page>();
+    // SAFETY: the caller's promise.
     unsafe {
         let room = std::slice::from_raw_parts_mut(pages.cast(), most);
         let count = client.grab_into(least, Duration::from_micros(deadline_us), room)?;

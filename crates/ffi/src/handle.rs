@@ -6,7 +6,7 @@ use keelring::{Client, LeaseId, Page};
 
 use crate::status::Status::{KEELRING_BAD_HANDLE, KEELRING_IN_USE, KEELRING_SYSTEM};
 use crate::status::{Failure, Result};
-use crate::table::{Refusal, Run, SERIAL_BIT, SLOTS, Slots, State, Table};
+use crate::table::{Refusal, SERIAL_BIT, Slot, State, Table, Word};
 
 /// A batch asks for this many words at once, so that their cache misses overlap.
 const PREFETCHED: usize = 64;
@@ -32,20 +32,14 @@ pub struct Handle {
 }
 
 impl Handle {
-    /// Records a page as held, in its lease's table. On failure the page is returned.
+    /// The handle of a page that has just been grabbed. On failure the page is returned.
     #[inline]
     pub(crate) fn issue(page: Page, table: &Table) -> Result<Handle> {
-        let Some(run) = table.take(1) else { return Err(no_memory()) };
-        Ok(Handle::in_slot(table, page, run))
+        let generation = table.word(page.position()).and_then(Word::held).ok_or_else(no_memory)?;
+        Ok(Handle::new(table, page, generation))
     }
 
-    /// The handle of a page that has got the first slot of `run`.
-    #[inline(always)]
-    pub(crate) fn in_slot(table: &Table, page: Page, run: Run) -> Handle {
-        Handle::new(table, page.into_raw(), run.entry, run.generation)
-    }
-
-    /// Records `count` pages as held and writes their handles to `out`, or returns them all.
+    /// Writes the handles of `count` pages to `out`, or returns them all.
     ///
     /// # Safety
     ///
@@ -55,33 +49,25 @@ impl Handle {
         // SAFETY: the caller's promise. Handle `n` covers no page before page `n`, which is read
         // before that handle is written.
         unsafe {
-            let lease_at = |at: usize| (*pages.add(at)).lease();
-            let mut left = count;
-            while left > 0 {
-                let lease = lease_at(left - 1);
-                let alike = (0..left).rev().take(SLOTS as usize);
-                let alike = alike.take_while(|&at| lease_at(at) == lease).count();
-                let table = table_for(lease);
-                let Some(run) = table.take(alike) else {
-                    std::ptr::slice_from_raw_parts_mut(pages, left).drop_in_place();
-                    (left..count).for_each(|at| _ = (*out.add(at)).give_back());
-                    return Err(no_memory());
-                };
-                for slot in 0..run.len {
-                    left -= 1;
-                    let raw = pages.add(left).read().into_raw();
-                    out.add(left).write(Handle::new(table, raw, run.entry + slot, run.generation));
-                }
+            for at in (0..count).rev() {
+                let page = pages.add(at).read();
+                let table = table_for(page.lease());
+                out.add(at).write(Handle::issue(page, table).inspect_err(|_| {
+                    std::ptr::slice_from_raw_parts_mut(pages, at).drop_in_place();
+                    (at + 1..count).for_each(|at| _ = (*out.add(at)).give_back());
+                })?);
             }
         }
         Ok(())
     }
 
+    /// The handle of a page whose word has this generation.
     #[inline(always)]
-    fn new(table: &Table, raw: u64, entry: u32, generation: u32) -> Handle {
-        let (lease, index) = ((raw >> 32) as u32, raw as u32);
-        let serial = table.key.serial([lease, index, entry], generation);
-        Handle { server: LeaseId::from_raw(lease).server() as u32, index, lease, entry, serial }
+    pub(crate) fn new(table: &Table, page: Page, generation: u32) -> Handle {
+        let page = ManuallyDrop::new(page);
+        let fields @ [lease, index, entry] = [page.lease().to_raw(), page.index(), page.position()];
+        let serial = table.key.serial(fields, generation);
+        Handle { server: page.server() as u32, index, lease, entry, serial }
     }
 
     /// Spends the handle, and returns its page.
@@ -96,7 +82,8 @@ impl Handle {
         {
             word.prefetch_for_write();
             let claim = || {
-                self.is_plausible() && word.try_vacate(self.generation(table), self.entry % SLOTS)
+                self.is_plausible()
+                    && Slot { word, generation: self.generation(table) }.try_vacate()
             };
             // SAFETY: `issue` gave up this page, and only one call can vacate its slot.
             if unsafe { keelring::parts::return_if(self.raw(), claim) } {
@@ -128,15 +115,15 @@ impl Handle {
     #[inline(always)]
     fn prefetch(&self) {
         let table = Table::of(LeaseId::from_raw(self.lease));
-        if let Some(slot) = table.and_then(|table| table.slot(self.entry, 0)) {
-            slot.word.prefetch_for_write();
+        if let Some(word) = table.and_then(|table| table.word(self.entry)) {
+            word.prefetch_for_write();
         }
     }
 
     /// What `Page::into_raw` gave.
     #[inline]
-    fn raw(&self) -> u64 {
-        u64::from(self.lease) << 32 | u64::from(self.index)
+    fn raw(&self) -> u128 {
+        u128::from(self.entry) << 64 | u128::from(self.lease) << 32 | u128::from(self.index)
     }
 
     /// Checks that the handle's lease stands, and is `client`'s if one is given. Gives its table.
@@ -156,8 +143,9 @@ impl Handle {
 
     /// The slot that the handle names.
     #[inline(always)]
-    fn slot(&self, table: &Table) -> Result<Slots<'static>> {
-        table.slot(self.entry, self.generation(table)).ok_or_else(|| self.refused(Refusal::Gone))
+    fn slot(&self, table: &Table) -> Result<Slot<'static>> {
+        let word = table.word(self.entry).ok_or_else(|| self.refused(Refusal::Gone))?;
+        Ok(Slot { word, generation: self.generation(table) })
     }
 
     #[cold]
@@ -190,7 +178,7 @@ pub(crate) fn no_memory() -> Failure {
 }
 
 /// A look at a page, without its ownership.
-fn view(raw: u64) -> ManuallyDrop<Page> {
+fn view(raw: u128) -> ManuallyDrop<Page> {
     // SAFETY: this copy is never dropped.
     ManuallyDrop::new(unsafe { Page::from_raw(raw) })
 }
@@ -204,33 +192,12 @@ pub(crate) fn vet(client: Option<&Client>, handles: &[Handle]) -> Result {
         handles.iter().for_each(Handle::prefetch);
         for handle in handles {
             let table = handle.vet_lease(client)?;
-            if !handle.slot(table)?.are_occupied() {
+            if !handle.slot(table)?.is_occupied() {
                 return Err(handle.refused(Refusal::Gone));
             }
         }
     }
     Ok(())
-}
-
-/// Handles that `vet` has passed, in groups that one atomic operation can change: neighbours whose
-/// slots are in one word. Gives each group's place in `handles`, and its slots. A handle that is
-/// listed twice begins a new group.
-fn groups(handles: &[Handle]) -> impl Iterator<Item = (usize, Slots<'static>)> {
-    let mut next = 0;
-    std::iter::from_fn(move || {
-        let (start, first) = (next, handles.get(next)?);
-        let slot =
-            first.slot(table_for(LeaseId::from_raw(first.lease))).expect("words stay mapped");
-        let mut slots = Slots { mask: 0, ..slot };
-        while let Some(handle) = handles.get(next)
-            && (handle.lease, handle.entry / SLOTS) == (first.lease, first.entry / SLOTS)
-            && slots.mask & 1 << (handle.entry % SLOTS) == 0
-        {
-            slots.mask |= 1 << (handle.entry % SLOTS);
-            next += 1;
-        }
-        Some((start, slots))
-    })
 }
 
 /// Spends all the handles and gives their pages, or spends none. Pages that the caller does not
@@ -241,17 +208,19 @@ pub(crate) fn redeem_all<'a>(
     handles: &'a [Handle],
 ) -> Result<impl ExactSizeIterator<Item = Page> + use<'a>> {
     vet(client, handles)?;
-    for (at, slots) in groups(handles) {
-        if let Err(refusal) = slots.claim(State::Seized) {
-            groups(&handles[..at]).for_each(|(_, slots)| slots.settle(State::Held));
-            let (seized, group) = (&handles[..at], &handles[at..][..slots.mask.count_ones() as _]);
-            return Err(match group.iter().find(|handle| seized.contains(handle)) {
-                Some(repeated) => repeated.bad("is listed twice; list it once"),
-                None => group[0].refused(refusal),
+    let slot = |handle: &Handle| {
+        handle.slot(table_for(LeaseId::from_raw(handle.lease))).expect("words stay mapped")
+    };
+    for (at, handle) in handles.iter().enumerate() {
+        if let Err(refusal) = slot(handle).claim(State::Seized) {
+            handles[..at].iter().for_each(|seized| slot(seized).settle(State::Held));
+            return Err(match handles[..at].contains(handle) {
+                true => handle.bad("is listed twice; list it once"),
+                false => handle.refused(refusal),
             });
         }
     }
-    groups(handles).for_each(|(_, slots)| slots.settle(State::Vacant));
+    handles.iter().for_each(|handle| slot(handle).settle(State::Vacant));
     // SAFETY: `issue` gave up these pages, and only one call can seize a slot.
     Ok(handles.iter().map(|handle| unsafe { Page::from_raw(handle.raw()) }))
 }
@@ -259,7 +228,7 @@ pub(crate) fn redeem_all<'a>(
 /// Pages that cannot be returned for now, so that a write in flight cannot land on their next
 /// holder.
 pub(crate) struct PinGuard {
-    slots: Vec<(&'static Table, Slots<'static>)>,
+    slots: Vec<(&'static Table, Slot<'static>)>,
     pages: Vec<ManuallyDrop<Page>>,
 }
 

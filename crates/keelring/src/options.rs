@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use keelring_verbs::Fabric;
 
+use keelring_protocol::client::cache::Reserved;
+
 use crate::{LeaseId, Policy};
 
 /// Wraps the way to each server. It is called once for each, on the thread that will use it, with
@@ -15,7 +17,7 @@ pub type Intercept =
     std::sync::Arc<dyn Fn(usize, Box<dyn Fabric>) -> Box<dyn Fabric> + Send + Sync>;
 
 /// The type of [`Options::on_refill`].
-pub(crate) type OnRefill = std::sync::Arc<dyn Fn(LeaseId, usize) + Send + Sync>;
+pub(crate) type OnRefill = std::sync::Arc<dyn Fn(LeaseId, &[Reserved]) + Send + Sync>;
 
 /// How a client or a warden behaves.
 ///
@@ -43,8 +45,8 @@ pub struct Options {
     intercept: Option<Intercept>,
     /// Not for users: the C library grows its record of handles here, off the workers' path.
     ///
-    /// The background thread calls it before pages enter a server's reserve, and now and then while
-    /// idle. The arguments are that server's lease, and the reserve's length after the refill.
+    /// The background thread calls it before pages enter a server's reserve. The arguments are that
+    /// server's lease, and those pages.
     #[doc(hidden)]
     pub on_refill: Option<OnRefill>,
 }

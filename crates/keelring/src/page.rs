@@ -3,7 +3,7 @@
 use std::fmt;
 use std::mem::ManuallyDrop;
 
-use keelring_protocol::client::cache::{Handle, Platform, Pushed, ReturnSet};
+use keelring_protocol::client::cache::{Handle, Platform, Pushed, Reserved, ReturnSet, Returned};
 
 use crate::data::transfer::run;
 use crate::os::platform::thread_hint;
@@ -33,7 +33,7 @@ fn explain(lease: LeaseId) -> Result<()> {
 /// and the page is in the ring within a second while this process runs and its server answers. See
 /// also [`Client::return_confirmed`](crate::Client::return_confirmed).
 ///
-/// A fresh page holds whatever its last holder left there.
+/// Bytes that have not been written since the grab read as zeros.
 #[repr(transparent)]
 pub struct Page(pub(crate) Handle);
 
@@ -56,6 +56,13 @@ impl Page {
         self.0.lease()
     }
 
+    /// Where the client has recorded this grab, for the C library.
+    #[doc(hidden)]
+    #[inline]
+    pub fn position(&self) -> u32 {
+        self.0.position()
+    }
+
     /// Whether the page's client is open, and has not learnt that the lease is lost.
     pub fn is_held(&self) -> bool {
         registry::is_current(self.lease())
@@ -68,7 +75,7 @@ impl Page {
     /// The same as for [`Client::read_ranges`](crate::Client::read_ranges), with
     /// [`Options::transfer_deadline`](crate::Options::transfer_deadline) as the deadline.
     pub fn read(&self, offset: usize, into: &mut [u8]) -> Result<()> {
-        let shared = self.shared()?;
+        let shared = client_of(self.lease())?;
         let plan = ReadRange::plan(&mut [ReadRange::new(self, offset, into)], shared.io.deadline)?;
         // SAFETY: `into` is borrowed for the call.
         unsafe { run(&shared, plan) }
@@ -96,22 +103,26 @@ impl Page {
     /// # Ok::<(), keelring::Error>(())
     /// ```
     pub fn write(&mut self, offset: usize, from: &[u8]) -> Result<()> {
-        let shared = self.shared()?;
+        let shared = client_of(self.lease())?;
         let plan = WriteRange::plan(&[WriteRange::new(self, offset, from)], shared.io.deadline)?;
         // SAFETY: `from` is borrowed for the call.
         unsafe { run(&shared, plan) }
     }
 
-    pub(crate) fn shared(&self) -> Result<std::sync::Arc<Shared>> {
-        fork::check(self.lease().client())?;
-        Shared::of(self.lease()).ok_or(Error::Closed)
+    /// Gives the page up without returning it.
+    #[inline]
+    pub(crate) fn into_handle(self) -> Handle {
+        ManuallyDrop::new(self).0
     }
 
-    /// Turns the page into a number, without returning it. The lease is its high half, and the
-    /// index its low half.
+    /// Turns the page into a number, without returning it. The index is in bits 31..0, and the
+    /// lease in 63..32. Bits 95..64 say where the client has recorded the grab, and the rest are zero.
     #[inline]
-    pub fn into_raw(self) -> u64 {
-        ManuallyDrop::new(self).0.0
+    pub fn into_raw(self) -> u128 {
+        let page = self.into_handle();
+        let [index, lease, position] =
+            [page.index(), page.lease().to_raw(), page.position()].map(u128::from);
+        position << 64 | lease << 32 | index
     }
 
     /// Turns a number back into its page.
@@ -121,16 +132,27 @@ impl Page {
     /// `raw` must come from [`into_raw`](Self::into_raw) in this process, and at most one of the
     /// pages made from it may be dropped or returned. Otherwise two holders get the same memory.
     #[inline]
-    pub unsafe fn from_raw(raw: u64) -> Page {
-        Page(Handle(raw))
+    pub unsafe fn from_raw(raw: u128) -> Page {
+        Page(handle(raw))
     }
+}
+
+#[inline(always)]
+fn handle(raw: u128) -> Handle {
+    let [index, lease, position] = [0, 32, 64].map(|shift| (raw >> shift) as u32);
+    Handle::new(LeaseId::from_raw(lease), Reserved::new(index, position))
+}
+
+fn client_of(lease: LeaseId) -> Result<std::sync::Arc<Shared>> {
+    fork::check(lease.client())?;
+    Shared::of(lease).ok_or(Error::Closed)
 }
 
 impl Drop for Page {
     #[inline]
     fn drop(&mut self) {
         if let Some(returns) = registry::return_set(self.lease()) {
-            push(returns, self.0);
+            push(returns, self.0.into());
         }
     }
 }
@@ -142,13 +164,13 @@ impl Drop for Page {
 ///
 /// `claim` may succeed only if it gives the caller the right to [`Page::from_raw`].
 #[inline(always)]
-pub unsafe fn return_if(raw: u64, claim: impl FnOnce() -> bool) -> bool {
-    let returns = registry::return_set(Handle(raw).lease()).filter(|_| claim());
-    returns.map(|returns| push(returns, Handle(raw))).is_some()
+pub unsafe fn return_if(raw: u128, claim: impl FnOnce() -> bool) -> bool {
+    let returns = registry::return_set(handle(raw).lease()).filter(|_| claim());
+    returns.map(|returns| push(returns, handle(raw).into())).is_some()
 }
 
 #[inline(always)]
-fn push(returns: &ReturnSet, page: Handle) {
+fn push(returns: &ReturnSet, page: Returned) {
     match returns.push(page, thread_hint()) {
         Pushed::Done => {}
         pushed => finish_return(page, pushed),
@@ -157,8 +179,8 @@ fn push(returns: &ReturnSet, page: Handle) {
 
 /// Does what a return needs the client for.
 #[cold]
-fn finish_return(page: Handle, pushed: Pushed) {
-    match ManuallyDrop::new(Page(page)).shared() {
+fn finish_return(page: Returned, pushed: Pushed) {
+    match client_of(page.lease()) {
         Ok(shared) if pushed == Pushed::Full => shared.cache.give_back(page),
         Ok(shared) => shared.cache.platform().wake_background(),
         Err(_) => {}

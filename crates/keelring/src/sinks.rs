@@ -3,7 +3,7 @@
 use std::mem::MaybeUninit;
 
 use keelring_protocol::LeaseId;
-use keelring_protocol::client::cache::{Handle, Sink};
+use keelring_protocol::client::cache::{Handle, Reserved, Sink};
 
 use crate::Page;
 
@@ -12,12 +12,12 @@ pub(crate) struct VecSink<'a>(pub &'a mut Vec<Page>);
 
 impl Sink for VecSink<'_> {
     #[inline]
-    fn append(&mut self, lease: LeaseId, indices: &[u32]) {
-        self.0.extend(indices.iter().map(|&index| Page(Handle::new(lease, index))));
+    fn append(&mut self, lease: LeaseId, pages: &[Reserved]) {
+        self.0.extend(pages.iter().map(|&page| Page(Handle::new(lease, page))));
     }
 
     fn remove_last(&mut self) -> Handle {
-        Handle(self.0.pop().expect("a grab removes only what it appended").into_raw())
+        self.0.pop().expect("a grab removes only what it appended").into_handle()
     }
 }
 
@@ -36,16 +36,16 @@ impl<'a> SliceSink<'a> {
 
 impl Sink for SliceSink<'_> {
     #[inline]
-    fn append(&mut self, lease: LeaseId, indices: &[u32]) {
-        for (place, &index) in self.places[self.len..][..indices.len()].iter_mut().zip(indices) {
-            place.write(Page(Handle::new(lease, index)));
+    fn append(&mut self, lease: LeaseId, pages: &[Reserved]) {
+        for (place, &page) in self.places[self.len..][..pages.len()].iter_mut().zip(pages) {
+            place.write(Page(Handle::new(lease, page)));
         }
-        self.len += indices.len();
+        self.len += pages.len();
     }
 
     fn remove_last(&mut self) -> Handle {
         self.len -= 1;
         // SAFETY: `append` filled this place, and it is not read again until it is filled again.
-        Handle(unsafe { self.places[self.len].assume_init_read() }.into_raw())
+        unsafe { self.places[self.len].assume_init_read() }.into_handle()
     }
 }

@@ -1,10 +1,10 @@
 //! The secret key that ties a handle's fields together.
 //!
-//! A slot does not record which page it stands for, or it would be 32 times as large. Instead a
+//! A word does not record which page it stands for, or it would be thrice as large. Instead a
 //! handle's `serial` is a keyed hash of its lease, page and entry, plus its generation times a secret
 //! odd number. The hash is multiply-shift on a vector (Dietzfelbinger, 1996), which is strongly
 //! universal. A handle that was altered, put together from two others, or brought from another
-//! process therefore yields a random generation, which is its slot's about once in a billion.
+//! process therefore yields a random generation, which is its word's about once in a billion.
 //!
 //! This guards against mistakes. It is no defence against code that reads the process's memory.
 

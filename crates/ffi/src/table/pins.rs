@@ -1,22 +1,23 @@
 //! Pins, which keep a page from being returned while a transfer uses it.
 //!
-//! A slot has room for one pin. Further pins of the same page are counted here, under a lock. Only
+//! A word has room for one pin. Further pins of the same page are counted here, under a lock. Only
 //! transfers take that lock, and only while two of them use one page. A return never does.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use super::word::{Refusal, SLOTS, Slots, State, Word};
+use super::word::{Refusal, Slot, State, Word};
 
-/// For each shared word, by its address and generation: the pins of each slot beyond the first.
-type Counts = BTreeMap<(usize, u32), [usize; SLOTS as usize]>;
+/// For each shared slot, by its address and generation: its pins beyond the first.
+type Counts = BTreeMap<(usize, u32), usize>;
 
 #[derive(Default)]
 pub(crate) struct Pins(Mutex<Counts>);
 
 impl Pins {
     /// Pins one slot.
-    pub fn pin(&self, slot: Slots) -> Result<(), Refusal> {
+    pub fn pin(&self, slot: Slot) -> Result<(), Refusal> {
         loop {
             match slot.claim(State::Pinned) {
                 Err(Refusal::InUse) => {}
@@ -24,30 +25,29 @@ impl Pins {
             }
             let mut counts = self.lock();
             if slot.share().is_ok() {
-                counts.entry(key(slot)).or_default()[position(slot)] += 1;
+                *counts.entry(key(slot)).or_default() += 1;
                 return Ok(());
             }
             // The slot is not pinned. Either a return has seized it, or its pin has just ended.
-            if slot.are_seized() {
+            if slot.is_seized() {
                 return Err(Refusal::InUse);
             }
         }
     }
 
     /// Ends one pin of a slot. Pins are alike, so it does not matter which of them came first.
-    pub fn unpin(&self, slot: Slots) {
+    pub fn unpin(&self, slot: Slot) {
         if slot.unpin().is_ok() {
             return;
         }
-        let mut all = self.lock();
-        let counts = all.entry(key(slot)).or_default();
-        let further = &mut counts[position(slot)];
-        let state = if *further == 0 { State::Held } else { State::Pinned };
-        *further = further.saturating_sub(1);
-        let stays_shared = counts.iter().any(|&count| count > 0);
-        slot.unpin_shared(state, stays_shared);
-        if !stays_shared {
-            all.remove(&key(slot));
+        match self.lock().entry(key(slot)) {
+            // The other pin has ended meanwhile, or the lease has.
+            Entry::Vacant(_) => _ = slot.unpin(),
+            Entry::Occupied(mut further) if *further.get() > 1 => *further.get_mut() -= 1,
+            Entry::Occupied(further) => {
+                further.remove();
+                slot.unshare();
+            }
         }
     }
 
@@ -56,10 +56,6 @@ impl Pins {
     }
 }
 
-fn key(slot: Slots) -> (usize, u32) {
+fn key(slot: Slot) -> (usize, u32) {
     (std::ptr::from_ref::<Word>(slot.word).addr(), slot.generation)
-}
-
-fn position(slot: Slots) -> usize {
-    slot.mask.trailing_zeros() as usize
 }

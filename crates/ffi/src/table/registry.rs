@@ -1,8 +1,8 @@
 //! Which table belongs to which client and server.
 //!
 //! A table is never freed, so a handle can be checked at any time, even while its client closes. A
-//! closed client's tables pass to later clients. That does not revive its handles: a table's
-//! generations go on counting, and each lease has a key of its own.
+//! closed client's tables pass to later clients. That does not revive its handles: their lease
+//! has ended, and each lease has a key of its own.
 
 use std::ptr::null_mut;
 use std::sync::OnceLock;
@@ -12,7 +12,6 @@ use std::sync::atomic::{AtomicBool, AtomicPtr};
 use keelring::{LeaseId, Pool};
 
 use super::Table;
-use super::memory::FIRST_BLOCK;
 
 /// The table that each client number used last for each server.
 static BY_LEASE: [[AtomicPtr<Table>; Pool::SERVERS_MAX]; LeaseId::CLIENTS_MAX] =
@@ -52,7 +51,7 @@ impl Tables {
     pub fn new(servers: usize) -> Option<Tables> {
         let tables = Tables([const { OnceLock::new() }; _]);
         for node in tables.0.iter().take(servers) {
-            node.get_or_init(TableNode::take).table.memory.map(FIRST_BLOCK)?;
+            node.get_or_init(TableNode::take).table.memory.map(0)?;
         }
         Some(tables)
     }
@@ -62,11 +61,11 @@ impl Tables {
         std::array::from_fn(|server| self.0[server].get().map(|node| &node.table))
     }
 
-    /// Readies a lease's table for a reserve of so many pages. The client's background thread calls
-    /// this before each refill, and now and then while it is idle.
-    pub fn prepare(&self, lease: LeaseId, reserved: usize) {
+    /// Readies a lease's table for the pages with these entries. The client's background thread calls
+    /// this before each refill.
+    pub fn prepare(&self, lease: LeaseId, entries: impl Iterator<Item = u32>) {
         let table = &self.0[lease.server()].get_or_init(TableNode::take).table;
-        table.prepare(lease, reserved);
+        table.prepare(lease, entries);
         let place = &BY_LEASE[lease.client()][lease.server()];
         // Every call reads this cache line, so it is written only when it changes.
         if !std::ptr::eq(place.load(Relaxed), table) {

@@ -1,190 +1,99 @@
 //! A table by itself, without a client.
 
-use std::collections::HashSet;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use super::*;
 
 const LEASE: LeaseId = LeaseId::from_raw(1);
-const BLOCK_SLOTS: usize = (BLOCK_LEN * SLOTS) as usize;
 
-/// An entry number and a generation.
-type Grab = (u32, u32);
-
-fn take(table: &Table, most: usize) -> impl Iterator<Item = Grab> + use<> {
-    let run = table.take(most).unwrap();
-    (0..run.len).map(move |slot| (run.entry + slot, run.generation))
+fn grab(table: &Table, entries: Range<u32>) -> Vec<Slot<'static>> {
+    let slot = |word| Slot { word, generation: word.held().unwrap() };
+    entries.map(|entry| slot(table.word(entry).unwrap())).collect()
 }
 
-fn take_all(table: &Table, count: usize) -> Vec<Grab> {
-    std::iter::repeat_with(|| take(table, 1)).flatten().take(count).collect()
+fn vacate(slot: Slot) -> Result<(), Refusal> {
+    slot.claim(State::Vacant)
 }
 
-fn vacate(table: &Table, (entry, generation): Grab) -> Result<(), Refusal> {
-    table.slot(entry, generation).ok_or(Refusal::Gone)?.claim(State::Vacant)
-}
-
-/// Bytes that have memory, by the kernel's page map.
+/// Bytes of the first chunk that have memory, by the kernel's page map.
 fn resident_len(table: &Table) -> usize {
     let map = std::fs::File::open("/proc/self/pagemap").unwrap();
-    let is_resident = |block: &memory::Block| {
-        let (page, mut word) = (block.words.as_ptr().addr() / rustix::param::page_size(), [0; 8]);
-        map.read_exact_at(&mut word, 8 * page as u64).unwrap();
-        u64::from_ne_bytes(word) >> 63 == 1
-    };
-    let blocks = table.memory.used().filter_map(|at| table.memory.block(at));
-    blocks.filter(is_resident).map(|block| size_of_val(block.words)).sum()
+    let page_len = rustix::param::page_size();
+    let first = std::ptr::from_ref(table.word(0).unwrap()).addr() / page_len;
+    let mut pages = vec![[0; 8]; memory::FIRST_LEN * size_of::<Word>() / page_len];
+    map.read_exact_at(pages.as_flattened_mut(), 8 * first as u64).unwrap();
+    pages.into_iter().filter(|&page| u64::from_ne_bytes(page) >> 63 == 1).count() * page_len
 }
 
 #[test]
-fn no_slot_is_given_twice_while_threads_scan_and_trim_at_once() {
-    let (table, is_done) = (Table::default(), AtomicBool::new(false));
-    table.prepare(LEASE, 0);
-    let churn = || {
-        let (mut held, mut all) = (Vec::new(), Vec::new());
-        for _ in 0..6 {
-            while held.len() < 100_000 {
-                held.extend(take(&table, fastrand::usize(1..20)).inspect(|&grab| all.push(grab)));
-            }
-            let kept = fastrand::usize(..3000);
-            held.drain(kept..).for_each(|grab| vacate(&table, grab).unwrap());
-        }
-        held.into_iter().for_each(|grab| vacate(&table, grab).unwrap());
-        all
-    };
-    let all: Vec<Grab> = std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while !is_done.load(Relaxed) {
-                table.prepare(LEASE, 1000);
-            }
-        });
-        let threads = [(); 4].map(|()| scope.spawn(churn)).map(|thread| thread.join());
-        is_done.store(true, Relaxed);
-        threads.into_iter().flat_map(Result::unwrap).collect()
-    });
-    assert_eq!(all.iter().collect::<HashSet<_>>().len(), all.len());
-    assert!(all.iter().all(|&grab| vacate(&table, grab) == Err(Refusal::Gone)));
-}
-
-#[test]
-fn memory_follows_the_pages_that_are_held() {
-    const HELD: usize = 500_000;
-    let table = Table::default();
-    table.prepare(LEASE, 0);
-    let mut held = take_all(&table, HELD);
-    assert!(resident_len(&table) <= HELD * 3 / 4);
-    for _ in 0..10 * HELD / 1000 {
-        table.prepare(LEASE, 1000);
-        for _ in 0..1000 {
-            let grab = &mut held[fastrand::usize(..HELD)];
-            vacate(&table, std::mem::replace(grab, take(&table, 1).next().unwrap())).unwrap();
+fn no_old_slot_is_good_once_its_entry_is_used_again_in_any_chunk() {
+    let (table, edge) = (Table::default(), memory::FIRST_LEN as u32);
+    for entries in [0..100, edge - 50..edge + 50, 3 * edge - 50..3 * edge + 50] {
+        let mut old = Vec::new();
+        for lease in 0..20 {
+            table.prepare(LeaseId::from_raw(lease), entries.clone());
+            let new = grab(&table, entries.clone());
+            assert!(old.iter().all(|&slot| vacate(slot) == Err(Refusal::Gone)));
+            // A lease may end with its words in any state.
+            new[..25].iter().for_each(|&slot| vacate(slot).unwrap());
+            new[25..50].iter().for_each(|&slot| slot.claim(State::Seized).unwrap());
+            [50, 51, 51].into_iter().for_each(|at| table.pins.pin(new[at]).unwrap());
+            old.extend(new);
         }
     }
-    assert!(resident_len(&table) <= 3 * HELD, "{} bytes", resident_len(&table));
-
-    held.into_iter().for_each(|grab| vacate(&table, grab).unwrap());
-    // The reserve grows for a very large grab, which is refused.
-    table.prepare(LEASE, 10_000_000);
-    (0..2 * TRIM_ROUNDS).for_each(|_| table.prepare(LEASE, 0));
-    // The first blocks stay, and so do the blocks of listed words.
-    let can_shrink = rustix::param::page_size() == 4096;
-    assert!(!can_shrink || resident_len(&table) <= 48 * 4096, "{} bytes", resident_len(&table));
 }
 
 #[test]
-fn grabs_within_a_prepared_reserve_never_scan() {
+fn prepared_entries_have_memory_and_no_others_do() {
+    const HELD: usize = 1 << 19;
     let table = Table::default();
-    for _ in 0..50 {
-        table.prepare(LEASE, 30_000);
-        let prepared = resident_len(&table);
-        take_all(&table, 30_000);
-        assert_eq!(resident_len(&table), prepared);
-    }
-}
-
-#[test]
-fn a_grab_that_outruns_the_list_does_not_scan_a_whole_full_table() {
-    let table = Table::default();
-    table.prepare(LEASE, 0);
-    (0..300 * BLOCK_LEN).for_each(|_| _ = table.take(usize::MAX));
-    // The one vacant word is 200 blocks ahead of the scan.
-    while table.free.len() > 0 {
-        table.take(usize::MAX);
-    }
-    let far = (FIRST_BLOCK + 200) * BLOCK_LEN;
-    table.memory.word(far).unwrap().clear();
-    table.free.restart();
-    assert!(table.take(usize::MAX).unwrap().entry / SLOTS > far);
-}
-
-#[test]
-fn a_new_lease_gets_the_slots_of_the_old_one_and_no_old_handle_is_good() {
-    let table = Table::default();
-    table.prepare(LEASE, 0);
-    let old = take_all(&table, 10 * BLOCK_SLOTS + 3);
-    let len = resident_len(&table);
-    table.prepare(LeaseId::from_raw(2), 0);
-    let new = take_all(&table, 10 * BLOCK_SLOTS - 100);
-    assert!(resident_len(&table) <= len + 4096);
-    assert!(old.into_iter().all(|grab| vacate(&table, grab) == Err(Refusal::Gone)));
-    new.into_iter().for_each(|grab| vacate(&table, grab).unwrap());
-}
-
-#[test]
-fn a_grab_that_stalls_across_the_end_of_its_lease_leaves_no_cleared_word_with_a_cursor() {
-    let (table, cursors) = (Table::default(), Cursors::default());
-    table.prepare(LEASE, 0);
-    let cursor = cursors.own();
-    for _ in 0..3 {
-        let Err(used_up) = cursor.take(1) else { panic!("the cursor has slots") };
-        let run = table.take(1).unwrap();
-        cursors.reset();
-        assert!(!cursor.replace(used_up, run));
-    }
+    table.prepare(LEASE, 0..HELD as u32);
+    assert_eq!(resident_len(&table), 4 * HELD);
 }
 
 #[test]
 fn a_page_is_in_use_until_its_last_pin_ends_and_its_neighbours_are_not() {
     let table = Table::default();
-    table.prepare(LEASE, 0);
-    let grabs: Vec<_> = take(&table, 3).collect();
-    let slot = |at: usize| table.slot(grabs[at].0, grabs[at].1).unwrap();
-    [0, 0, 0, 1, 1].into_iter().for_each(|at| table.pins.pin(slot(at)).unwrap());
-    vacate(&table, grabs[2]).unwrap();
-    for (at, pins) in [(1, 2), (0, 3)] {
+    table.prepare(LEASE, 0..3);
+    let slots = grab(&table, 0..3);
+    [0, 0, 0, 1, 1].into_iter().for_each(|at| table.pins.pin(slots[at]).unwrap());
+    vacate(slots[2]).unwrap();
+    for (slot, pins) in [(slots[1], 2), (slots[0], 3)] {
         std::thread::scope(|scope| {
             let transfer = || {
                 for _ in 0..20_000 {
-                    table.pins.pin(slot(at)).unwrap();
-                    table.pins.unpin(slot(at));
+                    table.pins.pin(slot).unwrap();
+                    table.pins.unpin(slot);
                 }
             };
             _ = [(); 3].map(|()| scope.spawn(transfer));
         });
         for _ in 0..pins {
-            assert_eq!(vacate(&table, grabs[at]), Err(Refusal::InUse));
-            table.pins.unpin(slot(at));
+            assert_eq!(vacate(slot), Err(Refusal::InUse));
+            table.pins.unpin(slot);
         }
-        vacate(&table, grabs[at]).unwrap();
-        assert_eq!(table.pins.pin(slot(at)), Err(Refusal::Gone));
+        vacate(slot).unwrap();
+        assert_eq!(table.pins.pin(slot), Err(Refusal::Gone));
     }
 }
 
 #[test]
 fn closing_gives_the_memory_back_and_a_later_client_gets_the_table() {
+    const HELD: u32 = 800_000;
     let tables = Tables::new(1).unwrap();
-    tables.prepare(LEASE, 0);
+    tables.prepare(LEASE, 0..HELD);
     let table = Table::of(LEASE).unwrap();
-    let old = take_all(table, 100 * BLOCK_SLOTS);
+    let serial = table.key.serial([0; 3], grab(table, 0..1)[0].generation);
     drop(tables);
-    assert!(rustix::param::page_size() > 4096 || resident_len(table) == 0);
+    assert_eq!(resident_len(table), 0);
 
-    let (tables, lease) = (Tables::new(1).unwrap(), LeaseId::from_raw(u32::MAX << 22));
-    tables.prepare(lease, 0);
+    let lease = LeaseId::new(LeaseId::CLIENTS_MAX - 1, LEASE.server_id(), 0);
+    let tables = Tables::new(1).unwrap();
+    tables.prepare(lease, 0..HELD);
     assert!(std::ptr::eq(Table::of(lease).unwrap(), table));
-    let new = take_all(table, 100 * BLOCK_SLOTS);
-    assert!(old.into_iter().all(|grab| vacate(table, grab) == Err(Refusal::Gone)));
-    new.into_iter().for_each(|grab| vacate(table, grab).unwrap());
+    let new = grab(table, 0..HELD);
+    let old = Slot { generation: table.key.generation([0; 3], serial), ..new[0] };
+    assert_eq!(vacate(old), Err(Refusal::Gone));
+    new.into_iter().for_each(|slot| vacate(slot).unwrap());
 }

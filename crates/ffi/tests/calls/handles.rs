@@ -130,8 +130,8 @@ fn entries_are_used_again_after_returns_and_after_a_lost_lease() {
     let client = C::connect(&fixture);
     let mut pages = client.grab(HELD);
     let first = pages.iter().map(|page| page.entry).min().unwrap();
-    // An entry takes half a byte, so this allows 4 bytes for each page that is held.
-    let is_near = |page: &Handle| page.entry <= first + 8 * HELD as u32;
+    // There is a third more entries than the client has had pages at once, and it cannot have more than the pool.
+    let is_near = |page: &Handle| page.entry <= first + 4 * HELD as u32 * 4 / 3;
     for _ in 0..100 {
         for _ in 0..HELD / 10 {
             ok(keelring_return(pages.swap_remove(fastrand::usize(..pages.len()))));

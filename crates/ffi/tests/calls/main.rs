@@ -9,3 +9,4 @@ mod handles;
 mod parcels;
 mod races;
 mod transfers;
+mod zeros;

@@ -8,18 +8,18 @@ use keelring_ffi::*;
 
 use crate::api::*;
 
-fn range(page: Handle, offset: u32, bytes: &mut [u8]) -> Range {
+pub fn range(page: Handle, offset: u32, bytes: &mut [u8]) -> Range {
     Range { page, offset, buffer: bytes.as_mut_ptr().cast(), len: bytes.len() }
 }
 
-fn open_queue() -> *mut Queue {
+pub fn open_queue() -> *mut Queue {
     let mut queue = null_mut();
     ok(unsafe { keelring_queue_open(&mut queue) });
     queue
 }
 
 /// Collects exactly `count` completions, and gives the user data of each with its status.
-fn collect(queue: *mut Queue, count: usize) -> Vec<(usize, Status)> {
+pub fn collect(queue: *mut Queue, count: usize) -> Vec<(usize, Status)> {
     let mut all = Vec::new();
     while all.len() < count {
         let (mut some, mut got) =

@@ -101,7 +101,7 @@ impl Io {
     /// The jobs' local memory is the caller's to transfer in the jobs' direction.
     pub unsafe fn run(&self, class: Class, jobs: &mut [Job]) -> Result<(), (usize, JobError)> {
         let mut pipelines = Vec::with_capacity(jobs.len());
-        for job in jobs.iter_mut().filter(|job| !job.extents.is_empty()) {
+        for job in jobs.iter_mut().filter(|job| !job.is_empty()) {
             let (server, extents) = (job.lease.server(), std::mem::take(&mut job.extents));
             let io = self.server(server);
             // Nothing is posted to any server if one of them is already known to be unreachable.
@@ -115,7 +115,7 @@ impl Io {
             let pools = pools.ok_or((server, JobError::Unreachable))?;
             let mut pipeline = Pipeline::new(&*io.route, &pools[class as usize]);
             // The caller's promise lasts for this call, and so does the pipeline.
-            pipeline.push(Job { extents, ..*job }, server);
+            pipeline.push(Job { extents, pieces: std::mem::take(&mut job.pieces), ..*job }, server);
             pipelines.push(pipeline);
         }
 

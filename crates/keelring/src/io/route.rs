@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arc_swap::ArcSwapOption;
-use keelring_protocol::client::cache::Cache;
+use keelring_protocol::client::cache::{Cache, Cells};
 use keelring_protocol::client::transfer::{DataPath, SerialCheck, TransferHost, Wire, WriteSerial};
 use keelring_protocol::{Instant, ServerId};
 use keelring_verbs::channel::{
@@ -12,9 +12,9 @@ use keelring_verbs::channel::{
 };
 
 use super::futex_queue::FutexQueue;
-use crate::LeaseId;
 use crate::os::clock;
 use crate::os::platform::{self, Os};
+use crate::{LeaseId, PAGE_SIZE};
 
 /// Only [`Io::run`](super::Io::run) and the I/O threads push jobs into pipelines over a route, and
 /// their callers answer for those jobs' memory.
@@ -45,6 +45,20 @@ impl TransferHost for Route {
 
     fn holds(&self, lease: LeaseId) -> bool {
         platform::holds(&self.cache, lease)
+    }
+
+    fn cells(&self) -> &Cells {
+        self.cache.cells(ServerId::new(self.server))
+    }
+
+    fn zeros(&self) -> *mut u8 {
+        static ZEROS: [u8; PAGE_SIZE] = [0; _];
+        ZEROS.as_ptr().cast_mut()
+    }
+
+    fn clear(&self, extent: Extent) {
+        // SAFETY: whoever pushed a READ lets its memory be written until the job is finished.
+        unsafe { extent.local.write_bytes(0, extent.len) }
     }
 
     fn ask_for_probe(&self) {

@@ -22,7 +22,7 @@ pub(super) fn until_ready<T>(
     let now = clock::now();
     let any = |waiting| pipelines.iter().any(|pipeline| pipeline.waiting() == waiting);
     // A thread queues for a slot only while it has borrowed none, so no two can deadlock.
-    if also.is_none() && !any(Awaited::Channel) && !any(Awaited::Renewal) {
+    if also.is_none() && !any(Awaited::Channel) && !any(Awaited::Renewal) && !any(Awaited::Claim) {
         let deadline = pipelines.iter().map(Pipeline::deadline).min().unwrap_or(Instant::NEVER);
         let (first, limit) = (&mut pipelines[0], SLOT_POLL.min(deadline - now));
         let slept = first.pool().queue().sleep_if(|| first.join_queue(), limit);

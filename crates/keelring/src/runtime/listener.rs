@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::time::Duration;
 
+use keelring_protocol::client::cache::Reserved;
 use keelring_protocol::client::cache::{PageListener, Platform};
 use keelring_protocol::client::transfer::DataPath;
 use keelring_protocol::{Fault, Instant, ServerId, SessionListener, Unusable};
@@ -17,18 +18,17 @@ use crate::shared::Shared;
 /// The least time between two readings of the thread's times. Each reading opens a file.
 const THREAD_TIMES_PERIOD: Duration = Duration::from_secs(2);
 
-/// Tells the hook in the [`Options`](crate::Options) how large a reserve is about to be.
-#[derive(Clone)]
+/// Tells the hook in the [`Options`](crate::Options) which pages are about to enter a reserve.
 pub(super) struct RefillHook {
     pub shared: Arc<Shared>,
     pub hook: Option<OnRefill>,
 }
 
 impl PageListener for RefillHook {
-    fn refilling(&self, server: ServerId, pages: &[u32]) {
+    fn placed(&self, server: ServerId, pages: &[Reserved]) {
         let cache = &self.shared.cache;
         if let Some((hook, lease)) = self.hook.as_ref().zip(cache.lease(server)) {
-            hook(lease, cache.levels(server).reserved as usize + pages.len());
+            hook(lease, pages);
         }
     }
 }
@@ -37,7 +37,6 @@ impl PageListener for RefillHook {
 pub(super) struct ServerListener {
     shared: Arc<Shared>,
     server: ServerId,
-    hook: RefillHook,
     is_seated: Cell<bool>,
     last_renewal: RefCell<LastRenewal>,
 }
@@ -54,7 +53,7 @@ struct LastRenewal {
 }
 
 impl ServerListener {
-    pub fn new(hook: RefillHook, server: ServerId) -> ServerListener {
+    pub fn new(shared: Arc<Shared>, server: ServerId) -> ServerListener {
         let thread_times = ThreadTimes::now();
         let last_renewal = RefCell::new(LastRenewal {
             posted_at: thread_times.at,
@@ -62,13 +61,7 @@ impl ServerListener {
             session_end: None,
             retries: 0,
         });
-        ServerListener {
-            shared: hook.shared.clone(),
-            server,
-            hook,
-            is_seated: Cell::new(false),
-            last_renewal,
-        }
+        ServerListener { shared, server, is_seated: Cell::new(false), last_renewal }
     }
 
     /// Whether the client has a seat on this server.
@@ -97,7 +90,6 @@ impl SessionListener for ServerListener {
         if posted_at >= last.thread_times.at + THREAD_TIMES_PERIOD {
             last.thread_times = ThreadTimes::now();
         }
-        self.hook.refilling(self.server, &[]);
         self.note_tried();
     }
 

@@ -64,7 +64,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         policy: options.policy,
         cache: shared.cache.clone(),
         runtime: machine(0, phase, Arc::default()),
-        on_pages: Rc::new(hook.clone()),
+        on_pages: Rc::new(hook),
         on_addresses: Box::new(move |addresses| observer.set_addresses(addresses)),
     });
     let parcels = background.parcels().clone();
@@ -79,7 +79,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
             let number = undriven.number();
             let counters = shared.servers[number].clone();
             let server = server(&shared.pool.load(), number.get(), &options, phase, counters);
-            let listener = Rc::new(ServerListener::new(hook.clone(), number));
+            let listener = Rc::new(ServerListener::new(shared.clone(), number));
             let task = spawn_vital(&shared, undriven.drive(server, listener.clone()));
             drivers.borrow_mut().insert(number, (task, listener));
         }

@@ -119,7 +119,6 @@ fn a_parcel_of_very_many_parts_has_links_in_several_levels() {
     let fixture = Fixture::new(1, small(40_000));
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
-    // Only the last page is written, so that the region stays sparse.
     let mut pages = drain(&client);
     pages.last_mut().unwrap().write(0, b"last").unwrap();
     let len = (pages.len() - 1) as u64 * PAGE_SIZE as u64 + 4;

@@ -139,7 +139,11 @@ fn a_dropped_transfer_keeps_its_page_until_it_has_ended() {
     client.flush(TIMEOUT).unwrap();
     assert!(client.grab_within(SHORT).is_err());
     relay.hold(0..0);
-    assert_eq!(read(&client, &eventually(|| client.grab().ok()), TIMEOUT).unwrap(), 2);
+    let page = eventually(|| client.grab().ok());
+    // The write has landed, although the page's next holder cannot see that.
+    let region = std::fs::read(fixture.region(0)).unwrap();
+    assert_eq!(region[fixture.geometry.region_len() as usize - PAGE_SIZE..][..64], [2; 64]);
+    assert_eq!(read(&client, &page, TIMEOUT).unwrap(), 0);
 }
 
 /// Tells of its destructor, and then blocks in it.

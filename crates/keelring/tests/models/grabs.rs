@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use crate::handle::Reserved;
 use crate::id;
 use crate::lease_state::LeaseState;
 use crate::on;
@@ -10,9 +11,13 @@ use crate::reserve::Reserve;
 use crate::sync::AtomicU32;
 
 fn pop(reserve: &Reserve, most: usize) -> Vec<u32> {
-    let mut out = vec![0; most];
+    let mut out = vec![Reserved::default(); most];
     let count = reserve.pop(&mut out, || Some(())).map_or(0, |popped| popped.count);
-    out[..count].to_vec()
+    out[..count].iter().map(|page| page.index()).collect()
+}
+
+fn pages<const N: usize>(indices: [u32; N]) -> [Reserved; N] {
+    indices.map(|index| Reserved::new(index, index))
 }
 
 fn first_lease() -> LeaseState {
@@ -24,10 +29,10 @@ fn first_lease() -> LeaseState {
 /// A worker may copy a cell, stall while that cell is popped and overwritten, and then go on.
 pub fn workers_share_out_a_reserve_that_laps() {
     let reserve = Rc::new(Reserve::default());
-    reserve.push(&[1, 2]);
+    reserve.push(&pages([1, 2]));
     let worker = on(&reserve, |reserve| pop(reserve, 2));
     let mut popped = pop(&reserve, 1);
-    reserve.push(&[3]);
+    reserve.push(&pages([3]));
 
     popped.extend(worker.join().unwrap());
     popped.extend(pop(&reserve, 3));
@@ -38,9 +43,9 @@ pub fn workers_share_out_a_reserve_that_laps() {
 /// A worker may read the old ring or the new ring, and must find the same pages in either.
 pub fn a_reserve_grows_under_a_worker() {
     let reserve = Rc::new(Reserve::default());
-    reserve.push(&[1, 2]);
+    reserve.push(&pages([1, 2]));
     let worker = on(&reserve, |reserve| [pop(reserve, 1), pop(reserve, 2)].concat());
-    reserve.push(&[3, 4]);
+    reserve.push(&pages([3, 4]));
 
     let mut popped = worker.join().unwrap();
     popped.extend(pop(&reserve, 4));
@@ -50,10 +55,10 @@ pub fn a_reserve_grows_under_a_worker() {
 /// Whoever sees that a page has been popped must also see that it was pushed.
 pub fn a_reserve_is_never_overdrawn() {
     let reserve = Rc::new(Reserve::default());
-    reserve.push(&[1]);
+    reserve.push(&pages([1]));
     on(&reserve, |reserve| pop(reserve, 2));
     on(&reserve, |reserve| assert!(reserve.len() <= 2 && !pop(reserve, 1).contains(&0)));
-    reserve.push(&[2]);
+    reserve.push(&pages([2]));
 }
 
 /// Two leases are lost in a row, while two workers look.
@@ -86,18 +91,18 @@ pub fn whoever_sees_the_next_lease_finds_the_loss() {
 /// index is the lease under which it was taken.
 pub fn a_loss_is_reported_between_the_pages_of_two_leases() {
     let shared = Rc::new((first_lease(), Reserve::default()));
-    shared.1.push(&[1]);
+    shared.1.push(&pages([1]));
     on(&shared, |(lease, reserve)| {
-        let (mut believed, mut index) = (1, [0]);
+        let (mut believed, mut index) = (1, pages([0]));
         for _ in 0..2 {
             believed += lease.report(|_| true).map_or(0, |_| 1);
             if let Some(popped) = reserve.pop(&mut index, || lease.settled()) {
-                assert_eq!((popped.admitted, index[0]), (id(believed), believed));
+                assert_eq!((popped.admitted, index[0].index()), (id(believed), believed));
             }
         }
     });
     let (lease, reserve) = &*shared;
     pop(reserve, 2);
     lease.lose(id(2));
-    reserve.push(&[2]);
+    reserve.push(&pages([2]));
 }

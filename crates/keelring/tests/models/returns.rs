@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::flushes::Flushes;
-use crate::handle::Handle;
+use crate::handle::Returned;
 use crate::id;
 use crate::lease_state::LeaseState;
 use crate::on;
@@ -18,7 +18,7 @@ fn with_room(pages: usize) -> ReturnSet {
 }
 
 fn push(set: &ReturnSet, page: u64) -> Pushed {
-    let pushed = set.push(Handle(page), 0);
+    let pushed = set.push(Returned(page), 0);
     assert_ne!(pushed, Pushed::Full, "room was provided");
     pushed
 }
@@ -74,11 +74,11 @@ pub fn workers_that_share_a_cursor_lose_no_page() {
 pub fn a_return_set_grows_under_a_worker() {
     let set = Rc::new(with_room(2));
     (1..=4).for_each(|page| _ = push(&set, page));
-    let worker = on(&set, |set| set.push(Handle(5), 0));
+    let worker = on(&set, |set| set.push(Returned(5), 0));
     set.provide(4);
 
     if worker.join().unwrap() == Pushed::Full {
-        assert!((0..3).any(|_| set.push(Handle(5), 0) != Pushed::Full));
+        assert!((0..3).any(|_| set.push(Returned(5), 0) != Pushed::Full));
     }
     assert_eq!(drain(&set), [1, 2, 3, 4, 5]);
 }

@@ -153,18 +153,12 @@ impl<T: Default + TryInto<u64> + TryFrom<u64>> Atomic<T> {
     pub fn fetch_sub(&self, value: T, ordering: Ordering) -> T {
         narrow(self.value().fetch_sub(wide(value), order(weigh(ordering, 0), true)))
     }
-}
 
-impl AtomicU64 {
     #[track_caller]
-    pub fn compare_exchange(
-        &self,
-        old: u64,
-        new: u64,
-        won: Ordering,
-        lost: Ordering,
-    ) -> Result<u64, u64> {
-        self.value().compare_exchange(old, new, order(weigh(won, 0), true), weigh(lost, 1))
+    pub fn compare_exchange(&self, old: T, new: T, won: Ordering, lost: Ordering) -> Result<T, T> {
+        let (won, lost) = (weigh(won, 0), weigh(lost, 1));
+        let outcome = self.value().compare_exchange(wide(old), wide(new), order(won, true), lost);
+        outcome.map(narrow).map_err(narrow)
     }
 
     #[track_caller]
@@ -172,9 +166,10 @@ impl AtomicU64 {
         &self,
         set: Ordering,
         get: Ordering,
-        change: impl FnMut(u64) -> Option<u64>,
-    ) -> Result<u64, u64> {
-        self.value().fetch_update(weigh(set, 0), weigh(get, 1), change)
+        mut change: impl FnMut(T) -> Option<T>,
+    ) -> Result<T, T> {
+        let change = |value| change(narrow(value)).map(wide);
+        self.value().fetch_update(weigh(set, 0), weigh(get, 1), change).map(narrow).map_err(narrow)
     }
 }
 

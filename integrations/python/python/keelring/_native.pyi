@@ -96,7 +96,7 @@ class Client:
 class Pages:
     """Borrowed pages, addressed as one run of bytes.
 
-    Fresh pages hold whatever their last holder left there. They go back to the pool on `close`, at
+    Bytes that were never written read as zeros. The pages go back to the pool on `close`, at
     the end of a `with` block, or when the object is collected.
     """
 

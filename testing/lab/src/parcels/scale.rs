@@ -58,7 +58,7 @@ pub struct Report {
     pub read_each_s: f64,
     /// The same with one call.
     pub read_together_s: f64,
-    /// The seconds in which the huge parcel was sealed. Its pages were held, and never written.
+    /// The seconds in which the huge parcel was sealed. Its pages had been written before.
     pub huge_seal_s: f64,
     /// The seconds in which it was opened.
     pub huge_open_s: f64,
@@ -175,9 +175,12 @@ fn read_blocks(client: &Client, jobs: &[Job]) -> Result<[f64; 2]> {
 fn move_huge(client: &Client, len: u64) -> Result<[f64; 3]> {
     let (group, mut pages) = (client.join_group("huge", Duration::ZERO)?, Vec::new());
     let count = len as usize / PAGE_SIZE;
+    let bytes = vec![1; count.min(1 << 12) * PAGE_SIZE];
     while pages.len() < count {
         check_interrupt()?;
-        client.grab_exact((count - pages.len()).min(1 << 16), PATIENCE, &mut pages)?;
+        let (start, more) = (pages.len(), (count - pages.len()).min(bytes.len() / PAGE_SIZE));
+        client.grab_exact(more, PATIENCE, &mut pages)?;
+        client.write_pages(&mut pages[start..], &bytes[..more * PAGE_SIZE])?;
     }
     let (parcel, seal) = timed(|| group.seal(b"", &mut pages, len))?;
     let (_, open) = timed(|| client.open_parcel(&parcel))?;

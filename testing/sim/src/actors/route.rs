@@ -1,23 +1,24 @@
 //! How a simulated worker runs the shipped [`Pipeline`]: its clock, its channels, and its sleeps.
 
-use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::cell::RefCell;
+use std::collections::{HashMap, VecDeque};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use keelring_protocol::client::cache::Cache;
+use keelring_protocol::client::cache::{Cache, Cells, Handle};
 use keelring_protocol::client::transfer::{
-    Awaited, ChannelPool, DataPath, Job, JobError, Pipeline, TransferHost, WaitQueue,
+    Awaited, ChannelPool, DataPath, Job, JobError, Piece, Pipeline, TransferHost, WaitQueue,
 };
 use keelring_protocol::layout::PAGE_SIZE;
 use keelring_protocol::{Instant, LeaseId, Runtime};
 use keelring_verbs::channel::{ChannelError, Class, Direction, Extent};
 
 use crate::base::executor::{Signal, ms};
-use crate::fabric::channel::{Buffer, Channel, Memory};
+use crate::fabric::channel::Channel;
+use crate::fabric::memory::{Buffer, Memory};
 use crate::machines::platform::Simulated;
 use crate::machines::process::Process;
 use crate::world::World;
@@ -33,8 +34,9 @@ pub(crate) struct Route {
     pub path: RefCell<Option<Arc<DataPath>>>,
     /// There are fewer channels than a client may have workers, so that some wait.
     pub pool: ChannelPool<Route>,
-    memory: Rc<Memory>,
-    buffers: Cell<usize>,
+    pub memory: Rc<Memory>,
+    /// Scripts name a page by its lease and its index. This has the handle of its last grab.
+    handles: RefCell<HashMap<(LeaseId, u32), Handle>>,
 }
 
 /// What a worker asks for.
@@ -81,6 +83,19 @@ impl TransferHost for Route {
         self.cache.holds(lease)
     }
 
+    fn cells(&self) -> &Cells {
+        self.cache.cells(self.world.id())
+    }
+
+    fn zeros(&self) -> *mut u8 {
+        Memory::ZEROS
+    }
+
+    fn clear(&self, extent: Extent) {
+        self.memory
+            .access(&self.world, &extent, |buffer, at| buffer.bytes[at..][..extent.len].fill(0));
+    }
+
     fn ask_for_probe(&self) {
         self.cache.ask_for_probe(self.world.id());
     }
@@ -95,10 +110,18 @@ impl TransferHost for Route {
 
 impl Route {
     pub fn new(world: &Rc<World>, process: &Rc<Process>, cache: &Arc<Cache<Simulated>>) -> Route {
-        let (path, memory, buffers) = Default::default();
+        let (path, memory, handles) = Default::default();
         let (world, process, cache) = (world.clone(), process.clone(), cache.clone());
         let pool = ChannelPool::paced(Class::Small, world.scenario.channels);
-        Route { world, process, cache, path, pool, memory, buffers }
+        Route { world, process, cache, path, pool, memory, handles }
+    }
+
+    pub fn note_grab(&self, page: Handle) {
+        self.handles.borrow_mut().insert((page.lease(), page.index()), page);
+    }
+
+    pub fn handle(&self, page: (LeaseId, u32)) -> Handle {
+        *self.handles.borrow().get(&page).expect("a worker has grabbed the page under that lease")
     }
 
     /// Writes `value` to the first word of a page that the worker holds, or reads that word.
@@ -133,27 +156,47 @@ impl Route {
     /// Makes a job, and gives the key of its buffer.
     pub fn prepare(&self, request: Request<'_>) -> (Job, usize) {
         let Request { lease, direction, spans, value, page, deadline, is_patient } = request;
-        let (key, mut bytes) = (self.buffers.replace(self.buffers.get() + 1) + 1, Vec::new());
+        let (key, mut bytes) = (self.memory.new_key(), Vec::new());
         let extent = |&(address, len): &(u64, usize)| {
             let start = bytes.len();
             bytes.extend(value.to_le_bytes());
             bytes.resize(start + len, 0);
-            Extent { address, local: std::ptr::without_provenance_mut(key << 32 | start), len }
+            Extent { address, local: Memory::address(key, start), len }
         };
-        let (extents, deadline) = (spans.iter().map(extent).collect(), self.now() + deadline);
+        let (extents, deadline) = (Vec::from_iter(spans.iter().map(extent)), self.now() + deadline);
         let step = match direction {
             Direction::Write => "page.write",
             Direction::Read if page.is_some() => "page.read",
             Direction::Read => "parcel.read",
         };
-        self.memory.borrow_mut().insert(key, Buffer { bytes, page, step, began: self.world.now() });
-        (Job { lease, direction, extents, fence: None, deadline, is_patient, can_move: false }, key)
+        self.memory.insert(key, Buffer { bytes, page, step, began: self.world.now() });
+        let piece = |at: &Extent| {
+            Piece::new(
+                self.handle((lease, page?)),
+                at.address as usize % PAGE_SIZE,
+                at.local,
+                at.len,
+            )
+        };
+        let pieces = extents.iter().filter_map(piece).collect();
+        (
+            Job {
+                lease,
+                direction,
+                extents,
+                pieces,
+                fence: None,
+                deadline,
+                is_patient,
+                can_move: false,
+            },
+            key,
+        )
     }
 
     /// Frees the buffer of a job that has ended.
     pub fn conclude(&self, key: usize, result: Result<(), JobError>) -> Result<Vec<u8>, JobError> {
-        let Buffer { bytes, page, began, .. } =
-            self.memory.borrow_mut().remove(&key).expect("a job ends once");
+        let Buffer { bytes, page, began, .. } = self.memory.remove(key);
         if let (Ok(()), Some(page)) = (result, page) {
             self.world.checker(|checker| checker.touches(&self.process, page, "completed", began));
         }
@@ -173,7 +216,7 @@ impl Route {
                 self.world.executor.sleep_until(channel.stalled_until).await;
             }
             Some((channel, _)) => drop(select(pin!(channel.news()), timer).await),
-            None if waiting == Awaited::Renewal => timer.await,
+            None if matches!(waiting, Awaited::Renewal | Awaited::Claim) => timer.await,
             None => {
                 let (sleepers, me) = (&pipeline.pool().queue().0, Rc::<Signal>::default());
                 if pipeline.join_queue() {

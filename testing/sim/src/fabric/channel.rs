@@ -1,7 +1,7 @@
 //! A channel: its handshake, its lists on their way, and the workers' memory that those name.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,6 +11,7 @@ use keelring_protocol::client::transfer::{SerialCheck, Wire, WriteSerial};
 use keelring_verbs::channel::{ChannelError, Direction, Extent, Progress};
 use keelring_verbs::{Bytes, InDoubt, Replies, WorkList};
 
+use super::memory::Memory;
 use crate::base::executor::{Signal, Time};
 use crate::machines::link::{Link, Queue};
 use crate::machines::process::Process;
@@ -21,17 +22,6 @@ const WORKER_STALL_MAX: Duration = Duration::from_secs(2);
 
 /// What TCP sends for one list before it has had an acknowledgement.
 const FIRST_FLIGHT: usize = 8 << 10;
-
-/// The buffers of the transfers that have not ended. A local address is a key times 2^32, plus an offset.
-pub(crate) type Memory = RefCell<BTreeMap<usize, Buffer>>;
-
-pub(crate) struct Buffer {
-    pub bytes: Vec<u8>,
-    /// The page that the worker holds, unless the transfer reads a parcel or is mere load.
-    pub page: Option<u32>,
-    pub step: &'static str,
-    pub began: Time,
-}
 
 /// The client's end of a channel.
 pub(crate) struct Channel {
@@ -127,17 +117,6 @@ impl Channel {
             state.news.raise();
         });
     }
-
-    /// Gives access to an extent's local memory, and ends the run if its transfer is over.
-    fn access(&self, extent: &Extent, access: impl FnOnce(&mut Buffer, usize)) {
-        match self.memory.borrow_mut().get_mut(&(extent.local.addr() >> 32)) {
-            Some(buffer) => access(buffer, extent.local.addr() as u32 as usize),
-            None => self
-                .state
-                .world
-                .fail("corrupt", "a channel touches a buffer after its transfer".into()),
-        }
-    }
 }
 
 impl State {
@@ -195,10 +174,10 @@ impl Channel {
         let (world, process) = (&state.world, &state.process);
         let mut extents: Vec<_> = list.iter().map(|&extent| (extent, None)).collect();
         for (place, (extent, fetched)) in extents.iter_mut().enumerate() {
-            // A simulated page has only its first word.
             let page = world.node.page(extent.address);
-            let len = if page.is_some() { 8 } else { extent.len };
-            self.access(&extent.clone(), |buffer, at| {
+            let len =
+                if page.is_some() { extent.len.min(world.node.page_len.get()) } else { extent.len };
+            self.memory.access(&self.state.world, &extent.clone(), |buffer, at| {
                 if place == 0 {
                     work.label(buffer.step);
                 }
@@ -274,7 +253,7 @@ impl Wire for Channel {
             self.checked.extend(check.and_then(|check| replies.bytes(check).first_chunk()));
             for (extent, fetched) in extents {
                 let Some(bytes) = fetched.map(|fetched| replies.bytes(fetched)) else { continue };
-                self.access(&extent, |buffer, at| {
+                self.memory.access(&self.state.world, &extent, |buffer, at| {
                     buffer.bytes[at..][..bytes.len()].copy_from_slice(bytes)
                 });
             }

@@ -3,6 +3,7 @@
 pub mod channel;
 mod connection;
 mod endpoints;
+pub(crate) mod memory;
 mod pipeline;
 mod port;
 mod stray;

@@ -11,13 +11,17 @@ use keelring_protocol::Instant;
 use keelring_protocol::client::cache::{Handle, Refusal};
 use keelring_protocol::client::parcels::{Failure, KEEP_MAX, Listing, Manifest, Member, Parcels};
 use keelring_protocol::client::store::StoreError;
+use keelring_protocol::client::transfer::Piece;
 use keelring_protocol::layout::{NAME_LEN_MAX, Part};
+use keelring_verbs::channel::Direction;
 
 use super::channels::{ChannelReader, patiently};
 use super::{ClientRef, ParcelWriter, reporting_loss};
 use crate::data::store::{Attempt, BlockingStore, explain};
+use crate::data::transfer::{TransferPlan, run};
 use crate::os::clock;
 use crate::runtime::calls::Context;
+use crate::shared::Shared;
 use crate::{
     Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelError, ParcelRef, Result, ServerSet,
     StoreOptions,
@@ -167,8 +171,9 @@ impl Group {
         self.client().get().is_ok_and(|shared| shared.holds(lease))
     }
 
-    /// Seals the first `len` bytes of pages that the caller has written. No byte is copied. From
-    /// now on the group holds the pages, and they outlive this process. `pages` is left empty.
+    /// Seals the first `len` bytes of pages. No byte is copied, and those that were never written
+    /// become zeros. From now on the group holds the pages, and they outlive this process.
+    /// `pages` is left empty.
     ///
     /// # Errors
     ///
@@ -200,7 +205,9 @@ impl Group {
             return Err(Invalid::ParcelLength { len, pages: pages.len() }.into());
         }
         pages.iter().try_for_each(|page| shared.check(page.lease()))?;
-        let pages: Vec<Handle> = pages.drain(..).map(|page| Handle(page.into_raw())).collect();
+        let pages = std::mem::take(pages);
+        zero_unwritten(shared, &pages, len, until)?;
+        let pages: Vec<Handle> = pages.into_iter().map(Page::into_handle).collect();
         let key = key.to_vec();
         let seal = async move |parcels: &Parcels, member: &Member| {
             parcels.seal(member, &key, (&pages, len), until).await
@@ -293,6 +300,20 @@ impl Group {
         };
         Ok(outcome??)
     }
+}
+
+/// Writes zeros to what is unwritten of the first `len` bytes of the pages. Usually that is nothing.
+fn zero_unwritten(shared: &Shared, pages: &[Page], len: u64, until: Instant) -> Result<()> {
+    let pages = pages.iter().map(|page| page.0);
+    let mut pieces = Piece::before_seal(&*shared.cache, pages, len).peekable();
+    if pieces.peek().is_none() {
+        return Ok(());
+    }
+    let mut plan = TransferPlan::new(Direction::Write, until - clock::now());
+    pieces.for_each(|piece| plan.add_piece(piece));
+    plan.wait_out_silence();
+    // SAFETY: the plan has no local memory.
+    unsafe { run(shared, plan) }
 }
 
 pub(super) fn check_key(key: &[u8]) -> Result<()> {

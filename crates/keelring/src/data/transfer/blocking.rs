@@ -52,7 +52,7 @@ pub(crate) unsafe fn attempt(
 ) -> Result<(), (usize, JobError)> {
     plan.check_quietly(shared)?;
     // SAFETY: the caller's promise.
-    let outcome = unsafe { shared.io.run(plan.class(), &mut plan.jobs) };
+    let outcome = unsafe { shared.io.run(plan.class(shared), &mut plan.jobs) };
     let took = clock::now() - plan.began;
     shared.io.counters(plan.direction).record(outcome.is_ok(), plan.len, took);
     outcome

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelring_protocol::Instant;
-use keelring_protocol::client::transfer::{Job, JobError};
+use keelring_protocol::client::transfer::{Job, JobError, Piece};
 use keelring_verbs::channel::{Class, Direction, Extent, LIST_BYTES_MAX};
 
 use crate::os::clock;
@@ -32,23 +32,34 @@ impl TransferPlan {
 
     /// Adds `len` bytes at `offset` of a page, and the local memory for them.
     pub fn add(&mut self, page: &Page, offset: usize, local: *mut u8, len: usize) -> Result<()> {
-        if offset.saturating_add(len) > PAGE_SIZE {
-            return Err(Invalid::PageOverrun { offset, len }.into());
+        let piece = Piece::new(page.0, offset, local, len);
+        match piece.ok_or(Invalid::PageOverrun { offset, len })? {
+            piece if len == 0 => self.add_extent(page.lease(), piece.extent()),
+            piece => self.add_piece(piece),
         }
-        let address = u64::from(page.index()) * PAGE_SIZE as u64 + offset as u64;
-        self.add_extent(page.lease(), Extent { address, local, len });
         Ok(())
     }
 
-    /// Adds any bytes of a server's pages, held by this client or not. `lease` is the client's
+    /// Adds bytes of a page that this client holds.
+    pub fn add_piece(&mut self, piece: Piece) {
+        self.extend(piece.page().lease(), piece.extent()).pieces.push(piece);
+    }
+
+    /// Adds bytes of a server that are in no page of this client's. `lease` is the client's
     /// lease on that server, and the address counts from the start of page zero.
     pub fn add_extent(&mut self, lease: LeaseId, extent: Extent) {
+        self.extend(lease, extent);
+    }
+
+    /// Adds an extent to the job of a lease, and gives that job.
+    fn extend(&mut self, lease: LeaseId, extent: Extent) -> &mut Job {
         let known = self.jobs.iter().rposition(|job| job.lease == lease).unwrap_or_else(|| {
             let (direction, deadline) = (self.direction, self.deadline);
             self.jobs.push(Job {
                 lease,
                 direction,
                 extents: Vec::new(),
+                pieces: Vec::new(),
                 fence: None,
                 deadline,
                 is_patient: false,
@@ -65,6 +76,7 @@ impl TransferPlan {
             Some(last) if !is_fenced && continues(last, &extent) => last.len += extent.len,
             _ => extents.push(extent),
         }
+        &mut self.jobs[known]
     }
 
     /// Makes the extents that are added from now on run after the earlier ones of their server. A
@@ -94,8 +106,14 @@ impl TransferPlan {
         lost.map_or(Ok(()), |job| Err((job.lease.server(), JobError::Unreachable)))
     }
 
-    pub(super) fn class(&self) -> Class {
-        if self.len <= SMALL_BYTES_MAX { Class::Small } else { Class::Bulk }
+    /// The channels for a plan that has passed its check. A write's likely padding counts too.
+    pub(super) fn class(&self, shared: &Shared) -> Class {
+        let writes = self.jobs.iter().filter(|job| job.direction == Direction::Write);
+        let pads = |piece: &&Piece| piece.leaves_gap(shared.cache.cells(piece.page().server()));
+        let mut padded = writes.flat_map(|job| &job.pieces).filter(pads);
+        let is_small =
+            self.len <= SMALL_BYTES_MAX && padded.nth(SMALL_BYTES_MAX / PAGE_SIZE).is_none();
+        if is_small { Class::Small } else { Class::Bulk }
     }
 }
 

@@ -124,12 +124,13 @@ impl<T: Send + 'static> Transfer<T> {
                 return Transfer { state, refusal: Some(error), leases: Vec::new(), client };
             }
         };
-        let (leases, class) = (plan.jobs.iter().map(|job| job.lease).collect(), plan.class());
+        let leases = plan.jobs.iter().map(|job| job.lease).collect();
         if let Err(failure) = plan.check_quietly(shared) {
             lock(&state.status).outcome = Err(failure);
             return Transfer { state, refusal: None, leases, client };
         }
-        plan.jobs.retain(|job| !job.extents.is_empty());
+        plan.jobs.retain(|job| !job.is_empty());
+        let class = plan.class(shared);
         {
             let mut status = lock(&state.status);
             status.jobs_left = plan.jobs.len();

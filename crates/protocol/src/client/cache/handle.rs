@@ -1,26 +1,67 @@
 //! The name of a page inside a client.
+//!
+//! A [`Handle`] has three numbers. Each hand-off between threads needs only two of them, and so moves
+//! a page in one atomic word.
+//!
+//! | Number | Meaning | [`Reserved`] | [`Returned`] |
+//! |---|---|---|---|
+//! | lease | the client, the server, and which of their leases | the reserve's | yes |
+//! | index | the page's number on its server | yes | in the cell |
+//! | position | the page's place among the server's [`Cells`](super::Cells) | yes | yes |
+//!
+//! Handles are copied freely. So whatever changes while a page is held is in the page's cell.
 
 use crate::{LeaseId, ServerId};
 
 /// A page's name, without its ownership.
-///
-/// The high half is the id of the lease under which the client holds the page, and the low half is
-/// the page's index on its server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[repr(transparent)]
-pub struct Handle(pub u64);
+pub struct Handle {
+    index: u32,
+    position: u32,
+    lease: LeaseId,
+}
 
 impl Handle {
-    /// The name of a page that is held under `lease`.
+    /// The name of a page that has left the reserve of `lease`.
     #[inline]
-    pub fn new(lease: LeaseId, index: u32) -> Handle {
-        Handle(u64::from(lease.to_raw()) << 32 | u64::from(index))
+    pub fn new(lease: LeaseId, page: Reserved) -> Handle {
+        Handle { index: page.index(), position: page.position(), lease }
     }
 
     /// The id of the page's lease.
     #[inline]
     pub fn lease(self) -> LeaseId {
-        LeaseId::from_raw((self.0 >> 32) as u32)
+        self.lease
+    }
+
+    /// The page's index on its server.
+    #[inline]
+    pub fn index(self) -> u32 {
+        self.index
+    }
+
+    /// The position of the page's cell. No other page of that lease has it while this one is held.
+    #[inline]
+    pub fn position(self) -> u32 {
+        self.position
+    }
+
+    /// The number of the page's server.
+    #[inline]
+    pub fn server(self) -> ServerId {
+        self.lease.server_id()
+    }
+}
+
+/// A page in a reserve. The high half is its position, and the low half is its index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reserved(pub(super) u64);
+
+impl Reserved {
+    /// The page with this index, whose cell is at `position`.
+    #[inline]
+    pub fn new(index: u32, position: u32) -> Reserved {
+        Reserved(u64::from(position) << 32 | u64::from(index))
     }
 
     /// The page's index on its server.
@@ -29,9 +70,40 @@ impl Handle {
         self.0 as u32
     }
 
+    /// The position of the page's cell.
+    #[inline]
+    pub fn position(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
+}
+
+/// A page in the return set. The high half is its lease, and the low half is its position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Returned(pub(super) u64);
+
+impl Returned {
+    /// The id of the page's lease.
+    #[inline]
+    pub fn lease(self) -> LeaseId {
+        LeaseId::from_raw((self.0 >> 32) as u32)
+    }
+
+    /// The position of the page's cell.
+    #[inline]
+    pub fn position(self) -> u32 {
+        self.0 as u32
+    }
+
     /// The number of the page's server.
     #[inline]
     pub fn server(self) -> ServerId {
         self.lease().server_id()
+    }
+}
+
+impl From<Handle> for Returned {
+    #[inline]
+    fn from(page: Handle) -> Returned {
+        Returned(u64::from(page.lease.to_raw()) << 32 | u64::from(page.position))
     }
 }

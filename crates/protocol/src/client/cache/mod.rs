@@ -16,6 +16,7 @@
 //! - A worker allocates nothing and keeps no state of its own. Only the background thread makes
 //!   memory grow, and it does so before workers need the room.
 
+mod cells;
 mod counters;
 mod cycles;
 mod flush;
@@ -35,11 +36,13 @@ mod state;
 mod sync;
 mod waiters;
 
+pub use cells::Cells;
+pub(crate) use cells::{Claim, PageCell};
 pub use counters::{Counter, Counters, ServerLevels};
 pub use flush::Flush;
 pub(crate) use grab::GiveUp;
 pub use grab::{Grab, Refusal, Sink, Step};
-pub use handle::Handle;
+pub use handle::{Handle, Reserved, Returned};
 pub use platform::Platform;
 pub use refiller::{PageListener, Plan, Refiller};
 pub use return_set::{Pushed, ReturnSet};

@@ -3,67 +3,68 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
+use super::handle::Reserved;
 use super::sync::{AtomicU32, AtomicU64, OnceLock, RESERVE_LEN_MIN, zeroed};
 
 /// A ring can double so often. The largest ring has room for all the pages of a server.
 const LEVELS: usize = 18;
 
-/// A queue of page indices.
+/// A queue of pages.
 ///
-/// A consumer copies indices out first, and then claims them with one CAS on the head. If the
+/// A consumer copies pages out first, and then claims them with one CAS on the head. If the
 /// producer has overwritten those cells meanwhile, the head has moved, so the CAS loses and the
 /// copy is thrown away. A consumer that stalls therefore holds up no other thread.
 #[derive(Default)]
 #[repr(C)]
 pub struct Reserve {
-    /// The number of indices that were ever popped.
+    /// The number of pages that were ever popped.
     head: AtomicU64,
-    /// The number of indices that were ever pushed.
+    /// The number of pages that were ever pushed.
     tail: AtomicU64,
     /// The ring in use. Smaller rings are kept, because a slow consumer may still read them.
     level: AtomicU32,
-    rings: [OnceLock<Box<[AtomicU32]>>; LEVELS],
+    rings: [OnceLock<Box<[AtomicU64]>>; LEVELS],
 }
 
 impl Reserve {
-    /// The number of indices that were ever popped.
+    /// The number of pages that were ever popped.
     pub fn popped(&self) -> u64 {
         // Pairs with the CAS in `pop`: a consumer has read a cell before the producer reuses it.
         self.head.load(Acquire)
     }
 
-    /// The number of indices that were ever pushed.
+    /// The number of pages that were ever pushed.
     pub fn pushed(&self) -> u64 {
         self.tail.load(Relaxed)
     }
 
-    /// The number of indices in the queue.
+    /// The number of pages in the queue.
     pub fn len(&self) -> usize {
         let head = self.popped();
         (self.pushed() - head) as usize
     }
 
-    /// Appends indices. Only one thread may push.
-    pub fn push(&self, indices: &[u32]) {
+    /// Appends pages. Only one thread may push.
+    pub fn push(&self, pages: &[Reserved]) {
         let tail = self.pushed();
-        let ring = self.ring_for(tail + indices.len() as u64);
-        for (position, &index) in (tail..).zip(indices) {
-            cell(ring, position).store(index, Relaxed);
+        let ring = self.ring_for(tail + pages.len() as u64);
+        for (number, page) in (tail..).zip(pages) {
+            cell(ring, number).store(page.0, Relaxed);
         }
         // Pairs with the load in `pop`, which then sees the cells and their ring.
-        self.tail.store(tail + indices.len() as u64, Release);
+        self.tail.store(tail + pages.len() as u64, Release);
     }
 
-    /// A ring that has room up to the position `end`. Positions keep their meaning in a new ring.
-    fn ring_for(&self, end: u64) -> &[AtomicU32] {
+    /// A ring that has room up to the number `end`. Numbers keep their meaning in a new ring.
+    fn ring_for(&self, end: u64) -> &[AtomicU64] {
         let (head, level) = (self.popped(), self.level.load(Relaxed) as usize);
         let rings_needed = ((end - head) as usize).div_ceil(RESERVE_LEN_MIN).next_power_of_two();
         let new_level = level.max(rings_needed.ilog2() as usize);
         let ring = self.rings[new_level].get_or_init(|| zeroed(RESERVE_LEN_MIN << new_level));
         if new_level > level {
-            for position in head..self.pushed() {
-                let index = cell(self.ring(level), position).load(Relaxed);
-                cell(ring, position).store(index, Relaxed);
+            for number in head..self.pushed() {
+                let page = cell(self.ring(level), number).load(Relaxed);
+                cell(ring, number).store(page, Relaxed);
             }
             // Pairs with the load in `pop`, which then sees the copied cells.
             self.level.store(new_level as u32, Release);
@@ -72,8 +73,8 @@ impl Reserve {
     }
 
     #[inline]
-    fn ring(&self, level: usize) -> &[AtomicU32] {
-        self.rings[level].get().expect("a ring exists before an index is pushed to it")
+    fn ring(&self, level: usize) -> &[AtomicU64] {
+        self.rings[level].get().expect("a ring exists before a page is pushed to it")
     }
 
     /// Where the next pop is likely to find its ring, and its first cell.
@@ -83,13 +84,13 @@ impl Reserve {
         [std::ptr::from_ref(ring).addr(), cell.map_or(0, <*const _>::addr)]
     }
 
-    /// Pops the oldest indices into `out`, unless `admit` objects by giving `None`.
+    /// Pops the oldest pages into `out`, unless `admit` objects by giving `None`.
     ///
-    /// `admit` runs after the indices were pushed and before they are claimed. So if the producer
-    /// empties the queue before it changes what `admit` reads, the result belongs to the indices.
+    /// `admit` runs after the pages were pushed and before they are claimed. So if the producer
+    /// empties the queue before it changes what `admit` reads, the result belongs to the pages.
     /// The orderings of the head and the tail ensure that, so `admit` needs none of its own.
     #[inline(always)]
-    pub fn pop<T>(&self, out: &mut [u32], admit: impl Fn() -> Option<T>) -> Option<Popped<T>> {
+    pub fn pop<T>(&self, out: &mut [Reserved], admit: impl Fn() -> Option<T>) -> Option<Popped<T>> {
         // Acquiring the head shows us the tail that its last mover saw, so the tail is never behind.
         let (mut head, mut was_raced) = (self.head.load(Acquire), false);
         loop {
@@ -100,8 +101,8 @@ impl Reserve {
                 return None;
             }
             let (admitted, ring) = (admit()?, self.ring(self.level.load(Acquire) as usize));
-            for (position, index) in (head..).zip(&mut out[..count]) {
-                *index = cell(ring, position).load(Relaxed);
+            for (number, page) in (head..).zip(&mut out[..count]) {
+                page.0 = cell(ring, number).load(Relaxed);
             }
             match self.head.compare_exchange(head, head + count as u64, Release, Acquire) {
                 Ok(_) => return Some(Popped { count, left: len - count, was_raced, admitted }),
@@ -111,11 +112,11 @@ impl Reserve {
     }
 }
 
-/// The result of a pop that got at least one index.
+/// The result of a pop that got at least one page.
 pub struct Popped<T> {
-    /// The number of indices that were popped.
+    /// The number of pages that were popped.
     pub count: usize,
-    /// The number of indices that stayed in the queue.
+    /// The number of pages that stayed in the queue.
     pub left: usize,
     /// Whether another thread popped in between, so that the CAS had to be repeated.
     pub was_raced: bool,
@@ -124,6 +125,6 @@ pub struct Popped<T> {
 }
 
 #[inline]
-fn cell(ring: &[AtomicU32], position: u64) -> &AtomicU32 {
-    &ring[position as usize & (ring.len() - 1)]
+fn cell(ring: &[AtomicU64], number: u64) -> &AtomicU64 {
+    &ring[number as usize & (ring.len() - 1)]
 }

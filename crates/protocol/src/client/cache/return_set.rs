@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 
 use crossbeam_utils::CachePadded;
 
-use super::handle::Handle;
+use super::handle::Returned;
 use super::sync::{
     AtomicU64, AtomicUsize, CHUNK_LEN, CURSORS, FIRST_WORDS, OnceLock, WORD_CHUNKS, fence, zeroed,
 };
@@ -23,7 +23,7 @@ const LEVELS: usize = 19;
 const FIRST_CHUNKS: usize = FIRST_WORDS * WORD_CHUNKS;
 /// The cells in a cache line.
 const LINE_LEN: usize = 8;
-/// A cell stores its handle inverted. No page has the highest index, so zero is free to mean this.
+/// A cell stores its handle inverted. No page has the highest position, so zero is free to mean this.
 const VACANT: u64 = 0;
 
 /// A set of returned pages, which any thread adds to and one thread drains.
@@ -77,7 +77,7 @@ impl Default for ReturnSet {
 impl Level {
     /// The cells of a chunk that begins are seldom in the processor's cache, and each CAS would wait
     /// for its own cache line. Plain loads wait for all of those lines together.
-    fn fetch_chunk_and_put(&self, page: Handle, at: usize) -> Option<bool> {
+    fn fetch_chunk_and_put(&self, page: Returned, at: usize) -> Option<bool> {
         if at.is_multiple_of(CHUNK_LEN) {
             let lines = self.cells.get(at..at + CHUNK_LEN)?.iter().step_by(LINE_LEN).skip(1);
             lines.for_each(|cell| _ = std::hint::black_box(cell.load(Relaxed)));
@@ -88,7 +88,7 @@ impl Level {
     /// Fills a cell if this level has it and it is vacant, and says whether its chunk is dirty.
     /// If not, the caller must [`mark`](Self::mark) it.
     #[inline(always)]
-    fn put(&self, page: Handle, at: usize) -> Option<bool> {
+    fn put(&self, page: Returned, at: usize) -> Option<bool> {
         self.cells.get(at)?.compare_exchange(VACANT, !page.0, SeqCst, Relaxed).ok()?;
         let chunk = at / CHUNK_LEN;
         // Pairs with the fence in `drain`: either that drain sees the cell, or we see that it has
@@ -107,7 +107,7 @@ impl Level {
 impl ReturnSet {
     /// Adds a page. `thread_hint` should differ between threads that run at the same time.
     #[inline(always)]
-    pub fn push(&self, page: Handle, thread_hint: usize) -> Pushed {
+    pub fn push(&self, page: Returned, thread_hint: usize) -> Pushed {
         let cursor = &self.cursors[thread_hint % CURSORS];
         let position = cursor.load(Relaxed);
         if !position.is_multiple_of(CHUNK_LEN)
@@ -123,7 +123,7 @@ impl ReturnSet {
     /// Looks for a vacant cell in the rest of the cursor's chunk, and then in further chunks.
     #[cold]
     #[inline(never)]
-    fn push_elsewhere(&self, page: Handle, cursor: &AtomicUsize, mut position: usize) -> Pushed {
+    fn push_elsewhere(&self, page: Returned, cursor: &AtomicUsize, mut position: usize) -> Pushed {
         let mut has_wrapped = false;
         loop {
             if position.is_multiple_of(CHUNK_LEN) {
@@ -180,7 +180,7 @@ impl ReturnSet {
     }
 
     /// Removes at least the pages whose pushes have ended. Only one thread may drain.
-    pub fn drain(&self, mut receive: impl FnMut(Handle)) {
+    pub fn drain(&self, mut receive: impl FnMut(Returned)) {
         for (dirty, cells) in self.words().filter(|(dirty, _)| dirty.load(Relaxed) != 0) {
             let mut bits = dirty.swap(0, Relaxed);
             fence(SeqCst);
@@ -190,7 +190,7 @@ impl ReturnSet {
                     let value = cell.load(Acquire);
                     if value != VACANT {
                         cell.store(VACANT, Relaxed);
-                        receive(Handle(!value));
+                        receive(Returned(!value));
                     }
                 }
                 bits &= bits - 1;

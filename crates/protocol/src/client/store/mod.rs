@@ -20,7 +20,7 @@ pub use options::StoreOptions;
 use crate::base::timing::{STORE_GRAB_DEADLINE, STORE_PAUSE_MAX, STORE_PAUSE_MIN};
 use crate::client::cache::{GiveUp, Grab, Handle, Platform, Refusal};
 use crate::layout::{PAGE_SIZE, Part};
-use crate::{Instant, ServerId, ServerSet};
+use crate::{Instant, ServerId, ServerSet, planted};
 
 type Outcome<T, H> = Result<T, StoreError<<H as StoreHost>::Error>>;
 
@@ -88,7 +88,12 @@ impl<H: StoreHost> Store<H> {
                     return Ok(pages);
                 }
                 Err(error) => {
-                    self.host.give_back(pages);
+                    if planted!("chunk-waits-for-its-silent-server") {
+                        self.home = Some(first.server());
+                    }
+                    if !planted!("failed-chunk-keeps-its-pages") {
+                        self.host.give_back(pages);
+                    }
                     self.recover(error).await?;
                 }
             }
@@ -108,6 +113,7 @@ impl<H: StoreHost> Store<H> {
         loop {
             match attempt(self.time_left()).await {
                 Ok(outcome) => return Ok(outcome),
+                Err(error) if planted!("stored-data-does-not-wait") => return Err(error),
                 Err(error) => self.recover(error).await?,
             }
         }
@@ -120,6 +126,8 @@ impl<H: StoreHost> Store<H> {
     /// Waiting cannot help, or the deadline has passed.
     pub async fn recover(&mut self, error: StoreError<H::Error>) -> Outcome<(), H> {
         match error {
+            StoreError::Refused(Refusal::Unreachable(_))
+                if planted!("chunk-returns-to-its-silent-server") => {}
             StoreError::Refused(Refusal::Unreachable(servers)) => self.avoided |= servers,
             StoreError::Refused(Refusal::Contention) | StoreError::TimedOut => {}
             _ => return Err(error),
@@ -178,6 +186,7 @@ impl<H: StoreHost> Store<H> {
                 Err(refusal) => refusal,
             };
             let is_full = match refusal {
+                Refusal::LeaseLost(_) if planted!("store-hides-a-lost-lease") => continue,
                 Refusal::LeaseLost(_) | Refusal::Closed | Refusal::Evicted => return Err(refusal),
                 Refusal::Empty | Refusal::TooFew | Refusal::OverLimit => true,
                 Refusal::TooLarge(_) | Refusal::Corrupt(_) => true,
@@ -205,11 +214,17 @@ impl<H: StoreHost> Store<H> {
             if is_full {
                 let silent =
                     std::mem::take(&mut unasked).and(self.host.cache().may_have_room(began));
-                if self.now() < full_at {
+                if planted!("full-wait-ignored") {
+                    self.pause(Duration::MAX).await;
+                } else if self.now() < full_at {
                     if pauses {
                         self.pause(full_at - self.now()).await;
                     }
-                } else if !silent.is_empty() && self.home.is_none() && is_servers_fault {
+                } else if !silent.is_empty()
+                    && self.home.is_none()
+                    && is_servers_fault
+                    && !planted!("pausing-server-counts-as-full")
+                {
                     // The pool is not full while a server that had room may be about to answer.
                     self.pause(Duration::MAX).await;
                 } else {
@@ -239,7 +254,9 @@ impl<H: StoreHost> Store<H> {
     /// The server for a chunk's next pages, or `None` if any will do.
     fn choose(&mut self, pages: &[Handle]) -> Option<ServerId> {
         let begun = pages.first().filter(|_| self.is_one_server).map(|page| page.server());
-        if let Some(server) = self.home.or(begun) {
+        if let Some(server) = self.home.or(begun)
+            && (!planted!("one-server-strays") || pages.is_empty())
+        {
             return Some(server);
         } else if self.candidates().next().is_none() {
             // Every server has had its turn, so those that failed get another.

@@ -7,6 +7,7 @@ use keelring_verbs::channel::{ChannelError, Class, Direction, Extent, Progress};
 
 use super::path::DataPath;
 use super::slots::WaitQueue;
+use crate::client::cache::Cells;
 use crate::lease::{SerialCheck, WriteSerial};
 use crate::{Instant, LeaseId};
 
@@ -25,6 +26,16 @@ pub trait TransferHost {
 
     /// Whether the pages of a lease are still this client's.
     fn holds(&self, lease: LeaseId) -> bool;
+
+    /// The cells of the pages that the client holds on the server.
+    fn cells(&self) -> &Cells;
+
+    /// Local memory that has a page of zeros for ever. Only WRITEs use it.
+    fn zeros(&self) -> *mut u8;
+
+    /// Fills the local memory of a part of a READ with zeros. No channel has that memory any more, and
+    /// its job is about to be finished.
+    fn clear(&self, extent: Extent);
 
     /// Calls [`Cache::ask_for_probe`](crate::client::cache::Cache::ask_for_probe).
     fn ask_for_probe(&self);

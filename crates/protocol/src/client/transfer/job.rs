@@ -2,6 +2,7 @@
 
 use keelring_verbs::channel::{Direction, Extent};
 
+use super::unwritten::Piece;
 use crate::{Instant, LeaseId};
 
 /// The bytes that one transfer moves to or from one server.
@@ -13,6 +14,8 @@ pub struct Job {
     pub direction: Direction,
     /// The extents to move. Their addresses count from the start of page zero.
     pub extents: Vec<Extent>,
+    /// The same bytes page by page, as far as they are in pages that the client holds under `lease`.
+    pub pieces: Vec<Piece>,
     /// The extent, if any, that runs only after all those before it. It begins a list.
     pub fence: Option<usize>,
     /// When the job fails, if it has not ended.
@@ -25,6 +28,11 @@ pub struct Job {
 }
 
 impl Job {
+    /// Whether the job has nothing to do.
+    pub fn is_empty(&self) -> bool {
+        self.extents.is_empty() && self.pieces.is_empty()
+    }
+
     /// Cuts an extent in two, after `len` bytes.
     pub(super) fn split(&mut self, index: usize, len: usize) {
         let whole = self.extents[index];

@@ -3,7 +3,8 @@
 //! A [`Job`] is the part of a transfer that concerns one server. A [`Pipeline`] runs jobs over a
 //! channel that it borrows from a [`ChannelPool`], under the rules of the session's [`DataPath`].
 //! The worker that owns the pipeline supplies the clock and the channels, as a [`TransferHost`], and does
-//! the sleeping. Nothing here touches the memory that a job names.
+//! the sleeping. Nothing here touches the memory that a job names. `unwritten` has the rules by which
+//! a fresh page reads as zeros.
 //!
 //! Three rules keep an overload from feeding itself:
 //!
@@ -20,6 +21,7 @@ mod path;
 mod pipeline;
 mod pool;
 mod slots;
+mod unwritten;
 mod window;
 
 pub use crate::lease::{SerialCheck, WriteSerial};
@@ -30,6 +32,7 @@ pub(crate) use path::Liveness;
 pub use pipeline::{Awaited, Pipeline};
 pub use pool::ChannelPool;
 pub use slots::{Choice, Slots, WaitQueue};
+pub use unwritten::Piece;
 
 /// The model-checking tests compile `slots` against another version of this.
 mod sync {

@@ -23,7 +23,7 @@ use crate::base::timing::{LEASE, PROBE_AFTER, SILENT_ROUND_TRIPS, VALIDITY_WINDO
 use crate::connection::WriteGate;
 use crate::layout::{Layout, PAGE_SIZE};
 use crate::lease::WriteSerials;
-use crate::{Connection, Instant};
+use crate::{Connection, Instant, planted};
 
 /// What the session and its channels together know of their server. Whoever hears from the server
 /// goes back to the first state.
@@ -118,7 +118,7 @@ impl DataPath {
 
     /// Whether no WRITE is outstanding. After [`end`](Self::end), none can begin either.
     pub(crate) fn is_idle(&self) -> bool {
-        self.writes.is_idle()
+        self.writes.is_idle() || planted!("close-overtakes-write")
     }
 }
 
@@ -157,7 +157,9 @@ impl DataPath {
 
     /// Whether a list could be posted now.
     pub(super) fn is_valid(&self, now: Instant) -> bool {
-        now.0 < self.valid_until.load(SeqCst) && !self.has_ended() && !self.writes.is_shut()
+        let until = self.valid_until.load(SeqCst);
+        let is_open = now.0 < until || planted!("transfer-outside-window") && until > 0;
+        is_open && !self.has_ended() && !self.writes.is_shut()
     }
 
     /// Allows one list to be posted now, if the path is valid.
@@ -232,6 +234,7 @@ impl Permit {
         // One validity window of the lease is left over, for clocks that run at different rates.
         let beyond_window = path.layout.geometry.lease - 2 * VALIDITY_WINDOW;
         !path.has_ended() && now < Instant(path.valid_until.load(SeqCst)) + beyond_window
+            || planted!("transfer-outlives-lease")
     }
 }
 

@@ -20,13 +20,14 @@ use super::job::{Job, JobError};
 use super::path::DataPath;
 use super::pool::{Borrowed, ChannelPool, Open, Posted};
 use super::slots::{Slots, WaitQueue};
+use super::unwritten::Unwritten;
 use super::window::SendWindow;
-use crate::Instant;
 use crate::base::timing::{
     CHANNEL_STUCK, HANDSHAKE_STUCK, QUEUE_DELAY_MAX, RECONNECT, TRANSFER_LOOK,
 };
 use crate::layout::{FORMAT_WORD, PAGE_SIZE};
 use crate::lease::{SerialCheck, WriteSerial, WriteSerials};
+use crate::{Instant, planted};
 
 /// A job fails when this many channels have broken under it in a row, while their session lasted.
 /// A channel that was idle may have been reset long ago, so the first says nothing.
@@ -35,6 +36,9 @@ const BREAKS_MAX: u8 = 2;
 /// Nothing wakes a transfer when a renewal succeeds, because the background thread has enough to
 /// do. The transfer looks for one this often at first, and then ever more seldom.
 const RENEWAL_POLL: Duration = Duration::from_millis(1);
+
+/// Nor does the end of another thread's write wake a job that waits for one of that write's pages.
+const CLAIM_POLL: Duration = Duration::from_micros(20);
 
 /// What a pipeline waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,11 +51,14 @@ pub enum Awaited {
     Renewal,
     /// The pipeline waits for its channel.
     Channel,
+    /// Each job waits for another pipeline's write, which has claimed one of that job's pages.
+    Claim,
 }
 
 /// A job in a pipeline's queue.
-struct Queued<T> {
+struct Queued<'a, T> {
     job: Job,
+    unwritten: Unwritten<'a>,
     /// Whose job it is. A job that has failed has no owner, and stays while its READs drain.
     owner: Option<T>,
     queued_at: Instant,
@@ -67,7 +74,7 @@ struct Queued<T> {
     goes_alone: bool,
 }
 
-impl<T> Queued<T> {
+impl<T> Queued<'_, T> {
     fn is_outstanding(&self) -> bool {
         self.completed < self.posted
     }
@@ -82,13 +89,21 @@ impl<T> Queued<T> {
     }
 }
 
+/// A job that has not joined its pipeline's queue, because another write has claimed one of its pages.
+struct Blocked<T> {
+    job: Job,
+    owner: T,
+    since: Instant,
+}
+
 /// A queue of jobs for one server. `T` tells the pipeline's owner whose job has ended.
 pub struct Pipeline<'a, H: TransferHost, T> {
     host: &'a H,
     pool: &'a ChannelPool<H>,
     borrowed: Option<Borrowed<'a, H>>,
-    queue: VecDeque<Queued<T>>,
-    /// No job's deadline is earlier than this.
+    queue: VecDeque<Queued<'a, T>>,
+    blocked: Vec<Blocked<T>>,
+    /// No queued job's deadline is earlier than this.
     deadline: Instant,
     /// The bytes that were posted since the slot was borrowed.
     turn_bytes: usize,
@@ -117,6 +132,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             pool,
             borrowed: None,
             queue: VecDeque::new(),
+            blocked: Vec::new(),
             deadline: Instant::NEVER,
             turn_bytes: 0,
             moved_at: Instant::NEVER,
@@ -128,16 +144,31 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         }
     }
 
-    /// Queues a job that has at least one extent. Its local memory may be in a channel's hands
+    /// Queues a job that has at least one extent or piece. Its local memory may be in a channel's hands
     /// until the job is finished or the pipeline is dropped.
     pub fn push(&mut self, job: Job, owner: T) {
+        self.admit(Blocked { job, owner, since: self.host.now() });
+    }
+
+    /// Puts a job in the queue, or else among the blocked jobs.
+    fn admit(&mut self, Blocked { mut job, owner, since }: Blocked<T>) {
+        let unwritten = Unwritten::begin(self.host, &mut job);
+        let Some(unwritten) = unwritten.filter(|_| !job.extents.is_empty()) else {
+            return self.blocked.push(Blocked { job, owner, since });
+        };
+        if planted!("wrong-page-without-the-keep-alive")
+            && job.direction == Direction::Read
+            && self.host.path().is_some_and(|path| !path.fences_earlier)
+        {
+            job.extents[0].address = 0;
+        }
         self.deadline = self.deadline.min(job.deadline);
         let (posted, completed, breaks, session, was_displaced, goes_alone) = Default::default();
-        let (owner, queued_at) = (Some(owner), self.host.now());
         self.queue.push_back(Queued {
             job,
-            owner,
-            queued_at,
+            unwritten,
+            owner: Some(owner),
+            queued_at: since,
             posted,
             completed,
             breaks,
@@ -152,12 +183,15 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         assert_eq!(other.waiting, Awaited::Slot);
         self.deadline = self.deadline.min(std::mem::replace(&mut other.deadline, Instant::NEVER));
         self.queue.append(&mut other.queue);
+        self.blocked.append(&mut other.blocked);
         other.waiting = Awaited::Idle;
     }
 
     /// Forgets whatever has not been posted yet, so that the jobs end soon.
     pub fn cut_short(&mut self) {
+        self.blocked.clear();
         self.queue.retain_mut(|queued| {
+            queued.unwritten.cut_short();
             queued.job.extents.truncate(queued.posted);
             queued.is_outstanding()
         });
@@ -165,7 +199,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
 
     /// Does all that can be done without waiting, and notes what to wait for.
     pub fn advance(&mut self, finish: &mut impl Finish<T>) {
-        if self.waiting != Awaited::Idle || !self.queue.is_empty() {
+        if self.waiting != Awaited::Idle || self.jobs() > 0 {
             self.waiting = std::iter::repeat_with(|| self.step(finish)).flatten().next().unwrap();
         }
     }
@@ -177,8 +211,9 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
 
     /// When to advance again at the latest, unless the pipeline is in the queue for a slot.
     pub fn wake_at(&self, now: Instant) -> Instant {
-        self.deadline.min(match self.waiting {
-            Awaited::Idle => Instant::NEVER,
+        let poll = |at: &Blocked<T>| now + ((now - at.since) / 4).clamp(CLAIM_POLL, TRANSFER_LOOK);
+        self.blocked.iter().map(poll).fold(self.deadline(), Instant::min).min(match self.waiting {
+            Awaited::Idle | Awaited::Claim => Instant::NEVER,
             Awaited::Slot => now + TRANSFER_LOOK,
             Awaited::Renewal => self.look_at.min(now + RENEWAL_POLL.max((now - self.moved_at) / 4)),
             Awaited::Channel => self.look_at,
@@ -187,7 +222,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
 
     /// When the earliest job must end.
     pub fn deadline(&self) -> Instant {
-        self.deadline
+        self.blocked.iter().map(|at| at.job.deadline).fold(self.deadline, Instant::min)
     }
 
     /// Takes a slot, or else joins the pool's queue and says so. The owner then sleeps in that
@@ -212,9 +247,9 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         self.pool
     }
 
-    /// How long the queue is.
+    /// How many jobs the pipeline has.
     pub fn jobs(&self) -> usize {
-        self.queue.len()
+        self.queue.len() + self.blocked.len()
     }
 }
 
@@ -222,13 +257,14 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
     /// `None` means that another step may do more.
     fn step(&mut self, finish: &mut impl Finish<T>) -> Option<Awaited> {
         let now = self.collect(finish);
+        self.unblock(now, finish);
         if self.queue.iter().all(|queued| queued.owner.is_none()) {
             // What is still outstanding only drains, and the channel's next borrower sees to that.
             self.open().into_iter().flat_map(|open| &mut open.lists).for_each(|at| at.extents = 0);
             self.queue.clear();
             (self.borrowed, self.deadline) = (None, Instant::NEVER);
             (self.moved_at, self.looked_at) = (Instant::NEVER, None);
-            return Some(Awaited::Idle);
+            return Some(if self.blocked.is_empty() { Awaited::Idle } else { Awaited::Claim });
         }
         // The path is loaded before any lease is checked. A path that is newer than a job's lease
         // was attached after that lease was lost, so the check then fails.
@@ -242,7 +278,8 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             let host = self.host;
             let late = if is_usable { JobError::TimedOut } else { JobError::Unreachable };
             let verdict = |Queued { job, .. }: &Queued<T>| {
-                let is_hopeless = !host.holds(job.lease) || is_silent && !job.is_patient;
+                let is_hopeless = !host.holds(job.lease)
+                    || is_silent && (!job.is_patient || planted!("patience-is-ignored"));
                 is_hopeless
                     .then_some(JobError::Unreachable)
                     .or((now >= job.deadline).then_some(late))
@@ -268,6 +305,23 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         let is_busy = self.open().is_some_and(|at| !at.lists.is_empty() || !at.wire.is_connected());
         let waiting = if is_busy { Awaited::Channel } else { Awaited::Renewal };
         self.watch(&path, is_busy, now, finish).then_some(waiting)
+    }
+
+    /// Ends the blocked jobs that need not or must not wait any longer, and lets the others try again.
+    fn unblock(&mut self, now: Instant, finish: &mut impl Finish<T>) {
+        for blocked in std::mem::take(&mut self.blocked) {
+            let (job, is_silent) = (&blocked.job, self.host.path().is_none_or(|at| at.is_silent()));
+            if !self.host.holds(job.lease) || is_silent && !job.is_patient {
+                finish(blocked.owner, Err(JobError::Unreachable));
+            } else if job.is_empty() {
+                // It was only to pad pages, and another write has done that.
+                finish(blocked.owner, Ok(()));
+            } else if now >= job.deadline && !planted!("write-waits-for-a-stalled-worker") {
+                finish(blocked.owner, Err(JobError::TimedOut));
+            } else {
+                self.admit(blocked);
+            }
+        }
     }
 
     fn open(&mut self) -> Option<&mut Open<H::Wire>> {
@@ -324,16 +378,20 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
                 open.silence.reset(now);
                 path.hear();
                 return true;
-            } else if open.silence.look(now) >= limit {
+            } else if open.silence.look(now) >= limit && !planted!("stuck-channel-is-kept") {
                 self.drop_channel();
-                self.fail(finish, |queued| queued.job.can_move.then_some(JobError::Unreachable));
+                let moves = |job: &Job| job.can_move && !planted!("chunk-stays-on-stuck-channels");
+                self.fail(finish, |queued| moves(&queued.job).then_some(JobError::Unreachable));
                 return false;
             }
         }
         if path.doubt() {
             self.host.ask_for_probe();
         }
-        is_busy || path.has_ended() || !self.probe(path, now)
+        is_busy
+            || path.has_ended()
+            || planted!("late-session-is-a-silence")
+            || !self.probe(path, now)
     }
 
     /// Asks the server on a channel too, and says whether it could. The session alone may be late,
@@ -384,6 +442,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             queued.job.direction == direction && queued.is_late(now, path.least_round_trip())
         };
         if self.pool.is_shedding(direction, now)
+            && !planted!("late-writes-are-posted")
             && self.fail(finish, |queued| is_late(queued).then_some(JobError::TimedOut))
         {
             return true;
@@ -412,7 +471,11 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             return false;
         }
         // Later serials must not overwrite one that a restore has undone, before anybody has missed it.
-        let is_due = |at: &&Arc<WriteSerials>| direction == Direction::Write && at.is_check_due();
+        let is_due = |at: &&Arc<WriteSerials>| {
+            direction == Direction::Write
+                && at.is_check_due()
+                && !planted!("serials-overwritten-unchecked")
+        };
         if let Some(check) = path.serials.as_ref().filter(is_due).and_then(|at| at.begin_check()) {
             let Some(permit) = path.admit(Direction::Read, now) else { return true };
             if open.lists.is_empty() {
@@ -449,7 +512,10 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         let fits = self.list.len() < LIST_EXTENTS_MAX && bytes + SerialCheck::LEN <= LIST_BYTES_MAX;
         let serials = path.serials.as_ref().filter(|_| fits);
         // A word of the allocator's is read atomically only in a list that has nothing else.
-        let reads_pages = || self.list.iter().any(|at| at.address >= path.layout().page(0));
+        let reads_pages = || {
+            self.list.iter().any(|at| at.address >= path.layout().page(0))
+                && !planted!("serials-unread-by-reads")
+        };
         let (serial, check) = match direction {
             Direction::Write => (serials.and_then(|serials| serials.draw()), None),
             Direction::Read => {
@@ -517,9 +583,10 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
                 (first.completed, first.breaks, left) = (first.completed + count, 0, left - count);
                 let done =
                     self.queue.pop_front_if(|first| first.completed == first.job.extents.len());
-                done.and_then(|done| done.owner)
-                    .into_iter()
-                    .for_each(|owner| finish(owner, Ok(())));
+                if let Some(Queued { owner: Some(owner), unwritten, .. }) = done {
+                    unwritten.end(self.host, true);
+                    finish(owner, Ok(()));
+                }
             }
         }
         now
@@ -592,15 +659,19 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             offset = bytes.end;
             match verdict(queued).filter(|_| queued.owner.is_some()) {
                 Some(failure) => {
+                    let can_drain = match queued.job.direction {
+                        Direction::Read => !planted!("expired-read-costs-its-channel"),
+                        Direction::Write => planted!("failed-write-is-not-revoked"),
+                    };
                     let is_free = bytes.is_empty()
-                        || queued.job.direction == Direction::Read
-                            && open.as_mut().is_some_and(|open| open.release(bytes));
+                        || can_drain && open.as_mut().is_some_and(|open| open.release(bytes));
                     if !is_free && failure == JobError::TimedOut {
                         self.pool.begin_shedding(queued.job.direction, self.host.now());
                     }
                     is_released &= is_free;
                     queued.job.extents.truncate(queued.posted);
-                    failed.extend(queued.owner.take().map(|owner| (owner, failure)));
+                    let unwritten = std::mem::take(&mut queued.unwritten);
+                    failed.extend(queued.owner.take().map(|owner| (unwritten, owner, failure)));
                 }
                 None if queued.owner.is_none() => {}
                 None => self.deadline = self.deadline.min(queued.job.deadline),
@@ -612,7 +683,10 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         }
         self.queue.retain(|queued| queued.owner.is_some() || queued.is_outstanding());
         let has_failed = !failed.is_empty();
-        failed.into_iter().for_each(|(owner, failure)| finish(owner, Err(failure)));
+        for (unwritten, owner, failure) in failed {
+            unwritten.end(self.host, false);
+            finish(owner, Err(failure));
+        }
         has_failed
     }
 
@@ -640,7 +714,9 @@ impl<W: Wire> Open<W> {
         for list in &self.lists {
             end += list.bytes;
             let (start, stop) = (bytes.start.max(end - list.bytes), bytes.end.min(end));
-            is_released &= start >= stop || self.wire.release(start + shift..stop + shift);
+            is_released &= start >= stop
+                || planted!("drained-read-keeps-its-buffer")
+                || self.wire.release(start + shift..stop + shift);
             shift += if list.serial.is_some() { WriteSerial::LEN } else { 0 };
             shift += if list.check.is_some() { SerialCheck::LEN } else { 0 };
         }
@@ -670,7 +746,7 @@ fn gather<T>(
             || place >= first && ((job.direction, job.lease) != kind || job.deadline < not_before)
         {
             break;
-        } else if *was_displaced {
+        } else if *was_displaced && !planted!("displaced-again-and-again") {
             not_before = not_before.max(job.deadline);
         }
         while let Some(&Extent { address, len, .. }) = job.extents.get(*posted) {

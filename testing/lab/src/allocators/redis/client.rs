@@ -7,8 +7,8 @@ use std::time::Duration;
 use keelring::parts::{block_on, now};
 use keelring::{Busy, Error, PAGE_SIZE, Policy, Pool, Result};
 use keelring_check::PageId;
-use keelring_protocol::client::cache::{Cache, Counter, Flush, Grab, Handle, Sink};
-use keelring_protocol::{LeaseId, ServerId};
+use keelring_protocol::ServerId;
+use keelring_protocol::client::cache::{Cache, Counter, Flush, Grab, Handle};
 use redis::{Connection, FromRedisValue, Pipeline, RedisError, RedisResult};
 
 use super::connect;
@@ -24,24 +24,6 @@ pub(crate) struct Client {
     thread: JoinHandle<()>,
     /// For pages' contents, so that they do not hold up refills.
     data: Vec<Mutex<Connection>>,
-}
-
-/// The end of a worker's list of pages.
-struct PageSink<'a>(&'a mut Vec<PageId>);
-
-impl Sink for PageSink<'_> {
-    fn append(&mut self, lease: LeaseId, indices: &[u32]) {
-        let server = lease.server() as u32;
-        self.0.extend(indices.iter().map(|&index| PageId { server, index }));
-    }
-
-    fn remove_last(&mut self) -> Handle {
-        handle(self.0.pop().expect("a grab removes only what it appended"))
-    }
-}
-
-fn handle(page: PageId) -> Handle {
-    Handle::new(lease_on(page.server as usize), page.index)
 }
 
 impl Client {
@@ -73,29 +55,28 @@ impl Client {
         least: usize,
         most: usize,
         deadline: Duration,
-        into: &mut Vec<PageId>,
+        into: &mut Vec<Handle>,
     ) -> Result<usize> {
-        let mut sink = PageSink(into);
         if let Some(page) = (most == 1).then(|| self.cache.try_grab()).flatten() {
-            sink.append(page.lease(), &[page.index()]);
+            into.push(page);
             return Ok(1);
         }
         let mut grab = Grab::new(&*self.cache, least, most, deadline);
-        block_on(&self.cache.platform().workers, || grab.poll(&mut sink))
+        block_on(&self.cache.platform().workers, || grab.poll(into))
             .map_err(|_| Busy::Contention.into())
     }
 
     /// Runs one command for each page, pipelined to the pages' servers, and returns the replies.
     fn on_pages<T: FromRedisValue + Default + Clone>(
         &self,
-        pages: &[PageId],
+        pages: &[Handle],
         command: impl Fn(&mut Pipeline, String, usize),
     ) -> Result<Vec<T>> {
         let mut replies = vec![T::default(); pages.len()];
         for (server, connection) in self.data.iter().enumerate() {
-            let here = || (0..pages.len()).filter(|&at| pages[at].server as usize == server);
+            let here = || (0..pages.len()).filter(|&at| pages[at].server().get() == server);
             let mut pipe = redis::pipe();
-            here().for_each(|at| command(&mut pipe, format!("page:{}", pages[at].index), at));
+            here().for_each(|at| command(&mut pipe, format!("page:{}", pages[at].index()), at));
             if !pipe.is_empty() {
                 let got: Vec<T> = pipe
                     .query(&mut *connection.lock().expect("nobody panics with a connection"))
@@ -108,12 +89,12 @@ impl Client {
         Ok(replies)
     }
 
-    fn store(&self, pages: &[PageId], from: &[u8], len: usize) -> Result<()> {
+    fn store(&self, pages: &[Handle], from: &[u8], len: usize) -> Result<()> {
         self.on_pages::<()>(pages, |pipe, key, at| _ = pipe.set(key, &from[at * len..][..len]))
             .map(drop)
     }
 
-    fn fetch(&self, pages: &[PageId], into: &mut [u8], len: usize) -> Result<()> {
+    fn fetch(&self, pages: &[Handle], into: &mut [u8], len: usize) -> Result<()> {
         let contents = self.on_pages::<Vec<u8>>(pages, |pipe, key, _| _ = pipe.get(key))?;
         for (into, mut content) in into.chunks_mut(len).zip(contents) {
             content.resize(len, 0);
@@ -124,23 +105,23 @@ impl Client {
 }
 
 impl Allocator for Client {
-    type Page = PageId;
+    type Page = Handle;
 
-    fn id(page: &PageId) -> PageId {
-        *page
+    fn id(page: &Handle) -> PageId {
+        PageId { server: page.server().get() as u32, index: page.index() }
     }
 
     /// A client has one lease for its whole life.
-    fn lease(_: &PageId) -> u32 {
+    fn lease(_: &Handle) -> u32 {
         0
     }
 
-    fn is_held(_: &PageId) -> bool {
+    fn is_held(_: &Handle) -> bool {
         true
     }
 
     #[inline]
-    fn grab(&self, count: usize, deadline: Duration, into: &mut Vec<PageId>) -> Result<()> {
+    fn grab(&self, count: usize, deadline: Duration, into: &mut Vec<Handle>) -> Result<()> {
         self.grab_many(count, count, deadline, into).map(drop)
     }
 
@@ -148,18 +129,18 @@ impl Allocator for Client {
         &self,
         count: usize,
         deadline: Duration,
-        into: &mut Vec<PageId>,
+        into: &mut Vec<Handle>,
     ) -> Result<usize> {
         self.grab_many(1, count, deadline, into)
     }
 
-    fn return_deferred(&self, pages: impl Iterator<Item = PageId>) {
-        pages.for_each(|page| self.cache.give_back(handle(page)));
+    fn return_deferred(&self, pages: impl Iterator<Item = Handle>) {
+        pages.for_each(|page| self.cache.give_back(page));
     }
 
     fn return_confirmed(
         &self,
-        pages: impl Iterator<Item = PageId>,
+        pages: impl Iterator<Item = Handle>,
         deadline: Duration,
     ) -> Result<()> {
         self.return_deferred(pages);
@@ -172,19 +153,19 @@ impl Allocator for Client {
             .map_err(|_| Busy::Contention.into())
     }
 
-    fn write(&self, page: &mut PageId, from: &[u8]) -> Result<()> {
+    fn write(&self, page: &mut Handle, from: &[u8]) -> Result<()> {
         self.store(&[*page], from, from.len())
     }
 
-    fn read(&self, page: &PageId, into: &mut [u8]) -> Result<()> {
+    fn read(&self, page: &Handle, into: &mut [u8]) -> Result<()> {
         self.fetch(&[*page], into, into.len())
     }
 
-    fn write_pages(&self, pages: &mut [PageId], from: &[u8]) -> Result<()> {
+    fn write_pages(&self, pages: &mut [Handle], from: &[u8]) -> Result<()> {
         self.store(pages, from, PAGE_SIZE)
     }
 
-    fn read_pages(&self, pages: &[PageId], into: &mut [u8]) -> Result<()> {
+    fn read_pages(&self, pages: &[Handle], into: &mut [u8]) -> Result<()> {
         self.fetch(pages, into, PAGE_SIZE)
     }
 

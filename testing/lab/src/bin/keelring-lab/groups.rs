@@ -19,8 +19,8 @@ pub struct Args {
     /// For how long they do
     #[arg(long, default_value_t = 40.0)]
     seconds: f64,
-    /// The size of the one huge parcel, in GiB
-    #[arg(long, default_value_t = 64)]
+    /// The size of the one huge parcel, in GiB. It takes that much of this machine's memory
+    #[arg(long, default_value_t = 4)]
     huge_gib: u16,
     /// The pages of each of the four servers
     #[arg(long, default_value_t = 1 << 26)]
