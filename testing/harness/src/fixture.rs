@@ -43,6 +43,11 @@ impl Fixture {
         fixture
     }
 
+    /// The file that has a server's memory.
+    pub fn region(&self, server: usize) -> std::path::PathBuf {
+        self.nodes.region(server)
+    }
+
     /// Formats a server with shuffled ids.
     pub fn format(&self, server: usize, force: bool) -> keelring::Result<()> {
         admin::format(

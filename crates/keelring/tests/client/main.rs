@@ -11,6 +11,7 @@ mod stream;
 mod transfer_faults;
 mod transfers;
 mod wide;
+mod zeros;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;

@@ -36,6 +36,7 @@ mod storms;
 mod trains;
 mod turns;
 mod watchers;
+mod zeros;
 
 pub use garbage::fuzz;
 pub use scene::Scene;

@@ -4,7 +4,7 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::time::Duration;
 
-use super::handle::Handle;
+use super::handle::{Handle, Reserved};
 use super::platform::Platform;
 use super::server_cache::Availability;
 use super::state::{Cache, POP_MAX};
@@ -49,15 +49,15 @@ pub enum Step<T> {
 /// Where a grab puts its pages.
 pub trait Sink {
     /// Appends pages of one lease.
-    fn append(&mut self, lease: LeaseId, indices: &[u32]);
+    fn append(&mut self, lease: LeaseId, pages: &[Reserved]);
 
     /// Removes the page that was appended last.
     fn remove_last(&mut self) -> Handle;
 }
 
 impl Sink for Vec<Handle> {
-    fn append(&mut self, lease: LeaseId, indices: &[u32]) {
-        self.extend(indices.iter().map(|&index| Handle::new(lease, index)));
+    fn append(&mut self, lease: LeaseId, pages: &[Reserved]) {
+        self.extend(pages.iter().map(|&page| Handle::new(lease, page)));
     }
 
     fn remove_last(&mut self) -> Handle {
@@ -220,11 +220,11 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     }
 
     fn pop_from(&mut self, number: ServerId, sink: &mut impl Sink) {
-        let (cache, mut indices, before) = (self.cache, [0; POP_MAX], self.got);
+        let (cache, mut pages, before) = (self.cache, [Reserved::default(); POP_MAX], self.got);
         while let Some((lease, count)) =
-            cache.pop(&cache.servers[number], &mut indices[..POP_MAX.min(self.most - self.got)])
+            cache.pop(&cache.servers[number], &mut pages[..POP_MAX.min(self.most - self.got)])
         {
-            sink.append(lease, &indices[..count]);
+            sink.append(lease, &pages[..count]);
             self.got += count;
         }
         if self.got > before && cache.likely_server() != number {

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use futures_util::future::select;
 
+use super::cells::Vacancies;
 use super::cycles::CycleRate;
+use super::handle::{Handle, Reserved};
 use super::outbox::Outbox;
 use super::platform::Platform;
 use super::reused::Reused;
@@ -25,6 +27,9 @@ use crate::{Instant, LeaseId, Runtime, ServerId, ServerTable};
 pub trait PageListener {
     /// These pages are about to enter a server's reserve.
     fn refilling(&self, _server: ServerId, _pages: &[u32]) {}
+
+    /// The same pages have got their cells.
+    fn placed(&self, _server: ServerId, _pages: &[Reserved]) {}
 
     /// These pages have left a server's outbox or reserve, to be given.
     fn giving(&self, _server: ServerId, _pages: &[u32], _are_returns: bool) {}
@@ -77,6 +82,7 @@ pub struct Refiller {
 struct ServerSide {
     outbox: RefCell<Outbox>,
     reused: RefCell<Reused>,
+    vacancies: RefCell<Vacancies>,
     /// Whether reused pages may have been trimmed, and not have reached the ring yet. No flush ends
     /// before they have.
     has_trimmed_reused: Cell<bool>,
@@ -271,13 +277,20 @@ impl Refiller {
                 && side.has_lease.get()
                 && side.before_gather.get().0 == page.lease()
             {
-                side.outbox.borrow_mut().pages.push_back(page.index());
+                side.outbox.borrow_mut().pages.push_back(page.position());
             }
         });
         for (server, entry) in cache.members() {
             let (_, asked, before) = self.servers[server].before_gather.get();
             let mut outbox = self.servers[server].outbox.borrow_mut();
             let count = outbox.pages.len() - before;
+            // The new entries are positions so far. In a loop of their own, the cells' cache misses overlap.
+            let mut vacancies = self.servers[server].vacancies.borrow_mut();
+            outbox
+                .pages
+                .range_mut(before..)
+                .for_each(|at| *at = vacancies.vacate(&entry.cells, *at));
+            drop(vacancies);
             entry.released.add(count);
             outbox.date(count, since);
             if outbox.is_new_flush(asked) {
@@ -359,7 +372,10 @@ impl Refiller {
         let held: u64 = cache.members().map(|(_, server)| server.held()).sum();
         cache.returns.provide(held as usize + reserved + pages.len());
         self.listener.refilling(server, pages);
-        cache.servers[server].reserve.push(pages);
+        let (entry, vacancies) = (&cache.servers[server], &self.servers[server].vacancies);
+        let pages = vacancies.borrow_mut().fill(&entry.cells, entry.lease.current(), pages);
+        self.listener.placed(server, &pages);
+        entry.reserve.push(&pages);
         if !cache.shortage.is_dry.load(Relaxed) {
             cache.shortage.end();
         }
@@ -384,13 +400,22 @@ impl Refiller {
         let entry = &self.cache.servers[server];
         self.pop(server, usize::MAX, |_| {});
         entry.released.set(entry.handed_out());
+        self.servers[server].vacancies.take();
         self.servers[server].outbox.borrow_mut().abandon();
         self.servers[server].has_trimmed_reused.set(false);
     }
 
     fn pop(&self, server: ServerId, mut count: usize, mut receive: impl FnMut(&[u32])) {
+        if count == 0 {
+            return;
+        }
         let (entry, mut indices) = (&self.cache.servers[server], [0; 1024]);
-        while let Some(popped) = entry.reserve.pop(&mut indices[..count.min(1024)], || Some(())) {
+        let mut pages = [Reserved::default(); 1024];
+        let mut vacancies = self.servers[server].vacancies.borrow_mut();
+        while let Some(popped) = entry.reserve.pop(&mut pages[..count.min(1024)], || Some(())) {
+            for (index, page) in indices.iter_mut().zip(&pages[..popped.count]) {
+                *index = vacancies.vacate(&entry.cells, page.position());
+            }
             entry.trimmed.add(popped.count);
             receive(&indices[..popped.count]);
             count -= popped.count;
@@ -603,6 +628,14 @@ impl Refiller {
         }
         if count > 0 || ends_trim {
             self.settle_flushes(server);
+        }
+    }
+
+    /// Hears that a worker has handed a page in for a parcel, so that its handle is spent.
+    pub(crate) fn handed_in(&self, page: Handle) {
+        if self.cache.holds(page.lease()) {
+            let mut vacancies = self.servers[page.server()].vacancies.borrow_mut();
+            vacancies.vacate(self.cache.cells(page.server()), page.position());
         }
     }
 

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
+use super::cells::Cells;
 use super::counters::Counter;
 use super::cycles::CycleWindow;
 use super::flushes::Flushes;
@@ -57,6 +58,7 @@ pub(super) struct ServerCache {
     pub released: Counter,
     /// The returned pages that are not in the ring yet.
     pub outbox: Counter,
+    pub cells: Cells,
 }
 
 impl ServerCache {

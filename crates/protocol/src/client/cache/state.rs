@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize
 
 use crossbeam_utils::CachePadded;
 
+use super::cells::Cells;
 use super::counters::{Counters, ServerLevels};
-use super::handle::Handle;
+use super::handle::{Handle, Reserved, Returned};
 use super::platform::Platform;
 use super::return_set::{Pushed, ReturnSet};
 use super::server_cache::{Availability, ServerCache};
@@ -91,8 +92,8 @@ impl<P: Platform + ?Sized> Cache<P> {
             std::hint::cold_path();
             return None;
         }
-        let mut index = [0];
-        self.pop(server, &mut index).map(|(lease, _)| Handle::new(lease, index[0]))
+        let mut page = [Reserved::default()];
+        self.pop(server, &mut page).map(|(lease, _)| Handle::new(lease, page[0]))
     }
 
     /// The server whose page the calling thread is likely to get next.
@@ -118,7 +119,11 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Pops pages for a worker, and gives their lease and their number. The caller has checked the
     /// server's validity window.
     #[inline(always)]
-    pub(super) fn pop(&self, server: &ServerCache, out: &mut [u32]) -> Option<(LeaseId, usize)> {
+    pub(super) fn pop(
+        &self,
+        server: &ServerCache,
+        out: &mut [Reserved],
+    ) -> Option<(LeaseId, usize)> {
         self.platform.preemption_point();
         let popped = server.reserve.pop(out, || {
             self.platform.preemption_point();
@@ -167,7 +172,8 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// The deferred return. The background thread drops the page if its lease is gone.
-    pub fn give_back(&self, page: Handle) {
+    pub fn give_back(&self, page: impl Into<Returned>) {
+        let page = page.into();
         loop {
             let pushed = self.returns.push(page, self.platform.thread_hint());
             if pushed != Pushed::Done {
@@ -352,6 +358,11 @@ impl<P: Platform + ?Sized> Cache<P> {
         let server = &self.servers[server];
         let reserved = server.reserve.len() as u64;
         ServerLevels { reserved, held: server.held(), outbox: server.outbox.get() }
+    }
+
+    /// The cells of one server's pages.
+    pub fn cells(&self, server: ServerId) -> &Cells {
+        &self.servers[server].cells
     }
 
     /// The other counts.
