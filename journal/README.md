@@ -223,6 +223,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 252 | [Fault runs with few excuses](252-runs-with-few-excuses.md) | stands |
 | 253 | [A campaign of seeds, and one script for the release](253-a-campaign-of-seeds-and-one-release-script.md) | stands |
 | 254 | [What two million seeds found in returns, lossy links and crowds](254-what-two-million-seeds-found.md) | stands |
+| 300 | [Wide server numbers](300-wide-server-numbers.md) | stands |
+| 301 | [One file for each feature of a session](301-one-file-for-each-feature-of-a-session.md) | stands |
 
 ## Bugs
 

@@ -24,8 +24,19 @@ Another independent tester added two former servers at once to a pool of one, an
 An addition now counts the servers for which others have reserved a number. If it has left the mark out and then meets a new reservation, it must be run again. A repeated addition formats its server anew if that needs the mark.
 The tests are in [`overlaps.rs`](../testing/sim/src/suites/groups/overlaps.rs). The cost is that two additions at once are refused more often. While an abandoned addition holds a number, every server that is added beside a group gets the mark.
 
-## What is still open
+## A member that could not tell gave up
 
 A record has only one token for each server's number, and a new entry does not inherit retired tokens. So a member that misses a replacement of all its servers under their old numbers, or two replacements in a row, finds nothing that it knows.
-It renews the entries that it then finds, but follows no further replacement. So after the next rolling upgrade, the parcels expire unless another member runs.
-It gets `GroupEnded`, and its close ends nothing. Taking the name's group instead would let it close the job's next run. The test is in [`seeds.py`](../testing/known-issues/seeds.py).
+It got `GroupEnded`, and its close succeeded but ended nothing. It renewed the entries that it then found, but an ended member is not extended to new servers. So after the next rolling upgrade, the parcels expired under a running member.
+
+| Option | Verdict |
+|---|---|
+| Take the name's group for the member's own. | Its close could then destroy the job's next run. |
+| Give each group one random id, which every heir copies. | It changes the format, and racing creators must agree on the id. The wardens are about to own groups, so it was not built. |
+| **Say that the member does not know.** | Chosen. |
+
+While a group of its name lives, such a member is *in doubt*, and has not ended. Its lists, seals and closes give `Busy`. It goes on looking at new servers, and renews the name's entries there.
+The first draft missed a member whose close had failed before the replacements: that member counted the group as ended, so its second close succeeded. A close is now pending until the member has seen the end.
+The price is that such a member keeps the job's next run alive too, until its program drops it or joins again.
+
+The scene is `groups/member-in-doubt`, with the planted bugs `member-in-doubt-gives-up`, `member-in-doubt-answers` and `failed-close-counts-as-an-end`.

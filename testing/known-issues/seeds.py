@@ -38,12 +38,6 @@ def short_lived_clients_end_a_group_late():
     after its keep time of 200 s. This seed runs the script `watch_briefly`."""
     require_seed("groups", 2000000002)
 
-@expected_to_fail(r"parcel_gone: a member is told that its living group has ended")
-def member_misses_two_replacements():
-    """A member is cut off while its group's only server is replaced, and then the replacement. It must still
-    find its group. This seed runs the script `miss_a_replacement`."""
-    require_seed("groups", 2000000900)
-
 @expected_to_fail(r"starved: client \d+ got no page in 5 s")
 def crowd_of_distant_callers_at_a_tiny_ring():
     """Sixteen callers that are 300 ms away share a ring whose lanes have seven slots. Each must get every

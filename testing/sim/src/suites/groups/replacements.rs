@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use keelring_protocol::admin::Operator;
+use keelring_protocol::client::parcels::Failure;
 
 use super::identity::{has_ended, replace, take_down};
 use super::{HOUR, RECLAIM, Runner, expect_all_back, sealed_pages, start_wardens};
@@ -23,20 +24,16 @@ pub(super) const SEEDS: Range<u64> = super::dates::SPENT.end..super::dates::SPEN
 /// In this seed, a member that has missed two replacements cannot reach one more server.
 pub(super) const BESIDE_SILENCE: u64 = super::far_members::PAUSED_NARROW.end;
 
-/// This seed shows a known issue, and is expected to fail.
-pub(super) const OPEN: u64 = 2_000_000_900;
-
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
-    let script = if seed == OPEN { COUNT } else { (seed - SEEDS.start) % COUNT };
-    let servers = [3, 3, 2, 2, 3, 5, 3, 3][script as usize];
+    let script = (seed - SEEDS.start) % COUNT;
+    let servers = [3, 3, 2, 2, 3, 5, 3][script as usize];
     World::run_pool(vec![scenario; servers], traced, async move |pool| match script {
         0 | 1 => outvote_an_idle_group(pool, script == 1).await,
-        2..=4 => miss_a_replacement(pool, script == 3, 1).await,
+        2..=4 => miss_a_replacement(pool, script == 3).await,
         5 => shrink_around_an_idle_group(pool).await,
-        6 => keep_a_group_that_seems_ended(pool).await,
-        _ => miss_a_replacement(pool, false, 2).await,
+        _ => keep_a_group_that_seems_ended(pool).await,
     })
 }
 
@@ -110,8 +107,8 @@ async fn shrink_around_an_idle_group(pool: &[Rc<World>]) {
 }
 
 /// A member knows only server 0, which is replaced while the member is cut off from the new servers. It hears
-/// of that from the last server, before it reaches the others. The entry passes through so many `heirs`.
-async fn miss_a_replacement(pool: &[Rc<World>], has_fellow: bool, heirs: usize) {
+/// of that from the last server, before it reaches the others.
+async fn miss_a_replacement(pool: &[Rc<World>], has_fellow: bool) {
     let (world, runner) = (&pool[0], Runner::start(pool, ms(0)).await);
     for server in 1..pool.len() {
         remove(pool, server).await;
@@ -133,9 +130,7 @@ async fn miss_a_replacement(pool: &[Rc<World>], has_fellow: bool, heirs: usize) 
         let fellow = Runner::start(pool, ms(0)).await;
         parcels.push(fellow.seal(&*fellow.join("job", HOUR).await, 1, 1).await);
     }
-    for server in 0..heirs {
-        dismiss(pool, server).await;
-    }
+    dismiss(pool, 0).await;
     world.executor.sleep_until(heals_at - ms(4_000)).await;
     if has_ended(&runner.client().parcels.list(&member).await) {
         world.fail("parcel_gone", "a member is told that its living group has ended".into());
@@ -181,5 +176,62 @@ async fn keep_a_group_that_seems_ended(pool: &[Rc<World>]) {
     if sealed_pages(&pool[2]) != 1 {
         world.fail("parcel_gone", "a member has closed a group that it does not know".into());
     }
+    drop(member);
     expect_all_back(&pool[2..], keep + RECLAIM).await;
+}
+
+scene!("groups/member-in-doubt", 0..4, run_in_doubt);
+
+fn run_in_doubt(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    scenario.geometry.parcel_slots = 24;
+    World::run_pool(vec![scenario; 4], traced, async move |pool| {
+        stay_in_doubt(pool, seed % 2 == 1).await
+    })
+}
+
+/// A member misses two replacements. It must be told neither that the group has ended nor that its close
+/// has worked. Unless it has tried to close before, it must keep the group through a third replacement.
+async fn stay_in_doubt(pool: &[Rc<World>], has_tried_to_close: bool) {
+    let (world, runner, keep) = (&pool[0], Runner::start(pool, ms(0)).await, ms(20_000));
+    for server in 1..pool.len() {
+        remove(pool, server).await;
+    }
+    let member = runner.join("job", keep).await;
+    let fellow = Runner::start(pool, ms(0)).await;
+    let _fellows = fellow.join("job", keep).await;
+    let heals_at = world.now() + ms(80_000);
+    (1..3).for_each(|server| runner.suffer(server, Kind::CutBoth, ms(80_000)));
+    operations::add(pool, &pool[1]).await;
+    start_wardens(pool);
+    world.sleep(ms(2_000)).await;
+    // A simulated client ends with its last driver, so this one must outlast the news of server 2.
+    runner.suffer(0, Kind::CutBoth, heals_at + ms(3_000) - world.now());
+    if has_tried_to_close && runner.close(&member).await.is_ok() {
+        world.fail("guessed", "a close has succeeded without any server".into());
+    }
+    dismiss(pool, 0).await;
+    operations::add(pool, &pool[2]).await;
+    world.sleep(ms(2_000)).await;
+    dismiss(pool, 1).await;
+    world.executor.sleep_until(heals_at + ms(6_000)).await;
+    let list = runner.client().parcels.list(&member).await.map(drop);
+    for outcome in [list, runner.close(&member).await] {
+        if !matches!(outcome, Err(Failure::Refused(_))) {
+            world.fail("parcel_gone", format!("a member that is in doubt gets {outcome:?}"));
+        }
+    }
+    fellow.suffer(0, Kind::Crash, ms(0));
+    if has_tried_to_close {
+        return expect_all_back(&pool[2..3], keep + RECLAIM).await;
+    }
+    operations::add(pool, &pool[3]).await;
+    dismiss(pool, 2).await;
+    let last = Runner::start(pool, ms(0)).await;
+    last.seal(&*last.join("job", keep).await, 3, 1).await;
+    last.suffer(0, Kind::Crash, ms(0));
+    world.sleep(4 * keep).await;
+    if sealed_pages(&pool[3]) != 1 {
+        world.fail("parcel_gone", "a running member has not followed its group".into());
+    }
 }

@@ -37,7 +37,7 @@ use crate::layout::{
     EntryId, Facts, GROUP_SERVERS, GroupState, Link, Part, ServerState, SlotState,
 };
 use crate::lease::{Jobs, alongside};
-use crate::{Connection, Fault, ServerTable};
+use crate::{Connection, Fault, ServerTable, planted};
 
 /// The most groups that a client extends to one server at once.
 pub(super) const EXTENSIONS_MAX: usize = 64;
@@ -166,6 +166,9 @@ impl Groups {
                 } else if survey.full.contains(&server) {
                     return Err(ParcelError::TooManyGroups { server }.into());
                 }
+                if survey.silent.is_empty() {
+                    self.expect_no_doubt(&survey)?;
+                }
                 silent = survey.silent.first().copied().unwrap_or(server);
             }
             match entry() {
@@ -187,6 +190,7 @@ impl Groups {
     /// a server that was replaced in good order.
     async fn try_list(&self, member: &Member) -> Result<Option<Listing>, Failure> {
         let survey = self.gather(member, SILENCE_MAX, false).await;
+        self.expect_no_doubt(&survey)?;
         if let Some(server) = member.ended_on.get() {
             return Err(member.ended(server).into());
         } else if let Some(server) =
@@ -232,6 +236,11 @@ impl Groups {
 
         loop {
             let survey = self.gather(member, SILENCE_MAX, false).await;
+            self.expect_no_doubt(&survey)?;
+            member.is_close_pending.update(|is_pending| {
+                is_pending
+                    || member.ended_on.get().is_none() && !planted!("failed-close-counts-as-an-end")
+            });
             member.closed(survey.record.tokens().next().map_or(0, |(server, _)| server));
             let entries = survey.certain_entries_of(&survey.record);
             let ends = entries.iter().map(|at| {
@@ -267,6 +276,15 @@ impl Groups {
             };
             let earlier = earlier.filter(|&server| was_open || !is_replaced(server));
             return earlier.map_or(Ok(()), |server| Err(ParcelError::PartlyLost { server }.into()));
+        }
+    }
+
+    /// Fails if the group that has the member's name may be its own, or may be the job's next run.
+    fn expect_no_doubt(&self, survey: &Survey) -> Result<(), Failure> {
+        match survey.silent.first() {
+            _ if !survey.is_in_doubt || planted!("member-in-doubt-answers") => Ok(()),
+            Some(&server) => Err(self.sessions.refusal(server)),
+            None => Err(Failure::Refused(Refusal::Contention)),
         }
     }
 
@@ -349,7 +367,7 @@ impl Groups {
         stream::iter(joined).for_each_concurrent(EXTENSIONS_MAX, extend).await;
     }
 
-    fn members(&self) -> Vec<Rc<Member>> {
+    pub(super) fn members(&self) -> Vec<Rc<Member>> {
         self.members.borrow_mut().retain(|member| member.strong_count() > 0);
         self.members.borrow().iter().filter_map(Weak::upgrade).collect()
     }
@@ -372,11 +390,17 @@ impl Groups {
             let is_left = !survey.live().is_empty()
                 || !survey.silent.is_empty()
                 || survey.server_with(Fate::Unknown).is_some();
+            let has_heir = is_adrift && survey.open().next().is_some();
+            let is_left = is_left || has_heir && !planted!("member-in-doubt-gives-up");
             if let Some(server) = survey.closed_on(&survey.record) {
                 member.closed(server);
+                member.is_close_pending.set(false);
             } else if member.is_bound.get() && !is_left {
                 member.ended(survey.server_with(Fate::Lost).unwrap_or(0));
+                member.is_close_pending.set(false);
             }
+            survey.is_in_doubt =
+                is_adrift && (member.ended_on.get().is_none() || member.is_close_pending.get());
             // If every server that we knew was retired, the name's group may still be ours. So we
             // renew it, even beside a silent server. At worst that makes another group end late.
             let heirs = survey.open().filter(|_| is_adrift);

@@ -51,6 +51,8 @@ pub struct Member {
     pub(super) is_bound: Cell<bool>,
     /// Whether the member has closed the group, or seen it closed. It then finishes the close.
     pub(super) is_closed: Cell<bool>,
+    /// Whether the member has begun a close, and has not yet seen that the group has ended.
+    pub(super) is_close_pending: Cell<bool>,
     places: [Cell<Option<Place>>; GROUP_SERVERS],
     /// The first server on which the group was found closed, or without any entry. From then on the
     /// member creates the group nowhere, so that a closed group stays closed.
@@ -72,8 +74,19 @@ struct Place {
 
 impl Member {
     pub(super) fn new(name: &str, keep: Duration) -> Member {
-        let (longest, record, is_bound, is_closed, places, ended_on) = Default::default();
-        Member { name: name.into(), keep, longest, record, is_bound, is_closed, places, ended_on }
+        let (longest, record, is_bound, is_closed, is_close_pending, places, ended_on) =
+            Default::default();
+        Member {
+            name: name.into(),
+            keep,
+            longest,
+            record,
+            is_bound,
+            is_closed,
+            is_close_pending,
+            places,
+            ended_on,
+        }
     }
 
     /// The entry into which parts may be sealed on a server. The group may have ended since.
@@ -194,14 +207,7 @@ pub(super) async fn find_unplaced(
     };
     members.retain(|member| is_unplaced(member));
     let token = |member: &Member| {
-        let token = member
-            .record
-            .get()
-            .0
-            .get(conn.server)
-            .copied()
-            .flatten()
-            .filter(|_| member.place(conn).is_none());
+        let token = member.record.get().token(conn.server).filter(|_| member.place(conn).is_none());
         token.filter(|token| token.is_of_format(conn.layout.format_id))
     };
     let wanted = BTreeSet::from_iter(members.iter().filter_map(|member| token(member)));

@@ -69,6 +69,8 @@ pub(super) struct Survey {
     pub record: GroupRecord,
     /// Whether the member has only retired tokens, and those lead to none of these entries.
     pub has_no_token: bool,
+    /// Whether such a member cannot tell that its group has ended, since one of its name may live.
+    pub is_in_doubt: bool,
 }
 
 impl Survey {
