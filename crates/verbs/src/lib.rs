@@ -16,9 +16,12 @@
 //!
 //! | earlier \ later | WRITE       | READ        | atomic      |
 //! |-----------------|-------------|-------------|-------------|
-//! | WRITE           | in order    | in order    | in order    |
+//! | WRITE           | no order    | in order    | in order    |
 //! | READ            | if [fenced] | if [fenced] | if [fenced] |
 //! | atomic          | if [fenced] | if [fenced] | if [fenced] |
+//!
+//! Adaptive routing lets a device reorder WRITEs. Only a [sparse](Session::is_sparse) session, which is over TCP,
+//! keeps them in order without a READ or an atomic between them.
 //!
 //! Different sessions are unordered. A READ or WRITE longer than one aligned word is
 //! not a snapshot: its words are touched one by one, in any order. A verb runs whether or not a

@@ -14,7 +14,8 @@ use super::wire::{Endpoint, Traffic};
 use crate::RdmaDevice;
 
 /// The longest WRITE that travels inside its request, which saves the device a read over PCIe.
-const INLINE_MAX: u32 = 64;
+/// Four bytes more would double the size of a request on a ConnectX.
+const INLINE_MAX: u32 = 60;
 
 /// A queue pair. Once the drop has returned, the device executes nothing more for it.
 pub struct QueuePair {

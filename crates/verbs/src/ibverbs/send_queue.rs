@@ -22,6 +22,8 @@ pub(super) const RETRIES: u8 = 6;
 pub(super) struct SendQueue {
     pub pair: QueuePair,
     pub buffer: Arc<BounceBuffer>,
+    /// The most verbs that may be outstanding.
+    pub depth: usize,
     /// The list that is being built, and each request's local memory.
     requests: Vec<(sys::ibv_send_wr, sys::ibv_sge)>,
     /// How many requests have been added since the last one that will have a completion.
@@ -40,7 +42,7 @@ impl SendQueue {
         depth: usize,
     ) -> Result<Self, Error> {
         let pair = QueuePair::for_requests(&CompletionQueue::on(events, depth)?, traffic, depth)?;
-        Ok(Self { pair, buffer, requests: Vec::with_capacity(depth), unsignalled: 0 })
+        Ok(Self { pair, buffer, depth, requests: Vec::with_capacity(depth), unsignalled: 0 })
     }
 
     pub fn completions(&self) -> &Arc<CompletionQueue> {

@@ -3,6 +3,10 @@
 //! Registered memory is handed to the device as it is. Other memory is copied through the
 //! channel's bounce buffer, which is used as a ring: a reliable connection completes in the order
 //! of posting, so the oldest piece always frees the oldest bytes.
+//!
+//! A WRITE completes when the node's device has it, which may be before the node's memory has it. Only a
+//! later READ or atomic of the same queue pair waits for that. So a list of WRITEs ends with a READ of one
+//! byte, the *flush*, and is visible to every other queue pair once it has completed.
 
 use std::collections::VecDeque;
 use std::ptr;
@@ -28,6 +32,8 @@ struct Piece {
     /// `None` if the bytes pass through the ring.
     local_key: Option<u32>,
     ends_list: bool,
+    /// Whether this is the READ behind a list of WRITEs. It counts as one of those, and nobody gets its byte.
+    is_flush: bool,
 }
 
 /// A channel's unfinished lists.
@@ -60,10 +66,18 @@ impl TransferLists {
                 Some(last) if last.is_continued_by(&extent, local_key) => {
                     last.extent.len += extent.len
                 }
-                _ => {
-                    self.waiting.push_back(Piece { extent, direction, local_key, ends_list: false })
-                }
+                _ => self.waiting.push_back(Piece {
+                    extent,
+                    direction,
+                    local_key,
+                    ends_list: false,
+                    is_flush: false,
+                }),
             }
+        }
+        if let Some(&last) = self.waiting.back().filter(|_| direction == Direction::Write) {
+            let extent = Extent { len: 1, ..last.extent };
+            self.waiting.push_back(Piece { extent, local_key: None, is_flush: true, ..last });
         }
         self.waiting.back_mut().expect("a list is not empty").ends_list = true;
     }
@@ -95,12 +109,12 @@ impl TransferLists {
     ) -> Result<(), Error> {
         let (ring, ring_len) = (queue.buffer.memory.as_mut_ptr(), queue.buffer.memory.len());
         let (ring_key, mut unsignalled_bytes) = (queue.buffer.region.local_key(), 0);
-        while let Some((piece, ring_at)) = self.next_piece(ring_len) {
+        while let Some((piece, ring_at)) = self.next_piece(ring_len, queue.depth) {
             let Extent { address, mut local, len } = piece.extent;
             if piece.local_key.is_none() {
                 // SAFETY: these bytes of the ring are in bounds, and no posted verb has them.
                 unsafe {
-                    if piece.direction == Direction::Write {
+                    if piece.direction == Direction::Write && !piece.is_flush {
                         ptr::copy_nonoverlapping(local, ring.add(ring_at), len);
                     }
                     local = ring.add(ring_at);
@@ -108,8 +122,8 @@ impl TransferLists {
                 unsignalled_bytes += len;
             }
             let op = match piece.direction {
-                Direction::Read => Op::Read { len: len as u32 },
-                Direction::Write => Op::Write { len: len as u32 },
+                Direction::Write if !piece.is_flush => Op::Write { len: len as u32 },
+                _ => Op::Read { len: len as u32 },
             };
             let (verb, key) =
                 (Verb { address, op, fenced: false }, piece.local_key.unwrap_or(ring_key));
@@ -126,11 +140,12 @@ impl TransferLists {
     }
 
     /// Takes as much of the first waiting piece as can be posted now. Gives its place in the ring.
-    fn next_piece(&mut self, ring_len: usize) -> Option<(Piece, usize)> {
+    fn next_piece(&mut self, ring_len: usize, depth: usize) -> Option<(Piece, usize)> {
         let outstanding = self.outstanding();
-        let first = self.waiting.front_mut().filter(|_| self.posted.len() < DEPTH)?;
+        let first = self.waiting.front_mut().filter(|_| self.posted.len() < depth)?;
         // Soft-RoCE can take the acknowledgement of a resent WRITE for that of a later READ, and
         // report success with nothing fetched. So the two directions are never in flight together.
+        // A flush needs no byte, and that device acknowledges only what is in memory.
         if outstanding.is_some_and(|direction| direction != first.direction) {
             return None;
         }
@@ -161,7 +176,7 @@ impl TransferLists {
     pub unsafe fn collect(&mut self, queue: &mut SendQueue) -> Result<(usize, usize), Error> {
         let (pieces, mut lists) = (queue.collect()?, 0);
         let (ring, ring_len) = (queue.buffer.memory.as_ptr(), queue.buffer.memory.len());
-        for Piece { extent, direction, local_key, ends_list } in self.posted.drain(..pieces) {
+        for Piece { extent, direction, local_key, ends_list, .. } in self.posted.drain(..pieces) {
             if local_key.is_none() {
                 if direction == Direction::Read {
                     // SAFETY: the device is done with these bytes of the ring.
@@ -198,4 +213,23 @@ impl Piece {
 /// Each piece has whole cache lines of the ring, so a single word is never cut in two.
 fn in_ring(len: usize) -> usize {
     len.next_multiple_of(64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_read_behind_them_completes_a_list_of_writes() {
+        let (mut lists, mut page) = (TransferLists::default(), [0; 4096]);
+        let list = [0, 8192].map(|address| Extent { address, local: page.as_mut_ptr(), len: 4096 });
+        let mut pieces = |direction, count| {
+            (0..count).for_each(|_| lists.push(direction, &list, |_, _| Some(1)));
+            while lists.next_piece(64 << 10, DEPTH).is_some() {}
+            Vec::from_iter(lists.posted.drain(..).map(|piece| (piece.is_flush, piece.ends_list)))
+        };
+        let writes = [(false, false), (false, false), (true, true)];
+        assert_eq!(pieces(Direction::Write, 2), [writes, writes].concat());
+        assert_eq!(pieces(Direction::Read, 1), [(false, false), (false, true)]);
+    }
 }
