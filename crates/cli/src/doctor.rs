@@ -229,6 +229,13 @@ impl Report {
     }
 
     fn judge_storage(&mut self, region_len: u64, node: &NodeReport) {
+        if node.is_deleted {
+            let advice =
+                "stop the node with SIGTERM, which writes the file back, and start it again";
+            self.fail(format!(
+                "its region's file was deleted, so a crash loses its pages: {advice}"
+            ));
+        }
         let unallocated = region_len.saturating_sub(node.allocated);
         if unallocated == 0 {
             return self.check(true, "all of its region has memory behind it".into(), "");

@@ -34,6 +34,7 @@ pub use keelring_verbs::RestoreGuard;
 pub use node::Node;
 pub use region::Origin;
 use region::Region;
+pub use region::logout::mark_temporary;
 use region::restores::Executor;
 pub use region::room::Room;
 use region::space::{NoSpace, RangeUse};
@@ -144,6 +145,7 @@ pub enum Error {
     #[error(
         "cannot tell whether {0} was restored, since the System V shared memory that counted its \
          changes is gone; start the node as the same user and in the same IPC namespace as before, \
+         and do not turn kernel.shm_rmid_forced on after a node has started, \
          or add --assume-current if nothing has restored the file, or delete it to start blank"
     )]
     AgeUnknown(PathBuf),
@@ -154,6 +156,12 @@ pub enum Error {
          as after a live migration"
     )]
     OtherGeneration(PathBuf),
+    /// The region was not made, because it could be deleted under its node.
+    #[error(
+        "systemd-logind would delete {0} when this user logs out; name a region on a tmpfs other than \
+         /dev/shm, or run `loginctl enable-linger`, or start the node as a system user"
+    )]
+    DeletedAtLogout(PathBuf),
     /// The region's file system needs new space whenever a page is written again.
     #[error(
         "{path} is on {kind}, which copies on write, so the node would crash once that is full; \

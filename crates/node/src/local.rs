@@ -11,6 +11,8 @@ use std::process::{Child, Command, Stdio};
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tempfile::TempDir;
 
+use crate::region::logout;
+
 /// Room beyond the allocator's metadata, in bytes, for the pages that get written.
 pub const PAGE_ROOM: u64 = 1 << 30;
 
@@ -47,17 +49,19 @@ pub struct Scratch {
 }
 
 impl Scratch {
-    /// Makes a directory in /dev/shm if that has room for `bytes`, and
+    /// Makes a directory in /dev/shm if that has room for `bytes` and no logout can empty it, and
     /// otherwise in the temporary directory.
     pub fn new(bytes: u64) -> io::Result<Self> {
-        let fits =
-            rustix::fs::statvfs("/dev/shm").is_ok_and(|shm| shm.f_bavail * shm.f_frsize > bytes);
+        let fits = rustix::fs::statvfs("/dev/shm")
+            .is_ok_and(|shm| shm.f_bavail * shm.f_frsize > bytes)
+            && logout::spares_our_scratch();
         let make = |parent: &Path| tempfile::Builder::new().prefix("keelring-").tempdir_in(parent);
         let dir = match fits.then(|| make(Path::new("/dev/shm"))) {
             Some(Ok(dir)) => dir,
             _ => make(&std::env::temp_dir())
                 .map_err(saying("cannot make a scratch directory; set TMPDIR"))?,
         };
+        logout::mark_temporary(dir.path())?;
         // Its input ends when we do.
         let janitor = Command::new("sh")
             .args(["-c", r#"trap '' HUP INT TERM; read -r _; rm -rf -- "$0""#])

@@ -98,6 +98,7 @@ fn start_node(
     named.prefix(&name).rand_bytes(0);
     let folder = named.tempdir_in(directory).or_else(|_| named.tempdir());
     let folder = folder.or_else(|_| tempfile::tempdir())?;
+    keelring_node::mark_temporary(folder.path())?;
     let config = Config::new(folder.path().join("region"), geometry.region_len(), pool.key.clone());
     // A node that learnt of a restore or a migration would end the user's process.
     Ok(Node::start(Config { listen: listen.unwrap_or(config.listen), vmclock: None, ..config })?)

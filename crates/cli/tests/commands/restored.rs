@@ -9,9 +9,12 @@ use keelring::{Error, PAGE_SIZE, Pool};
 use keelring_conformance::{load, run};
 use keelring_node::local::{Scratch, free_address};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Layout};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::fixture::{Holder, KEELRING, cluster, command, eventually, spec, start, tamper};
+use crate::fixture::{
+    Holder, KEELRING, cluster, command, eventually, fails, spec, start, succeeds, tamper,
+};
 
 /// Runs a script with System V segments of its own, and gives its output. `node FLAGS` starts a node
 /// there, prints its first line, and kills it. Gives nothing where namespaces are not allowed.
@@ -51,6 +54,72 @@ fn a_region_of_unknown_age_is_left_alone_until_an_operator_vouches_for_it() {
     assert!(starts == [false, false, true, true] && said.contains("cannot tell"), "{said}");
     region.read_exact_at(&mut kept, at).unwrap();
     assert_eq!(&kept, b"precious");
+}
+
+#[test]
+fn a_kernel_that_removes_idle_segments_still_tells_a_restart_from_a_restore() {
+    let script = "echo 1 > /proc/sys/kernel/shm_rmid_forced || exit
+        at() { dd bs=8 count=1 conv=notrunc status=none \"$@\"; }
+        restart() { node --region r; at if=r skip=8192 | tr '\\0' 0; echo; }
+        node --region r; printf precious | at of=r seek=8192; cp r old; cp r.witness old.witness
+        restart; cat old > r; cat old.witness > r.witness; KEELRING_LOG=error restart";
+    let said = in_new_namespace(&TempDir::new().unwrap(), script).unwrap_or_default();
+    if said.is_empty() {
+        return eprintln!("skipped: this user cannot set kernel.shm_rmid_forced");
+    }
+    let words = Vec::from_iter(said.lines().flat_map(|line| line.split(' ').next()));
+    assert_eq!(words, ["listening", "listening", "precious", "listening", "00000000"], "{said}");
+}
+
+#[test]
+fn a_deleted_region_fails_the_doctor_and_outlives_an_orderly_restart() {
+    let directory = TempDir::new().unwrap();
+    let [file, region, witness] =
+        ["pool.toml", "r", "r.witness"].map(|it| directory.path().join(it));
+    let pool = Pool::new("tide", vec![free_address(None).unwrap()]);
+    pool.save(&file).unwrap();
+    let line = format!("memnode --server 0 --size 32MiB --region {}", region.display());
+    let mut node = start(command(&file, &line)).0;
+    succeeds(&file, "format --seats 16");
+    let (mut holder, written) = (Holder::new(&pool, "holder", 1024), vec![7; 1024 * PAGE_SIZE]);
+    eventually(|| holder.client.write_pages(&mut holder.pages, &written).ok());
+
+    [&region, &witness].into_iter().for_each(|it| fs::remove_file(it).unwrap());
+    fails(&file, "doctor", "file was deleted");
+    eventually(|| region.exists().then_some(()));
+    fails(&file, &format!("{line} --listen 127.0.0.1:0"), "another memory node is serving");
+    kill_process(Pid::from_child(node.child()), Signal::TERM).unwrap();
+    assert!(node.child().wait().unwrap().success());
+
+    let _node = start(command(&file, &line));
+    let mut read = vec![0; written.len()];
+    eventually(|| holder.client.read_pages(&holder.pages, &mut read).ok());
+    assert!(read == written);
+    succeeds(&file, "doctor");
+    drop(holder);
+}
+
+/// The namespaces have an ordinary user, a `/dev/shm` of their own, and scripts for logind's commands.
+#[test]
+fn no_region_is_made_where_a_logout_would_delete_it() {
+    let script = r##"unshare -m sh -c '
+        mount -t tmpfs none /dev/shm; mount -t tmpfs none /run; mkdir -p /run/systemd/seats /run/tmp
+        says() { printf "#!/bin/sh\necho $2" > /run/$1; chmod +x /run/$1; }
+        first_line() {
+            user=$1; shift; mkfifo said
+            PATH=/run:$PATH unshare --map-user=$user $0 "$@" > said 2>&1 &
+            { read -r line; echo $line; ls /dev/shm | wc -l; kill $! 2> /dev/null; wait; } < said
+            rm -f said /dev/shm/r*
+        }
+        node() { first_line $1 memnode --server 0 --size 8 --threads 1 --region /dev/shm/r; }
+        says busctl "b true"; says loginctl Linger=no; node 54321; node 999
+        TMPDIR=/run/tmp first_line 54321 up --pool /run/up.toml --servers 1 --pages 1024
+        says loginctl Linger=yes; node 54321
+        says busctl "b false"; says loginctl Linger=no; node 54321' $0"##;
+    let Some(said) = in_new_namespace(&TempDir::new().unwrap(), script) else { return };
+    let words = Vec::from_iter(said.lines().flat_map(|line| line.split(' ').next())).join(" ");
+    assert_eq!(words, "error: 0 listening 2 1 0 listening 2 listening 2", "{said}");
+    assert!(said.contains("enable-linger"), "{said}");
 }
 
 #[test]

@@ -238,6 +238,7 @@ impl Listener {
             shares_newest_key: asker.key == keys.newest,
             old_key_users: old_key_peers.len() as u64,
             old_key_peers,
+            is_deleted: region.is_deleted(),
             restore_guard: region.restores.guard,
         }
     }

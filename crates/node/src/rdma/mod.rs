@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use keelring_verbs::RdmaDevice;
 use keelring_verbs::ibverbs::Nic;
-use tokio::task::LocalSet;
+use tokio::task::{LocalSet, spawn_local};
 use tokio::time::sleep;
 
 use crate::{Config, Error, Executor, Listener, Node, Region};
@@ -71,6 +71,8 @@ impl RdmaNode {
     }
 
     async fn run(self, mut acceptor: RdmaAcceptor, mut listener: Listener) {
+        let region = self.region.clone();
+        spawn_local(async move { region.watch_files().await });
         loop {
             // Dropping the set ends every session, and takes the region away from the device.
             let why = LocalSet::new().run_until(acceptor.serve(listener)).await;

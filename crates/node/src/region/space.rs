@@ -66,6 +66,10 @@ impl Space {
         Ok(Self { file, page_shift: page_len.ilog2(), allocated, ballast: RwLock::new(ballast) })
     }
 
+    pub(crate) fn file(&self) -> &File {
+        &self.file
+    }
+
     pub(crate) fn page_len(&self) -> usize {
         1 << self.page_shift
     }

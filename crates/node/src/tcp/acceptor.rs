@@ -79,6 +79,8 @@ impl Acceptor {
     pub(crate) async fn serve(&mut self) {
         let shortage = self.listener.shortage();
         spawn_local(keep_checking_in(self.machine.clone(), self.workers_each(), shortage.clone()));
+        let machine = self.machine.clone();
+        spawn_local(async move { machine.region.watch_files().await });
         loop {
             let make_room = |hello: &Hello| {
                 self.relayed.end_earlier(hello.session)

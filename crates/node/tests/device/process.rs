@@ -1,11 +1,15 @@
 //! Nodes and clients in copies of this program, so that a test can stop them or reset their devices.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
+use std::mem::ManuallyDrop;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 use keelring_conformance::{Fixture, KEY};
 use keelring_verbs::RdmaDevice;
 use keelring_verbs::ibverbs::RdmaFabric;
+use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 
 use super::RdmaFixture;
@@ -65,6 +69,41 @@ fn node() {
     let fixture = RdmaFixture::start(keep_alive.parse().unwrap());
     eprintln!("{}", fixture.config.listen);
     std::io::stdin().read_to_end(&mut Vec::new()).unwrap();
+}
+
+/// Stands for a device that is slow to close. The lock on one of the probes lasts until it has closed, in whichever
+/// order Linux releases these files.
+fn slow_device(probes: [PathBuf; 2]) -> [File; 3] {
+    let lock = |path| File::create(path).inspect(|file| file.lock().unwrap()).unwrap();
+    let first = lock(&probes[0]);
+    let memory = File::from(memfd_create("slow", MemfdFlags::CLOEXEC).unwrap());
+    fallocate(&memory, FallocateFlags::empty(), 0, 128 << 20).unwrap();
+    [first, memory, lock(&probes[1])]
+}
+
+#[test]
+#[ignore = "the body of a node that is killed"]
+fn node_between_slow_devices() {
+    let Some(probes) = std::env::var_os("NODE_PROBES").map(PathBuf::from) else { return };
+    let _earlier = slow_device(["0", "1"].map(|name| probes.join(name)));
+    let fixture = RdmaFixture::start(true);
+    let _later = slow_device(["2", "3"].map(|name| probes.join(name)));
+    eprintln!("{}", fixture.config.region_path.display());
+    std::io::stdin().read_to_end(&mut Vec::new()).unwrap();
+}
+
+#[test]
+fn a_killed_nodes_region_stays_locked_until_its_device_has_closed() {
+    let folder = tempfile::tempdir().unwrap();
+    let environment = ["NODE_PROBES", "TMPDIR"].map(|name| (name, folder.path().to_str().unwrap()));
+    let (node, region) = Process::start("process::node_between_slow_devices", &environment);
+    let (mut node, region) = (ManuallyDrop::new(node), File::open(region).unwrap());
+    node.0.kill().unwrap();
+    region.lock().unwrap();
+    let is_free = |name| File::open(folder.path().join(name)).unwrap().try_lock().is_ok();
+    let are_free = ["0", "1", "2", "3"].map(is_free);
+    node.0.wait().unwrap();
+    assert_eq!(are_free, [true; 4]);
 }
 
 impl NodeProcess {

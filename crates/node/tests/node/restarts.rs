@@ -132,6 +132,35 @@ fn a_truncated_region_comes_up_blank() {
 }
 
 #[test]
+fn deleted_files_are_written_back_and_stay_sparse() {
+    for deleted in [&["region", "region.witness"][..], &["region"], &["region.witness"]] {
+        let mut fixture = TcpFixture::with(|config| config.region_len = 1 << 30);
+        let words = [0, 4096, 5 << 20, (1 << 30) - 8];
+        for at in words {
+            run(async { connect(&fixture).await.post(store(at, at + 5)).await.unwrap() });
+        }
+        deleted.iter().for_each(|it| fs::remove_file(fixture.directory.path().join(it)).unwrap());
+        fixture.stop();
+        assert_eq!(fixture.resumed(), (Origin::Kept, 5), "{deleted:?}");
+        for at in words {
+            assert_eq!(run(async { load(&*connect(&fixture).await, at).await }), Ok(at + 5));
+        }
+        assert!(fs::metadata(&fixture.config.region_path).unwrap().blocks() * 512 < 64 << 20);
+    }
+}
+
+#[test]
+fn a_deleted_region_overwrites_no_file_that_has_taken_its_place() {
+    let mut fixture = TcpFixture::holding(5);
+    let (region, other) =
+        (fixture.config.region_path.clone(), fixture.directory.path().join("new"));
+    fs::write(&other, "chapter one").unwrap();
+    fs::rename(other, &region).unwrap();
+    fixture.stop();
+    assert_eq!(fs::read(region).unwrap(), b"chapter one");
+}
+
+#[test]
 fn another_size_is_refused_and_loses_nothing() {
     let mut fixture = TcpFixture::holding(5);
     fixture.stop();

@@ -14,6 +14,8 @@ pub struct NodeReport {
     pub allocated: u64,
     /// How many more bytes the region's file system can provide.
     pub available: u64,
+    /// Whether the region's file was deleted, so that a crash of the node would lose its pages.
+    pub is_deleted: bool,
     /// Whether the node accepts an old key beside its newest.
     pub has_old_key: bool,
     /// Whether the asker has the node's newest key.
@@ -66,7 +68,7 @@ impl NodeReport {
         let peers = &self.old_key_peers[..self.old_key_peers.len().min(Self::PEERS_MAX)];
         let mut bytes =
             [self.allocated, self.available, self.old_key_users].map(u64::to_le_bytes).concat();
-        bytes.push(self.restore_guard as u8);
+        bytes.extend([self.restore_guard as u8, self.is_deleted.into()]);
         bytes.extend([self.has_old_key.into(), self.shares_newest_key.into(), peers.len() as u8]);
         for peer in peers {
             bytes.extend(match peer {
@@ -86,6 +88,7 @@ impl NodeReport {
             available: stream.read_u64_le().await?,
             old_key_users: stream.read_u64_le().await?,
             restore_guard: RestoreGuard::decode(stream.read_u8().await?)?,
+            is_deleted: stream.read_u8().await? != 0,
             has_old_key: stream.read_u8().await? != 0,
             shares_newest_key: stream.read_u8().await? != 0,
             old_key_peers: Vec::new(),

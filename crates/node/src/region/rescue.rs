@@ -1,0 +1,155 @@
+//! Saves a region whose file was deleted under its node.
+//!
+//! The memory lasts for as long as the node has it open, but Linux gives such a file no name again. So the
+//! node puts an empty, locked file in its place, which keeps another node from starting blank there. When
+//! the node stops, it moves the memory into that file.
+
+use std::fs::{DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use memmap2::MmapRaw;
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
+use rustix::io::Errno;
+
+use super::huge_pages::HUGE_PAGE_LEN;
+use super::identity::{self, IdentityFile, Label};
+use super::{Region, logout};
+use crate::Error;
+
+/// How often a node looks whether its files still have their names.
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// The place of a region that must outlive its node.
+pub(super) struct Rescue {
+    path: PathBuf,
+    /// A logout removes directories too. Whoever else removes the directory wants the region gone.
+    remakes_directory: bool,
+    successor: Mutex<Option<File>>,
+}
+
+impl Rescue {
+    /// Refuses to make a region where a logout would delete it.
+    pub(super) fn check_place(path: &Path) -> Result<(), Error> {
+        let is_exposed = || logout::empties(&path.with_file_name("."));
+        match !path.exists() && !logout::is_temporary(path) && is_exposed() {
+            true => Err(Error::DeletedAtLogout(path.into())),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn of(real_path: &Path) -> Option<Self> {
+        let directory = real_path.parent().filter(|_| !logout::is_temporary(real_path))?;
+        let remakes_directory = logout::empties(directory);
+        Some(Self { path: real_path.into(), remakes_directory, successor: Mutex::default() })
+    }
+
+    /// Locks an empty file at the region's path.
+    fn claim(&self, earlier: Option<File>) -> io::Result<File> {
+        if let Some(file) = earlier.filter(|file| !is_deleted(file)) {
+            return Ok(file);
+        }
+        if let Some(directory) = self.path.parent().filter(|_| self.remakes_directory) {
+            DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        }
+        let is_taken = || io::Error::other("another file has taken its place");
+        if self.path.exists() {
+            return Err(is_taken());
+        }
+        match identity::open_labelled(&self.path).map_err(io::Error::other)? {
+            (file, Label::Missing) => Ok(file),
+            (_, Label::Present) => Err(is_taken()),
+        }
+    }
+}
+
+impl Region {
+    /// Whether the region should outlive its node, and would not outlive a crash.
+    pub(crate) fn is_deleted(&self) -> bool {
+        self.rescue.is_some() && is_deleted(self.space.file())
+    }
+
+    /// Holds the region's place, and puts back an identity file that was deleted alone.
+    pub(crate) async fn watch_files(&self) {
+        let Some(rescue) = &self.rescue else { return };
+        let mut has_told = false;
+        loop {
+            tokio::time::sleep(PERIOD).await;
+            if !self.is_deleted() {
+                _ = self.mend_identity_file(rescue);
+                continue;
+            }
+            let mut successor = rescue.successor.lock().unwrap_or_else(PoisonError::into_inner);
+            *successor = rescue.claim(successor.take()).ok();
+            if !std::mem::replace(&mut has_told, true) {
+                let path = rescue.path.display();
+                log::error!("{path} was deleted; stop the node with SIGTERM to write it back");
+            }
+        }
+    }
+
+    fn mend_identity_file(&self, rescue: &Rescue) -> io::Result<()> {
+        let inode = |meta: std::fs::Metadata| (meta.dev(), meta.ino());
+        let is_missing = !rescue.path.with_added_extension("witness").try_exists()?;
+        if is_missing && inode(rescue.path.metadata()?) == inode(self.space.file().metadata()?) {
+            self.expect_current();
+            self.vouch_for(self.space.file(), &rescue.path)?;
+        }
+        Ok(())
+    }
+
+    /// A crash in here leaves a file that no identity file knows, and so the next start is blank.
+    fn write_back(&self, rescue: &Rescue) -> io::Result<()> {
+        self.expect_current();
+        let earlier = rescue.successor.lock().unwrap_or_else(PoisonError::into_inner).take();
+        let successor = rescue.claim(earlier)?;
+        move_contents(self.space.file(), &successor)?;
+        // If the old identity file still has its name, we hold its lock.
+        _ = std::fs::remove_file(rescue.path.with_added_extension("witness"));
+        self.vouch_for(&successor, &rescue.path)
+    }
+
+    fn vouch_for(&self, file: &File, path: &Path) -> io::Result<()> {
+        let identity_file = IdentityFile::open(path, file).map_err(io::Error::other)?;
+        identity_file.record_generation(self.restores.generation());
+        identity_file.attest(file, identity::words(&MmapRaw::map_raw(file)?))
+    }
+}
+
+/// Nothing can change the memory any more, since workers and registrations keep the region alive.
+impl Drop for Region {
+    fn drop(&mut self) {
+        let Some(rescue) = &self.rescue else { return };
+        if !self.is_deleted() {
+            _ = self.mend_identity_file(rescue);
+        } else if let Err(why) = self.write_back(rescue) {
+            log::error!("{} was deleted, and its pages are lost: {why}", rescue.path.display());
+        }
+    }
+}
+
+fn is_deleted(file: &File) -> bool {
+    file.metadata().is_ok_and(|meta| meta.nlink() == 0)
+}
+
+/// Frees each piece before it writes that piece, so a full file system does too. Holes stay holes.
+fn move_contents(from: &File, to: &File) -> io::Result<()> {
+    to.set_len(from.metadata()?.len())?;
+    let (mut buffer, mut end) = (vec![0; HUGE_PAGE_LEN as usize], 0);
+    loop {
+        let start = match seek(from, SeekFrom::Data(end)) {
+            Err(Errno::NXIO) => return Ok(()),
+            start => start?,
+        };
+        end = seek(from, SeekFrom::Hole(start))?;
+        for at in (start..end).step_by(buffer.len()) {
+            let len = HUGE_PAGE_LEN.min(end - at);
+            from.read_exact_at(&mut buffer[..len as usize], at)?;
+            _ = fallocate(from, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, at, len);
+            to.write_all_at(&buffer[..len as usize], at)?;
+        }
+    }
+}
