@@ -57,4 +57,4 @@ We tried two ways to close this.
 - A witness that has no mark at all of the server can be kept from starting the timer. Seed 2000000000 then passes, and so do the usual seeds of `pools` and `restores`. But that does nothing for a witness that the mark's writer did not reach.
   And beside a witness that was just formatted, one silent server would stop a client for 2 s, against promise 5. So we left it out.
 
-`connect` still waits for its slowest server, for about ten of that server's round trips. A new client needs six of those to hear that server's marks, before it may use any other.
+`connect` still waits for its slowest server, for about ten of that server's round trips. We had put six of those down to the marks. But without them it still takes 6.0 s at a round trip of 0.6 s, so this alone is still open.

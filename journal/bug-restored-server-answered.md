@@ -72,9 +72,8 @@ Its test is `a_reader_of_a_parcel_refuses_a_server_that_has_forgotten_what_anoth
 
 ## A silent server can fail a hasty read of other parcels
 
-This bug is open. A read of many parcels asks about all of their roots' servers at once. If one of those falls silent just then, the question waits for a second, until that session ends.
-A shorter deadline passes first, and every read of that call fails with `Busy`, although a silent server should fail only its own. No bytes are wrong, and the default deadline of 30 s is not affected.
-The same symptom was seen less often before reads asked the witnesses, so it has a second cause, which has not been found. [An independent tester](runs/attack-on-the-last-four-fixes.md) found it after the last change of code, and no fix has been tried.
+This bug is open. If a server falls silent during a read of many parcels whose deadline is under a second, every read of that call fails with `Busy`, although a silent server should fail only its own. No bytes are wrong, and the default deadline of 30 s is not affected.
+We had blamed the question to the witnesses, which could wait for a second. But the test still fails within 3 s without them, and the other cause has not been found. [An independent tester](runs/attack-on-the-last-four-fixes.md) found it after the last change of code, and no fix has been tried.
 Its test is `a-silent-server-fails-other-parcels` in `testing/known-issues`.
 
 ## What is still open

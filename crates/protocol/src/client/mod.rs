@@ -4,7 +4,6 @@
 //! | module | idea |
 //! |---|---|
 //! | `servers` | the record of each server that drivers and parcels share |
-//! | `witnesses` | asking the other servers whether one has just been restored |
 //! | `policy` | how many pages a client takes from which server, and when it gives |
 //! | [`cache`] | the reserves and outboxes between the workers and the background thread |
 //! | [`transfer`] | reading and writing the contents of pages |

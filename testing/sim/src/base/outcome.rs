@@ -32,8 +32,6 @@ pub struct Counts {
     pub bytes: u64,
     /// Work lists that the server executed.
     pub round_trips: u64,
-    /// Those among them that carry age marks.
-    pub age_marks: u64,
     /// Times that workers woke a background thread.
     pub wake_ups: u64,
     /// Pages that went from an outbox to a reserve.

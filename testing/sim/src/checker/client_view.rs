@@ -1,7 +1,7 @@
 //! What the checker and the faults know of a client.
 
-use std::cell::{Cell, RefCell};
-use std::rc::{Rc, Weak};
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use keelring_protocol::client::cache::Cache;
@@ -19,14 +19,12 @@ pub(crate) struct ClientView {
     pub renewed_at: Cell<Time>,
     /// When the driver last got a seat, or got it back; `None` while it has none.
     pub opened_at: Cell<Option<Time>>,
-    /// The same client, as each of its other servers sees it.
-    pub elsewhere: RefCell<Vec<Weak<ClientView>>>,
 }
 
 impl ClientView {
     pub fn new(process: Rc<Process>, cache: Arc<Cache<Simulated>>) -> ClientView {
         let (renewed_at, opened_at) = (Cell::new(process.env.now()), Cell::new(None));
-        ClientView { process, cache, renewed_at, opened_at, elsewhere: RefCell::default() }
+        ClientView { process, cache, renewed_at, opened_at }
     }
 
     pub fn env(&self) -> &Environment {

@@ -185,13 +185,13 @@ pub(crate) fn restore(world: &World, copy: Vec<u8>) {
     world.checker(|checker| checker.stepped(&world.env, None));
 }
 
-/// Restores the whole machine. The hypervisor changes the generation word, so the node stops before its next
-/// reply, and does not start again. With `KEELRING_SIM_NO_GENERATION`, the machine has no such word.
+/// Restores the whole machine. The hypervisor says so, and the node stops before its next reply.
 pub(crate) fn restore_machine(world: &World, copy: Vec<u8>) {
     restore(world, copy);
-    if std::env::var_os("KEELRING_SIM_NO_GENERATION").is_none() {
+    // The planted bug must be caught by what a client sees, and not by this flag.
+    world.node.has_stopped.set(true);
+    if !keelring_protocol::planted!("node-ignores-the-hypervisor") {
         world.node.restart(world.now(), Duration::from_secs(86_400));
-        world.node.has_stopped.set(true);
     }
 }
 

@@ -1,13 +1,11 @@
-//! A server's machine is restored with its RAM, so that its node notices nothing, while whoever used the
-//! lost time is away. The other servers must keep everybody from it, and must do that to no other server.
+//! A server goes back to an old state, while whoever used the lost time is away. Nobody may be served from
+//! that state, however slow or silent the other servers are, and no other server may be refused.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::admin::{Format, Operator};
-use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::base::timing::{LEASE, VALIDITY_WINDOW};
 use keelring_protocol::client::cache::{Handle, Refusal};
 use keelring_protocol::client::parcels::{Failure, Member, ParcelRef, end_group};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, PAGE_SIZE};
@@ -28,50 +26,8 @@ use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 use crate::{Outcome, fabric};
 
-/// The number of scripts that take turns.
-pub(super) const COUNT: u64 = 16;
-
-/// After twenty turns of those scripts, these seeds have distant witnesses.
-pub(super) const DISTANT: Range<u64> = 20 * COUNT..20 * COUNT + 24;
-
-/// In these seeds a group is ended by a warden, a command or a client that is no member.
-pub(super) const ENDED: Range<u64> = DISTANT.end..DISTANT.end + 6;
-
-/// In these, a client has lost all its sessions.
-pub(super) const RECONNECTED: Range<u64> = ENDED.end..ENDED.end + 24;
-
-/// In these, only one of the checks stands between a client and the restored server.
-pub(super) const UNNOTICED: Range<u64> = RECONNECTED.end..RECONNECTED.end + 32;
-
-/// In these, the witnesses answer later than any timer would allow.
-pub(super) const SLOW: Range<u64> = UNNOTICED.end..UNNOTICED.end + 80;
-
-/// In these, a client closes before its check has ended, or must dial a witness during that check.
-pub(super) const HURRIED: Range<u64> = SLOW.end..SLOW.end + 48;
-
-/// In these, a client keeps pausing while it waits for its only witness.
-pub(super) const PAUSED: Range<u64> = HURRIED.end..HURRIED.end + 8;
-
-/// In these, a restore is over so soon that no session breaks or lapses.
-pub(super) const INSTANT: Range<u64> = PAUSED.end..PAUSED.end + 48;
-
-/// In these, the witnesses fall silent while a client takes pages.
-pub(super) const STALLED: Range<u64> = INSTANT.end..INSTANT.end + 8;
-
-/// In these, slow witnesses keep the only watcher from joining.
-pub(super) const UNSEATED: Range<u64> = STALLED.end..STALLED.end + 8;
-
-/// In these, the machine has no generation word, and its restore takes a millisecond more for each seed.
-const UNSIGNALLED: Range<u64> = 3_000_000_000..3_000_002_000;
-
-/// This seed and the next four showed known issues.
-const OPEN: u64 = 2_000_000_000;
-
 /// The server that is restored.
 const OLD: usize = 1;
-
-/// A server's seats share so many places for their marks.
-const PLACES: u16 = 11;
 
 const PAGES: usize = 16;
 const HOUR: Duration = Duration::from_secs(3_600);
@@ -79,99 +35,70 @@ const HOUR: Duration = Duration::from_secs(3_600);
 /// A client, as each of its servers sees it.
 type Facets = Vec<Rc<Client>>;
 
+/// The number of scripts that take turns.
+const COUNT: u64 = 28;
+
+/// The usual number of seeds.
+pub(super) const SEEDS: u64 = 24 * COUNT;
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
-    let (rng, is_odd) = (Rng::new(seed), seed / COUNT % 2 == 1);
-    let script = match seed {
-        _ if UNNOTICED.contains(&seed) => COUNT + seed % 4,
-        _ if SLOW.contains(&seed) => COUNT + 4 + seed % 8,
-        _ if HURRIED.contains(&seed) => COUNT + 12 + seed % 4,
-        _ if INSTANT.contains(&seed) => COUNT + 16 + seed % 4,
-        _ if seed == OPEN + 4 => 32,
-        _ if STALLED.contains(&seed) => 36,
-        _ if PAUSED.contains(&seed) => 37,
-        _ if UNSEATED.contains(&seed) => 38,
-        _ if UNSIGNALLED.contains(&seed) => 39,
-        OPEN => 22,
-        _ => seed % COUNT,
-    };
+    let (rng, script, turn) = (Rng::new(seed), seed % COUNT, seed / COUNT);
+    let is_odd = turn % 2 == 1;
     let mut scenario = Scenario {
-        keep_alive: matches!(script, 11 | 14 | 16 | 17) || rng.percent(70),
+        // Without the keep-alive there are no write serials.
+        keep_alive: matches!(script, 13..=15) || rng.percent(70),
         rdma: rng.percent(50),
         disorder: rng.pick(&[0, 20]),
         drift: true,
         // The checker's rounds know of no operator who formats by force.
-        checked: script != 10,
+        checked: script != 17,
         ..Scenario::calm(seed, PAGES as u32, 2, 1, rng.pick(&[4, 16, 40]))
     };
     scenario.geometry.parcel_slots = 24;
     let servers = match script {
-        _ if seed == OPEN + 2 => 2,
-        _ if seed == OPEN || seed == OPEN + 3 => 3,
-        28..=31 => 3,
-        37 => 2,
-        2 | 22 | 23 | 27 => rng.within(3..=5),
+        20 => rng.within(3..=5),
+        21 if is_odd => 3,
+        22 => 2,
         _ => rng.within(2..=4),
     };
     let mut scenarios = vec![scenario; servers];
-    if script == 0
-        && !DISTANT.contains(&seed)
-        && !RECONNECTED.contains(&seed)
-        && !ENDED.contains(&seed)
-    {
+    if script == 0 {
         scenarios[OLD].geometry.seats = 1;
-    }
-    if matches!(script, 26 | 28 | 33) {
-        scenarios[OLD].geometry.seats = 22;
     }
     World::run_pool(scenarios, traced, async move |pool| {
         pool[0].sleep(ms(1_000)).await;
         match script {
-            _ if seed == OPEN + 1 => resume_beside_silent_witnesses(pool, false).await,
-            _ if seed == OPEN + 3 => resume_beside_silent_witnesses(pool, true).await,
-            _ if seed == OPEN + 2 => pause_often_beside_a_silent_witness(pool).await,
-            _ if DISTANT.contains(&seed) => {
-                hear_distant_witnesses(pool, seed % 2 == 1, false).await
-            }
-            _ if RECONNECTED.contains(&seed) => lose_every_session(pool, seed % 2 == 1).await,
-            _ if ENDED.contains(&seed) => raise_an_ended_group(pool, seed % 3).await,
+            // Only the hypervisor knows of these restores.
             0 => lend_held_pages(pool, is_odd).await,
             1 => list_old_parcels(pool).await,
-            2 => lose_a_witness(pool, is_odd).await,
-            3 => resume_after_the_lost_time(pool, is_odd).await,
-            4 => sleep_through_the_lost_time(pool).await,
-            5 => leave_it_to_a_warden(pool, is_odd).await,
-            6 => silence_all_witnesses(pool, is_odd).await,
-            7 => mark_late(pool).await,
+            2 => lose_every_session(pool, is_odd).await,
+            3 => raise_an_ended_group(pool, turn % 3).await,
+            4 => resume_after_the_lost_time(pool, is_odd).await,
+            5 => wake_far_from_the_others(pool, is_odd).await,
+            6 => wake_with_a_question(pool).await,
+            7 => post_into_a_cut(pool).await,
             8 => undo_only_a_finish(pool, ms(if is_odd { 20 } else { 500 })).await,
-            9 => commit_beside_slow_witnesses(pool).await,
-            10 => outlive_the_marks(pool, is_odd).await,
-            11 => undo_a_write(pool, is_odd, true).await,
-            12 => land_a_write_late(pool).await,
-            13 => check_beside_commits(pool).await,
-            14 => undo_a_write_at_once(pool, seed / COUNT % 3).await,
-            15 => wake_far_from_the_witnesses(pool, is_odd).await,
-            16 | 17 => undo_a_write(pool, script == 16, false).await,
-            18 => post_into_a_cut(pool).await,
-            19 => wake_with_a_question(pool).await,
-            20 => hear_distant_witnesses(pool, true, true).await,
-            21 => wake_on_a_slower_link(pool).await,
-            22 => hear_the_second_witness(pool, seed == OPEN).await,
-            23 => wake_beside_a_silent_server(pool).await,
-            24 => pause_in_the_check(pool).await,
-            25 => close_in_the_check(pool).await,
-            26 => overwrite_the_evidence(pool).await,
-            28 => close_over_the_evidence(pool).await,
-            29 => wake_after_a_witness_has_restarted(pool).await,
-            30 => close_before_the_check(pool).await,
-            31 => mark_after_the_check(pool).await,
-            32 | 33 => take_after_an_instant_restore(pool, script == 33, seed == OPEN + 4).await,
-            36 => take_beside_silent_witnesses(pool).await,
-            34 => list_after_an_instant_restore(pool).await,
-            35 => free_after_an_instant_restore(pool).await,
-            37 => pause_often_in_the_check(pool).await,
-            39 => outlast_the_window(pool, ms(seed - UNSIGNALLED.start)).await,
-            38 => watch_before_the_join(pool).await,
-            _ => meet_the_second_witness(pool).await,
+            9 => take_after_an_instant_restore(pool, is_odd).await,
+            10 => list_after_an_instant_restore(pool).await,
+            11 => free_after_an_instant_restore(pool).await,
+            12 => silence_all_others(pool, true).await,
+            // Only a holder knows of these.
+            13 | 14 => undo_a_write(pool, is_odd, script == 13).await,
+            15 => undo_a_write_at_once(pool, turn % 3).await,
+            16 => outlast_the_window(pool, VALIDITY_WINDOW + ms(35 + 20 * (turn % 24))).await,
+            // Nothing is restored in the rest, so no server may be refused or waited for.
+            17 => start_the_numbers_afresh(pool, is_odd).await,
+            18 => land_a_write_late(pool).await,
+            19 => resume_beside_commits(pool).await,
+            20 => wake_beside_a_silent_server(pool).await,
+            21 => resume_beside_silent_others(pool, is_odd).await,
+            22 => pause_often_beside_a_silent_server(pool).await,
+            23 => silence_all_others(pool, false).await,
+            24 if is_odd => take_beside_silent_others(pool).await,
+            24 => commit_beside_slow_others(pool).await,
+            25 => close_beside_silent_others(pool).await,
+            26 => close_as_a_session_breaks(pool).await,
+            _ => watch_beside_slow_others(pool).await,
         }
     })
 }
@@ -180,7 +107,7 @@ fn suffer(client: &Client, kind: Kind, span: Duration) {
     client.world().inject(Injection { kind, span }, &client.process);
 }
 
-fn witnesses<T>(all: &[T]) -> impl Iterator<Item = &T> {
+fn others<T>(all: &[T]) -> impl Iterator<Item = &T> {
     all[..OLD].iter().chain(&all[OLD + 1..])
 }
 
@@ -188,7 +115,7 @@ fn save(pool: &[Rc<World>]) -> Vec<u8> {
     pool[OLD].node.memory.borrow().clone()
 }
 
-fn is_poisoned(world: &World) -> bool {
+fn is_out_of_use(world: &World) -> bool {
     world.node.has_stopped.get() || FormatWord(world.node.word(FORMAT_WORD)) == FormatWord::POISONED
 }
 
@@ -226,7 +153,7 @@ async fn forget_a_holder(pool: &[Rc<World>]) {
     restore_machine(&pool[OLD], copy);
 }
 
-/// Demands that the server is poisoned within a second, and that it has not served this client meanwhile.
+/// Demands that the server is out of use within a second, and that it has not served this client meanwhile.
 async fn expect_refusal(client: &Facets) {
     let (client, world) = (&client[OLD], client[OLD].world());
     let (opened_at, until) = (client.opened_at.get(), world.now() + ms(1_000));
@@ -236,65 +163,38 @@ async fn expect_refusal(client: &Facets) {
         }
         world.sleep(us(20)).await;
     }
-    expect_poison(world, ms(0)).await;
+    expect_out_of_use(world, ms(0)).await;
 }
 
-async fn expect_poison(world: &World, limit: Duration) {
-    lifecycle::expect(world, "the server is poisoned", limit, || is_poisoned(world)).await;
+async fn expect_out_of_use(world: &World, limit: Duration) {
+    lifecycle::expect(world, "the server is out of use", limit, || is_out_of_use(world)).await;
 }
 
-/// The newcomer would get the very seat of the paused holder, and its join could raise that seat's number
-/// past the mark. The witnesses may be much further from it than the restored server is.
-async fn lend_held_pages(pool: &[Rc<World>], are_witnesses_far: bool) {
+/// The newcomer would get the very seat of the paused holder.
+/// The other servers may be much further from it than the restored server is.
+async fn lend_held_pages(pool: &[Rc<World>], are_others_far: bool) {
     let (copy, holder) = (save(pool), start(pool).await);
     grab(&holder, PAGES).await;
     suffer(&holder[0], Kind::Pause, ms(2_000));
     pool[0].sleep(ms(1)).await;
     restore_machine(&pool[OLD], copy);
     let newcomer = Client::start_on(pool, Policy::PLAIN);
-    let far = witnesses(&newcomer).filter(|_| are_witnesses_far);
+    let far = others(&newcomer).filter(|_| are_others_far);
     far.for_each(|facet| slow_link(&facet.process, ms(20), HOUR));
     expect_refusal(&newcomer).await;
-    if witnesses(&newcomer).any(|facet| !facet.is_served.get()) {
+    if others(&newcomer).any(|facet| !facet.is_served.get()) {
         pool[0].fail("stuck", "a restored server keeps a client from the others".into());
     }
 }
 
-/// The witnesses answer, but more slowly than a nearby server may. The client may have reached them already,
-/// and those sessions may break just as it needs them.
-async fn hear_distant_witnesses(pool: &[Rc<World>], is_connected: bool, is_reset: bool) {
-    let (world, distance) = (&pool[OLD], ms(pool[OLD].rng.pick(&[300, 500])));
-    let connect = || {
-        let client = Client::start_on(pool, Policy::PLAIN);
-        witnesses(&client).for_each(|facet| slow_link(&facet.process, distance, HOUR));
-        client
-    };
-    let (copy, holder) = (save(pool), start(pool).await);
-    grab(&holder, PAGES).await;
-    let early = is_connected.then(connect);
-    early.iter().for_each(|client| suffer(&client[OLD], Kind::CutBoth, ms(6_100)));
-    world.sleep(ms(6_000)).await;
-    suffer(&holder[0], Kind::Crash, ms(0));
-    restore_machine(world, copy);
-    let client = early.unwrap_or_else(connect);
-    if is_reset {
-        witnesses(&client).for_each(|facet| suffer(facet, Kind::Reset, ms(0)));
-    }
-    let is_decided = || is_poisoned(world) || client[OLD].is_served.get();
-    lifecycle::expect(world, "the client has decided", ms(5_000), is_decided).await;
-    if client[OLD].is_served.get() {
-        world.fail("double_hold", format!("{} uses a restored server", client[OLD].process));
-    }
-}
-
-/// A client is away for the lost time, and gets back to the restored server before it gets back to the witnesses.
+/// A client is away for the lost time, and gets back to the restored server before it gets back to the other servers.
 /// Either its attempts to reach them have been failing until just now, or it has slept through its sessions' end.
 async fn lose_every_session(pool: &[Rc<World>], is_asleep: bool) {
     let (world, client, holder) = (&pool[OLD], start(pool).await, start(pool).await);
     let distance = if is_asleep { ms(90) } else { ms(20) };
-    witnesses(&client).for_each(|facet| slow_link(&facet.process, distance, HOUR));
+    others(&client).for_each(|facet| slow_link(&facet.process, distance, HOUR));
     world.sleep(ms(3_000)).await;
-    let (span, is_served) = (ms(3_300), || client[OLD].is_served.get());
+    let span = ms(3_300);
     let back_at = world.now() + span;
     match is_asleep {
         true => suffer(&client[0], Kind::Pause, span),
@@ -306,81 +206,15 @@ async fn lose_every_session(pool: &[Rc<World>], is_asleep: bool) {
     world.sleep(ms(100)).await;
     suffer(&holder[0], Kind::Crash, ms(0));
     if !is_asleep {
-        witnesses(pool).for_each(|at| at.node.restart(at.now(), back_at - at.now() - ms(1)));
+        others(pool).for_each(|at| at.node.restart(at.now(), back_at - at.now() - ms(1)));
     }
     world.executor.sleep_until(back_at - ms(1)).await;
     restore_machine(world, copy);
     let opened_at = client[OLD].opened_at.get();
-    let is_used = || is_served() && client[OLD].opened_at.get() > opened_at;
-    let is_decided = || is_poisoned(world) || is_used();
-    lifecycle::expect(world, "the client has decided", ms(3_000), is_decided).await;
-    if is_used() {
+    world.sleep(ms(3_000)).await;
+    if client[OLD].opened_at.get() > opened_at {
         world.fail("double_hold", format!("{} uses a restored server", client[OLD].process));
     }
-}
-
-/// Demands that the server is poisoned in the end, and that this client has not been served before.
-async fn expect_late_refusal(client: &Facets) {
-    let (client, world) = (&client[OLD], client[OLD].world());
-    let opened_at = client.opened_at.get();
-    let is_decided = || is_poisoned(world) || client.opened_at.get() > opened_at;
-    lifecycle::expect(world, "the client has decided", ms(8_000), is_decided).await;
-    if client.opened_at.get() > opened_at {
-        world.fail("double_hold", format!("{} uses a restored server", client.process));
-    }
-}
-
-/// Pauses a client for so long. Meanwhile another takes a page and dies, and the server forgets that.
-async fn sleep_through_a_restore(pool: &[Rc<World>], client: &Facets, span: Duration) {
-    let (world, wakes_at) = (&pool[OLD], pool[OLD].now() + span);
-    suffer(&client[0], Kind::Pause, span);
-    world.sleep(ms(200)).await;
-    let (copy, holder) = (save(pool), start(pool).await);
-    grab(&holder, 1).await;
-    world.sleep(ms(100)).await;
-    suffer(&holder[0], Kind::Crash, ms(0));
-    world.executor.sleep_until(wakes_at - ms(1)).await;
-    restore_machine(world, copy);
-}
-
-/// A client sleeps through the end of its sessions. The witnesses were near, and are far when it wakes.
-async fn wake_on_a_slower_link(pool: &[Rc<World>]) {
-    let (client, distance) = (start(pool).await, ms(pool[0].rng.pick(&[70, 300, 900])));
-    sleep_through_a_restore(pool, &client, ms(3_300)).await;
-    for facet in &client {
-        suffer(facet, Kind::Reset, ms(0));
-    }
-    witnesses(&client).for_each(|facet| slow_link(&facet.process, distance, HOUR));
-    expect_late_refusal(&client).await;
-}
-
-/// The first witness is near, but has lost its marks. The others are far, and must be heard all the same,
-/// whether the client must reach them again, or has sessions that have just become much slower.
-async fn hear_the_second_witness(pool: &[Rc<World>], is_connected: bool) {
-    let (client, first) = (start(pool).await, &pool[OLD + 1]);
-    let far = || witnesses(&client).filter(|facet| facet.world().index != first.index);
-    far().for_each(|facet| slow_link(&facet.process, ms(if is_connected { 0 } else { 300 }), HOUR));
-    first.sleep(ms(4_000)).await;
-    let marks = 2576..3984;
-    sleep_through_a_restore(pool, &client, ms(1_800)).await;
-    first.node.memory.borrow_mut()[marks].fill(0);
-    suffer(&client[OLD], Kind::Reset, ms(0));
-    match is_connected {
-        true => far().for_each(|facet| slow_link(&facet.process, ms(900), HOUR)),
-        false => far().for_each(|facet| suffer(facet, Kind::Reset, ms(0))),
-    }
-    expect_late_refusal(&client).await;
-}
-
-/// The same for a new client, which cannot know yet how far away they are.
-async fn meet_the_second_witness(pool: &[Rc<World>]) {
-    forget_a_holder(pool).await;
-    let marks = 2576..3984;
-    pool[OLD + 1].node.memory.borrow_mut()[marks].fill(0);
-    let client = Client::start_on(pool, Policy::PLAIN);
-    let far = witnesses(&client).filter(|facet| facet.world().index != OLD + 1);
-    far.for_each(|facet| slow_link(&facet.process, ms(900), HOUR));
-    expect_late_refusal(&client).await;
 }
 
 /// A client is paused, and its link to one server is cut before or meanwhile. The others must serve it at once.
@@ -396,87 +230,9 @@ async fn wake_beside_a_silent_server(pool: &[Rc<World>]) {
     }
 }
 
-/// A client comes back with marks that it has yet to deliver. Their place has the only evidence, which is
-/// the mark of a holder whose seat shares that place.
-async fn overwrite_the_evidence(pool: &[Rc<World>]) {
-    let (world, mut by_place) = (&pool[OLD], BTreeMap::new());
-    let (client, holder) = loop {
-        let new = start(pool).await;
-        let seats = lifecycle::snapshot(world).expect("it is formatted").seats;
-        let seat = seats.iter().find(|it| it.id == new[0].process.id()).expect("there is room");
-        if let Some(earlier) = by_place.insert(seat.seat % PLACES, new.clone()) {
-            break (earlier, new);
-        }
-    };
-    witnesses(&client).for_each(|facet| suffer(facet, Kind::CutBoth, ms(2_500)));
-    world.sleep(ms(1_500)).await;
-    grab(&client, 1).await;
-    suffer(&client[OLD], Kind::CutBoth, ms(1_700));
-    world.sleep(ms(10)).await;
-    let copy = save(pool);
-    grab(&holder, 1).await;
-    world.sleep(ms(10)).await;
-    suffer(&holder[0], Kind::Crash, ms(0));
-    by_place
-        .values()
-        .filter(|it| !it[0].process.life.is_dead())
-        .for_each(|it| suffer(&it[0], Kind::Crash, ms(0)));
-    restore_machine(world, copy);
-    expect_late_refusal(&client).await;
-}
-
-/// A client returns a page to the restored server and closes, before it has heard the witnesses. The mark of
-/// that return would replace the only evidence, and the next client needs that.
-async fn close_over_the_evidence(pool: &[Rc<World>]) {
-    let (world, mut by_place) = (&pool[OLD], BTreeMap::new());
-    let (client, holder) = loop {
-        let new = start(pool).await;
-        let seats = lifecycle::snapshot(world).expect("it is formatted").seats;
-        let seat = seats.iter().find(|it| it.id == new[0].process.id()).expect("there is room");
-        if let Some(earlier) = by_place.insert(seat.seat % PLACES, new.clone()) {
-            break (earlier, new);
-        }
-    };
-    let others = by_place.values().filter(|it| !Rc::ptr_eq(&it[0], &holder[0]));
-    others.for_each(|it| it[0].close());
-    let pages = grab(&client, 1).await;
-    witnesses(&client).for_each(|facet| slow_link(&facet.process, ms(50), HOUR));
-    world.sleep(ms(1_000)).await;
-    suffer(&client[OLD], Kind::CutBoth, ms(1_500));
-    world.sleep(ms(10)).await;
-    let copy = save(pool);
-    grab(&holder, 1).await;
-    world.sleep(ms(10)).await;
-    suffer(&holder[0], Kind::Crash, ms(0));
-    world.sleep(ms(1)).await;
-    restore_machine(world, copy);
-    client[0].give_back_anywhere(&pages);
-    client[0].close();
-    world.sleep(ms(500)).await;
-    expect_refusal(&Client::start_on(pool, Policy::PLAIN)).await;
-}
-
-/// A sleeper's session with the restored server survives. Only one witness has the mark. That one is near,
-/// but its session has ended, and the pause before a new attempt is longer than the check's patience.
-async fn wake_after_a_witness_has_restarted(pool: &[Rc<World>]) {
-    let (client, world) = (start(pool).await, &pool[OLD]);
-    sleep_through_a_restore(pool, &client, ms(1_500)).await;
-    let marks = 2576..3984;
-    pool[OLD + 1].node.memory.borrow_mut()[marks].fill(0);
-    suffer(&client[0], Kind::Reset, ms(0));
-    let until = world.now() + ms(500);
-    while world.now() < until {
-        if client[0].cache.is_valid(world.id(), client[0].process.now()) {
-            world.fail("double_hold", format!("{} uses a restored server", client[0].process));
-        }
-        world.sleep(us(200)).await;
-    }
-    expect_poison(world, ms(0)).await;
-}
-
-/// A client closes just as a session breaks, so its check never ends. A close gives up on a server after a
+/// A client closes just as a session breaks. A close gives up on a server after a
 /// second, unless it hears that the server is taking pages back.
-async fn close_before_the_check(pool: &[Rc<World>]) {
+async fn close_as_a_session_breaks(pool: &[Rc<World>]) {
     let (client, world) = (start(pool).await, &pool[OLD]);
     grab(&client, PAGES).await;
     suffer(&client[OLD], Kind::Reset, ms(0));
@@ -488,59 +244,11 @@ async fn close_before_the_check(pool: &[Rc<World>]) {
     lifecycle::expect(world, "the close hears of the server", ms(500), is_heard).await;
 }
 
-/// A client's last commit is a return that it makes during a check. The mark must follow when that has passed.
-async fn mark_after_the_check(pool: &[Rc<World>]) {
+/// A client closes just as the other servers fall silent. Its page goes back at once.
+async fn close_beside_silent_others(pool: &[Rc<World>]) {
     let (client, world) = (start(pool).await, &pool[OLD]);
     let pages = grab(&client, 1).await;
-    witnesses(&client).for_each(|facet| slow_link(&facet.process, ms(200), HOUR));
-    world.sleep(ms(3_000)).await;
-    let copy = save(pool);
-    suffer(&client[OLD], Kind::Reset, ms(0));
-    client[0].give_back_anywhere(&pages);
-    world.sleep(ms(2_000)).await;
-    suffer(&client[0], Kind::Crash, ms(0));
-    world.sleep(ms(1)).await;
-    restore_machine(world, copy);
-    expect_refusal(&Client::start_on(pool, Policy::PLAIN)).await;
-}
-
-/// A client that resumes has read the marks, and is paused before it hears of them. Its session survives.
-async fn pause_in_the_check(pool: &[Rc<World>]) {
-    let (client, world) = (start(pool).await, &pool[OLD]);
-    witnesses(&client).for_each(|facet| slow_link(&facet.process, ms(200), HOUR));
-    world.sleep(ms(3_000)).await;
-    suffer(&client[OLD], Kind::Reset, ms(0));
-    while client[OLD].is_served.get() {
-        world.sleep(ms(1)).await;
-    }
-    world.sleep(ms(190)).await;
-    sleep_through_a_restore(pool, &client, ms(1_800)).await;
-    expect_late_refusal(&client).await;
-}
-
-/// A client's session with its only witness is stuck, and a new one would work. The client needs a second of
-/// its own time to find that out, and its brief pauses stretch that to several.
-async fn pause_often_in_the_check(pool: &[Rc<World>]) {
-    let (client, world) = (start(pool).await, pool[OLD].clone());
-    sleep_through_a_restore(pool, &client, ms(1_800)).await;
-    suffer(&client[0], Kind::Stall, HOUR);
-    suffer(&client[OLD], Kind::Reset, ms(0));
-    let paused = client[0].clone();
-    pool[OLD].spawn(async move {
-        for _ in 0..10 {
-            world.sleep(ms(150)).await;
-            suffer(&paused, Kind::Pause, ms(400));
-            world.sleep(ms(400)).await;
-        }
-    });
-    expect_late_refusal(&client).await;
-}
-
-/// A client closes while it waits for witnesses that have just fallen silent. Its page goes back at once.
-async fn close_in_the_check(pool: &[Rc<World>]) {
-    let (client, world) = (start(pool).await, &pool[OLD]);
-    let pages = grab(&client, 1).await;
-    witnesses(pool).for_each(|at| at.node.away.begin(at.now(), ms(5_000)));
+    others(pool).for_each(|at| at.node.away.begin(at.now(), ms(5_000)));
     suffer(&client[OLD], Kind::Reset, ms(0));
     client[0].give_back_anywhere(&pages);
     client[0].close();
@@ -595,24 +303,13 @@ async fn expect_no_list(client: &Facets) {
     if let Ok(member) = client[0].parcels.join("job", HOUR).await {
         expect_list_to_fail(client, &member).await;
     }
-    expect_poison(client[OLD].world(), ms(0)).await;
+    expect_out_of_use(client[OLD].world(), ms(0)).await;
 }
 
 async fn expect_list_to_fail(client: &Facets, member: &Member) {
     if let Ok(listing) = client[0].parcels.list(member).await {
         client[0].world().fail("parcel_gone", format!("a restored server gives {listing:?}"));
     }
-}
-
-/// The next server is silent, either for the holder or for the newcomer. The one after it knows too.
-async fn lose_a_witness(pool: &[Rc<World>], is_silent_at_first: bool) {
-    if is_silent_at_first {
-        pool[OLD + 1].node.restart(pool[0].now(), HOUR);
-    }
-    forget_a_holder(pool).await;
-    let newcomer = Client::start_on(pool, Policy::PLAIN);
-    suffer(&newcomer[OLD + 1], Kind::CutBoth, HOUR);
-    expect_refusal(&newcomer).await;
 }
 
 /// A client was paused for all the time that is lost, so its own seat is just as it left it.
@@ -630,7 +327,7 @@ async fn resume_after_the_lost_time(pool: &[Rc<World>], asks: bool) {
     suffer(&sleeper[OLD], Kind::Reset, ms(0));
     pool[0].executor.sleep_until(wakes_at - ms(1)).await;
     restore_machine(&pool[OLD], copy);
-    witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(200), HOUR));
+    others(&sleeper).for_each(|facet| slow_link(&facet.process, ms(200), HOUR));
     if !asks {
         return expect_refusal(&sleeper).await;
     }
@@ -641,23 +338,8 @@ async fn resume_after_the_lost_time(pool: &[Rc<World>], asks: bool) {
     expect_list_to_fail(&sleeper, &member).await;
 }
 
-/// The same, but the sleeper's session has carried nothing meanwhile, and so goes on.
-async fn sleep_through_the_lost_time(pool: &[Rc<World>]) {
-    let (sleeper, holder) = (start(pool).await, start(pool).await);
-    let wakes_at = pool[0].now() + ms(1_500);
-    suffer(&sleeper[0], Kind::Pause, ms(1_500));
-    pool[0].sleep(ms(10)).await;
-    let copy = save(pool);
-    grab(&holder, 1).await;
-    suffer(&holder[0], Kind::Crash, ms(0));
-    pool[0].sleep(ms(1)).await;
-    restore_machine(&pool[OLD], copy);
-    pool[0].executor.sleep_until(wakes_at + ms(1)).await;
-    expect_poison(&pool[OLD], ms(0)).await;
-}
-
-/// The same, but the witnesses are far from the sleeper, which grabs or lists as soon as it wakes.
-async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
+/// The same, but the other servers are far from the sleeper, which grabs or lists as soon as it wakes.
+async fn wake_far_from_the_others(pool: &[Rc<World>], lists: bool) {
     let (sleeper, holder) = (start(pool).await, start(pool).await);
     let member = sleeper[0].parcels.join("job", HOUR).await.expect("there is room");
     let writing = holder[0].parcels.join("job", HOUR).await.expect("there is room");
@@ -671,7 +353,7 @@ async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
     suffer(&holder[0], Kind::Crash, ms(0));
     pool[0].executor.sleep_until(wakes_at - ms(1)).await;
     restore_machine(&pool[OLD], copy);
-    witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
+    others(&sleeper).for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
     if lists {
         // This call is the first to use the session again.
         if sleeper[0].parcels.free(&[parcel], sleeper[0].process.now() + HOUR).await.is_ok() {
@@ -687,7 +369,7 @@ async fn wake_far_from_the_witnesses(pool: &[Rc<World>], lists: bool) {
         }
         pool[0].sleep(us(200)).await;
     }
-    expect_poison(&pool[OLD], ms(0)).await;
+    expect_out_of_use(&pool[OLD], ms(0)).await;
 }
 
 /// A call that takes one round trip wakes the session. It asks every server whether a number is in use, and must
@@ -703,7 +385,7 @@ async fn wake_with_a_question(pool: &[Rc<World>]) {
     suffer(&holder[0], Kind::Crash, ms(0));
     pool[0].executor.sleep_until(wakes_at - ms(1)).await;
     restore_machine(&pool[OLD], copy);
-    witnesses(&sleeper).for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
+    others(&sleeper).for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
     let answer = sleeper[0].parcels.is_absent(pool.len()).await;
     if answer != Err(Failure::Refused(Refusal::Unreachable(ServerSet::only(OLD)))) {
         pool[0].fail("parcel_gone", format!("a restored server is believed: {answer:?}"));
@@ -734,36 +416,18 @@ async fn post_into_a_cut(pool: &[Rc<World>]) {
         }
         world.sleep(us(200)).await;
     }
-    expect_poison(world, ms(0)).await;
+    expect_out_of_use(world, ms(0)).await;
 }
 
 /// The holder of a page dies, and the server at once forgets that page's take. Another client then asks for pages.
-/// That client may first return a page, whose mark replaces the holder's.
-async fn take_after_an_instant_restore(
-    pool: &[Rc<World>],
-    overwrites: bool,
-    are_witnesses_far: bool,
-) {
-    let (world, mut by_place) = (&pool[OLD], BTreeMap::new());
-    let (client, holder) = loop {
-        let new = start(pool).await;
-        let seats = lifecycle::snapshot(world).expect("it is formatted").seats;
-        let seat = seats.iter().find(|it| it.id == new[0].process.id()).expect("there is room");
-        let place = if overwrites { seat.seat % PLACES } else { 0 };
-        if let Some(earlier) = by_place.insert(place, new.clone()) {
-            break (earlier, new);
-        }
-    };
-    let others = by_place.values().filter(|it| !Rc::ptr_eq(&it[0], &holder[0]));
-    others.for_each(|it| it[0].close());
-    let far = witnesses(&client).filter(|_| are_witnesses_far);
+async fn take_after_an_instant_restore(pool: &[Rc<World>], are_others_far: bool) {
+    let (client, holder, world) = (start(pool).await, start(pool).await, &pool[OLD]);
+    let far = others(&client).filter(|_| are_others_far);
     far.for_each(|facet| slow_link(&facet.process, ms(100), HOUR));
-    let own = grab(&client, usize::from(overwrites)).await;
     let copy = save_after_a_renewal(pool, &client).await;
     let held = grab(&holder, 1).await[0];
     suffer(&holder[0], Kind::Crash, ms(0));
     restore_machine(world, copy);
-    client[0].give_back_anywhere(&own);
     let until = world.now() + ms(300);
     while world.now() < until {
         let got = client[0].grab_anywhere(1..=1, ms(5)).await.unwrap_or_default();
@@ -772,13 +436,13 @@ async fn take_after_an_instant_restore(
         }
         world.sleep(ms(1)).await;
     }
-    expect_poison(world, ms(0)).await;
+    expect_out_of_use(world, ms(0)).await;
 }
 
-/// All witnesses fall silent. Only the first take may wait for them, and only briefly.
-async fn take_beside_silent_witnesses(pool: &[Rc<World>]) {
+/// All other servers fall silent. No take may wait for them.
+async fn take_beside_silent_others(pool: &[Rc<World>]) {
     let (client, world) = (start(pool).await, &pool[OLD]);
-    witnesses(&client).for_each(|facet| suffer(facet, Kind::CutBoth, HOUR));
+    others(&client).for_each(|facet| suffer(facet, Kind::CutBoth, HOUR));
     let began = world.now();
     grab(&client, PAGES).await;
     // The planner may first spend 100 ms on a silent server.
@@ -787,13 +451,13 @@ async fn take_beside_silent_witnesses(pool: &[Rc<World>]) {
     }
 }
 
-/// A holder dies, and the next client's witnesses are slow. That client must count the lease while it waits for them.
-async fn watch_before_the_join(pool: &[Rc<World>]) {
+/// A holder dies, and the next client's other servers are slow. That client must count the lease meanwhile.
+async fn watch_beside_slow_others(pool: &[Rc<World>]) {
     let (holder, world) = (start(pool).await, &pool[OLD]);
     grab(&holder, 1).await;
     suffer(&holder[0], Kind::Crash, ms(0));
     let client = Client::start_on(pool, Policy::PLAIN);
-    witnesses(&client).for_each(|facet| slow_link(&facet.process, ms(700), HOUR));
+    others(&client).for_each(|facet| slow_link(&facet.process, ms(700), HOUR));
     world.sleep(world.node.layout.geometry.lease + ms(2_500)).await;
     let seats = lifecycle::snapshot(world).expect("it is formatted").seats;
     if seats.iter().any(|it| it.id == holder[0].process.id() && it.state.is_clients()) {
@@ -834,27 +498,19 @@ async fn free_after_an_instant_restore(pool: &[Rc<World>]) {
     first[0].parcels.free(&[parcel], first[0].process.now() + HOUR).await.expect("it is there");
     suffer(&first[0], Kind::Crash, ms(0));
     restore_machine(&pool[OLD], copy);
-    _ = second[0].parcels.free(&[parcel], second[0].process.now() + ms(100)).await;
-    expect_poison(&pool[OLD], ms(0)).await;
-}
-
-/// No client comes until a warden could have reclaimed the dead holder's seat, and so raised its number.
-async fn leave_it_to_a_warden(pool: &[Rc<World>], are_witnesses_late: bool) {
-    forget_a_holder(pool).await;
-    let late = witnesses(pool).filter(|_| are_witnesses_late);
-    late.for_each(|world| world.node.restart(world.now(), ms(1_500)));
-    fleet::start_warden(&pool[OLD]);
-    expect_poison(&pool[OLD], LEASE - ms(100)).await;
+    if second[0].parcels.free(&[parcel], second[0].process.now() + ms(100)).await.is_ok() {
+        pool[0].fail("double_hold", "a restored server lets a parcel be freed again".into());
+    }
 }
 
 /// All other servers are silent. A restored server is refused all the same, and any other lends at once.
-async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
+async fn silence_all_others(pool: &[Rc<World>], is_restored: bool) {
     if is_restored {
         forget_a_holder(pool).await;
     }
     // The silence must outlast the first resume.
     let silence = ms(if is_restored { 3_000 } else { 6_000 });
-    witnesses(pool).for_each(|world| world.node.away.begin(world.now(), silence));
+    others(pool).for_each(|world| world.node.away.begin(world.now(), silence));
     let newcomer = Client::start_on(pool, Policy::PLAIN);
     if is_restored {
         return expect_refusal(&newcomer).await;
@@ -872,27 +528,26 @@ async fn silence_all_witnesses(pool: &[Rc<World>], is_restored: bool) {
     pool[0].sleep(ms(1_000)).await;
     resume_within(ms(300)).await;
     pool[0].executor.sleep_until(pool[0].node.away.until() + ms(3_000)).await;
-    witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(3_000)));
+    others(pool).for_each(|world| world.node.away.begin(world.now(), ms(3_000)));
     resume_within(ms(300)).await;
 }
 
-/// A session breaks just as the witnesses fall silent. They might only be slow, so the client waits too long.
-/// One is enough for that, if the other's node has been down for a while.
-async fn resume_beside_silent_witnesses(pool: &[Rc<World>], is_one_down: bool) {
+/// A session breaks just as the other servers fall silent. One's node may have been down for a while.
+async fn resume_beside_silent_others(pool: &[Rc<World>], is_one_down: bool) {
     let client = start(pool).await;
     if is_one_down {
         pool[0].node.restart(pool[0].now(), HOUR);
         pool[0].sleep(ms(3_000)).await;
     }
-    witnesses(pool).for_each(|world| world.node.away.begin(world.now(), ms(5_000)));
+    others(pool).for_each(|world| world.node.away.begin(world.now(), ms(5_000)));
     suffer(&client[OLD], Kind::Reset, ms(0));
     let opened_at = client[OLD].opened_at.get();
     let is_served = || client[OLD].opened_at.get() > opened_at;
     lifecycle::expect(&pool[OLD], "the server lends again", ms(1_000), is_served).await;
 }
 
-/// The only witness is silent, and a client keeps pausing. Each lapse begins the check again.
-async fn pause_often_beside_a_silent_witness(pool: &[Rc<World>]) {
+/// The only other server is silent, and a client keeps pausing.
+async fn pause_often_beside_a_silent_server(pool: &[Rc<World>]) {
     let (client, world) = (start(pool).await, &pool[OLD]);
     pool[0].node.away.begin(world.now(), HOUR);
     world.sleep(ms(3_000)).await;
@@ -902,19 +557,6 @@ async fn pause_often_beside_a_silent_witness(pool: &[Rc<World>]) {
         let is_valid = || client[0].cache.is_valid(world.id(), client[0].process.now());
         lifecycle::expect(world, "the woken client is served", ms(1_000), is_valid).await;
     }
-}
-
-/// The holder reaches no witness until long after its last commit.
-async fn mark_late(pool: &[Rc<World>]) {
-    let holder = start(pool).await;
-    witnesses(pool).for_each(|world| world.node.restart(world.now(), ms(5_000)));
-    pool[0].sleep(ms(pool[0].rng.pick(&[0, 2_000]))).await;
-    let copy = save(pool);
-    grab(&holder, 1).await;
-    pool[0].sleep(ms(8_000)).await;
-    suffer(&holder[0], Kind::Crash, ms(0));
-    restore_machine(&pool[OLD], copy);
-    expect_refusal(&Client::start_on(pool, Policy::PLAIN)).await;
 }
 
 /// The snapshot has a seal's commit, but its slot is not FULL yet, so a list would lack the parcel.
@@ -933,11 +575,11 @@ async fn undo_only_a_finish(pool: &[Rc<World>], lives_on: Duration) {
     expect_no_list(&Client::start_on(pool, Policy::PLAIN)).await;
 }
 
-/// A confirmed return does not wait for its mark.
-async fn commit_beside_slow_witnesses(pool: &[Rc<World>]) {
+/// A confirmed return does not wait for another server.
+async fn commit_beside_slow_others(pool: &[Rc<World>]) {
     let (client, world) = (start(pool).await, &pool[OLD]);
     let pages = grab(&client, PAGES).await;
-    witnesses(&client).for_each(|facet| slow_link(&facet.process, ms(300), HOUR));
+    others(&client).for_each(|facet| slow_link(&facet.process, ms(300), HOUR));
     let began = world.now();
     for page in pages {
         client[0].give_back_anywhere(&[page]);
@@ -948,8 +590,8 @@ async fn commit_beside_slow_witnesses(pool: &[Rc<World>]) {
     }
 }
 
-/// A server is formatted again, or replaced, and its numbers start afresh below the marks that are left.
-async fn outlive_the_marks(pool: &[Rc<World>], is_replaced: bool) {
+/// A server is formatted again, or replaced, and its numbers start afresh.
+async fn start_the_numbers_afresh(pool: &[Rc<World>], is_replaced: bool) {
     let (holder, world) = (start(pool).await, &pool[OLD]);
     grab(&holder, PAGES).await;
     holder[0].close();
@@ -966,8 +608,8 @@ async fn outlive_the_marks(pool: &[Rc<World>], is_replaced: bool) {
         operator::until_done(pool, format).await;
     }
     world.sleep(ms(1_000)).await;
-    if !start(pool).await[OLD].is_served.get() || is_poisoned(world) {
-        world.fail("evicted", "the marks of an earlier format condemn a server".into());
+    if !start(pool).await[OLD].is_served.get() || is_out_of_use(world) {
+        world.fail("evicted", "the numbers of an earlier format condemn a server".into());
     }
 }
 
@@ -999,7 +641,7 @@ async fn undo_a_write(pool: &[Rc<World>], is_restarted: bool, reads: bool) {
     if reads && let Ok(found) = touch(None).await {
         world.fail("corrupt", format!("a holder reads {found}, which it has overwritten"));
     }
-    expect_poison(world, ms(100)).await;
+    expect_out_of_use(world, ms(100)).await;
 }
 
 /// A write is undone in no time, and no connection breaks. Its holder then reads the page, at once or after
@@ -1035,7 +677,7 @@ async fn undo_a_write_at_once(pool: &[Rc<World>], variant: u64) {
     } else if let Ok(found) = touch(pages[0], None).await {
         world.fail("corrupt", format!("a holder reads {found}, which it has overwritten"));
     }
-    expect_poison(world, ms(500)).await;
+    expect_out_of_use(world, ms(500)).await;
 }
 
 /// A WRITE is held up in the network while its session breaks, and its holder writes on. Whether or not it
@@ -1064,11 +706,10 @@ async fn land_a_write_late(pool: &[Rc<World>]) {
     world.sleep(ms(1_000)).await;
 }
 
-/// Distant clients keep opening sessions while a near one commits, so the marks that they read are newer
-/// than anything that they have read of the server before. The checker objects to any poisoning.
-async fn check_beside_commits(pool: &[Rc<World>]) {
+/// Distant clients keep opening sessions while a near one commits. The checker objects to any poisoning.
+async fn resume_beside_commits(pool: &[Rc<World>]) {
     let (busy, distant, world) = (start(pool).await, start(pool).await, &pool[OLD]);
-    witnesses(&distant).for_each(|facet| slow_link(&facet.process, ms(30), HOUR));
+    others(&distant).for_each(|facet| slow_link(&facet.process, ms(30), HOUR));
     let mut pages = grab(&busy, 1).await;
     for round in 0..200 {
         if round % 20 == 0 {
@@ -1101,5 +742,5 @@ async fn outlast_the_window(pool: &[Rc<World>], downtime: Duration) {
         }
         world.sleep(ms(1)).await;
     }
-    expect_poison(world, ms(0)).await;
+    expect_out_of_use(world, ms(0)).await;
 }

@@ -52,8 +52,8 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         35..39 => extend_to_a_dead_creators_entry(pool, ms(1_080 + 30 * (case - 35))).await,
         39..42 => pass_a_mark_to_an_unwatched_server(pool, ms(1_200 + 300 * (case - 39))).await,
         42 => {
-            return_beside_a_silent_witness(pool).await;
-            return_beside_a_slow_witness(pool).await;
+            return_beside_a_silent_server(pool).await;
+            return_beside_a_slow_server(pool).await;
         }
         case => recount_a_busy_group(pool, 20 + 5 * case).await,
     })
@@ -301,8 +301,8 @@ async fn remove_an_unwatched_server(pool: &[Rc<World>]) {
 }
 
 /// A client returns a page while its server is paused. The other servers are far, and the return must
-/// not wait to hear from them whether that server was restored.
-async fn return_beside_a_slow_witness(pool: &[Rc<World>]) {
+/// not wait for them.
+async fn return_beside_a_slow_server(pool: &[Rc<World>]) {
     return_in_pauses(pool, |runner| {
         runner.0.0[1..].iter().for_each(|far| slow_link(&far.process, ms(900), ms(8_000)));
     })
@@ -310,7 +310,7 @@ async fn return_beside_a_slow_witness(pool: &[Rc<World>]) {
 }
 
 /// The same, but one other server is near, and the far one is silent.
-async fn return_beside_a_silent_witness(pool: &[Rc<World>]) {
+async fn return_beside_a_silent_server(pool: &[Rc<World>]) {
     return_in_pauses(pool, |runner| {
         let (world, process) = (pool[1].clone(), runner.0.0[1].process.clone());
         slow_link(&process, ms(150), HOUR);
