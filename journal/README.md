@@ -143,6 +143,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 72 | [A region on huge pages](72-a-region-on-huge-pages.md) | stands |
 | 140 | [An RDMA lease outlasts a stopped node, a lack of files and a node that admits nobody](140-an-rdma-lease-outlasts-a-stopped-node.md) | stands |
 | 141 | [One driver thread for each server, and a table of keys for each domain](141-one-driver-thread-and-tables-of-keys.md) | stands |
+| 310 | [Ask the hypervisor, and no other server, whether a machine was restored](310-ask-the-hypervisor.md) | stands |
+| 311 | [A region outlives what Linux cleans up, and its lock outlives its device](311-a-region-outlives-what-linux-cleans-up.md) | stands |
+| 312 | [Assume no more of a NIC than InfiniBand promises](312-assume-less-of-a-nic.md) | stands |
 
 ## Running a pool
 
@@ -321,7 +324,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
 - [A restore brought back the parcels of an ended group](bug-restore-raised-an-ended-group.md)
-- [A restored server answered from its old state](bug-restored-server-answered.md), and [decision 310](310-ask-the-hypervisor.md), which asks the hypervisor instead
+- [A restored server answered from its old state](bug-restored-server-answered.md)
 - [A retired key opened a session, and kept a channel](bug-retired-key-opened-a-session.md)
 - [A retired key's session lived on under another client's name](bug-borrowed-keyring-name.md)
 - [A return ahead of the check wiped out the evidence of a restore](bug-early-return-wiped-the-evidence.md)

@@ -259,7 +259,7 @@ impl Pipeline {
 
     async fn disorderly_step(&self, ends: &Endpoints) {
         let (world, rng) = (&ends.world, &ends.world.rng);
-        let position = rng.pick(&self.may_go_next(world.now()));
+        let position = rng.pick(&self.may_go_next(world.now(), world.scenario.rdma));
         let sent = self.sent.borrow_mut().remove(position).expect("it was just seen");
         if position > 0 {
             world.count_fault("overtaking_verb");
@@ -292,13 +292,13 @@ impl Pipeline {
     }
 
     /// The positions of the verbs that the ordering rules allow to run next.
-    fn may_go_next(&self, now: Time) -> Vec<usize> {
+    fn may_go_next(&self, now: Time, reorders_writes: bool) -> Vec<usize> {
         let sent = self.sent.borrow();
+        let is_write = |position: usize| matches!(sent[position].verb.op, Op::Write { .. });
         let passes = |&position: &usize| {
-            let (earlier, later) = (&sent[position - 1], &sent[position]);
-            later.arrives_at <= now
-                && !later.verb.fenced
-                && !matches!(earlier.verb.op, Op::Write { .. })
+            sent[position].arrives_at <= now
+                && !sent[position].verb.fenced
+                && (!is_write(position - 1) || reorders_writes && is_write(position))
         };
         std::iter::once(0).chain((1..sent.len()).take_while(passes)).collect()
     }
@@ -375,8 +375,6 @@ impl Sent {
         }
         if self.posted.verbs_left.replace(self.posted.verbs_left.get() - 1) == 1 {
             ends.world.counts.borrow_mut().round_trips += 1;
-            let is_mark = matches!(self.posted.work.labels(), ["age.mark" | "age.compare"]);
-            ends.world.counts.borrow_mut().age_marks += u64::from(is_mark);
             ends.hear_ack(self.posted.ack);
         }
     }

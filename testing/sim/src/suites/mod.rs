@@ -171,7 +171,7 @@ impl Suite {
             Suite::Removals => removals::MAJORITIES.end,
             Suite::Operators => operators::GUESSES.end,
             Suite::Reboots => reboots::HELD_UP.end,
-            Suite::Restores => restores::UNSEATED.end,
+            Suite::Restores => restores::SEEDS,
             Suite::Foundings => foundings::DROPOUTS.end,
             Suite::Additions => 200 * additions::COUNT,
             Suite::Stores => 50 * stores::COUNT,

@@ -138,10 +138,6 @@ impl Client {
             last_collected: RefCell::default(),
             is_loss_unreported: Cell::new(false),
         });
-        for other in servers.all() {
-            other.elsewhere.borrow_mut().push(Rc::downgrade(&client.view));
-            client.elsewhere.borrow_mut().push(Rc::downgrade(&other.view));
-        }
         servers.facets.borrow_mut().push(Rc::downgrade(&client));
         world.add_client(&client.view);
         client
