@@ -240,7 +240,7 @@ async fn close_as_a_session_breaks(pool: &[Rc<World>]) {
         world.sleep(ms(1)).await;
     }
     client[0].close();
-    let is_heard = || client[OLD].is_served.get() || client[OLD].has_released.get();
+    let is_heard = || client[OLD].is_served.get();
     lifecycle::expect(world, "the close hears of the server", ms(500), is_heard).await;
 }
 

@@ -13,10 +13,6 @@ pub trait SessionListener {
     /// A renewal that was posted at this time has won.
     fn renewed(&self, posted_at: Instant);
 
-    /// The client is closing, and the server is taking its pages back. The session may never have been opened
-    /// to workers, since the servers that could vouch for it are being left too.
-    fn releasing(&self);
-
     /// The server cannot be used for now.
     fn shut(&self, why: &Fault);
 

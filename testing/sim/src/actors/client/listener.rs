@@ -67,10 +67,6 @@ impl SessionListener for Sessions {
         self.0.renewed_at.set(self.0.process.time_of(posted_at));
     }
 
-    fn releasing(&self) {
-        self.0.has_released.set(true);
-    }
-
     fn shut(&self, why: &Fault) {
         trace!(self.0.world(), self.0.process, "cannot use the server: {why}");
         self.0.is_served.set(false);
