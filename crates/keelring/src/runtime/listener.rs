@@ -93,11 +93,6 @@ impl SessionListener for ServerListener {
         self.note_tried();
     }
 
-    fn releasing(&self) {
-        self.is_seated.set(true);
-        self.shared.servers[self.server].set_problem(self.server.get(), None);
-    }
-
     fn shut(&self, why: &Fault) {
         let mut last = self.last_renewal.borrow_mut();
         last.retries += u64::from(last.session_end.is_some());

@@ -120,10 +120,6 @@ impl<'a> Service<'a> {
         let announcer = self.announcer.clone();
         select(pin!(self.serve()), pin!(announcer.run())).await.factor_first().0?;
 
-        if self.refiller.cache().is_closing() && !crate::planted!("close-is-not-told-of-a-release")
-        {
-            self.driver.listener.releasing();
-        }
         self.seat.wait_list.leave(conn).await?;
         // A write that is still on its way must land before its page changes hands.
         self.path.end();

@@ -55,8 +55,6 @@ pub(crate) struct Client {
     pub route: Route,
     /// Whether the driver serves the workers now. The route keeps a path even after that has ended.
     pub is_served: Cell<bool>,
-    /// Whether the driver has said that it gives the pages back in a close.
-    pub has_released: Cell<bool>,
     servers: Rc<Servers>,
     last_collected: RefCell<Vec<u32>>,
     /// Whether the lease was lost and no worker's call has said so yet.
@@ -130,7 +128,6 @@ impl Client {
         let client = Rc::new(Client {
             route: Route::new(world, &process, cache),
             is_served: Cell::new(false),
-            has_released: Cell::new(false),
             view: Rc::new(ClientView::new(process, cache.clone())),
             world: world.clone(),
             parcels: parcels.clone(),
