@@ -17,6 +17,8 @@ pub(crate) struct LocalPool {
     /// The memory nodes in the pool's order, and then the warden. `None` once one has ended.
     children: Vec<Option<Child>>,
     scratch: Scratch,
+    /// The warden's log is apart from the regions if it can be, since they may fill their file system.
+    log: Option<Scratch>,
 }
 
 impl LocalPool {
@@ -28,6 +30,7 @@ impl LocalPool {
             pool: Pool::new("local", addresses),
             children: Vec::new(),
             scratch: Scratch::new(bytes)?,
+            log: Scratch::new(u64::MAX).ok(),
         };
         local.pool.name_machines();
         local.pool.save(local.pool_file())?;
@@ -39,7 +42,7 @@ impl LocalPool {
             outcome.context("cannot format the pool")?;
         }
         let mut warden = local.command("warden")?;
-        warden.arg("--dir").arg(local.scratch.path().join("warden"));
+        warden.arg("--dir").arg(local.log.as_ref().unwrap_or(&local.scratch).path().join("warden"));
         let warden = warden.args(["--listen", "127.0.0.1:0"]).stdout(Stdio::null()).spawn();
         local.children.push(Some(warden.context("cannot start the warden")?));
         Ok(local)

@@ -22,6 +22,11 @@ pub enum Obstacle {
          `keelring warden remove --force` if they are gone for good"
     )]
     TooFewServers(usize),
+    #[error(
+        "the servers list another warden at its address; give each one an address of its own with \
+         --advertise, or run `keelring warden remove {0}` if the other is gone for good"
+    )]
+    Twin(String),
 }
 
 pub struct Census<'a> {
@@ -73,14 +78,15 @@ impl Census<'_> {
         }
         // A candidate may have won unseen, unless a log shows its era or a later one.
         let seen = newest.and_then(|it| it.tip.as_ref()).map_or(0, |tip| tip.era.word.number());
-        for _ in self.answers {
+        for _ in self.answers.iter().filter(|_| !planted!("cold-start-forgets-candidates")) {
             let heirs = cards.iter().filter_map(|card| self.heir(card, &cards)).chain(newest);
             let candidates = heirs.flat_map(|heir| &heir.candidates).filter(|it| *it.1 > seen);
             cards.extend(Vec::from_iter(candidates.map(|(card, _)| card.clone())));
         }
         let heirs = Vec::from_iter(cards.iter().filter_map(|card| self.heir(card, &cards)));
         let absent = cards.iter().filter(|card| self.heir(card, &cards).is_none());
-        let absent = &absent.map(|card| card.address.clone()).collect() - &self.rolls.struck();
+        let absent = absent.filter(|card| !self.rolls.is_struck(card));
+        let absent = BTreeSet::from_iter(absent.map(|card| card.address.clone()));
         let is_enough = planted!("cold-start-by-a-majority") && heirs.len() > absent.len();
         if absent.is_empty() || is_enough { Ok(heirs) } else { Err(Obstacle::Absent(absent)) }
     }
@@ -103,7 +109,21 @@ impl Census<'_> {
     /// Whether this warden has the newest log, and no era can go on.
     pub fn is_turn_of(&self, card: &Card) -> Result<bool, Obstacle> {
         let all_wait = self.required()?.iter().all(|status| status.stage == Stage::Waiting);
-        Ok(all_wait && self.newest().is_some_and(|newest| newest.card == *card))
+        let Some(own) = self.newest().filter(|newest| newest.card == *card) else {
+            return Ok(false);
+        };
+        // Wardens behind two NATs can have the same address, so nobody vouches for its own predecessor
+        // unless a leader has.
+        let is_logged =
+            |other: &Card| own.tip.iter().any(|tip| tip.membership.nodes().any(|it| it.1 == other));
+        let is_twin = |other: &Card| other.address == card.address && other != card;
+        let listed = self.rolls.cards(Role::Voter);
+        if listed.iter().any(|other| is_twin(other) && !is_logged(other))
+            && !planted!("warden-takes-a-twin-for-its-predecessor")
+        {
+            return Err(Obstacle::Twin(card.address.clone()));
+        }
+        Ok(all_wait)
     }
 
     /// Whether Raft can find a leader by itself: some voter knows a majority of runs that still last.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use keelring::{Pool, admin};
-use keelring_harness::Process;
+use keelring_harness::{Process, free_address};
 
 use crate::fixture::{Holder, cluster, command, eventually, fails, spec, start, succeeds};
 
@@ -55,7 +55,7 @@ fn one_command_lets_a_standby_go_on_without_the_dead_voter() {
     let cluster = cluster(&spec(3));
     let file = cluster.pool_file();
     let voter = warden(&file);
-    doctor_says(&file, &["leads"]);
+    doctor_says(&file, &["voters up: 1 of 1"]);
     let address = addresses(cluster.pool()).remove(0);
     let _standby = warden(&file);
     doctor_says(&file, &["stands by"]);
@@ -119,6 +119,37 @@ fn a_warden_without_a_directory_reclaims_and_enrols_once_it_has_one() {
     doctor_says(&file, &["voters up: 1 of 1"]);
 }
 
+#[test]
+fn a_warden_that_cannot_open_its_log_reclaims_and_says_so() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    let line = format!("warden --dir {}", state(&file).display());
+    let first = start(command(&file, &line));
+    doctor_says(&file, &["voters up: 1 of 1"]);
+    drop(first);
+    let log = state(&file).read_dir().unwrap().next().unwrap().unwrap().path();
+    std::fs::remove_file(&log).and_then(|()| std::fs::create_dir(&log)).unwrap();
+    let _second = start(command(&file, &line));
+    reclaims(cluster.pool(), 0);
+    doctor_says(&file, &["it cannot use its log"]);
+    std::fs::remove_dir(log).unwrap();
+    doctor_says(&file, &["voters up: 1 of 1"]);
+}
+
+#[test]
+fn a_new_warden_at_a_dead_ones_address_waits_for_the_operators_word() {
+    let cluster = cluster(&spec(1));
+    let (file, address) = (cluster.pool_file(), free_address(None).unwrap());
+    let line = |dir| format!("warden --listen {address} --dir {}/{dir}", state(&file).display());
+    let first = start(command(&file, &line("first")));
+    doctor_says(&file, &["voters up: 1 of 1"]);
+    drop(first);
+    let _second = start(command(&file, &line("second")));
+    doctor_says(&file, &["another warden at its address"]);
+    succeeds(&file, &format!("warden remove {address}"));
+    doctor_says(&file, &["voters up: 1 of 1"]);
+}
+
 /// Waits until somebody has taken back the pages of a client that stops.
 fn reclaims(pool: &Pool, server: usize) {
     let holder = Holder::new(pool, "stopped", 100);
@@ -131,7 +162,7 @@ fn a_warden_that_misses_the_replacement_of_its_last_server_follows_its_pool_file
     let mut cluster = cluster(&spec(1));
     let file = cluster.pool_file();
     let mut warden = warden(&file);
-    doctor_says(&file, &["leads"]);
+    doctor_says(&file, &["voters up: 1 of 1"]);
     let spare = format!(
         "memnode --listen 127.0.0.1:0 --size 64MiB --region {}",
         cluster.region(1).display()

@@ -168,7 +168,7 @@ impl Caller {
 }
 
 /// What the warden at this address says of itself. A first connection takes three round trips.
-pub(super) async fn report(reach: &dyn Reach, address: &str) -> Result<Report, ConnectError> {
+async fn report(reach: &dyn Reach, address: &str) -> Result<Report, ConnectError> {
     let request = encode(&Request::Report);
     let reply = within(reach.runtime(), 3 * PATIENCE, reach.send(address, &request)).await;
     let report = reply.transpose()?.and_then(|reply| decode(&reply)?);

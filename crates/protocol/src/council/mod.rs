@@ -103,6 +103,8 @@ pub enum Request<'a> {
     Call(&'a [u8]),
     /// Bytes from another warden.
     Peer(&'a [u8]),
+    /// Asks for the warden's [`Card`](roll::Card).
+    Card,
 }
 
 /// What a warden says of itself.

@@ -2,9 +2,8 @@
 
 use futures_util::future::join_all;
 
-use super::Reach;
-use super::caller::report;
 use super::roll::{Card, Cards, Change, EraWord, Role, Rolls};
+use super::{PATIENCE, Reach, Request, decode, encode, within};
 
 /// How often the rolls are changed, if a warden keeps changing them too.
 const ATTEMPTS: usize = 5;
@@ -41,20 +40,29 @@ pub enum NotRemoved {
 /// wardens without a leader make their cold start without them. `force` accepts any address, and
 /// lets that cold start do with a minority of the servers.
 pub async fn remove(reach: &dyn Reach, dead: &[String], force: bool) -> Result<(), NotRemoved> {
-    let reports = join_all(dead.iter().map(|address| report(reach, address))).await;
-    if let Some(alive) = reports.iter().position(Result::is_ok) {
-        return Err(NotRemoved::Alive(dead[alive].clone()));
-    }
+    let request = encode(&Request::Card);
+    let asked =
+        dead.iter().map(|it| within(reach.runtime(), 3 * PATIENCE, reach.send(it, &request)));
+    let replies = join_all(asked).await;
     for _ in 0..ATTEMPTS {
         let mut rolls = Rolls::read(reach).await;
+        let listed = &rolls.cards(Role::Voter) | &rolls.cards(Role::Standby);
+        for (address, reply) in dead.iter().zip(&replies) {
+            // A new warden may have taken the dead one's address, and be waiting for this very word.
+            if let Some(Ok(reply)) = reply
+                && decode(reply).flatten().is_none_or(|card: Card| listed.contains(&card))
+            {
+                return Err(NotRemoved::Alive(address.clone()));
+            }
+        }
         let (formatted, servers) = (rolls.formatted(), rolls.servers);
         let cards = dead.iter().map(|address| Card { address: address.clone(), id: 0 });
         let mut put: Cards = cards.map(|card| (card, Role::Struck)).collect();
         if formatted == 0 || 2 * formatted <= servers && !force {
             return Err(NotRemoved::TooFewServers { formatted, servers });
         }
-        let (listed, struck) = (rolls.addresses(), rolls.cards(Role::Struck));
-        let is_unknown = |card: &&Card| !listed.contains(&card.address) && !struck.contains(card);
+        let known = &listed | &rolls.cards(Role::Struck);
+        let is_unknown = |card: &&Card| known.iter().all(|it| it.address != card.address);
         if let Some(card) = put.keys().find(is_unknown).filter(|_| !force) {
             return Err(NotRemoved::Unknown(card.address.clone()));
         }

@@ -57,7 +57,7 @@ impl Card {
     }
 
     fn decode(word: u64, body: &[u8]) -> Option<(Card, Role)> {
-        let (id, rest) = body.split_first_chunk()?;
+        let (id, rest) = body.split_first_chunk().filter(|_| word != 0)?;
         let address = str::from_utf8(rest[1..].get(..rest[0].into())?).ok()?.into();
         let card = Card { address, id: u64::from_le_bytes(*id) };
         let role = [Role::Standby, Role::Voter, Role::Struck, Role::Waiver][word as usize & 3];
@@ -251,10 +251,10 @@ impl Rolls {
         cards.map(|card| card.address).collect()
     }
 
-    /// The addresses that were struck, and that no roll lists otherwise.
-    pub fn struck(&self) -> BTreeSet<String> {
-        let struck = self.cards(Role::Struck).into_iter().map(|card| card.address);
-        &struck.collect() - &self.addresses()
+    /// Whether this card's address was struck, and no roll has the card again or still.
+    pub fn is_struck(&self, card: &Card) -> bool {
+        self.cards(Role::Struck).iter().any(|struck| struck.address == card.address)
+            && !self.rolls.iter().any(|roll| roll.has(card, Role::Voter))
     }
 
     /// Whether every roll has this card as a voter's.

@@ -141,9 +141,10 @@ impl Home {
             local.set_ip(own_ip(pool)?);
         }
         let address = place.advertise.clone().unwrap_or_else(|| local.to_string());
-        let host = address.rsplit_once(':').filter(|_| is_address(&address));
-        let (host, _) = host.ok_or_else(|| Error::Advertise(address.clone()))?;
-        let id = hash(&[rustix::system::uname().nodename().to_bytes(), host.as_bytes(), path]);
+        let parts = address.rsplit_once(':').filter(|_| is_address(&address));
+        let (host, _) = parts.ok_or_else(|| Error::Advertise(address.clone()))?;
+        let lasting = if place.listen.is_some_and(|it| it.port() == 0) { host } else { &address };
+        let id = hash(&[rustix::system::uname().nodename().to_bytes(), lasting.as_bytes(), path]);
         Ok((listener, Card { address, id }))
     }
 }

@@ -13,13 +13,17 @@ use std::time::Duration;
 use keelring_verbs::Pending;
 
 /// True time since the run began. No simulated process can read it.
-pub(crate) type Time = Duration;
+pub type Time = Duration;
 
-pub(crate) const fn ms(count: u64) -> Duration {
+/// So many milliseconds.
+#[inline]
+pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-pub(crate) const fn us(count: u64) -> Duration {
+/// So many microseconds.
+#[inline]
+pub const fn us(count: u64) -> Duration {
     Duration::from_micros(count)
 }
 
@@ -27,18 +31,21 @@ pub(crate) const fn us(count: u64) -> Duration {
 const READINGS_MAX: u32 = 20_000_000;
 
 /// Moves `until` to `time`, if that is later.
-pub(crate) fn extend(until: &Cell<Time>, time: Time) {
+pub fn extend(until: &Cell<Time>, time: Time) {
     until.set(until.get().max(time));
 }
 
 /// Whether the tasks of one process may run.
 #[derive(Default)]
-pub(crate) struct Life {
+pub struct Life {
+    /// No task is polled before this time.
     pub frozen_until: Cell<Time>,
     dead: Cell<bool>,
 }
 
 impl Life {
+    /// Whether the process has been killed.
+    #[inline]
     pub fn is_dead(&self) -> bool {
         self.dead.get()
     }
@@ -93,8 +100,9 @@ impl<T> Slab<T> {
     }
 }
 
+/// The tasks and the timers of all simulated processes.
 #[derive(Default)]
-pub(crate) struct Executor {
+pub struct Executor {
     now: Cell<Time>,
     /// How often the clock has been read since the last step began.
     readings: Cell<u32>,
@@ -109,12 +117,15 @@ pub(crate) struct Executor {
 }
 
 impl Executor {
+    /// The true time.
+    #[inline]
     pub fn now(&self) -> Time {
         self.readings.update(|count| count + 1);
         assert!(self.readings.get() != READINGS_MAX, "a task spins without ever waiting");
         self.now.get()
     }
 
+    /// Starts a task of a process.
     pub fn spawn(&self, life: &Rc<Life>, future: impl Future<Output = ()> + 'static) {
         self.spawn_boxed(life, Box::pin(future));
     }
@@ -135,11 +146,13 @@ impl Executor {
         doomed.for_each(|task| task.waker.wake_by_ref());
     }
 
+    /// Sets a timer.
     pub fn wake_at(&self, time: Time, waker: Waker) {
         let place = self.sleepers.borrow_mut().insert(|_| waker);
         self.timers.borrow_mut().push(Reverse((time.as_nanos() as u64, place)));
     }
 
+    /// Waits for a timer.
     pub async fn sleep_until(&self, time: Time) {
         let mut armed = false;
         poll_fn(|context| {
@@ -205,12 +218,13 @@ impl Executor {
 
 /// Wakes the tasks that wait for it.
 #[derive(Default)]
-pub(crate) struct Signal {
+pub struct Signal {
     raised: Cell<u64>,
     waiters: RefCell<Vec<Waker>>,
 }
 
 impl Signal {
+    /// Wakes every task that is waiting.
     pub fn raise(&self) {
         self.raised.update(|count| count + 1);
         self.waiters.borrow_mut().drain(..).for_each(Waker::wake);

@@ -1,0 +1,8 @@
+//! Wardens with real sockets, files and servers.
+
+mod council;
+mod faults;
+#[path = "../ledger/mod.rs"]
+mod ledger;
+mod speed;
+mod strangers;

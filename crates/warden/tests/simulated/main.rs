@@ -1,0 +1,89 @@
+//! The wardens' own code, `openraft` and `redb` included, in virtual time.
+//!
+//! `WARDEN_SEEDS=1000..2000` runs other seeds, and `--nocapture` shows what they went through.
+
+mod disk;
+#[path = "../ledger/mod.rs"]
+mod ledger;
+mod network;
+mod scenes;
+mod storm;
+mod world;
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
+
+use storm::storm;
+use world::{Tally, World};
+
+/// Each seed has one to four servers.
+fn play(seed: u64, scene: impl AsyncFnOnce(Rc<World>) + 'static) -> Tally {
+    World::play(seed, 1 + seed as usize % 4, scene)
+}
+
+fn play_all(count: u64, scene: impl AsyncFnOnce(Rc<World>) + Copy + 'static) {
+    let seeds = std::env::var("WARDEN_SEEDS").map_or(0..count, |range| {
+        let (first, end) = range.split_once("..").expect("write WARDEN_SEEDS as FIRST..END");
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    let mut counts = BTreeMap::<_, usize>::new();
+    for seed in seeds.clone() {
+        let tally = catch_unwind(AssertUnwindSafe(|| play(seed, scene)));
+        for (what, count) in tally.unwrap_or_else(|_| panic!("seed {seed} failed")).counts {
+            *counts.entry(what).or_default() += count;
+        }
+    }
+    println!("seeds {seeds:?}: {counts:?}");
+}
+
+macro_rules! scenes {
+    ($($scene:ident: $count:literal,)*) => {$(
+        #[test]
+        fn $scene() {
+            play_all($count, scenes::$scene);
+        }
+    )*};
+}
+
+scenes! {
+    wardens_that_start_together_or_across_a_cut_found_one_history: 24,
+    a_warden_waits_for_another_that_has_its_address: 4,
+    a_call_waits_for_a_warden_and_then_says_what_is_missing: 8,
+    a_disk_from_when_its_warden_was_alone_starts_nothing: 8,
+    no_warden_votes_before_it_is_on_most_rolls: 8,
+    a_cold_start_waits_for_the_only_disk_with_a_commit: 8,
+    a_warden_keeps_its_old_log_until_it_has_caught_up: 8,
+    the_first_commit_after_a_cold_start_survives_its_leaders_disk: 8,
+    a_standby_has_the_log_of_a_lone_voter_that_lost_its_disk: 8,
+    a_warden_waits_for_a_candidate_that_it_has_promised: 8,
+    the_leader_replaces_a_voter_that_is_gone_and_at_last_drops_one: 8,
+    a_voter_that_was_replaced_behind_a_cut_enrols_again: 8,
+    one_command_removes_most_voters_and_keeps_the_history: 8,
+    a_forced_removal_does_without_most_servers: 8,
+    a_frozen_leader_that_was_removed_gives_way_when_it_wakes: 8,
+    the_leader_mends_rolls_that_are_garbage: 8,
+}
+
+#[test]
+fn a_storm_on_one_or_two_wardens() {
+    play_all(16, async |world: Rc<World>| storm(world.clone(), 1 + world.pick(2), false).await);
+}
+
+#[test]
+fn a_storm_on_three_to_six_wardens() {
+    play_all(16, async |world: Rc<World>| storm(world.clone(), 3 + world.pick(4), false).await);
+}
+
+#[test]
+fn a_storm_while_wardens_come_go_and_move() {
+    play_all(16, async |world: Rc<World>| storm(world.clone(), 1 + world.pick(5), true).await);
+}
+
+#[test]
+fn a_seed_replays_message_for_message() {
+    for seed in 0..3 {
+        let scene = async |world| storm(world, 3, true).await;
+        assert_eq!(play(seed, scene), play(seed, scene));
+    }
+}

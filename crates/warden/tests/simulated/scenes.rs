@@ -1,0 +1,251 @@
+//! Scenes that aim at one rule each.
+
+use std::rc::Rc;
+
+use keelring_executor::ms;
+use keelring_protocol::council::{NotRemoved, Report, Unanswered, encode};
+
+use crate::world::Party::{Server, Warden};
+use crate::world::World;
+
+fn others(of: usize) -> [usize; 2] {
+    [(of + 1) % 3, (of + 2) % 3]
+}
+
+fn restart(world: &Rc<World>, machines: impl IntoIterator<Item = usize>) {
+    for machine in machines {
+        world.kill(machine);
+        world.start(machine);
+    }
+}
+
+pub async fn wardens_that_start_together_or_across_a_cut_found_one_history(world: Rc<World>) {
+    let wardens = 0..2 + world.pick(4);
+    match world.below(3) {
+        0 => world.partition(),
+        1 => wardens.clone().for_each(|machine| world.isolate(machine)),
+        _ => world.is_rough.set(true),
+    }
+    for machine in wardens.clone() {
+        world.start(machine);
+        world.nap(10).await;
+    }
+    world.sleep(ms(3000)).await;
+    // Clients that have found a leader stay with it, so new ones must look too.
+    for _ in 0..4 {
+        let question = world.witness.borrow_mut().question(true);
+        if let Ok(answer) = world.caller().call(&encode(&question), ms(300)).await {
+            world.witness.borrow_mut().check(&question, &answer);
+        }
+    }
+    world.is_rough.set(false);
+    world.heal();
+    world.settle(wardens).await;
+}
+
+pub async fn a_warden_waits_for_another_that_has_its_address(world: Rc<World>) {
+    world.settle([0]).await;
+    world.machines[1].borrow_mut().twin = Some(0);
+    world.start(1);
+    for _ in 0..50 {
+        world.sleep(ms(100)).await;
+        assert!(matches!(world.reports()[&1], Report::Waits(_)), "two histories");
+    }
+}
+
+pub async fn a_call_waits_for_a_warden_and_then_says_what_is_missing(world: Rc<World>) {
+    let call = async |patience| {
+        let (question, start) = (world.witness.borrow_mut().audit(), world.executor.now());
+        let outcome = world.caller().call(&encode(&question), ms(patience)).await.map(drop);
+        assert!(outcome.is_ok() || world.executor.now() == start + ms(patience));
+        outcome
+    };
+    assert_eq!(call(3000).await, Err(Unanswered::NoWarden));
+    let late_start = async {
+        world.sleep(ms(2000)).await;
+        world.start(0);
+    };
+    assert_eq!(futures_util::future::join(call(3000), late_start).await.0, Ok(()));
+    let leader = world.settle(0..3).await;
+    world.freeze(leader, ms(60_000));
+    assert_eq!(call(5000).await, Ok(()));
+    let [second, third] = others(leader);
+    world.kill(second);
+    assert_eq!(call(3000).await, Err(Unanswered::Busy));
+    world.kill(third);
+    assert_eq!(call(3000).await, Err(Unanswered::NoWarden));
+}
+
+pub async fn a_disk_from_when_its_warden_was_alone_starts_nothing(world: Rc<World>) {
+    world.settle([0]).await;
+    let old = world.disk(0).platter().bytes.clone();
+    world.settle(0..3).await;
+    world.replace_disk(0, old);
+    world.isolate(0);
+    [1, 2].into_iter().for_each(|machine| world.kill(machine));
+    world.start(0);
+    world.sleep(ms(8000)).await;
+    world.heal();
+    world.settle(0..3).await;
+}
+
+pub async fn no_warden_votes_before_it_is_on_most_rolls(world: Rc<World>) {
+    world.settle([0]).await;
+    world.cut([Warden(0)], world.servers().skip(world.rolls.len() / 2));
+    restart(&world, [1, 2]);
+    world.sleep(ms(8000)).await;
+    assert_eq!(world.voters(), 1);
+    world.heal();
+    world.settle(0..3).await;
+}
+
+/// Leaves the last commits with the leader and one follower, and gives those two.
+async fn leave_one_behind(world: &Rc<World>) -> (usize, usize) {
+    let leader = world.settle(0..3).await;
+    let [follower, laggard] = others(leader);
+    world.isolate(laggard);
+    world.next_commit().await;
+    world.next_commit().await;
+    (leader, follower)
+}
+
+pub async fn a_cold_start_waits_for_the_only_disk_with_a_commit(world: Rc<World>) {
+    let (leader, follower) = leave_one_behind(&world).await;
+    world.replace_disk(leader, Vec::new());
+    world.kill(follower);
+    world.heal();
+    restart(&world, others(follower));
+    world.sleep(ms(8000)).await;
+    world.settle(0..3).await;
+}
+
+pub async fn a_warden_keeps_its_old_log_until_it_has_caught_up(world: Rc<World>) {
+    for syncs in 1..5 {
+        let (leader, follower) = leave_one_behind(&world).await;
+        restart(&world, [follower]);
+        // It has opened its disk by then, and is still waiting for the laggard's answer.
+        world.sleep(ms(500)).await;
+        let due = world.disk(follower).platter().syncs + syncs;
+        while world.disk(follower).platter().syncs < due {
+            world.nap(1).await;
+        }
+        world.replace_disk(leader, Vec::new());
+        world.heal();
+        restart(&world, 0..3);
+    }
+    world.settle(0..3).await;
+}
+
+pub async fn the_first_commit_after_a_cold_start_survives_its_leaders_disk(world: Rc<World>) {
+    world.settle(0..3).await;
+    restart(&world, 0..3);
+    world.sleep(ms(10)).await;
+    world.next_commit().await;
+    world.replace_disk(world.leader().unwrap().0, Vec::new());
+    restart(&world, 0..3);
+    world.settle(0..3).await;
+}
+
+pub async fn a_standby_has_the_log_of_a_lone_voter_that_lost_its_disk(world: Rc<World>) {
+    let voter = world.settle(0..2).await;
+    world.clients_rest.set(true);
+    world.sleep(ms(500)).await;
+    world.replace_disk(voter, Vec::new());
+    world.settle(0..2).await;
+}
+
+/// The standby has an entry that the voter's full disk refused, so it is the candidate. No roll can
+/// tell the voter of that.
+pub async fn a_warden_waits_for_a_candidate_that_it_has_promised(world: Rc<World>) {
+    for _ in 0..4 {
+        let voter = world.settle(0..2).await;
+        world.disk(voter).platter().fuse = Some(0);
+        world.sleep(ms(1500)).await;
+        world.rolls.iter().for_each(|roll| drop(roll.take()));
+        restart(&world, 0..2);
+        world.some_messages(20).await;
+        world.isolate(voter);
+        world.cut([Warden(1 - voter)], world.servers());
+        world.sleep(ms(5000)).await;
+        world.kill(1 - voter);
+        world.sleep(ms(1000)).await;
+        world.heal();
+    }
+    world.settle(0..2).await;
+}
+
+pub async fn the_leader_replaces_a_voter_that_is_gone_and_at_last_drops_one(world: Rc<World>) {
+    let first = world.settle(0..3).await;
+    world.settle(0..4).await;
+    let [second, third] = others(first);
+    world.kill(first);
+    world.settle([second, third, 3]).await;
+    world.kill(second);
+    world.clients_rest.set(true);
+    world.sleep(ms(50_000)).await;
+    assert_eq!(world.voters(), 3);
+    world.settle([third, 3]).await;
+    restart(&world, [third, 3]);
+    world.settle([third, 3]).await;
+    world.settle(0..4).await;
+}
+
+pub async fn a_voter_that_was_replaced_behind_a_cut_enrols_again(world: Rc<World>) {
+    world.settle(0..3).await;
+    world.settle(0..4).await;
+    world.isolate(0);
+    world.settle(1..4).await;
+    world.heal();
+    world.settle(0..4).await;
+}
+
+pub async fn one_command_removes_most_voters_and_keeps_the_history(world: Rc<World>) {
+    world.settle(0..3).await;
+    world.clients_rest.set(true);
+    world.sleep(ms(500)).await;
+    let dead = [1, 2].map(|machine| world.address(machine));
+    world.kill(1);
+    assert_eq!(world.remove(&dead, false).await, Err(NotRemoved::Alive(dead[1].clone())));
+    world.kill(2);
+    world.sleep(ms(5000)).await;
+    world.remove(&dead, false).await.unwrap();
+    world.settle([0]).await;
+    restart(&world, 0..3);
+    world.settle(0..3).await;
+}
+
+pub async fn a_forced_removal_does_without_most_servers(world: Rc<World>) {
+    let voter = world.settle(0..2).await;
+    world.clients_rest.set(true);
+    world.sleep(ms(500)).await;
+    world.kill(voter);
+    world.cut(
+        (1..world.rolls.len()).map(Server),
+        [Warden(0), Warden(1), crate::world::Party::Client],
+    );
+    let dead = [world.address(voter)];
+    assert_eq!(world.remove(&dead, false).await.is_ok(), world.rolls.len() == 1);
+    world.remove(&dead, true).await.unwrap();
+    world.settle([1 - voter]).await;
+}
+
+pub async fn a_frozen_leader_that_was_removed_gives_way_when_it_wakes(world: Rc<World>) {
+    let voter = world.settle(0..2).await;
+    world.clients_rest.set(true);
+    world.sleep(ms(500)).await;
+    world.freeze(voter, ms(20_000));
+    world.remove(&[world.address(voter)], false).await.unwrap();
+    world.settle([1 - voter]).await;
+    world.sleep(ms(20_000)).await;
+    assert_eq!(world.settle(0..2).await, 1 - voter);
+}
+
+pub async fn the_leader_mends_rolls_that_are_garbage(world: Rc<World>) {
+    world.settle(0..3).await;
+    for roll in &world.rolls {
+        roll.borrow_mut().as_mut().unwrap().fill_with(|| world.below(256) as u8);
+    }
+    world.settle(0..3).await;
+    restart(&world, 0..3);
+    world.settle(0..3).await;
+}
