@@ -17,13 +17,15 @@ pub struct Process {
     pub world: Rc<World>,
     pub party: Party,
     pub life: Rc<Life>,
-    pub disk_busy_until: Rc<Cell<Time>>,
+    /// For how long the clock has stood still.
+    pub lag: Rc<Cell<Time>>,
+    disk_busy_until: Rc<Cell<Time>>,
 }
 
 impl Process {
     pub fn new(world: &Rc<World>, party: Party) -> Rc<Process> {
-        let (life, disk_busy_until) = Default::default();
-        Rc::new(Process { world: world.clone(), party, life, disk_busy_until })
+        let (life, lag, disk_busy_until) = Default::default();
+        Rc::new(Process { world: world.clone(), party, life, lag, disk_busy_until })
     }
 
     /// Carries a request to `to`, where `serve` answers it, and the answer back. Both outlive this process.
@@ -64,11 +66,15 @@ impl Process {
 
 impl Runtime for Process {
     fn now(&self) -> Instant {
-        Instant(0) + self.world.executor.now()
+        Instant(0) + (self.world.executor.now() - self.lag.get())
     }
 
     fn sleep_until(&self, deadline: Instant) -> Pending<'_, ()> {
-        Box::pin(self.world.executor.sleep_until(deadline - Instant(0)))
+        Box::pin(async move {
+            while self.now() < deadline {
+                self.world.sleep(deadline - self.now()).await;
+            }
+        })
     }
 
     fn yield_now(&self) -> Pending<'_, ()> {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use keelring_executor::ms;
 use keelring_protocol::council::{NotRemoved, Report, Unanswered, encode};
 
-use crate::world::Party::{Server, Warden};
+use crate::world::Party::{Client, Server, Warden};
 use crate::world::World;
 
 fn others(of: usize) -> [usize; 2] {
@@ -34,9 +34,7 @@ pub async fn wardens_that_start_together_or_across_a_cut_found_one_history(world
     // Clients that have found a leader stay with it, so new ones must look too.
     for _ in 0..4 {
         let question = world.witness.borrow_mut().question(true);
-        if let Ok(answer) = world.caller().call(&encode(&question), ms(300)).await {
-            world.witness.borrow_mut().check(&question, &answer);
-        }
+        world.ask(&world.caller(), question, ms(300)).await;
     }
     world.is_rough.set(false);
     world.heal();
@@ -76,6 +74,17 @@ pub async fn a_call_waits_for_a_warden_and_then_says_what_is_missing(world: Rc<W
     assert_eq!(call(3000).await, Err(Unanswered::NoWarden));
 }
 
+pub async fn a_leader_whose_clock_stood_still_gives_no_stale_read(world: Rc<World>) {
+    let (leader, caller) = (world.settle(0..3).await, world.caller());
+    let read = || world.witness.borrow_mut().question(false);
+    assert!(world.ask(&caller, read(), ms(1000)).await);
+    world.isolate(leader);
+    world.freeze(leader, ms(6000));
+    world.sleep(ms(5999)).await;
+    world.machines[leader].borrow().running.as_ref().unwrap().0.lag.set(ms(5999));
+    assert!(world.ask(&caller, read(), ms(5000)).await);
+}
+
 pub async fn a_disk_from_when_its_warden_was_alone_starts_nothing(world: Rc<World>) {
     world.settle([0]).await;
     let old = world.disk(0).platter().bytes.clone();
@@ -103,7 +112,7 @@ pub async fn no_warden_votes_before_it_is_on_most_rolls(world: Rc<World>) {
 async fn leave_one_behind(world: &Rc<World>) -> (usize, usize) {
     let leader = world.settle(0..3).await;
     let [follower, laggard] = others(leader);
-    world.isolate(laggard);
+    world.kill(laggard);
     world.next_commit().await;
     world.next_commit().await;
     (leader, follower)
@@ -113,24 +122,25 @@ pub async fn a_cold_start_waits_for_the_only_disk_with_a_commit(world: Rc<World>
     let (leader, follower) = leave_one_behind(&world).await;
     world.replace_disk(leader, Vec::new());
     world.kill(follower);
-    world.heal();
     restart(&world, others(follower));
     world.sleep(ms(8000)).await;
     world.settle(0..3).await;
 }
 
 pub async fn a_warden_keeps_its_old_log_until_it_has_caught_up(world: Rc<World>) {
-    for syncs in 1..5 {
+    for syncs in 0..4 {
         let (leader, follower) = leave_one_behind(&world).await;
         restart(&world, [follower]);
-        // It has opened its disk by then, and is still waiting for the laggard's answer.
-        world.sleep(ms(500)).await;
+        // It has opened its disk once it has something to complain of.
+        while world.reports()[&follower] == Report::Waits("it is starting".into()) {
+            world.nap(1).await;
+        }
+        let until = world.executor.now() + ms(1000);
         let due = world.disk(follower).platter().syncs + syncs;
-        while world.disk(follower).platter().syncs < due {
+        while world.disk(follower).platter().syncs < due && world.executor.now() < until {
             world.nap(1).await;
         }
         world.replace_disk(leader, Vec::new());
-        world.heal();
         restart(&world, 0..3);
     }
     world.settle(0..3).await;
@@ -219,10 +229,7 @@ pub async fn a_forced_removal_does_without_most_servers(world: Rc<World>) {
     world.clients_rest.set(true);
     world.sleep(ms(500)).await;
     world.kill(voter);
-    world.cut(
-        (1..world.rolls.len()).map(Server),
-        [Warden(0), Warden(1), crate::world::Party::Client],
-    );
+    world.cut((1..world.rolls.len()).map(Server), [Warden(0), Warden(1), Client]);
     let dead = [world.address(voter)];
     assert_eq!(world.remove(&dead, false).await.is_ok(), world.rolls.len() == 1);
     world.remove(&dead, true).await.unwrap();

@@ -6,6 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use keelring_executor::{Executor, Signal, ms, us};
 use keelring_protocol::council::roll::{self, Card};
 use keelring_protocol::council::{
@@ -79,10 +80,10 @@ impl World {
             director.spawn(Box::pin(world.clone().client(appends)));
         }
         let (stage, ended) = (world.clone(), has_ended.clone());
-        director.spawn(Box::pin(hosted(director.clone(), async move {
+        director.spawn(Box::pin(async move {
             scene(stage).await;
             ended.set(true);
-        })));
+        }));
         while !has_ended.get() && world.executor.step() {}
         world.machines.iter().for_each(|machine| drop(machine.take()));
         world.executor.clear();
@@ -107,7 +108,8 @@ impl World {
         Caller::new(Process::new(self, Party::Client))
     }
 
-    async fn ask(&self, caller: &Caller, question: Question, patience: Duration) -> bool {
+    /// Checks the answer, and says whether there was one.
+    pub async fn ask(&self, caller: &Caller, question: Question, patience: Duration) -> bool {
         let answer = caller.call(&encode(&question), patience).await;
         answer.map(|answer| self.witness.borrow_mut().check(&question, &answer)).is_ok()
     }
@@ -271,8 +273,9 @@ impl World {
     pub fn reports(&self) -> BTreeMap<usize, Report> {
         let report = |machine: usize| {
             let (process, replica) = self.machines[machine].borrow().running.clone()?;
+            let report = hosted(process.clone(), async { replica.report() });
             (process.life.frozen_until.get() <= self.executor.now())
-                .then(|| (machine, replica.report()))
+                .then(|| (machine, report.now_or_never().unwrap()))
         };
         (0..MACHINES).filter_map(report).collect()
     }
