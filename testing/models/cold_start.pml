@@ -11,8 +11,11 @@
  * IGNORE_OUTBIDDING, PROMISE_AS_MEMBER, FOUNDER_ALONE, VOTE_BEFORE_CARD. With BOTH_LOSSES the model
  * fails too, which is a limit that docs/wardens.md states.
  */
+#ifndef FOUNDED
+#define FOUNDED 0             /* With 1, warden 0 leads alone from the start. */
+#endif
 #ifndef BIDS
-#define BIDS 3
+#define BIDS 2
 #endif
 #ifndef RESTARTS
 #define RESTARTS 2
@@ -92,12 +95,12 @@ inline read() {
 inline ask(w) {
     if
     :: MAY_PROMISE(w) ->
+#ifndef FORGET_CANDIDATES
+        required = required | (disk[w].promised > disk[me].era -> disk[w].candidates : 0);
+#endif
         NEW_RUN(w); disk[w].promised = era; disk[w].candidates = disk[w].candidates | BIT(me);
         answered = answered | BIT(w); lasting[me] = lasting[me] | BIT(w);
         for (i : 0 .. 2) { lasting[i] = (i == me -> lasting[i] : lasting[i] & ~BIT(w)) }
-#ifndef FORGET_CANDIDATES
-        required = required | disk[w].candidates;
-#endif
 #ifndef ANY_LOG
         is_behind = is_behind || RANK(w) > RANK(me);
 #endif
@@ -111,7 +114,8 @@ active [3] proctype candidate() {
     byte me = _pid, bid, servers, era, required, answered; bit is_behind;
     reach();
 end: do
-    :: atomic { bids < BIDS && !HAS(members, me) && (disk[me].era || !are_blank) && (bids || !me) ->
+    :: atomic { bids >= FOUNDED && bids < FOUNDED + BIDS &&
+            !HAS(members, me) && (disk[me].era || !are_blank) && (bids || !me) ->
             bids++; bid = bids;
 #if defined READ_BEFORE_CARD
             read() };
@@ -192,6 +196,11 @@ inline restart(set) {
 
 active proctype fate() {
     byte set; Disk nothing;
+#if FOUNDED
+    atomic {
+        bids = 1; members = 1; named[0] = 1; roll[1] = 1; roll[2] = 1;
+        disk[0].history = 1; disk[0].era = 1; disk[0].promised = 1; disk[0].voters = 1 };
+#endif
 end: do
     :: atomic { restarts < RESTARTS && members -> restarts++; select (set : 1 .. 7); restart(set); set = 0 }
     :: atomic { MAY_LOSE(are_blank) && commits -> are_blank = 1; for (i : 0 .. 2) { roll[i] = 0 } }

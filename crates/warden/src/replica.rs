@@ -48,6 +48,9 @@ pub struct Setup {
     pub snapshot_every: u64,
 }
 
+/// The semaphore has no permits. It is closed when the office is, which ends the answers under way.
+type OpenOffice = (Rc<dyn Office>, Rc<Semaphore>);
+
 /// A warden without its sockets and threads. Its futures must be [`hosted`](crate::hosted).
 pub struct Replica {
     card: Card,
@@ -56,8 +59,7 @@ pub struct Replica {
     machine: Rc<dyn Machine>,
     run: RefCell<Option<Rc<Run>>>,
     leader: RefCell<Weak<Leader>>,
-    /// The semaphore is closed when the office is.
-    office: RefCell<Option<(Rc<dyn Office>, Rc<Semaphore>)>>,
+    office: RefCell<Option<OpenOffice>>,
     /// Why there is no leader, and whether that has been logged.
     hindrance: RefCell<(String, bool)>,
     led_at: Cell<Option<Instant>>,
@@ -112,6 +114,7 @@ impl Replica {
             let run = self.run.borrow().clone();
             let reply = match decode(request) {
                 Some(Request::Report) => return encode(&Some(self.report())),
+                Some(Request::Card) => return encode(&run.as_ref().map(|run| &run.card)),
                 Some(Request::Call(bytes)) if bytes.len() <= REQUEST_LEN_MAX => {
                     self.call(bytes).await
                 }

@@ -1,7 +1,7 @@
 //! Finds the wardens' leader through the servers, and repeats a request until that leader answers.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,15 +12,19 @@ use futures_util::stream::FuturesUnordered;
 use keelring_verbs::{ConnectError, Pending};
 
 use super::roll::{Role, Roll, Rolls};
-use super::{PATIENCE, REQUEST_LEN_MAX, Reach, Report, Request, decode, encode, within};
+use super::{Board, PATIENCE, REQUEST_LEN_MAX, Reach, Report, Request, decode, encode, within};
 use crate::{Fault, Unusable};
 
 /// The pause between two attempts doubles from the first of these to the second.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 
-/// How many servers' rolls one attempt reads. Each attempt draws others.
+/// How many servers' rolls one attempt reads.
 const ROLLS_AT_ONCE: usize = 3;
+
+/// After so many attempts, a search turns to other servers, since the leader may not reach its own.
+/// Until then it keeps its sessions, so that a waiting fleet does not flood the nodes with handshakes.
+const ATTEMPTS_PER_DRAW: u32 = 10;
 
 /// Why no leader answered before the deadline. The request may still have had its effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -107,16 +111,15 @@ impl Caller {
         let mut pending = FuturesUnordered::<Pending<News>>::new();
         let (mut asked, mut pause) = (BTreeSet::new(), PAUSE_MIN);
         let (mut answered, mut reading) = (Vec::new(), BTreeSet::new());
+        let (mut boards, mut attempts) = (BTreeMap::new(), 0);
         loop {
             let mut addresses = Vec::new();
             match pending.next().await.unwrap_or(News::Due) {
                 News::Due => {
-                    let boards = self.reach.boards().into_iter().enumerate();
-                    let mut boards = Vec::from_iter(boards.filter(|it| !reading.contains(&it.0)));
-                    for _ in 0..ROLLS_AT_ONCE.min(boards.len()) {
-                        let drawn = self.reach.runtime().random(boards.len() as u64);
-                        let (server, board) = boards.swap_remove(drawn as usize);
-                        reading.insert(server);
+                    attempts += 1;
+                    self.draw(&mut boards, attempts);
+                    for (&server, board) in boards.iter().filter(|it| reading.insert(*it.0)) {
+                        let board = board.clone();
                         pending.push(Box::pin(async move {
                             News::Roll(server, Roll::read(board).await)
                         }));
@@ -131,6 +134,7 @@ impl Caller {
                 }
                 News::Roll(server, roll) => {
                     reading.remove(&server);
+                    boards.retain(|&other, _| other != server || roll.is_ok());
                     if matches!(roll, Ok(_) | Err(Fault::Unusable(Unusable::Blank))) {
                         why.borrow_mut().get_or_insert(Unanswered::NoWarden);
                     }
@@ -155,6 +159,18 @@ impl Caller {
                     News::Report(address, report)
                 }));
             }
+        }
+    }
+
+    /// Chooses the servers for the next attempt.
+    fn draw(&self, boards: &mut BTreeMap<usize, Rc<dyn Board>>, attempts: u32) {
+        let mut others = Vec::from_iter(self.reach.boards().into_iter().enumerate());
+        if attempts.is_multiple_of(ATTEMPTS_PER_DRAW) {
+            boards.clear();
+        }
+        while boards.len() < ROLLS_AT_ONCE && !others.is_empty() {
+            let drawn = self.reach.runtime().random(others.len() as u64);
+            boards.extend([others.swap_remove(drawn as usize)]);
         }
     }
 

@@ -51,6 +51,7 @@ scenes! {
     a_warden_waits_for_another_that_has_its_address: 4,
     a_call_waits_for_a_warden_and_then_says_what_is_missing: 8,
     a_leader_whose_clock_stood_still_gives_no_stale_read: 8,
+    wardens_that_are_far_apart_keep_their_leader: 8,
     a_disk_from_when_its_warden_was_alone_starts_nothing: 8,
     no_warden_votes_before_it_is_on_most_rolls: 8,
     a_cold_start_waits_for_the_only_disk_with_a_commit: 8,

@@ -85,6 +85,20 @@ pub async fn a_leader_whose_clock_stood_still_gives_no_stale_read(world: Rc<Worl
     assert!(world.ask(&caller, read(), ms(5000)).await);
 }
 
+pub async fn wardens_that_are_far_apart_keep_their_leader(world: Rc<World>) {
+    world.distance.set(ms(125));
+    let leader = world.settle(0..3).await;
+    world.clients_rest.set(true);
+    for _ in 0..100 {
+        world.sleep(ms(100)).await;
+        assert_eq!(world.leader().map(|it| it.0), Some(leader));
+    }
+    restart(&world, [leader]);
+    world.settle(0..3).await;
+    restart(&world, 0..3);
+    world.settle(0..3).await;
+}
+
 pub async fn a_disk_from_when_its_warden_was_alone_starts_nothing(world: Rc<World>) {
     world.settle([0]).await;
     let old = world.disk(0).platter().bytes.clone();

@@ -51,6 +51,8 @@ pub struct World {
     pub rolls: Vec<RefCell<Option<Vec<u8>>>>,
     /// Whether messages are lost and held up, and disks stall.
     pub is_rough: Cell<bool>,
+    /// What each message takes at least.
+    pub distance: Cell<Duration>,
     pub clients_rest: Cell<bool>,
     pub witness: RefCell<Witness>,
     chance: RefCell<fastrand::Rng>,
@@ -144,7 +146,10 @@ impl World {
         self.trace((from, to));
         let luck = if self.is_rough.get() { self.below(200) } else { 2 };
         let is_lost = luck == 1 || self.cuts.borrow().contains(&(from, to));
-        self.sleep(us(100 + self.below(if luck == 0 { 3_000_000 } else { 3000 }))).await;
+        self.sleep(
+            self.distance.get() + us(100 + self.below(if luck == 0 { 3_000_000 } else { 3000 })),
+        )
+        .await;
         if let (Party::Warden(_), Party::Warden(_), false) = (from, to, is_lost) {
             self.carried.raise();
         }

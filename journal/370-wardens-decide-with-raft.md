@@ -1,0 +1,31 @@
+# 370. The wardens decide, with `openraft` and `redb`
+
+**Status.** Stands. [The manual](../docs/wardens.md) says how it is used.
+
+## The problem
+
+Until commit `325c1a76`, no place decided. A change counted once some server had it, each server timed a group by itself, and readers guessed history from what was missing.
+Each of the 204 bug entries of that commit was model-labelled with one mechanism. Groups, settings and witnesses had caused 86. The ring, the ledger and the seats had caused 7.
+
+## The options
+
+| Option | For | Against |
+|---|---|---|
+| CASPaxos on registers in the servers' memory | Nothing more to run. About 4,150 lines, by estimate. | Its voters forget at each reboot. Spin found a confirmed parcel freed after two reboots, in 42 states. With two servers, one silence stops everything. |
+| etcd | Proven. | The simulator could run only a stand-in. It trusts an old disk. Every client gains gRPC. |
+| Raft among the wardens, with tikv's `raft` 0.7 | 34 crates, built in 34 s. | No release since 2023. Its build runs a bundled `protoc`. Its randomness cannot be injected. |
+| **Raft among the wardens, with `openraft` 0.10** | Time and randomness are injected. The record of a loss outlives the lost memory. | 56 crates, built in 42 s. Newly stable, so it is pinned. Wardens get a port and a directory. |
+
+Raft saves no code over the registers. It won because ordinary reboots never reach its unsafe corner, and because formats, quotas and repairs want a leader anyway.
+
+## What the simulation needed
+
+The library runs unchanged on the simulator's executor, which is now [a crate of its own](../testing/executor/src/lib.rs). One thing spoiled replay in a prototype: Tokio's watch channel wakes its receivers in random order, and 30 of 30 seeds differed between two runs.
+With [a channel of our own](../crates/warden/src/raft/watch.rs), 200 of 200 were identical. `redb` runs there too, on a disk that fills up, and that keeps a random half of its unsynced sectors when the power fails.
+
+## Smaller choices
+
+- **Calls reuse the memory nodes' handshake,** so a change of the key needs no new step. TLS with a pre-shared key would have added a library to every client. A message's length is signed apart from its bytes, since otherwise a relay without the key could make a warden allocate.
+- **A call that waits for a second also looks for another leader.** A frozen leader breaks no connection. A fixed timeout for each attempt would have repeated slow requests, such as a format, for ever.
+- **A warden whose default directory cannot be written still starts,** and logs an error. Wardens run from read-only containers today, and refusing to start would have stopped their reclaiming.
+- **Raft and its disk each have a thread.** The prototype synced on Raft's thread, where a slow disk delays heartbeats. Entries that arrive during one sync now share the next.
