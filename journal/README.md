@@ -159,6 +159,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 120 | [A format claims its region, and the settings are the only list of servers](120-a-format-claims-its-region.md) | stands |
 | 121 | [A rebooted server comes back by itself](121-servers-come-back-by-themselves.md) | stands |
 | 122 | [The units are tested in a guest, and a local pool fits its machine](122-units-that-are-booted-and-a-pool-that-fits.md) | stands |
+| 370 | [The wardens decide, with `openraft` and `redb`](370-wardens-decide-with-raft.md) | stands |
+| 371 | [Every start of a warden is a new member, with an empty log](371-every-start-is-a-new-member.md) | stands |
+| 372 | [Wardens enrol themselves, through a roll on each server](372-wardens-enrol-through-the-servers.md) | stands |
 
 ## C and Python
 
