@@ -54,6 +54,7 @@ impl CycleRate {
             return None;
         };
         let rate = counted as f64 / (now.0 - origin.0).max(1) as f64;
+        let instant = if crate::planted!("closed-is-a-time") { instant.max(now) } else { instant };
         let remaining = instant.0.checked_sub(now.0)?;
         NonZeroU64::new(cycles + (remaining as f64 * rate) as u64)
     }

@@ -33,7 +33,9 @@ impl<'a, P: Platform + ?Sized> Flush<'a, P> {
         for lease in leases {
             flush.requests.push((lease, cache.servers[lease.server()].flushes.ask()));
         }
-        cache.platform().wake_background();
+        if !crate::planted!("flush-asks-nobody") {
+            cache.platform().wake_background();
+        }
         flush
     }
 
@@ -50,6 +52,7 @@ impl<'a, P: Platform + ?Sized> Flush<'a, P> {
         let lost = self.requests.iter().map(|&(lease, _)| lease).find(|&at| !cache.holds(at));
         Step::Done(match lost {
             Some(_) if cache.is_closing() => Err(Refusal::Closed),
+            Some(_) if crate::planted!("flush-hides-loss") && pending.is_empty() => Ok(()),
             Some(lease) => {
                 cache.report_loss(lease);
                 Err(Refusal::LeaseLost(lease))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::handle::{Handle, Reserved};
 use super::platform::Platform;
-use super::server_cache::Availability;
+use super::server_cache::{Availability, ServerCache};
 use super::state::{Cache, POP_MAX};
 use crate::base::timing::EMPTY_AGE_MAX;
 use crate::{Instant, LeaseId, ServerId, ServerSet};
@@ -99,6 +99,10 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     /// A grab that has not begun.
     #[inline]
     pub fn new(cache: &'a Cache<P>, least: usize, most: usize, deadline: Duration) -> Self {
+        let deadline = match crate::planted!("grab-outlasts-its-deadline") {
+            true => deadline + (deadline * 30).min(Duration::from_millis(150)),
+            false => deadline,
+        };
         let (began, only, gives_up) = (None, None, None);
         Grab { cache, least, most, deadline, began, got: 0, wanted: 0, only, gives_up }
     }
@@ -151,7 +155,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         if self.got >= self.least {
             return Step::Done(Ok(self.got));
         }
-        if self.got > 0 {
+        if self.got > 0 && !(crate::planted!("partial-kept") && now < began + self.deadline) {
             self.put_back(sink);
         }
 
@@ -160,7 +164,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         }
         cache.platform().preemption_point();
         let deferral = cache.shortage.deferral();
-        let is_deferred = deferral.covers(self.least, now);
+        let is_deferred =
+            deferral.covers(self.least, now) && !crate::planted!("large-grabs-never-deferred");
         let lacking = if is_deferred { 0 } else { self.least };
 
         // A finding that every server is empty ends the wait, if it was made during this very call.
@@ -171,7 +176,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             && (is_deferred
                 || empty_since.is_some()
                 || self.least > cache.allowance()
-                || self.are_rings_dry(now, findings_from))
+                || self.are_rings_dry(now, findings_from)
+                    && !crate::planted!("store-waits-for-a-proof"))
             && !self.has_enough(now)
         {
             self.leave_demand(lacking, began);
@@ -188,7 +194,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         }
         self.want(lacking);
         cache.platform().preemption_point();
-        if lacking > 0 && cache.shortage.waiters.claim_wake_up() {
+        let wakes = lacking > 0 && !crate::planted!("waiter-wakes-nobody");
+        if wakes && cache.shortage.waiters.claim_wake_up() {
             cache.platform().wake_background();
         }
         let changes_at = if is_deferred { deferral.until } else { Instant::NEVER };
@@ -206,7 +213,11 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             for number in self.rotation() {
                 let server = &cache.servers[number];
                 cache.platform().preemption_point();
-                if server.is_valid(now) && (is_last_resort || server.is_answering(cycles)) {
+                let is_its_pass = match server.is_answering(cycles) {
+                    true => !(is_last_resort && crate::planted!("answering-suspect-skipped")),
+                    false => is_last_resort,
+                };
+                if is_usable(server, now) && is_its_pass {
                     self.pop_from(number, sink);
                 }
                 if self.got == self.most {
@@ -246,7 +257,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         let mut pages = 0;
         self.rotation().map(|number| &self.cache.servers[number]).any(|server| {
             self.cache.platform().preemption_point();
-            pages += if server.is_valid(now) { server.reserve.len() } else { 0 };
+            pages += if is_usable(server, now) { server.reserve.len() } else { 0 };
             pages >= self.least
         })
     }
@@ -267,16 +278,23 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     /// Tells the background thread of a refusal, so that a caller whose deadline is shorter than a
     /// refill finds pages, or the truth, when it tries again.
     fn leave_demand(&self, pages: usize, began: Instant) {
+        if crate::planted!("impatient-grabs-are-no-demand") && self.deadline.is_zero() {
+            return;
+        }
         let shortage = &self.cache.shortage;
         shortage.note_refusal(began);
         // A caller that repeats a large grab is not asking for more each time.
         shortage.refused.add(pages.min(POP_MAX));
         // A page is kept for seconds for a caller that needs only one. A store needs all of its pages.
-        let pages = if pages == 1 && self.only.is_some() { self.most.min(2) } else { pages };
+        let is_store = self.only.is_some() && !crate::planted!("store-is-a-seldom-caller");
+        let pages = if pages == 1 && is_store { self.most.min(2) } else { pages };
         // Only the largest refusal is heard of, so one beyond the limit would hide all others.
         let pages = if pages > self.cache.allowance() { 1 } else { pages };
         let waiters = &shortage.waiters;
-        if waiters.refuse(pages.min(u32::MAX as usize)) && waiters.claim_wake_up() {
+        if waiters.refuse(pages.min(u32::MAX as usize))
+            && !crate::planted!("refusal-wakes-nobody")
+            && waiters.claim_wake_up()
+        {
             self.cache.platform().wake_background();
         }
     }
@@ -290,7 +308,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         lenders.try_fold(now, |oldest, server| match server.availability() {
             Availability::Empty(at) | Availability::Corrupt(at) => {
                 self.cache.platform().preemption_point();
-                (now - at < EMPTY_AGE_MAX && server.is_valid(now)).then_some(oldest.min(at))
+                let is_recent = now - at < EMPTY_AGE_MAX || crate::planted!("empty-never-expires");
+                (is_recent && server.is_valid(now)).then_some(oldest.min(at))
             }
             Availability::Unknown => None,
         })
@@ -312,6 +331,8 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         let cache = self.cache;
         if self.least > cache.allowance() {
             return Refusal::OverLimit;
+        } else if crate::planted!("too-few-is-guessed") && !are_rings_empty && self.least > 1 {
+            return Refusal::TooFew;
         } else if !are_rings_empty {
             return match cache.unreachable_lenders(now).and(self.servers()) {
                 none if none.is_empty() => Refusal::Contention,
@@ -352,11 +373,18 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         for _ in 0..std::mem::take(&mut self.got) {
             let page = sink.remove_last();
             servers |= page.server();
-            cache.give_back(page);
+            if !crate::planted!("put-back-dropped") {
+                cache.give_back(page);
+            }
         }
         // These pages may have been free for long. A sweep that begins later finds them.
         servers.ids().for_each(|at| cache.note_put_back(at));
     }
+}
+
+/// Whether a grab may have the pages in a server's reserve.
+fn is_usable(server: &ServerCache, now: Instant) -> bool {
+    server.is_valid(now) || crate::planted!("window-ignored")
 }
 
 impl<P: Platform + ?Sized> Drop for Grab<'_, P> {

@@ -49,6 +49,10 @@ impl LeaseState {
     /// Replaces the lease, and says whether that leaves one more loss to report. If the loss before
     /// is still unreported, it does not: no page of the lease in between was handed out.
     pub fn lose(&self, next: LeaseId) -> bool {
+        if crate::planted!("loss-not-reported") {
+            self.begin(next);
+            return false;
+        }
         let replace = |word: u64| Some(word >> 32 << 32 | u64::from(next.to_raw()));
         let (Ok(before) | Err(before)) = self.0.fetch_update(Release, Relaxed, replace);
         believed(before) == current(before)

@@ -65,7 +65,9 @@ impl Outbox {
     /// Hears that the flushes up to `number` cover the pages that the outbox has now.
     pub fn cover(&mut self, number: u64) {
         if self.is_new_flush(number) {
-            self.newest_flush = FlushMark { number, end: self.collected + self.pages.len() as u64 };
+            let waiting =
+                if crate::planted!("flush-finished-early") { 0 } else { self.pages.len() };
+            self.newest_flush = FlushMark { number, end: self.collected + waiting as u64 };
             self.oldest_flush.get_or_insert(self.newest_flush);
         }
     }

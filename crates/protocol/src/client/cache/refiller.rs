@@ -171,6 +171,9 @@ impl Refiller {
     /// Sets the most pages that the client's workers and reserves may have together.
     pub fn set_limit(&self, pages: Option<u64>) {
         let limit = pages.unwrap_or(u64::MAX);
+        if crate::planted!("limit-never-lifted") && limit > self.cache.limit.load(Relaxed) {
+            return;
+        }
         if self.cache.limit.swap(limit, Relaxed) != limit {
             self.review();
         }
@@ -275,7 +278,8 @@ impl Refiller {
             // A page of any other lease belongs to somebody else by now.
             if let Some(side) = self.servers.get(page.server().get())
                 && side.has_lease.get()
-                && side.before_gather.get().0 == page.lease()
+                && (side.before_gather.get().0 == page.lease()
+                    || crate::planted!("stale-return-accepted"))
             {
                 side.outbox.borrow_mut().pages.push_back(page.position());
             }
@@ -293,7 +297,7 @@ impl Refiller {
             drop(vacancies);
             entry.released.add(count);
             outbox.date(count, since);
-            if outbox.is_new_flush(asked) {
+            if outbox.is_new_flush(asked) && !crate::planted!("flush-forgets-reused") {
                 self.undo_reuse(server, &mut outbox, since);
             }
             outbox.cover(asked);
@@ -379,7 +383,9 @@ impl Refiller {
         if !cache.shortage.is_dry.load(Relaxed) {
             cache.shortage.end();
         }
-        cache.platform().wake_workers();
+        if !crate::planted!("refill-wakes-nobody") {
+            cache.platform().wake_workers();
+        }
     }
 
     fn settle_flushes(&self, server: ServerId) {
@@ -391,17 +397,23 @@ impl Refiller {
             && let Some(flush) = outbox.take_finished_flush()
         {
             entry.flushes.finish(flush);
-            self.cache.platform().wake_workers();
+            if !crate::planted!("flush-wakes-nobody") {
+                self.cache.platform().wake_workers();
+            }
         }
     }
 
     /// Empties a server's reserve and outbox, and counts nothing as held there.
     fn forget_pages(&self, server: ServerId) {
         let entry = &self.cache.servers[server];
-        self.pop(server, usize::MAX, |_| {});
+        if !crate::planted!("reserve-outlives-lease") {
+            self.pop(server, usize::MAX, |_| {});
+        }
         entry.released.set(entry.handed_out());
         self.servers[server].vacancies.take();
-        self.servers[server].outbox.borrow_mut().abandon();
+        if !crate::planted!("outbox-outlives-lease") {
+            self.servers[server].outbox.borrow_mut().abandon();
+        }
         self.servers[server].has_trimmed_reused.set(false);
     }
 
@@ -489,14 +501,18 @@ impl Refiller {
             self.timer.notify();
         }
         let leaves = std::mem::take(&mut source.work.leaves);
+        source.work.leaves |= leaves && crate::planted!("waiter-leaves-in-a-loop");
         let source @ Source { work, stock, .. } = *source;
+        // A page that is kept for a caller is free all the same, so nobody may be told `Empty`.
+        let hidden = usize::from(crate::planted!("kept-page-is-not-spare"));
+        let reserved = stock.reserved().saturating_sub(hidden);
         let plan = Plan {
             takes: work.quota,
             leaves,
             polls: work.polls,
             skips_ahead: now >= source.skips_at(),
             may_sweep: (work.quota > 0 || work.polls) && planner.may_sweep(&source),
-            has_spare: stock.reserved() + stock.outbox + leaving.len() > 0,
+            has_spare: reserved + stock.outbox + leaving.len() > 0,
             rotates: planner.rotates(),
         };
         (plan, returns)
@@ -518,7 +534,7 @@ impl Refiller {
     /// That is what the waiting grabs lack.
     fn room_in_pause(&self, server: ServerId) -> Option<usize> {
         let is_paused = self.cache.platform().now() < Instant(self.cache.takes_from.load(Relaxed));
-        is_paused.then(|| {
+        (is_paused && !crate::planted!("no-pause-after-confirming")).then(|| {
             let (entry, (reserved, _)) =
                 (&self.cache.servers[server], self.reserved_and_allowed(server));
             let is_awaited = entry.wanted.load(SeqCst) > 0 && entry.reserve.len() == 0;
@@ -560,7 +576,8 @@ impl Refiller {
             let (reserved, allowance) = self.reserved_and_allowed(server);
             let room = allowance.saturating_sub(reserved).min(arrived.len());
             // A batch that was claimed before the return began has none of the confirmed pages.
-            let is_for_grabs = self.servers[server].has_claimed_in_pause.take();
+            let is_for_grabs = self.servers[server].has_claimed_in_pause.take()
+                && !crate::planted!("pause-keeps-the-batch");
             let lacking = self.room_in_pause(server).filter(|_| is_for_grabs);
             let room = lacking.map_or(room, |lacking| lacking.min(room));
             self.push(server, &arrived[..room]);

@@ -108,7 +108,9 @@ impl ServerCache {
 
     /// Voids the findings of all sweeps that have begun by `now`, finished or not.
     pub fn note_put_back(&self, now: Instant) {
-        self.put_back_at.fetch_max(now.0 + 1, Release);
+        if !crate::planted!("put-back-unseen") {
+            self.put_back_at.fetch_max(now.0 + 1, Release);
+        }
         self.dry_until.store(0, SeqCst);
     }
 

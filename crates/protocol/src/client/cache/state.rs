@@ -176,7 +176,8 @@ impl<P: Platform + ?Sized> Cache<P> {
         let page = page.into();
         loop {
             let pushed = self.returns.push(page, self.platform.thread_hint());
-            if pushed != Pushed::Done {
+            let is_heard = pushed == Pushed::Full || !crate::planted!("return-wakes-nobody");
+            if pushed != Pushed::Done && is_heard {
                 self.platform.wake_background();
             }
             if pushed != Pushed::Full || !self.holds(page.lease()) {
@@ -239,7 +240,9 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Starts a server's next lease. Its reserve must be empty, so that no page of the lost lease
     /// can be handed out under the next.
     pub(super) fn replace_lease(&self, server: ServerId) {
-        assert_eq!(self.servers[server].reserve.len(), 0, "a reserve outlives its lease");
+        if !crate::planted!("reserve-outlives-lease") {
+            assert_eq!(self.servers[server].reserve.len(), 0, "a reserve outlives its lease");
+        }
         self.counters.leases_lost.add(1);
         // The count rises first, so whoever sees the next lease also sees that a loss is unreported.
         self.unreported.fetch_add(1, Relaxed);

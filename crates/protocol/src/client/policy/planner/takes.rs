@@ -14,10 +14,9 @@ impl Planner {
     /// Plans to fill the window, if a tick has come or the reserves cannot wait for one.
     pub(super) fn plan_takes(&mut self, review: &Review, outlook: &mut Outlook) {
         let Review { now, window, wanted, demand, .. } = *review;
-        let may_take = now >= demand.takes_from;
+        let may_take = now >= demand.takes_from || crate::planted!("no-pause-after-confirming");
         if may_take {
-            // Nothing is urgent to an idle client, and its haste would add to the load of slow servers.
-            let is_busy = !self.is_idle(now);
+            let is_busy = !self.keeps_still(now);
             if is_busy {
                 self.hedge(review);
             }
@@ -71,6 +70,11 @@ impl Planner {
             () if in_window >= second => second + beside_window,
             () => 0,
         };
+    }
+
+    /// Whether the client does nothing about a slow server. An idle client's haste would only add to the load.
+    fn keeps_still(&self, now: Instant) -> bool {
+        self.is_idle(now) && !crate::planted!("idle-client-replaces-a-slow-reserve")
     }
 
     /// Promise 4: confirmed pages must not come back here while no worker has a use for them. So in
@@ -152,7 +156,8 @@ impl Planner {
         let Review { now, is_tick, window, wanted, .. } = *review;
         // An idle client does not replace the reserve of a server that has become slow. It would trim the
         // surplus a moment later, and a fleet that does so keeps its servers slow.
-        let counts = |at: &&Source| at.is_prompt || self.is_idle(now) && !at.stock.is_draining;
+        let is_idle = self.keeps_still(now);
+        let counts = |at: &&Source| at.is_prompt || is_idle && !at.stock.is_draining;
         let in_window: usize = self.sources().filter(counts).map(Source::level).sum();
         let is_urgent = in_window < window.low.max(wanted);
         let is_giving = self.sources().any(|source| source.work.gives);
