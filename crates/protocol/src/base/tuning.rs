@@ -42,6 +42,10 @@ pub const RATE_MEMORY: Duration = Duration::from_millis(300);
 /// pass from reserve to reserve at a dry ring, and reach no worker.
 pub const UNUSED_AGE: Duration = Duration::from_nanos(RENEWAL.as_nanos() as u64 / 2);
 
+/// The same while other clients wait for the page. With a longer time, a page can take seconds to pass the
+/// waiters whose callers have gone. With a shorter time, callers that do not wait miss more of their pages.
+pub const STAY_MAX: Duration = Duration::from_millis(90);
+
 /// A grab this soon after a shortage is no sign that the shortage is over. The rings may only have had
 /// a flood of pages, from a reclaim or from the end of an outage.
 pub const AFTERMATH: Duration = Duration::from_secs(2);

@@ -1,6 +1,9 @@
 //! Scripts for those rules of the refill policy on which a promise rests, and which random faults
 //! seldom put to the test: turns on the wait list, reused pages, and what a sweep has found.
 
+mod detours;
+mod kept_page;
+
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;

@@ -6,6 +6,7 @@ mod retry;
 mod reuse;
 mod rotation;
 mod seldom;
+mod stays;
 mod takes;
 #[cfg(test)]
 mod tests;
@@ -229,6 +230,7 @@ impl Planner {
         };
         let mut review = Review { now, is_tick, window, wanted: self.wanted(now, demand), demand };
         self.stop_hoarding(&mut review, &mut outlook);
+        self.end_stays(&mut review, &mut outlook);
         self.plan_trims(&review, &mut outlook);
         self.reuse(&review, &mut outlook, &mut reuse);
         self.reuse_backlogs(&review, &mut outlook, reuse);

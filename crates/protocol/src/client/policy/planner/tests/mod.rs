@@ -7,6 +7,7 @@ mod gives;
 mod reuse;
 mod rotation;
 mod seldom;
+mod stays;
 mod takes;
 mod trims;
 mod waits;
