@@ -19,11 +19,14 @@ An independent tester [measured](runs/attack-on-the-fix-for-kept-pages.md#the-se
 
 ## What is still open
 
-A page is still kept for 5 s for a client that was idle for longer, if many pages have come back since. If that caller never returns and the pool runs dry, another client misses the page, and can be told `Empty`.
+A page is still kept for 5 s for a client that was idle for longer, if many pages have come back since. If that caller never returns and the pool runs dry, another client misses the page, and is told `Busy`.
 
-Two promises conflict here. A caller that asks every few seconds and does not wait is promised a page, so one must lie ready in its client. Promises 3 and 4 forbid a page to lie idle for over a second while another client wants it.
+We first wrote here that it could be told `Empty`, and that was wrong. The commit that takes the page also marks the keeper's lease word as having spare pages, and no sweep proves a ring empty beside such a word.
+The scene `turns/kept-page` asks from three clients for as long as the page is kept. It fails in every seed with the planted bug `kept-page-is-not-spare`.
+
+Two promises conflict here. A caller that asks every few seconds and does not wait is promised a page, so one must lie ready in its client. But no page should lie idle for over a second while another client wants it.
 No client can know whether its caller will return, and we let the caller come first, since it costs the others one page for each such client.
-To pass the page on once the ring stands still would starve the caller whenever pages come back in bursts, and would still leave a false `Empty` until the keeper next reads the counters.
+To pass the page on once the ring stands still would starve the caller whenever pages come back in bursts.
 The test is `page_is_kept_for_a_caller_that_has_gone`, in `testing/known-issues`. `seldom_caller_is_forgotten_after_work` shows the cost of the fix.
 We kept the fix, since the old bug needed only an ordinary worker in a dry pool, and hid a page for longer.
 

@@ -1,6 +1,9 @@
 //! Tidewell's 640 clients, most of them idle. Back-offs, scans and turns grow with a fleet, so some
 //! defects show only at this size.
 
+mod full_cores;
+mod overloads;
+
 use std::rc::Rc;
 use std::time::Duration;
 
