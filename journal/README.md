@@ -231,6 +231,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 254 | [What two million seeds found in returns, lossy links and crowds](254-what-two-million-seeds-found.md) | stands |
 | 300 | [Wide server numbers](300-wide-server-numbers.md) | stands |
 | 301 | [One file for each feature of a session](301-one-file-for-each-feature-of-a-session.md) | stands |
+| 350 | [A page that others wait for stays in a reserve for 90 ms](350-a-short-stay-in-each-reserve.md) | stands |
+| 351 | [An overloaded fleet does less, and not more](351-an-overloaded-fleet-sheds-work.md) | stands |
 
 ## Bugs
 

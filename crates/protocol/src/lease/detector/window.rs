@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use super::evidence::Evidence;
 use super::observation::Observation;
+use crate::base::timing::VALIDITY_WINDOW;
 use crate::layout::{HolderWord, LeaseWord, SeatState, SequenceWord, TallyWord};
 use crate::{Branch, Connection, Instant};
 
@@ -30,6 +31,8 @@ pub(super) type Details = (HolderWord, SequenceWord, TallyWord);
 pub(super) struct SeatWindow {
     /// How many seats the next scan reads.
     len: u32,
+    /// When the first scan was answered.
+    began_at: Option<Instant>,
     /// The seats that the last scan read.
     scanned: [Range<u32>; 2],
     /// An observation of each of those seats that is not free, in the order of their numbers.
@@ -147,10 +150,15 @@ impl SeatWindow {
         let trusted = || after.iter().chain(wrapped).filter(|seen| seen.trusted_from <= now);
         let running = || trusted().filter(|seen| seen.is_running());
         let likely = trusted().filter(|seen| seen.may_be_running()).count();
+        // A new client has had no time to see anybody renew. If that made it read every seat, then after
+        // a restart of the fleet all clients would do so, and fill their cores.
+        let is_new = now < *self.began_at.get_or_insert(now) + VALIDITY_WINDOW
+            && !crate::planted!("newcomer-reads-every-seat");
+        let is_deserted = !is_new && running().next().is_none();
 
         if let Some(last) = running().nth(SUCCESSORS - 1) {
             self.len = (u32::from(last.seat) + seats - u32::from(own)) % seats;
-        } else if running().next().is_none() && self.observations.iter().any(|at| at.is_overdue()) {
+        } else if is_deserted && self.observations.iter().any(|at| at.is_overdue()) {
             self.len = seats;
         } else if likely < SUCCESSORS / 2 {
             self.len = seats.min(self.len * SUCCESSORS as u32 / likely.max(1) as u32);
