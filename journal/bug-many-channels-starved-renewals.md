@@ -19,13 +19,15 @@ A burst of eight writes then takes up to three round trips where it took one. A 
 **A bug in the fix.** [An independent tester](runs/test-of-paced-channels.md) let new connections hang while the open ones worked. A burst earned channels whose handshakes hung. A second later the pool was back at two, and those handshakes used both up. Later transfers waited for 28 s or more beside idle channels.
 A pool that forgets what it has earned now keeps the slots that are still being opened, besides its two. The test is `handshakes_that_hang_do_not_keep_a_working_channel_idle`.
 
-## What is still open
+## What that left open
 
-The fix counts channels, and not bytes. That leaves two cases, which are seeds 2000000000 and 2000000001 of `links` among the known issues. The simulated link has a queue without a limit, and a lease lasts for 4 s.
+The fix counts channels, and not bytes. That leaves two cases. The simulated link has a queue without a limit, and a lease lasts for 4 s.
 
 - Tiny transfers are prompt even on a narrow link, so they earn every channel. If large ones follow within a second, all those channels send 32 KiB at once. With 24 channels, a lease went unrenewed for 6.6 s.
 - Two first lists to each server add up. A lease went unrenewed for up to 3.7 s with three servers, and for up to 4.4 s with four.
 
 The five channels for submitted transfers to each server are not paced, and add to that. Their thread hands the jobs of a pipeline that lacks a channel to another for good, so pacing would slow a whole burst on a fast link.
 
-One window of bytes for the whole client would cover all of this. It has not been built. It needs a fair queue across servers, and must forget the bytes of a silent server or a stalled thread.
+## The outcome
+
+[One window of bytes for the whole client](341-one-window-for-all-transfers.md) has replaced that fix, and covers all of this. Both cases are now ordinary seeds of `links`.

@@ -42,11 +42,11 @@ Fewer probes in a new session, turns for the samples of the link, and a stricter
 **The cost.** The late returns that are described below now occur on links of up to 660 kbit/s, and a return can also wait for a scan.
 A new client visits those servers one at a time that are over 50 ms further away than its nearest, until each has answered a list of 1 KiB.
 
-## What is still open
+## What that left open
 
 We ran 1,080 fresh seeds with two to four servers, 125 to 500 kbit/s, and 256 or 4,096 seats. Three lost a lease, of the 60 with four servers and 256 seats on 125 kbit/s.
 In the run that we traced, a single commit kept the link busy for over a second, so that sessions broke and had to come back through the same queue.
-`narrow-link-to-several-servers`, in `testing/known-issues`, shows the bug.
+[The cause has since been found and removed](342-a-queue-is-not-distance.md).
 
 ### Returns wait for a turn
 

@@ -49,9 +49,7 @@ While its runs are shorter than a round trip, it only renews.
 
 The tests are the seeds `GUESSES` of the suite `operators`, with the planted bugs `guess-outlasts-a-format` and `guess-outlasts-a-claim`.
 
-## What is still open
+## The outcome
 
-- On RDMA, acknowledgements travel apart from the verbs, so a renewal's reply does not show that the node has dealt with a guess. A client makes none there.
-  It also posts verbs only within 250 ms of a ping that was answered. The known issue `runs_shorter_than_a_round_trip` shows this.
-- A client makes no guess while a page WRITE is outstanding, and waits only 5 ms for its workers. That WRITE could otherwise land on another holder's page.
-- A session that breaks during such a train needs six round trips to come back, and so six pauses. No lease of 4 s lasts for that long.
+That left three cases: RDMA, an outstanding page WRITE, and a session that breaks during a train.
+[A guess now extends no channel](340-a-guess-extends-no-channel.md), which ends the first two and deletes the write gate. The third is a stated limit, and that entry has the reason.

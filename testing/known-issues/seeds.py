@@ -14,18 +14,6 @@ def require_seed(suite, seed):
     verdict = [line for line in done.stdout.splitlines() if " checker " in line][-1:]
     require(not done.returncode, " ".join(verdict))
 
-@expected_to_fail(r"stuck: its own transfers keep a lease unrenewed")
-def large_transfers_follow_tiny_ones():
-    """On 1 Mbit/s, reads of 8 bytes keep 24 channels busy, and writes of 32 KiB follow at once. The lease must be
-    renewed in time. This seed runs a script of `crowded_link`."""
-    require_seed("links", 2000000000)
-
-@expected_to_fail(r"stuck: its own transfers keep a lease unrenewed")
-def first_lists_to_many_servers():
-    """A client writes to six servers at once, through one unbounded queue of 1 Mbit/s. Its leases must be renewed
-    in time. This seed runs a script of `crowded_link`."""
-    require_seed("links", 2000000001)
-
 @expected_to_fail(r"late_reclaim: \d+ expired groups are left")
 def many_groups_expire_under_a_narrow_warden():
     """The only watcher has 1 Mbit/s, and the member of 2,000 groups dies. They must be gone 5 s after their keep
@@ -109,15 +97,3 @@ def far_caller_that_gives_first():
     """A thousand pages come back every 2 s, and a near client wants them all. A caller that is 300 ms away must
     get each page within 5 s. This seed runs the script `far_caller_that_gives_first`."""
     require_seed("turns", 2000000002)
-
-@expected_to_fail(r"4 servers on 125 kbit/s cost a lease")
-def narrow_link_to_several_servers():
-    """A new client reaches four servers through one queue of 125 kbit/s, and makes no call. It must keep its
-    leases. This seed runs the script `run_several_servers`."""
-    require_seed("leases", 3100000592)
-
-@expected_to_fail(r"evicted: a train of pauses")
-def runs_shorter_than_a_round_trip():
-    """A client that is 100 ms away is paused for 1.2 s at a time, and runs for 70 ms in between. On RDMA too it must
-    keep its lease. This seed runs the script `pause_often`."""
-    require_seed("groups", 2000000200)

@@ -10,6 +10,7 @@
 //!
 //! 1. **A channel is fenced with its session.** Once the node has ended a session, it executes
 //!    nothing from that session's channels. Traffic on a channel does not keep a session alive.
+//!    Channels also *lapse*, and so break, when a session lives on [guesses](crate::Session::guess) alone.
 //! 2. **A channel fails alone.** A channel that cannot be opened, that breaks, or that is dropped
 //!    leaves its session and the other channels working.
 //! 3. **Dropping a channel revokes its WRITEs.** If a channel is dropped with WRITEs outstanding,

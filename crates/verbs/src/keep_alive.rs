@@ -29,27 +29,45 @@ pub fn now() -> u64 {
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
-/// The time at which a session dies. Once it has been seen dead, no ack revives it.
+/// The time at which a session dies, and the time at which its channels lapse. The two differ only
+/// after a guess. Once a session has been seen dead, nothing revives it.
 #[derive(Debug)]
-pub struct SessionDeadline(AtomicU64);
+pub struct SessionDeadline {
+    session: AtomicU64,
+    channels: AtomicU64,
+}
 
 impl SessionDeadline {
     /// For a session whose server hello carried this token.
     pub fn new(first_token: KeepAliveToken, keep_alive: bool) -> Self {
-        Self(AtomicU64::new(if keep_alive { first_token.0 + KEEP_ALIVE_NS } else { u64::MAX }))
+        let deadline = if keep_alive { first_token.0 + KEEP_ALIVE_NS } else { u64::MAX };
+        Self { session: deadline.into(), channels: deadline.into() }
     }
 
-    /// The time from which nothing may execute, unless an ack comes first.
+    /// The time from which nothing may execute, unless an ack or a guess comes first.
     pub fn deadline(&self) -> u64 {
-        self.0.load(SeqCst)
+        self.session.load(SeqCst)
     }
 
-    /// Extends the deadline after an ack. A token from the future was never issued, so its ack is
+    /// The time from which no channel may execute anything, until an ack comes.
+    pub fn channel_deadline(&self) -> u64 {
+        self.channels.load(SeqCst).min(self.deadline())
+    }
+
+    /// Extends both deadlines after an ack. A token from the future was never issued, so its ack is
     /// ignored.
     pub fn ack(&self, token: KeepAliveToken, now: u64) {
+        self.guess(token, now);
         if token.0 <= now {
-            let extended = token.0 + KEEP_ALIVE_NS;
-            let _ = self.0.fetch_update(SeqCst, SeqCst, |deadline| {
+            self.channels.fetch_max(token.0 + KEEP_ALIVE_NS, SeqCst);
+        }
+    }
+
+    /// Extends the session, but not its channels, unless the guess is ahead.
+    pub fn guess(&self, guess: KeepAliveToken, now: u64) {
+        if guess.0 <= now {
+            let extended = guess.0 + KEEP_ALIVE_NS;
+            let _ = self.session.fetch_update(SeqCst, SeqCst, |deadline| {
                 (now < deadline && deadline < extended).then_some(extended)
             });
         }
@@ -57,12 +75,12 @@ impl SessionDeadline {
 
     /// Whether the session is dead, for good.
     pub fn is_dead(&self, now: u64) -> bool {
-        self.0.fetch_update(SeqCst, SeqCst, |deadline| (deadline <= now).then_some(0)).is_ok()
+        self.session.fetch_update(SeqCst, SeqCst, |deadline| (deadline <= now).then_some(0)).is_ok()
     }
 
     /// Kills the session.
     pub fn cut(&self) {
-        self.0.store(0, SeqCst);
+        self.session.store(0, SeqCst);
     }
 }
 

@@ -10,15 +10,16 @@ use crate::channel::ChannelOpener;
 use crate::{Replies, WorkList};
 
 /// With the keep-alive on, a node executes nothing from a session this long after it issued the
-/// newest [`KeepAliveToken`] that was acked, or the [`ServerHello`] if none was.
+/// newest [`KeepAliveToken`] that was acked, or the [`ServerHello`] if none was. Only a
+/// [guess](Session::guess) can make the session's own connection last for longer.
 pub const KEEP_ALIVE: Duration = Duration::from_secs(3);
 
 /// A session ends when it has had verbs outstanding, and no progress, for this
 /// long. Time in which the client itself was not running does not count.
 pub const SILENCE_MAX: Duration = Duration::from_secs(1);
 
-/// On RDMA with the keep-alive on, a client posts verbs only this long after it sent a ping that the
-/// node answered. A node whose process has stopped is unreachable from then on, although its
+/// On RDMA with the keep-alive on, a verb succeeds only if it was posted at most this long after a ping
+/// that the node answered. A node whose process has stopped is unreachable from then on, although its
 /// device is still working.
 pub const VOUCHED: Duration = Duration::from_millis(250);
 
@@ -73,14 +74,10 @@ pub trait Session {
     /// with the next work list, or on a channel of its own within a round trip.
     fn ack(&self, token: KeepAliveToken);
 
-    /// Whether [`post_with_guess`](Self::post_with_guess) extends the session.
-    fn takes_guesses(&self) -> bool {
-        false
-    }
-
-    /// Posts a work list that alone acks a guess at the node's clock. The node ignores a guess that is
-    /// ahead when it arrives. It has done either before it answers a later list.
-    fn post_with_guess(&self, _work: WorkList, _guess: KeepAliveToken) {}
+    /// Sends a guess at the node's clock. It extends the session as an ack does, but not the session's
+    /// channels. The node ignores a guess that is ahead when it arrives. It has done either by the time
+    /// that a later work list is answered.
+    fn guess(&self, _guess: KeepAliveToken) {}
 
     /// Ends the session. Outstanding verbs are in doubt.
     fn end(&self);

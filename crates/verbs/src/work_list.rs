@@ -71,6 +71,37 @@ pub struct Bytes {
 #[derive(Clone, Copy, Debug)]
 pub struct Word(usize);
 
+/// How urgent a list of READs is, when a client has more of them than its link can carry at once.
+/// Transports ignore this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Priority {
+    /// The list never waits.
+    #[default]
+    Immediate,
+    /// A step of a seat or of a command, each of which takes one step at a time.
+    Own,
+    /// The recovery of a dead client's pages, which has a deadline.
+    Recovery,
+    /// A periodic look at other clients' leases.
+    Scan,
+    /// The upkeep of groups.
+    Upkeep,
+    /// A search that can fill any link.
+    Search,
+    /// A call of the application.
+    Call,
+}
+
+/// A step's label, and its priority. A bare label has [`Priority::Own`].
+#[derive(Clone, Copy, Debug)]
+pub struct Step(pub &'static str, pub Priority);
+
+impl From<&'static str> for Step {
+    fn from(label: &'static str) -> Step {
+        Step(label, Priority::Own)
+    }
+}
+
 /// Verbs that are posted together and cost one round trip.
 #[derive(Clone, Debug, Default)]
 pub struct WorkList {
@@ -79,6 +110,7 @@ pub struct WorkList {
     reply_len: usize,
     fence_next: bool,
     labels: Vec<&'static str>,
+    priority: Priority,
 }
 
 impl WorkList {
@@ -88,8 +120,9 @@ impl WorkList {
     }
 
     /// An empty work list that has a [label](Self::label).
-    pub fn labelled(step: &'static str) -> Self {
-        Self { labels: vec![step], ..Self::default() }
+    pub fn labelled(step: impl Into<Step>) -> Self {
+        let Step(label, priority) = step.into();
+        Self { labels: vec![label], priority, ..Self::default() }
     }
 
     /// Adds a READ.
@@ -135,11 +168,18 @@ impl WorkList {
     }
 
     /// Names a step that this work list performs, for traces and fault injection. Labels are not
-    /// sent.
-    pub fn label(&mut self, step: &'static str) {
-        if !self.labels.contains(&step) {
-            self.labels.push(step);
+    /// sent. The list gets that step's priority.
+    pub fn label(&mut self, step: impl Into<Step>) {
+        let Step(label, priority) = step.into();
+        self.priority = priority;
+        if !self.labels.contains(&label) {
+            self.labels.push(label);
         }
+    }
+
+    /// The priority of the step that was named last.
+    pub fn priority(&self) -> Priority {
+        self.priority
     }
 
     /// The steps that this work list performs.

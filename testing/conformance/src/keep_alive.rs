@@ -2,9 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use keelring_verbs::channel::Class;
 use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, Session};
 use tokio::time::{sleep, sleep_until};
 
+use super::channels::{open, put};
 use super::{Fixture, KEY, connect, load, store, work_list_of};
 
 const BEAT: Duration = Duration::from_millis(100);
@@ -52,21 +54,35 @@ pub async fn a_token_that_was_never_issued_counts_for_nothing<R: Fixture>() {
     dies_by(hello_at + KEEP_ALIVE, &fixture, &*session).await;
 }
 
-/// A guess that is behind the node's clock counts as an ack. One that is ahead counts neither then nor later.
+/// A guess that is behind the node's clock extends the session. One that is ahead counts neither then nor later.
 pub async fn a_guess_counts_only_if_it_is_behind<R: Fixture>() {
     let fixture = R::start(true);
     let session = connect(&fixture).await;
     let (hello_at, first) = (Instant::now(), session.token());
-    if !session.takes_guesses() {
-        return;
-    }
     let guess = |passed: Duration| KeepAliveToken(first.0 + passed.as_nanos() as u64);
     sleep(15 * BEAT).await;
-    session.post_with_guess(store(8, 1), guess(10 * BEAT));
-    session.post_with_guess(store(8, 1), guess(KEEP_ALIVE));
+    session.guess(guess(10 * BEAT));
+    session.guess(guess(KEEP_ALIVE));
     sleep_until((hello_at + KEEP_ALIVE + BEAT).into()).await;
     session.post(store(8, 1)).await.unwrap();
     dies_by(hello_at + KEEP_ALIVE + 10 * BEAT, &fixture, &*session).await;
+}
+
+/// Nothing can be written on an old channel or on a new one, until the next ack.
+pub async fn a_guess_keeps_no_channel_alive<R: Fixture>() {
+    let fixture = R::start(true);
+    let session = connect(&fixture).await;
+    let old = put(open(&*session, Class::Small), 0, 1).await.unwrap();
+    let (acked_by, newest) = (Instant::now(), session.token());
+    sleep(20 * BEAT).await;
+    session.guess(KeepAliveToken(newest.0 + (20 * BEAT).as_nanos() as u64));
+    sleep_until((acked_by + KEEP_ALIVE).into()).await;
+    for channel in [old, open(&*session, Class::Small)] {
+        assert!(put(channel, 0, 2).await.is_err());
+    }
+    assert_eq!(load(&*session, 0).await, Ok(1));
+    put(open(&*session, Class::Small), 0, 3).await.unwrap();
+    assert_eq!(load(&*session, 0).await, Ok(3));
 }
 
 /// Keeps a session busy until shortly before `deadline`, and checks that nothing runs after it.

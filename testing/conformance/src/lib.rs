@@ -96,6 +96,7 @@ macro_rules! conformance_tests {
             an_ack_counts_from_when_it_was_issued
             a_token_that_was_never_issued_counts_for_nothing
             a_guess_counts_only_if_it_is_behind
+            a_guess_keeps_no_channel_alive
             a_new_session_ends_its_predecessor
             a_predecessor_has_nothing_left_to_run
             sessions_live_on_without_the_keep_alive

@@ -107,13 +107,9 @@ impl<I: Interceptor> Session for InterceptedSession<I> {
         }
     }
 
-    fn takes_guesses(&self) -> bool {
-        self.inner.takes_guesses()
-    }
-
-    fn post_with_guess(&self, work: WorkList, guess: KeepAliveToken) {
+    fn guess(&self, guess: KeepAliveToken) {
         if self.interceptor.passes_ack(&self.state) {
-            self.inner.post_with_guess(work, guess);
+            self.inner.guess(guess);
         }
     }
 

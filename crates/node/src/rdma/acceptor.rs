@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use keelring_verbs::channel::CHANNELS_MAX;
 use keelring_verbs::handshake::{self, Purpose, Verdict};
-use keelring_verbs::ibverbs::wire::{BEHIND_PERIOD, Message, MessageKind, receive};
+use keelring_verbs::ibverbs::wire::{BEHIND_PERIOD, Message, MessageKind, Traffic, receive};
 use keelring_verbs::ibverbs::{self, QueuePair};
 use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
 use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
@@ -54,13 +54,33 @@ pub(super) struct RdmaAcceptor {
 struct RdmaClient {
     deadline: SessionDeadline,
     credential: Credential,
-    /// By the client's numbers for them. A queue pair that is still being made is `None`.
-    pairs: RefCell<HashMap<u32, Option<QueuePair>>>,
+    /// By the client's numbers for them.
+    pairs: RefCell<HashMap<u32, Pair>>,
+    /// How often the session's channels have lapsed, and the time by which those count as overdue.
+    lapses: Cell<(u32, u64)>,
     /// Once the session has ended, the time by which its queue pairs must have been revoked.
     revoked_by: Cell<Option<u64>>,
     has_ended: Notify,
     /// Answers that other tasks have for the client.
     answers: mpsc::UnboundedSender<Message>,
+}
+
+/// What a client's number for a queue pair stands for.
+enum Pair {
+    BeingMade,
+    Open(QueuePair),
+    /// A channel's queue pair that is with the revoker, although the client has yet to close it.
+    Lapsed,
+}
+
+impl RdmaClient {
+    /// The time from which other clients rely on this queue pair's having been revoked.
+    fn deadline_of(&self, pair: &QueuePair) -> u64 {
+        match pair.endpoint().traffic {
+            Traffic::Control => self.deadline.deadline(),
+            Traffic::Data => self.deadline.channel_deadline(),
+        }
+    }
 }
 
 impl RdmaAcceptor {
@@ -136,7 +156,7 @@ impl RdmaAcceptor {
         loop {
             self.shortage.has_lasted().await;
             for session in self.sessions.borrow().iter() {
-                if session.pairs.borrow().values().any(Option::is_some) {
+                if session.pairs.borrow().values().any(|pair| matches!(pair, Pair::Open(_))) {
                     self.end(session);
                 }
             }
@@ -149,9 +169,25 @@ impl RdmaAcceptor {
         let horizon = now() + 2 * ROUND.as_nanos() as u64;
         self.sessions.borrow_mut().retain(|session| {
             let is_over = session.deadline.deadline() <= horizon || session.credential.is_revoked();
+            if !is_over && session.deadline.channel_deadline() <= horizon {
+                self.lapse(session);
+            }
             !is_over || !self.revoker.is_clear(self.end(session))
         });
         self.clear_until.set(horizon);
+    }
+
+    /// Revokes the channels of a session that lives on guesses alone.
+    fn lapse(&self, session: &RdmaClient) {
+        let (lapses, due) = (session.lapses.get().0 + 1, session.deadline.channel_deadline());
+        for pair in session.pairs.borrow_mut().values_mut() {
+            if matches!(pair, Pair::Open(open) if open.endpoint().traffic == Traffic::Data)
+                && let Pair::Open(open) = std::mem::replace(pair, Pair::Lapsed)
+            {
+                self.revoker.revoke(open, due);
+                session.lapses.set((lapses, due));
+            }
+        }
     }
 
     /// Ends a session, and gives the time by which its queue pairs will count as overdue.
@@ -161,13 +197,13 @@ impl RdmaAcceptor {
         }
         let due = session.deadline.deadline().min(now() + KEEP_ALIVE.as_nanos() as u64);
         session.revoked_by.set(Some(due));
+        for pair in session.pairs.take().into_values() {
+            if let Pair::Open(pair) = pair {
+                let due = due.min(session.deadline_of(&pair));
+                self.revoker.revoke(pair, due);
+            }
+        }
         session.deadline.cut();
-        session
-            .pairs
-            .take()
-            .into_values()
-            .flatten()
-            .for_each(|pair| self.revoker.revoke(pair, due));
         session.has_ended.notify_one();
         due
     }
@@ -189,6 +225,7 @@ impl RdmaAcceptor {
             deadline: SessionDeadline::new(token, self.server_hello.keep_alive),
             credential,
             pairs: RefCell::default(),
+            lapses: Cell::default(),
             revoked_by: Cell::new(None),
             has_ended: Notify::new(),
             answers,
@@ -230,17 +267,23 @@ impl RdmaAcceptor {
             let mut reader = BufReader::with_capacity(512, reader);
             loop {
                 let request: Message = receive(&mut reader).await?;
-                let number = request.number.get();
+                let (number, token) = (request.number.get(), KeepAliveToken(request.value.get()));
                 match request.kind {
                     MessageKind::Ping => {
-                        self.pong(session, KeepAliveToken(request.value.get())).await
+                        session.deadline.ack(token, now());
+                        self.pong(session).await;
+                    }
+                    MessageKind::Guess => {
+                        session.deadline.guess(token, now());
+                        self.pong(session).await;
                     }
                     MessageKind::Open if !session.pairs.borrow().contains_key(&number) => {
-                        session.pairs.borrow_mut().insert(number, None);
+                        session.deadline.ack(token, now());
+                        session.pairs.borrow_mut().insert(number, Pair::BeingMade);
                         spawn_local(self.clone().open_pair(session.clone(), request, peer));
                     }
                     MessageKind::Revoke | MessageKind::Close => {
-                        self.close_pair(session, request)?
+                        self.close_pair(session, request).await?
                     }
                     MessageKind::Echo => _ = session.answers.send(request),
                     _ => return Err(io::ErrorKind::InvalidData.into()),
@@ -259,17 +302,17 @@ impl RdmaAcceptor {
         }
     }
 
-    /// The answer vouches that no overdue session can execute a verb any more.
-    async fn pong(&self, session: &RdmaClient, ack: KeepAliveToken) {
+    /// The answer vouches that no overdue session or channel can execute a verb any more.
+    async fn pong(&self, session: &RdmaClient) {
         let heard = now();
-        session.deadline.ack(ack, heard);
         // After a pause of this process, the ping may be here before the next round is.
         if heard >= self.clear_until.get() {
             self.end_overdue();
         }
-        self.revoker.until_clear(heard).await;
+        let (lapses, lapsed_by) = session.lapses.get();
+        self.revoker.until_clear(heard.max(lapsed_by)).await;
         self.responder.region.restores.expect_none();
-        _ = session.answers.send(Message::new(MessageKind::Pong, 0, heard));
+        _ = session.answers.send(Message::new(MessageKind::Pong, lapses, heard));
     }
 
     async fn open_pair(
@@ -293,10 +336,16 @@ impl RdmaAcceptor {
             None => return,
             // The client never learns of this queue pair, so nobody has to wait for its revocation.
             Some(Ok(pair)) if !is_wanted() => return self.revoker.revoke(pair, u64::MAX),
+            Some(Ok(pair)) if session.deadline_of(&pair) <= self.clear_until.get().max(now()) => {
+                self.revoker.revoke(pair, u64::MAX);
+                session.pairs.borrow_mut().remove(&number);
+                Message::new(MessageKind::Refused, number, Errno::KEYEXPIRED.raw_os_error() as u64)
+            }
             Some(Ok(pair)) => {
                 let endpoint = pair.endpoint();
-                session.pairs.borrow_mut().insert(number, Some(pair));
-                Message { endpoint, ..Message::new(MessageKind::Opened, number, 0) }
+                session.pairs.borrow_mut().insert(number, Pair::Open(pair));
+                let lapses = session.lapses.get().0.into();
+                Message { endpoint, ..Message::new(MessageKind::Opened, number, lapses) }
             }
             Some(Err(error)) => {
                 log::warn!("cannot connect a queue pair for {peer}: {error}");
@@ -309,12 +358,20 @@ impl RdmaAcceptor {
         _ = session.answers.send(answer);
     }
 
-    fn close_pair(&self, session: &RdmaClient, request: Message) -> io::Result<()> {
+    async fn close_pair(&self, session: &RdmaClient, request: Message) -> io::Result<()> {
         let number = request.number.get();
-        let pair = session.pairs.borrow_mut().remove(&number).flatten();
-        let pair = pair.ok_or(io::ErrorKind::InvalidData)?;
-        // Other clients rely on this revocation only once the session could have fallen due.
-        let due = session.deadline.deadline();
+        let pair = session.pairs.borrow_mut().remove(&number);
+        let pair = match pair {
+            Some(Pair::Open(pair)) => pair,
+            Some(Pair::Lapsed) if request.kind == MessageKind::Close => return Ok(()),
+            Some(Pair::Lapsed) => {
+                self.revoker.until_clear(session.lapses.get().1).await;
+                _ = session.answers.send(Message::new(MessageKind::Revoked, number, 0));
+                return Ok(());
+            }
+            Some(Pair::BeingMade) | None => return Err(io::ErrorKind::InvalidData.into()),
+        };
+        let due = session.deadline_of(&pair);
         if request.kind == MessageKind::Close {
             self.revoker.revoke(pair, due);
             return Ok(());

@@ -70,17 +70,40 @@ impl ExecutionBarrier {
         session: &AdmittedSession,
         work: impl FnOnce() -> T,
     ) -> Option<T> {
+        self.pass_until(worker, session, SessionDeadline::deadline, work)
+    }
+
+    /// The same for a channel's work, which also stops when the session's channels have lapsed.
+    pub(crate) fn pass_channel<T>(
+        &self,
+        worker: usize,
+        session: &AdmittedSession,
+        work: impl FnOnce() -> T,
+    ) -> Option<T> {
+        self.pass_until(worker, session, SessionDeadline::channel_deadline, work)
+    }
+
+    fn pass_until<T>(
+        &self,
+        worker: usize,
+        session: &AdmittedSession,
+        deadline_of: impl Fn(&SessionDeadline) -> u64,
+        work: impl FnOnce() -> T,
+    ) -> Option<T> {
         let _executing = session.executing.read();
         let announced = &self.0[worker].0;
         let start = loop {
             // Announcing comes first: whoever misses it has read the clock before we do.
-            let deadline = session.session_deadline.deadline();
+            let deadline = deadline_of(&session.session_deadline);
             announced.store(deadline, SeqCst);
             let start = now();
             if start < deadline {
                 break Some(start);
             }
-            if session.session_deadline.is_dead(start) {
+            // An ack may have come meanwhile.
+            if session.session_deadline.is_dead(start)
+                || deadline_of(&session.session_deadline) <= start
+            {
                 break None;
             }
         };

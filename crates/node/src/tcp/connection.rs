@@ -103,7 +103,9 @@ impl Peer for SessionSocket {
                 return Err(WireFault::Forged.into());
             }
             self.session.session_deadline.ack(request.ack, arrival);
-            self.relayed.iter().for_each(|relayed| relayed.ack(request.ack, arrival));
+            request.guess.inspect(|guess| self.session.session_deadline.guess(*guess, arrival));
+            let heard = request.guess.unwrap_or(request.ack);
+            self.relayed.iter().for_each(|relayed| relayed.ack(heard, arrival));
             self.waiting.push_back(machine.nic.due(arrival, request.atomics));
             self.waiting_len += signature.len() + bytes.len();
         }

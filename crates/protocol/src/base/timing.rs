@@ -63,8 +63,8 @@ pub(crate) const GUESS_LAG: Duration = ms(500);
 pub(crate) const GUESSED_SESSION: Duration =
     with_drift(PROMPT_REPLY.saturating_add(KEEP_ALIVE.saturating_mul(2)));
 
-/// How long a client that has woken waits for its workers to hear that their WRITEs have ended.
-pub(crate) const WAKING: Duration = ms(5);
+/// A client that has been held up sends a guess, if the token that it last acknowledged is older than this.
+pub(crate) const ACK_AGE_MAX: Duration = ms(700);
 
 /// How often a client's failure detector reads lease words. The READ leaves together with an idle
 /// renewal. A warden reads at every tick, and so does a client when a lease is about to end.
@@ -197,6 +197,8 @@ const _: () = assert!(sum(&[WRITE_AGE_MAX]) < sum(&[LEASE]));
 // Promise 2, for the living. A session survives a pause: the node's newest acknowledgement left
 // with the last renewal, and names the reply to the renewal before that.
 const _: () = assert!(sum(&[RENEWAL, RENEWAL, RENEWAL_GAP_MIN, PAUSE]) < sum(&[KEEP_ALIVE]));
+// So does that of a client which needs no guess. On RDMA, a token may be a ping older than its reply.
+const _: () = assert!(sum(&[VOUCHED, ACK_AGE_MAX, PAUSE]) < sum(&[KEEP_ALIVE]));
 // A guess carries it over the next pause, and the run before that.
 const _: () = assert!(sum(&[GUESS_LAG, PAUSE, PROMPT_REPLY]) < sum(&[KEEP_ALIVE]));
 // On RDMA, a reclaimer's verbs rest on a ping that the node answered after revoking that session.

@@ -6,14 +6,16 @@
 
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelring_verbs::WorkList;
 
-use super::Connection;
+use super::{ByteWindow, Connection};
 use crate::Instant;
 use crate::base::timing::LEASE;
 use crate::base::turns::Turns;
+use crate::planted;
 
 /// The allowance is what the link carries in this time.
 const ALLOWANCE_TIME: Duration = Duration::from_millis(200);
@@ -96,23 +98,37 @@ impl Allowance {
         let old = self.bytes;
         let delay = delay.max(Duration::from_nanos(1));
         let carried = (bytes as f64 * ALLOWANCE_TIME.div_duration_f64(delay)) as usize;
-        let least = if bytes < TELLING && delay <= ALLOWANCE_TIME { old } else { ALLOWANCE_MIN };
+        let least = if planted!("narrow-link-ignored") || bytes < TELLING && delay <= ALLOWANCE_TIME
+        {
+            old
+        } else {
+            ALLOWANCE_MIN
+        };
         let bytes = carried.clamp(least, old.max(GROWTH_MAX * bytes).min(ALLOWANCE_MAX));
         Allowance { bytes, ..self }
     }
 }
 
-/// The turns of a client's sessions whose links crawl. They may all be one link, on which a commit or a
-/// scan of each at once would outlast a session. Each would also take the others' bytes for distance.
+/// What a client's sessions have in common, since their links may all be one.
 pub(crate) struct SharedLink {
+    /// The turns of those whose links crawl. A commit or a scan of each at once would outlast a session.
     turns: Rc<Turns>,
     /// The shortest round trip of any session.
     quickest: Cell<Duration>,
+    /// The bytes of all sessions that are not known to have crossed.
+    uncrossed: Cell<usize>,
+    /// The window of the transfers to all servers.
+    pub transfers: Arc<ByteWindow>,
 }
 
 impl Default for SharedLink {
     fn default() -> Self {
-        SharedLink { turns: Turns::new(1), quickest: Cell::new(Duration::MAX) }
+        SharedLink {
+            turns: Turns::new(1),
+            quickest: Cell::new(Duration::MAX),
+            uncrossed: Cell::new(0),
+            transfers: Arc::default(),
+        }
     }
 }
 
@@ -129,8 +145,10 @@ pub(crate) struct Link {
     crossed: Cell<usize>,
     /// When the link was last idle, and how many bytes had been posted by then.
     idle: Cell<(Instant, usize)>,
-    /// The last two round trips that waited for hardly any bytes.
+    /// The last two round trips that waited for hardly any bytes of this session.
     empty: Cell<[Duration; 2]>,
+    /// The same, but one that may have waited for another session's bytes counts for no more than the one before.
+    distances: Cell<[Duration; 2]>,
     /// If only short lists have lowered the allowance: what it was before, and the longest that one took.
     lowered: Cell<Option<(usize, Duration)>>,
 }
@@ -145,14 +163,17 @@ impl Link {
         let (allowance, shared) = (self.allowance.get(), self.shared.get()?);
         let [last, before] = self.empty.get();
         let queues = last.min(before).saturating_sub(shared.quickest.get()) > ALLOWANCE_TIME / 4;
-        let may_crawl = !allowance.is_cleared && (queues || allowance.crawls.0 > 0);
+        let may_crawl = !planted!("first-batches-overlap")
+            && !allowance.is_cleared
+            && (queues || allowance.crawls.0 > 0);
         let crawls = allowance.is_narrow() && allowance.crawls.0 >= 2;
-        Some(&shared.turns).filter(|_| crawls || may_crawl)
+        Some(&shared.turns)
+            .filter(|_| crawls && !planted!("crawling-sessions-overlap") || may_crawl)
     }
 
     /// The last round trip that waited for hardly any bytes.
     pub(super) fn distance(&self) -> Duration {
-        self.empty.get()[0]
+        self.distances.get()[0]
     }
 
     /// Hears of a measurement of the window. A busy link is never idle for long enough to show
@@ -169,6 +190,27 @@ impl Link {
         }
         let len = VERB_LEN * work.verbs().len() + work.payload().len() + work.reply_len();
         self.posted.update(|bytes| bytes + len);
+        self.shared.get().inspect(|it| it.uncrossed.update(|bytes| bytes + len));
+    }
+
+    /// Notes that the session's bytes up to `end` have left the link.
+    fn cross(&self, end: usize) {
+        let len = end.saturating_sub(self.crossed.get());
+        self.crossed.update(|bytes| bytes + len);
+        self.shared.get().inspect(|it| it.uncrossed.update(|bytes| bytes.saturating_sub(len)));
+    }
+
+    /// Whether the client's other sessions have enough bytes on their way to delay a reply.
+    fn is_shared_now(&self) -> bool {
+        let ours = self.posted.get() - self.crossed.get();
+        self.shared.get().is_some_and(|it| it.uncrossed.get() >= ours + EMPTY)
+            && !planted!("queue-passes-for-distance")
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.cross(self.posted.get());
     }
 }
 
@@ -180,6 +222,7 @@ pub(super) struct Crossing<'a> {
     end: usize,
     bytes: usize,
     idle: (Instant, usize),
+    is_behind_others: bool,
     is_answered: bool,
 }
 
@@ -189,7 +232,15 @@ impl<'a> Crossing<'a> {
         conn.link.count(work, posted_at);
         let (end, idle) = (conn.link.posted.get(), conn.link.idle.get());
         let bytes = end - conn.link.crossed.get();
-        Crossing { conn, posted_at, end, bytes, idle, is_answered: false }
+        Crossing {
+            conn,
+            posted_at,
+            end,
+            bytes,
+            idle,
+            is_behind_others: conn.link.is_shared_now(),
+            is_answered: false,
+        }
     }
 
     pub fn answered(mut self) {
@@ -200,7 +251,7 @@ impl<'a> Crossing<'a> {
 impl Drop for Crossing<'_> {
     fn drop(&mut self) {
         let (link, took) = (&self.conn.link, self.conn.now() - self.posted_at);
-        let [last, before] = link.empty.get();
+        let [last, before] = link.distances.get();
         let delay = took.saturating_sub(last.min(before));
         let at_a_crawl = ALLOWANCE_TIME.mul_f64(self.bytes as f64 / CRAWL as f64);
         if self.is_answered {
@@ -216,10 +267,16 @@ impl Drop for Crossing<'_> {
             link.allowance.update(|old| Allowance { tried: old.tried.max(self.bytes), ..old });
         }
         if self.bytes < EMPTY && self.is_answered {
-            link.empty.set([took, if last.is_zero() { took } else { last }]);
+            let push =
+                |new, [last, _]: [Duration; 2]| [new, if last.is_zero() { new } else { last }];
+            link.empty.update(|earlier| push(took, earlier));
+            let distance =
+                if self.is_behind_others && !last.is_zero() { took.min(last) } else { took };
+            link.distances.update(|earlier| push(distance, earlier));
             // If empty lists are now as slow as those short ones, the link has become longer and not narrower.
             // But a client's empty lists may wait behind its other sessions' bytes, and it has a lease to lose.
             if let Some((bytes, slowest)) = link.lowered.get()
+                && !planted!("longer-link-passes-for-narrow")
                 && link.shared.get().is_none()
                 && slowest <= took.min(last) + ALLOWANCE_TIME / 4
             {
@@ -254,7 +311,8 @@ mod tests {
 
     #[test]
     fn a_clients_sessions_take_turns_only_once_their_link_has_crawled_twice() {
-        let link = Link { shared: OnceCell::from(Rc::default()), ..Link::default() };
+        let link = Link::default();
+        link.shared.get_or_init(Rc::default);
         let takes_turns = [1, 2].map(|count| {
             let crawls = (count, Instant(0));
             link.allowance.set(Allowance {

@@ -13,12 +13,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use keelring_verbs::{InDoubt, Op, Pending, Replies, Verb, WorkList};
+use keelring_verbs::{InDoubt, Op, Pending, Priority, Replies, Verb, WorkList};
 
 use super::link::{GROWTH_MAX, VERB_LEN};
 use super::{CHUNK, Connection, probe};
 use crate::base::turns::Turns;
-use crate::{Fault, Instant};
+use crate::{Fault, Instant, planted};
 
 /// For how long a full window keeps the link busy.
 const WINDOW_TIME: Duration = Duration::from_millis(50);
@@ -36,15 +36,15 @@ const MEASUREMENT_AGE_MAX: Duration = Duration::from_secs(3);
 /// goes before the callers. A seat's own steps do not wait: a seat takes one step at a time. But on a
 /// narrow link even one scan or sweep is too long, so there all READs wait.
 pub(super) fn rank(work: &WorkList, is_narrow: bool) -> Option<u8> {
-    let rank = match work.labels() {
-        ["adopt.read" | "clean"] => 0,
+    let rank = match work.priority() {
+        Priority::Recovery => 0,
+        Priority::Own if is_narrow && work.reply_len() > WINDOW_MIN / 4 => 0,
+        Priority::Scan if is_narrow => 1,
         // The scans take half of a narrow link, and a searcher that went first could take the rest.
-        ["orphans"] if is_narrow => 2,
-        ["group.read" | "orphans"] => 1,
-        ["parcel.read"] => 2,
-        ["watch"] if is_narrow => 1,
-        [step] if is_narrow && *step != "probe" && work.reply_len() > WINDOW_MIN / 4 => 0,
-        _ => return None,
+        Priority::Search if is_narrow && !planted!("searcher-starves-calls") => 2,
+        Priority::Upkeep | Priority::Search => 1,
+        Priority::Call => 2,
+        Priority::Immediate | Priority::Own | Priority::Scan => return None,
     };
     work.verbs().iter().all(|verb| matches!(verb.op, Op::Read { .. })).then_some(rank)
 }
@@ -217,6 +217,7 @@ mod tests {
     use keelring_verbs::{KeepAliveToken, ServerHello, Session};
 
     use super::*;
+    use crate::connection::steps;
     use crate::layout::{Geometry, Header};
     use crate::{Event, Runtime};
 
@@ -297,7 +298,7 @@ mod tests {
         };
         let dying = Rc::new(Dying::default());
         let conn = Connection::new(dying.clone(), dying, &header).unwrap();
-        let mut work = WorkList::labelled("adopt.read");
+        let mut work = WorkList::labelled(steps::ADOPT_READ);
         work.read(0, 2 * WINDOW_FIRST);
         assert!(matches!(conn.post(work).now_or_never(), Some(Err(Fault::Unreachable(_)))));
     }
@@ -308,7 +309,7 @@ mod tests {
             let range = |verb: &Verb| verb.address..verb.address + verb.op.reply_len() as u64;
             Vec::from_iter(work.verbs().iter().flat_map(range))
         };
-        let mut work = WorkList::labelled("parcel.read");
+        let mut work = WorkList::labelled(steps::PARCEL_READ);
         for (address, len) in [(64, 8), (1_003, 20_001), (8, 0), (50_000, 4_000), (16, 9_000)] {
             work.fence();
             work.read(address, len);

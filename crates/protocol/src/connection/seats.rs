@@ -1,11 +1,12 @@
 //! What a session knows of its own seat and of the others', and the READs of all seats.
 
 use std::cell::Cell;
-use std::sync::Arc;
 use std::time::Duration;
 
+use keelring_verbs::Step;
+
 use super::Connection;
-use super::gate::WriteGate;
+use super::guesses::Guesses;
 use crate::base::notify::Notify;
 use crate::layout::{ClientInfo, HolderWord, LeaseWord};
 use crate::{Fault, Instant};
@@ -18,8 +19,7 @@ pub(crate) struct OwnSeat {
     /// When the last CAS that won on that seat was posted. Each such CAS notifies `renewed`.
     pub renewed_at: Cell<Instant>,
     pub renewed: Notify,
-    /// Is shut while the session may outlive that seat's lease.
-    pub write_gate: Arc<WriteGate>,
+    pub guesses: Guesses,
 }
 
 /// The failure detector's findings about the server's other clients.
@@ -46,7 +46,7 @@ impl Connection {
     /// Reads every seat's lease word.
     pub(crate) async fn read_lease_words(
         &self,
-        step: &'static str,
+        step: impl Into<Step> + Copy,
     ) -> Result<Vec<LeaseWord>, Fault> {
         let words =
             self.read_words(step, self.layout.lease_word(0), self.layout.geometry.seats).await?;
@@ -56,7 +56,7 @@ impl Connection {
     /// Reads the holder words of the first `count` seats.
     pub(crate) async fn read_holders(
         &self,
-        step: &'static str,
+        step: impl Into<Step> + Copy,
         count: usize,
     ) -> Result<Vec<HolderWord>, Fault> {
         let words = self.read_words(step, self.layout.holder(0), count as u32).await?;
@@ -67,7 +67,7 @@ impl Connection {
     /// another client than the seat's holder word does.
     pub(crate) async fn read_client_infos(
         &self,
-        step: &'static str,
+        step: impl Into<Step> + Copy,
         count: usize,
     ) -> Result<Vec<ClientInfo>, Fault> {
         let words = (count * ClientInfo::LEN / 8) as u32;

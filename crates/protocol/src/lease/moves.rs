@@ -23,7 +23,7 @@ use crate::base::turns::Turn;
 use crate::layout::{ClientInfo, Layout, LeaseWord, MOVES_MAX, SeatState};
 use crate::ledger::{Draft, Ledger};
 use crate::ring::{Claims, SlotRef, WantedSlots};
-use crate::{Branch, Connection, Fault};
+use crate::{Branch, Connection, Fault, planted};
 
 /// The most pages that a client moves each way while the ledger space is tight. Their record takes about
 /// three segments.
@@ -86,7 +86,8 @@ impl Seat {
         let waiting = self.wait_list.view(conn);
         let splits = (2..=geometry.batch as usize).contains(&self.leaving.len())
             && gives_max.min(most) > 1
-            && waiting.wants_crumb(conn);
+            && waiting.wants_crumb(conn)
+            && !planted!("no-crumb-for-distant-waiters");
         let draws_ahead =
             self.is_emptying && DRAWS_AHEAD.contains(&conn.round_trips.get().shortest());
         let left = (self.held() / geometry.batch as usize).saturating_sub(gives);
@@ -106,8 +107,8 @@ impl Seat {
         Ok(self.transaction.has_claims() && self.commit(conn, &[]).await? || has_merged)
     }
 
-    /// Waits for a client's transactions and scans on other servers, if they may share a link that crawls.
-    async fn turn_on_link(&mut self, conn: &Connection) -> Result<Option<Turn>, Fault> {
+    /// Waits for a client's transactions, sweeps and scans on other servers, if they may share a link that crawls.
+    pub async fn turn_on_link(&mut self, conn: &Connection) -> Result<Option<Turn>, Fault> {
         match conn.link.turns().filter(|_| !self.is_inherited) {
             Some(turns) => {
                 let turn = async { Ok(Some(turns.take().await)) };
@@ -181,6 +182,7 @@ impl Seat {
     /// ledger space is free, it withdraws the claims and says so.
     pub async fn commit(&mut self, conn: &Connection, found: &[u32]) -> Result<bool, Fault> {
         let (layout, mut work) = (&conn.layout, WorkList::new());
+        self.ledger.compacting_max = self.pages_allowed(conn).saturating_mul(2);
         let (claims, merged) = (&self.transaction.claims, self.transaction.claims.merged());
         let filling = &claims.filling;
         let (count, batch) = (merged.len() + self.leaving.len(), layout.geometry.batch as usize);
@@ -248,7 +250,9 @@ impl Seat {
             self.renew_or_yield(conn).await?;
             has_room = self.claim_segments(conn, count).await?;
         }
-        while has_room && (conn.now() > self.lease.writable_until() || self.must_renew_first(conn))
+        while has_room
+            && (conn.now() > self.lease.writable_until()
+                || self.must_renew_first(conn) && !planted!("commit-behind-a-guess"))
         {
             self.renew(conn).await?;
         }
@@ -295,12 +299,13 @@ impl Seat {
     /// What a seat does when it has nothing to move: shortens its ledger, and makes room for the
     /// next record.
     pub async fn compact(&mut self, conn: &Connection) -> Result<(), Fault> {
-        self.restore_name(conn).await?;
+        if !planted!("name-not-restored") {
+            self.restore_name(conn).await?;
+        }
         if !self.may_commit(conn).await? {
             return self.finish(conn).await;
         }
         if self.is_finished() {
-            self.ledger.compacting_max = self.pages_allowed(conn).saturating_mul(2);
             if self.ledger.is_bloated(&conn.layout) && self.commit(conn, &[]).await? {
                 conn.took(Branch::LedgerCompacted);
             }

@@ -16,7 +16,7 @@ use keelring_verbs::WorkList;
 use crate::base::timing::{BROKEN_COMMITS_FREE, RENEWAL};
 use crate::connection::CasOp;
 use crate::layout::{MOVES_MAX, Slot, SlotState};
-use crate::{Branch, Connection, Fault, Instant};
+use crate::{Branch, Connection, Fault, Instant, planted};
 
 /// The most slot words, and the most owner words, from which a seat judges the server's room.
 const SAMPLE_LEN: u32 = 2048;
@@ -72,8 +72,9 @@ impl Quarantine {
             return Ok(true);
         }
         conn.took(Branch::ShareUsedUp);
-        if conn.now() >= look_at {
-            self.look_at = (!has_room(conn).await?).then(|| conn.now() + RENEWAL);
+        if conn.now() >= look_at && !planted!("share-stops-gives") {
+            self.look_at = (!has_room(conn).await? && !planted!("room-unchecked"))
+                .then(|| conn.now() + RENEWAL);
         }
         Ok(self.look_at.is_none())
     }
@@ -83,6 +84,7 @@ impl Quarantine {
         let slack = (conn.layout.shallow * conn.layout.geometry.lanes) as usize;
         let quarantined: usize = self.broken_commits.iter().map(|(_, count)| count).sum();
         self.broken_commits.len() > BROKEN_COMMITS_FREE
+            && !planted!("flapping-unbounded")
             && quarantined > slack / conn.peers.clients.get().max(1)
     }
 }

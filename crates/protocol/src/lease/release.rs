@@ -7,7 +7,7 @@ use keelring_verbs::WorkList;
 use super::seat::Seat;
 use crate::base::timing::{WRITE_AGE_MAX, with_drift};
 use crate::layout::{LeaseWord, MOVES_MAX, SeatState};
-use crate::{Connection, Event, Fault, Instant};
+use crate::{Connection, Event, Fault, Instant, planted};
 
 /// How long to wait when the ring or the ledgers have no room.
 const RETRY: Duration = Duration::from_millis(5);
@@ -71,7 +71,9 @@ impl Seat {
                 self.finish(conn).await?;
             }
             if !moved && conn.now() >= quiet_at {
-                self.make_room(conn).await?;
+                if !planted!("adopter-makes-no-room") {
+                    self.make_room(conn).await?;
+                }
                 quiet_at = Instant::NEVER;
             } else if !moved {
                 conn.sleep(RETRY).await;

@@ -13,7 +13,7 @@ use super::word::{Lease, Loss};
 use crate::layout::{ClientInfo, LeaseWord, SeatState};
 use crate::ledger::{Ledger, SegmentCache, Used};
 use crate::ring::{SlotRef, WaitList};
-use crate::{Branch, Connection, Fault, Instant};
+use crate::{Branch, Connection, Fault, Instant, planted};
 
 /// How long a task computes before it lets the thread's others run.
 const TIME_SLICE: Duration = Duration::from_millis(1);
@@ -97,7 +97,8 @@ impl Seat {
         let address = conn.layout.write_serials(self.index());
         let start = self.introduction.id.0 ^ u64::from(self.lease.word().generation) << 40;
         let serials = self.lease.serials.get_or_insert_with(|| WriteSerials::new(address, start));
-        conn.session.server_hello().keep_alive.then(|| serials.clone())
+        (conn.session.server_hello().keep_alive || planted!("serials-without-keep-alive"))
+            .then(|| serials.clone())
     }
 
     /// The number of pages in the seat's ledger.
@@ -243,7 +244,7 @@ impl Seat {
         self.leaving.drain(..if is_to_ring { given } else { 0 });
         self.commits += 1;
         // Until the driver knows better, no renewal may take back what the commit has published.
-        self.has_spare |= !self.arrived.is_empty();
+        self.has_spare |= !self.arrived.is_empty() && !planted!("renewal-hides-a-take");
         let held = self.ledger.held();
         let unneeded = self.ledger.commit(&conn.layout, record);
         self.client_info =
@@ -260,6 +261,9 @@ impl Seat {
         if let Some(quiet_at) = quiet_at.filter(|_| self.transaction.is_staged()) {
             conn.took(Branch::Quarantined);
             self.ledger.close_segment(quiet_at);
+        }
+        if planted!("used-before-commit") {
+            self.arrived.extend(self.transaction.claims.taken().flatten());
         }
         let segments = std::mem::take(&mut self.segment_cache.in_doubt);
         let quarantined = quiet_at.map(|until| (&mut self.quarantine, until));

@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use crate::layout::Layout;
+use crate::planted;
 
 const PLACES: usize = Layout::WRITE_SERIALS;
 
@@ -79,7 +80,11 @@ impl WriteSerials {
         let place =
             places.find(|&at| self.serials[at].fetch_update(SeqCst, SeqCst, advance).is_ok())?;
         self.words[place].store(self.serials[place].load(SeqCst).wrapping_mul(SCRAMBLE), SeqCst);
-        Some(WriteSerial { serials: self.clone(), place, outcome: 0 })
+        Some(WriteSerial {
+            serials: self.clone(),
+            place,
+            outcome: if planted!("serial-of-failed-list-counts") { COMPLETED } else { 0 },
+        })
     }
 
     /// Whether so many serials have been drawn since the last check that it is time for another.

@@ -12,16 +12,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use keelring_verbs::{KeepAliveToken, Replies, SILENCE_MAX, WorkList};
+use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, Replies, SILENCE_MAX, WorkList};
 
 use super::serials::WriteSerials;
 use crate::base::timing::{
-    GUESS_LAG, PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK, VALIDITY_WINDOW,
-    WAKING, WRITE_AGE_MAX,
+    ACK_AGE_MAX, GUESS_LAG, PAUSE, PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK,
+    VALIDITY_WINDOW, WRITE_AGE_MAX,
 };
 use crate::connection::probe;
 use crate::layout::{HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord};
-use crate::{Branch, Connection, Fault, Instant};
+use crate::{Branch, Connection, Fault, Instant, planted};
 
 /// After this many CASes by others, a lease word may have wrapped round to a value that we know.
 const WRAPS_AFTER: i64 = LeaseWord::HEARTBEATS as i64;
@@ -53,6 +53,10 @@ pub(super) struct Lease {
     pub confirmed_at: Instant,
     /// The newest token at that time.
     token: KeepAliveToken,
+    /// Whether that reply was late because this process was not running.
+    was_paused: bool,
+    /// The node issued the token that we last acknowledged no earlier than this.
+    acked_at: Instant,
 }
 
 /// Why a CAS of the lease word lost.
@@ -88,6 +92,8 @@ impl Lease {
             renewed_at: conn.now(),
             confirmed_at: conn.now(),
             token: conn.session.token(),
+            was_paused: false,
+            acked_at: conn.now(),
         }
     }
 
@@ -123,53 +129,61 @@ impl Lease {
             // A client on a slow link must keep its validity window open and its session alive.
             (true, true) => TICK,
             (false, false) => TICK,
+            (false, true) if planted!("slow-reclaimer-stays") => TICK,
+            (false, true) if planted!("renewal-for-each-bucket") => return self.renewed_at + TICK,
             // A slow reclaimer lets its short lease run out, so that a prompt one can take over.
             // A failure detector that is as slow as this reclaimer waits much longer.
             (false, true) => return self.confirmed_at + 2 * RECLAIMER_LEASE,
         };
         let tick = conn.runtime.next_tick(self.renewed_at + RENEWAL_GAP_MIN, period);
         let tick = if period == RENEWAL { conn.due_at(self.renewed_at, tick) } else { tick };
-        // A reply that late has waited out a pause of ours, and the next pause may be near.
-        let was_paused = self.confirmed_at - self.renewed_at > SILENCE_MAX;
-        if was_paused { tick } else { tick.max(self.confirmed_at + RENEWAL_GAP_MIN) }
+        // The next pause may be near.
+        if self.was_paused && !planted!("paused-client-rests") {
+            tick
+        } else {
+            tick.max(self.confirmed_at + RENEWAL_GAP_MIN)
+        }
     }
 
     /// Whether a client must renew before it does anything else, and above all before it posts a WRITE.
     pub fn must_renew_first(&self, conn: &Connection) -> bool {
-        self.is_own(conn) && conn.own.write_gate.is_shut() || self.wants_to_guess(conn)
+        self.is_own(conn) && conn.own.guesses.is_unconfirmed.get() || self.wants_to_guess(conn)
     }
 
     fn is_own(&self, conn: &Connection) -> bool {
         conn.own.seat.get() == Some(self.seat)
     }
 
-    /// Whether a client has been held up since it last renewed, and its session needs a [guess](Self::guess).
+    /// Whether a client has been held up, so that its session needs a [guess](Self::guess) to outlast another pause.
+    /// A slow link has old acks too. But its guesses would never be confirmed, so it would commit nothing.
     fn wants_to_guess(&self, conn: &Connection) -> bool {
-        let gap = (self.confirmed_at - self.renewed_at).max(conn.now() - self.confirmed_at);
-        gap > SILENCE_MAX
+        (self.was_paused || conn.now() > self.confirmed_at + VALIDITY_WINDOW)
+            && conn.now() > self.acked_at + ACK_AGE_MAX
             && self.is_own(conn)
             && self.word.state == SeatState::Live
             && self.confirmed_at >= conn.opened_at
-            && conn.session.takes_guesses()
+            && conn.session.server_hello().keep_alive
+            && !planted!("paused-client-never-guesses")
     }
 
-    /// Keeps the session alive over another pause, if nothing can be written on it. Says whether it has tried.
+    /// Keeps the session alive over another pause, and says whether it has tried.
     ///
     /// A client that runs for less than a round trip only ever has tokens from before its last pause. So it
-    /// acknowledges a guess at the node's clock. The session may then outlive the lease, so the gate stays shut
-    /// until a renewal has won that was posted at most a prompt reply before the node saw the guess. A crash
-    /// here leaves a session on which no WRITE is on its way.
-    async fn guess(&self, conn: &Connection) -> bool {
-        if !conn.own.write_gate.shut() {
-            conn.sleep(WAKING).await;
+    /// sends a guess at the node's clock, which extends the session but not its channels. The session may then
+    /// outlive the lease, so the seat commits nothing until a renewal has won that was posted at most a prompt
+    /// reply before the node saw the guess. A crash here leaves a session on which no commit is on its way.
+    fn guess(&self, conn: &Connection) -> bool {
+        if conn.own.guesses.are_banned() {
+            return false;
         }
-        let is_idle = conn.own.write_gate.is_idle();
-        if is_idle {
-            let passed = (conn.now() - self.renewed_at).saturating_sub(GUESS_LAG);
-            let guess = KeepAliveToken(self.token.0.saturating_add(passed.as_nanos() as u64));
-            conn.session.post_with_guess(probe(), guess);
+        conn.own.guesses.is_unconfirmed.set(true);
+        let passed = (conn.now() - self.renewed_at).saturating_sub(GUESS_LAG);
+        let guess = KeepAliveToken(self.token.0.saturating_add(passed.as_nanos() as u64));
+        if planted!("guess-beside-a-write") {
+            conn.session.ack(guess);
         }
-        is_idle
+        conn.session.guess(guess);
+        true
     }
 
     /// Posts `work`, and behind it a CAS that changes the lease word to `to`.
@@ -181,7 +195,7 @@ impl Lease {
     ) -> Result<Result<Replies, Loss>, Fault> {
         assert!(self.word.may_become(to), "{:?} cannot become {to:?}", self.word);
         let (replies, mut outcome) = self.cas_once(conn, work, to).await?;
-        if outcome == Err(Loss::Suspected) {
+        if outcome == Err(Loss::Suspected) && !planted!("suspicion-evicts") {
             // A word is suspected only once, so the next CAS wins unless the lease has ended.
             conn.took(Branch::SuspicionRefuted);
             self.word = self.word.under_suspicion();
@@ -197,22 +211,28 @@ impl Lease {
         mut to: LeaseWord,
     ) -> Result<(Replies, Result<(), Loss>), Fault> {
         let is_renewal = to.state == SeatState::Live && work.payload().is_empty();
-        let has_guessed = is_renewal && self.wants_to_guess(conn) && self.guess(conn).await;
+        let has_guessed = is_renewal && self.wants_to_guess(conn) && self.guess(conn);
         let (posted_at, token) = (conn.now(), conn.session.token());
         if self.word.has_same_client(to) {
             to.heartbeat = self.word.heartbeat_after(posted_at - self.renewed_at);
         }
         // Any new session may lead to restored memory, even under the same incarnation of the node.
-        let holder = (to.state == SeatState::Resuming).then(|| {
-            let read = work.read_word(conn.layout.holder(self.seat));
-            work.fence();
-            read
-        });
+        let holder =
+            (to.state == SeatState::Resuming && !planted!("holder-unchecked")).then(|| {
+                let read = work.read_word(conn.layout.holder(self.seat));
+                work.fence();
+                read
+            });
         // So may an old session that has carried nothing for a while.
         let was_away = holder.is_some() || posted_at > self.renewed_at + VALIDITY_WINDOW;
         // And the sequence number shows nothing of the WRITEs since the last CAS.
         let expected = self.serials.as_ref().and_then(|serials| serials.expect());
-        let serials = expected.filter(|_| was_away || expected != self.covered).map(|expected| {
+        let is_read = match was_away {
+            true if holder.is_some() => !planted!("serials-unread-on-resume"),
+            true => !planted!("serials-unread-after-lapse"),
+            false => expected != self.covered && !planted!("serials-unread-by-commits"),
+        };
+        let serials = expected.filter(|_| is_read).map(|expected| {
             let read = work.read(conn.layout.write_serials(self.seat), 8 * Layout::WRITE_SERIALS);
             work.fence();
             (expected, read)
@@ -222,8 +242,9 @@ impl Lease {
         let marked = self.word.under_suspicion();
         let may_be_marked =
             has_guessed && posted_at - self.renewed_at + PROMPT_REPLY > self.len / 2;
-        let refuted = (may_be_marked && marked != self.word)
-            .then(|| work.cas(conn.layout.lease_word(self.seat), marked.word(), to.word()));
+        let refuted =
+            (may_be_marked && marked != self.word && !planted!("suspicion-waits-out-a-pause"))
+                .then(|| work.cas(conn.layout.lease_word(self.seat), marked.word(), to.word()));
         // The detectors learn from this how long we need to come back after an outage. While an
         // earlier FAA is in doubt, we do not know what to correct.
         let known =
@@ -232,7 +253,8 @@ impl Lease {
         let addend = 1 + known.map_or(0, |word| word.correction(distance));
         let sequence = work.faa(conn.layout.sequence(self.seat), addend);
         self.proposals.push(to);
-        let replies = conn.post_and_read_counters(work).await?;
+        let (replies, has_paused) = notice_pauses(conn, conn.post_and_read_counters(work)).await;
+        let replies = replies?;
         let found = match refuted.is_some_and(|cas| replies.word(cas) == marked.word()) {
             true => self.word,
             false => LeaseWord::from_word(replies.word(found)),
@@ -265,18 +287,27 @@ impl Lease {
         self.covered = expected;
         self.sequence = Some(sequence.plus(addend));
         let (newer_token, now) = (conn.session.token(), conn.now());
+        let is_prompt = now - posted_at <= PROMPT_REPLY;
+        // An ack travels with the next request, and a pause may come just before that.
+        let is_ack_urgent = posted_at + RENEWAL + PAUSE > self.acked_at + KEEP_ALIVE;
+        let is_half_spent =
+            now > self.acked_at + KEEP_ALIVE / 2 && !planted!("slow-ack-waits-for-a-request");
+        self.was_paused = has_paused && !is_prompt || now - posted_at > SILENCE_MAX;
+        self.acked_at = if is_prompt { posted_at } else { self.renewed_at };
         (self.renewed_at, self.confirmed_at) = (posted_at, now);
         self.token = newer_token;
         if conn.own.seat.get() == Some(self.seat) {
-            if !has_guessed || now - posted_at <= PROMPT_REPLY {
-                conn.own.write_gate.open();
+            if !has_guessed || is_prompt {
+                conn.own.guesses.is_unconfirmed.set(false);
             }
             // The token is at most a prompt reply newer than this renewal, so the session dies
             // before the lease does.
-            conn.session.ack(if now - posted_at <= PROMPT_REPLY { newer_token } else { token });
-            // An acknowledgement travels with the next request, and another pause may come before that.
-            // A slow renewal has nothing new to acknowledge, and its link may have no room for a probe.
-            if was_away && now - posted_at <= PROMPT_REPLY {
+            conn.session.ack(if is_prompt { newer_token } else { token });
+            // A slow link has little room for probes.
+            if is_ack_urgent
+                && (is_prompt || self.was_paused || is_half_spent)
+                && !planted!("ack-waits-for-a-request")
+            {
                 drop(conn.session.post(probe()));
             }
             conn.own.renewed_at.set(posted_at);
@@ -334,14 +365,17 @@ impl Lease {
 
     fn has_proposed(&self, word: LeaseWord) -> bool {
         self.proposals.contains(&LeaseWord { suspected: false, ..word })
+            || planted!("adopter-taken-for-self")
+                && self.word.state.is_clients()
+                && word.state == SeatState::Fenced
     }
 
     /// Says why a CAS that found this word and this sequence number has lost, if it has.
     fn explain(&self, found: LeaseWord, sequence: SequenceWord) -> Option<Loss> {
         let advance = self.sequence.map_or(0, |ours| sequence.since(ours));
-        Some(if advance >= WRAPS_AFTER {
+        Some(if advance >= WRAPS_AFTER && !planted!("wrapped-word-believed") {
             Loss::OutOfDate
-        } else if advance < 0 {
+        } else if advance < 0 && !planted!("rollback-not-refused") {
             Loss::RolledBack
         } else if found == self.word {
             return None;
@@ -363,5 +397,19 @@ impl Lease {
             return Ok(Fault::Fenced);
         }
         conn.poison().await
+    }
+}
+
+/// Runs `work`, and says whether this process was paused meanwhile. That shows as a timer which is late.
+async fn notice_pauses<T>(conn: &Connection, work: impl Future<Output = T>) -> (T, bool) {
+    let (mut work, mut has_paused) = (pin!(work), false);
+    loop {
+        let due_at = conn.now() + TICK;
+        let first = select(&mut work, conn.runtime.sleep_until(due_at)).await;
+        has_paused |=
+            conn.now() > due_at + RENEWAL_GAP_MIN && !planted!("short-pauses-pass-for-distance");
+        if let Either::Left((outcome, _)) = first {
+            return (outcome, has_paused);
+        }
     }
 }

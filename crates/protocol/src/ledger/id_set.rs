@@ -122,7 +122,7 @@ impl IdSet {
     pub fn strip<'a>(&mut self, bucket: u32, ids: &'a [u32]) -> Option<&'a [u32]> {
         let (front, rest) = ids.split_at_checked(self.offsets(bucket).len())?;
         let differs = front.iter().fold(0, |differs, id| differs | (id >> self.shift ^ bucket));
-        (differs == 0).then_some(rest)
+        (differs == 0 || crate::planted!("wrong-bucket-emptied")).then_some(rest)
     }
 
     /// Appends a bucket's ids to `out`.

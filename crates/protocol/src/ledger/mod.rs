@@ -31,6 +31,7 @@ pub(crate) use segments::SegmentCache;
 
 use crate::Instant;
 use crate::layout::{FRAGMENT_ALIGN, Layout};
+use crate::planted;
 use crate::ring::SlotRef;
 
 /// The ids that each record checkpoints on top of those that it moves. They make up for the space
@@ -96,7 +97,7 @@ pub(crate) struct Ledger {
     dropped: u64,
     /// Where the next fragment goes in the last segment, if more may be written there.
     offset: Option<usize>,
-    /// The most ids that the link allows in a record that only shortens the ledger.
+    /// The most ids that the link allows in a record, just to shorten the ledger.
     pub compacting_max: usize,
 }
 
@@ -180,7 +181,9 @@ impl Ledger {
         let toggles = [took, &[rest]].concat();
         let budget = match taken + gave.len() {
             0 => CHECKPOINT_WHEN_COMPACTING.min(self.compacting_max),
-            _ if self.is_bloated(layout) => 2 * (taken + rest.len() + CHECKPOINT_MIN),
+            _ if self.is_bloated(layout) && taken + rest.len() <= self.compacting_max => {
+                2 * (taken + rest.len() + CHECKPOINT_MIN)
+            }
             _ => taken + rest.len() + CHECKPOINT_MIN,
         };
         // The ids of the emptied buckets count as checkpointed.
@@ -226,7 +229,7 @@ impl Ledger {
     /// Applies a record whose commit won, and gives back the segments that are no longer needed.
     pub fn commit(&mut self, layout: &Layout, staged: Staged) -> Vec<Used> {
         let Staged { draft, fresh, offset, .. } = staged;
-        for step in 0..draft.emptied {
+        for step in planted!("emptied-bucket-kept").into()..draft.emptied {
             self.set.replace((self.cursor + step) % self.buckets(), &[]);
         }
         self.set.toggle(record::toggles(&draft.bytes));
@@ -236,7 +239,10 @@ impl Ledger {
         self.chain.extend(fresh.into_iter().map(|segment| Used { segment, quiet_at: Instant(0) }));
         self.offset = Some(offset).filter(|&end| end < layout.geometry.segment_len as usize);
 
-        while self.covered - self.entries[0].buckets >= self.buckets() {
+        while self.covered - self.entries[0].buckets
+            + u32::from(planted!("ledger-trimmed-early") && self.entries.len() > 1)
+            >= self.buckets()
+        {
             self.covered -= self.entries[0].buckets;
             self.entries.pop_front();
         }

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use keelring_verbs::WorkList;
+use keelring_verbs::{Step, WorkList};
 
 use super::fragment::{self, Fragment, Segment};
 use super::record::Record;
 use super::{Ledger, Used};
-use crate::connection::CHUNK;
+use crate::connection::{CHUNK, steps};
 use crate::layout::{FRAGMENT_ALIGN, Layout, OwnerTag};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault, Instant};
@@ -15,7 +15,7 @@ use crate::{Connection, Fault, Instant};
 /// Reads the owner words, and lists each seat's segments.
 pub(crate) async fn segments_by_seat(
     conn: &Connection,
-    step: &'static str,
+    step: impl Into<Step> + Copy,
     wanted: impl Fn(u16) -> bool,
 ) -> Result<BTreeMap<u16, Vec<Segment>>, Fault> {
     let words = conn.read_words(step, conn.layout.owner(0), conn.layout.segments).await?;
@@ -51,7 +51,7 @@ impl Recovered {
         let len = layout.geometry.segment_len as usize;
         for segments in segments.chunks((CHUNK / len).min(1024)).take_while(|_| log_tail != 0) {
             let mut work = WorkList::new();
-            work.label("adopt.read");
+            work.label(steps::ADOPT_READ);
             let reads: Vec<_> =
                 segments.iter().map(|at| work.read(layout.segment(at.index), len)).collect();
             let replies = conn.post(work).await?;

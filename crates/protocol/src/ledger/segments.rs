@@ -8,7 +8,7 @@ use keelring_verbs::WorkList;
 use super::Segment;
 use crate::connection::CasOp;
 use crate::layout::{Layout, OwnerTag};
-use crate::{Branch, Connection, Fault, Instant};
+use crate::{Branch, Connection, Fault, Instant, planted};
 
 /// The spare segments that even an idle seat keeps, so that a small take need not claim one first.
 const SPARE_MIN: usize = 2;
@@ -104,7 +104,7 @@ impl SegmentCache {
         let mut window = WINDOW;
         for _ in 0..TRIPS_MAX {
             let missing = total.saturating_sub(self.ready.len());
-            if missing == 0 || conn.now() > until {
+            if missing == 0 || conn.now() > until && !planted!("stale-segment-claim") {
                 break;
             }
             if self.candidates.is_empty() {

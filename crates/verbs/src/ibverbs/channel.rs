@@ -148,7 +148,14 @@ impl RdmaChannel {
             self.unreported.moved |= pieces > 0;
             self.unreported.completed += lists;
         }
-        if self.transfers.has_backlog() && gate.is_open() {
+        if connection.remote.has_lapsed() {
+            if self.transfers.outstanding().is_some() {
+                return Err(ChannelError::Broken("the channel has lapsed".into()));
+            } else if self.transfers.has_backlog() {
+                // No verb is in doubt, so the rest can go on another connection.
+                self.state = ChannelState::Connecting(self.opener.begin(self.class)?);
+            }
+        } else if self.transfers.has_backlog() && gate.is_open() {
             // SAFETY: as above.
             unsafe { self.transfers.post(&mut connection.queue, self.opener.window) }?;
         }
@@ -223,15 +230,19 @@ impl Drop for RdmaChannel {
             _ => return,
         };
         let writes = transfers.outstanding() == Some(Direction::Write);
+        // The node has revoked such a queue pair already, so no renewal need wait for that.
+        let has_lapsed = connection.remote.has_lapsed();
         match transfers.outstanding_in_ring() {
             // The caller gave up at the gate, or the node may not be there to make another.
             Some(0) if is_sound && (transfers.has_backlog() || !opener.keep_alive) => {
                 opener.spares(self.class).connected.push(connection);
             }
             Some(0) => {}
-            Some(verbs) if is_sound => opener.drain(self.class, connection, verbs, writes),
+            Some(verbs) if is_sound && !has_lapsed => {
+                opener.drain(self.class, connection, verbs, writes)
+            }
             in_ring => {
-                if writes {
+                if writes && !has_lapsed {
                     opener.revoke(connection.remote);
                 }
                 // Until its queue pair is destroyed, a device repeats WRITEs and uses their memory.

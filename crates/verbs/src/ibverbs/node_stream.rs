@@ -1,7 +1,7 @@
 //! The client's end of a session's TCP stream: pings, and requests about the node's queue pairs.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use super::error::Error;
 use super::gate::Gate;
 use super::wire::{BEHIND_PERIOD, Endpoint, Message, MessageKind, receive};
 use crate::KeptSocket;
-use crate::{KeepAliveToken, keep_alive};
+use crate::{KeepAliveToken, VOUCHED, keep_alive};
 
 const PING_PERIOD: Duration = Duration::from_millis(100);
 
@@ -56,8 +56,9 @@ impl NodeHandle {
         ours: Endpoint,
     ) -> Result<(RemotePair, Endpoint), Error> {
         let (number, answer) = self.request_pair(ours);
-        let theirs = endpoint_in(answer.await.ok())?;
-        Ok((RemotePair { node: self.clone(), number: Some(number) }, theirs))
+        let answer = answer.await.ok();
+        let (theirs, lapses) = (endpoint_in(answer)?, answer.map_or(0, |it| it.value.get() as u32));
+        Ok((RemotePair { node: self.clone(), number: Some(number), lapses }, theirs))
     }
 
     /// Waits until the node's process shows that it is running.
@@ -111,9 +112,16 @@ pub(super) struct RemotePair {
     node: Arc<NodeHandle>,
     /// `None` once the node has been asked to revoke the queue pair.
     number: Option<u32>,
+    /// How often the session's channels had lapsed when the node made this one.
+    lapses: u32,
 }
 
 impl RemotePair {
+    /// Whether the node has said that it has revoked this end, for want of an ack.
+    pub fn has_lapsed(&self) -> bool {
+        self.lapses < self.node.gate.lapses()
+    }
+
     /// Waits until the node's end executes nothing more.
     pub async fn revoke(mut self) {
         let number = self.number.take().expect("only this takes the number");
@@ -139,8 +147,10 @@ pub(super) struct NodeStream {
     ack: Cell<KeepAliveToken>,
     ack_is_due: Notify,
     hurried_at: Cell<Option<Instant>>,
-    /// When the ping that has not been answered yet was sent, on the clock of [`keep_alive::now`].
-    pinged_at: Cell<Option<u64>>,
+    /// When the unanswered pings and guesses were sent, and when the last guess was, on the clock of
+    /// [`keep_alive::now`].
+    pinged_at: RefCell<VecDeque<(MessageKind, u64)>>,
+    guessed_at: Cell<u64>,
     ponged: Notify,
     said_behind_at: Cell<Option<Instant>>,
     /// Who waits for the answer with each number.
@@ -168,7 +178,8 @@ impl NodeStream {
             ack: Cell::default(),
             ack_is_due: Notify::new(),
             hurried_at: Cell::new(None),
-            pinged_at: Cell::new(None),
+            pinged_at: RefCell::default(),
+            guessed_at: Cell::new(0),
             ponged: Notify::new(),
             said_behind_at: Cell::new(None),
             askers: RefCell::default(),
@@ -205,6 +216,32 @@ impl NodeStream {
         }
     }
 
+    /// Sends a guess at once. The node answers it as it does a ping.
+    pub fn guess(&self, guess: KeepAliveToken) {
+        self.guessed_at.set(self.send_ping(MessageKind::Guess, guess));
+    }
+
+    /// The time for which the node must have vouched, before a work list that is posted now is answered.
+    /// No ping from before the last guess is enough.
+    pub fn time_to_vouch_for(&self) -> u64 {
+        keep_alive::now().max(self.guessed_at.get() + VOUCHED.as_nanos() as u64 - 1)
+    }
+
+    /// Whether the session may post. After a pause of this process, no ping is overdue.
+    pub fn may_post(&self) -> bool {
+        let is_overdue = |&(_, at): &(_, u64)| keep_alive::now() >= at + VOUCHED.as_nanos() as u64;
+        let has_stopped =
+            self.keep_alive && self.pinged_at.borrow().front().is_some_and(is_overdue);
+        !has_stopped && self.handle.gate.is_unheld()
+    }
+
+    fn send_ping(&self, kind: MessageKind, token: KeepAliveToken) -> u64 {
+        let now = keep_alive::now();
+        self.pinged_at.borrow_mut().push_back((kind, now));
+        self.handle.send(kind, 0, token.0);
+        now
+    }
+
     /// Closes the gate for good, and fails those who wait for an answer.
     pub fn end(&self) {
         self.handle.gate.end();
@@ -216,8 +253,7 @@ impl NodeStream {
     async fn ping(&self) -> Infallible {
         while self.keep_alive || self.is_waiting.get() {
             let next = Instant::now() + PING_PERIOD;
-            self.pinged_at.set(Some(keep_alive::now()));
-            self.handle.send(MessageKind::Ping, 0, self.ack.get().0);
+            self.send_ping(MessageKind::Ping, self.ack.get());
             self.ponged.notified().await;
             _ = timeout_at(next, self.ack_is_due.notified()).await;
         }
@@ -230,7 +266,11 @@ impl NodeStream {
         requests: &mut mpsc::UnboundedReceiver<Question>,
     ) -> io::Result<Infallible> {
         loop {
-            let (message, answer) = requests.recv().await.expect("we hold a sender ourselves");
+            let (mut message, answer) = requests.recv().await.expect("we hold a sender ourselves");
+            if message.kind == MessageKind::Open {
+                // The new channel must not lapse because our newest ack is waiting for a ping.
+                message.value = self.ack.get().0.into();
+            }
             self.askers.borrow_mut().extend(answer.map(|answer| (message.number.get(), answer)));
             writer.write_all(message.as_bytes()).await?;
         }
@@ -243,13 +283,17 @@ impl NodeStream {
             let message: Message = receive(&mut reader).await?;
             match message.kind {
                 MessageKind::Pong => {
-                    gate.vouch(self.pinged_at.take().ok_or_else(unasked)?);
+                    let asked = self.pinged_at.borrow_mut().pop_front();
+                    let (kind, pinged_at) = asked.ok_or_else(unasked)?;
+                    gate.vouch(pinged_at, message.number.get());
                     self.token.set(KeepAliveToken(message.value.get()));
                     // Such a session is harmless, and must outlast the node's queue.
                     if self.is_waiting.get() {
                         self.ack.set(self.token.get());
                     }
-                    self.ponged.notify_one();
+                    if kind == MessageKind::Ping {
+                        self.ponged.notify_one();
+                    }
                 }
                 MessageKind::Opened
                 | MessageKind::Refused

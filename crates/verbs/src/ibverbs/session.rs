@@ -199,7 +199,7 @@ impl SessionCore {
 
     fn push(&self, work: &WorkList) -> Result<oneshot::Receiver<Replies>, InDoubt> {
         self.with(|requester| {
-            let replies = requester.lists.push(work);
+            let replies = requester.lists.push(work, self.node.time_to_vouch_for());
             self.post_backlog(requester)?;
             // The caller may drop its result, and the verbs must leave all the same.
             if requester.lists.has_backlog() {
@@ -210,18 +210,22 @@ impl SessionCore {
     }
 
     fn post_backlog(&self, requester: &mut Requester) -> Result<(), Error> {
-        let may_post = requester.lists.has_backlog() && self.node.handle.gate.is_open();
+        let may_post = requester.lists.has_backlog() && self.node.may_post();
         if may_post { requester.post() } else { Ok(()) }
     }
 
     /// Retires what has completed, and posts into the room that this makes.
     fn advance(&self) -> Result<(), InDoubt> {
-        self.with(|requester| requester.collect().and_then(|()| self.post_backlog(requester)))
+        self.with(|requester| {
+            let collected = requester.collect();
+            requester.lists.deliver(self.node.handle.gate.vouched_until());
+            collected.and_then(|()| self.post_backlog(requester))
+        })
     }
 
-    /// Lets the session's task post what the gate has held back.
+    /// Lets the session's task post or deliver what the gate has held back.
     fn resume(&self) {
-        if self.with(|requester| Ok(requester.lists.has_backlog())) == Ok(true) {
+        if self.with(|it| Ok(it.lists.has_backlog() || it.lists.has_unvouched())) == Ok(true) {
             self.unattended.notify_one();
         }
     }
@@ -365,6 +369,12 @@ impl Session for RdmaSession {
 
     fn ack(&self, token: KeepAliveToken) {
         self.shared.node.ack(token);
+    }
+
+    fn guess(&self, guess: KeepAliveToken) {
+        if self.shared.keep_alive {
+            self.shared.node.guess(guess);
+        }
     }
 
     fn end(&self) {

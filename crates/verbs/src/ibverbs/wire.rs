@@ -5,7 +5,7 @@
 //!
 //! | The client sends | The node answers | after it has |
 //! |---|---|---|
-//! | `Ping` | `Pong` | revoked the queue pairs of every overdue session |
+//! | `Ping` or `Guess` | `Pong` | revoked the queue pairs of every overdue session and lapsed channel |
 //! | `Open` | `Opened` or `Refused` | connected a queue pair to the client's, or failed to |
 //! | `Revoke` | `Revoked` | made sure that the queue pair executes nothing more |
 //! | `Close` | nothing | |
@@ -83,11 +83,11 @@ pub struct Endpoint {
 pub enum MessageKind {
     /// The value is the newest token that the client acknowledges.
     Ping = 0,
-    /// The value is a new token.
+    /// The value is a new token. The number says how often the session's channels have lapsed.
     Pong = 1,
-    /// The client names a new queue pair by the number, and gives its endpoint.
+    /// The client names a new queue pair by the number, and gives its endpoint. The value is as in a ping.
     Open = 2,
-    /// The endpoint is that of the node's queue pair.
+    /// The endpoint is that of the node's queue pair. The value is the number of lapses before it.
     Opened = 3,
     /// The value is an error number, or zero if the two ends' links differ in kind.
     Refused = 4,
@@ -101,6 +101,8 @@ pub enum MessageKind {
     Echo = 8,
     /// The node is keeping clients out. It says so every [`BEHIND_PERIOD`] while that lasts.
     Behind = 9,
+    /// The value is a guess at the node's clock.
+    Guess = 10,
 }
 
 /// A request or an answer. Its [`MessageKind`] says what the other fields mean.

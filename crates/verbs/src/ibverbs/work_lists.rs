@@ -37,18 +37,22 @@ pub(super) struct WorkLists {
     payload: VecDeque<u8>,
     /// The buffer of the oldest piece.
     oldest: usize,
+    /// The lists that have completed, and for which the node has yet to vouch.
+    unvouched: VecDeque<Unfinished>,
 }
 
 struct Unfinished {
     pieces_left: usize,
+    /// The time for which the node must vouch.
+    posted_at: u64,
     replies: Vec<u8>,
     done: oneshot::Sender<Replies>,
 }
 
 impl WorkLists {
-    /// Queues a work list. Its replies arrive on the result, which fails if this is
+    /// Queues a work list. Its replies are [delivered](Self::deliver) to the result, which fails if this is
     /// dropped.
-    pub fn push(&mut self, work: &WorkList) -> oneshot::Receiver<Replies> {
+    pub fn push(&mut self, work: &WorkList, posted_at: u64) -> oneshot::Receiver<Replies> {
         let before = self.pieces.len();
         work.verbs().iter().for_each(|verb| cut(*verb, &mut self.pieces));
         self.payload.extend(work.payload());
@@ -56,9 +60,10 @@ impl WorkLists {
         self.lists.push_back(Unfinished {
             pieces_left: self.pieces.len() - before,
             replies: Vec::with_capacity(work.reply_len()),
+            posted_at,
             done,
         });
-        self.deliver();
+        self.retire();
         replies
     }
 
@@ -67,18 +72,26 @@ impl WorkLists {
         self.pieces.truncate(self.posted);
         self.payload.clear();
         let (done, _) = oneshot::channel();
-        self.lists = [Unfinished { pieces_left: self.posted, replies: Vec::new(), done }].into();
-        self.deliver();
+        self.lists =
+            [Unfinished { pieces_left: self.posted, posted_at: 0, replies: Vec::new(), done }]
+                .into();
+        self.retire();
+        self.unvouched.clear();
     }
 
     /// Whether every work list has finished.
     pub fn is_idle(&self) -> bool {
-        self.lists.is_empty()
+        self.lists.is_empty() && self.unvouched.is_empty()
     }
 
     /// Whether some pieces are not on the wire yet.
     pub fn has_backlog(&self) -> bool {
         self.posted < self.pieces.len()
+    }
+
+    /// Whether some replies wait for the node to vouch for them.
+    pub fn has_unvouched(&self) -> bool {
+        !self.unvouched.is_empty()
     }
 
     /// The number of the buffer of the piece that will complete next.
@@ -121,13 +134,19 @@ impl WorkLists {
         work.pieces_left -= 1;
         self.posted -= 1;
         self.oldest = (self.oldest + 1) % DEPTH;
-        self.deliver();
+        self.retire();
         Ok(())
     }
 
-    fn deliver(&mut self) {
-        while self.lists.front().is_some_and(|work| work.pieces_left == 0) {
-            let work = self.lists.pop_front().expect("there is a first work list");
+    fn retire(&mut self) {
+        while let Some(work) = self.lists.pop_front_if(|work| work.pieces_left == 0) {
+            self.unvouched.push_back(work);
+        }
+    }
+
+    /// Hands over the replies of the completed lists that were posted before this time.
+    pub fn deliver(&mut self, vouched_until: u64) {
+        while let Some(work) = self.unvouched.pop_front_if(|work| work.posted_at < vouched_until) {
             // Whoever posted it may have stopped waiting.
             let _ = work.done.send(Replies(work.replies));
         }
@@ -173,10 +192,23 @@ mod tests {
     fn a_completion_that_brought_no_reply_is_an_error() {
         let (mut lists, mut work, mut buffer) = (WorkLists::default(), WorkList::new(), [7; 8]);
         work.cas(0, 1, 2);
-        let mut replies = lists.push(&work);
+        let mut replies = lists.push(&work, 0);
         let (piece, _) = lists.next(true).unwrap();
         lists.fill(piece, &mut buffer);
         assert!(lists.complete(&buffer).is_err() && replies.try_recv().is_err());
+    }
+
+    #[test]
+    fn a_reply_waits_until_the_node_has_vouched_for_its_list() {
+        let (mut lists, mut work) = (WorkLists::default(), WorkList::new());
+        work.cas(0, 1, 2);
+        let mut replies = lists.push(&work, 100);
+        assert!(lists.next(true).is_some());
+        lists.complete(&[0; 8]).unwrap();
+        lists.deliver(100);
+        assert!(replies.try_recv().is_err() && !lists.is_idle());
+        lists.deliver(101);
+        assert!(replies.try_recv().is_ok() && lists.is_idle());
     }
 
     #[test]
@@ -185,7 +217,7 @@ mod tests {
         work.faa(0, 1);
         work.fence();
         work.read(0, 8);
-        let _replies = lists.push(&work);
+        let _replies = lists.push(&work, 0);
         assert!(lists.next(false).is_some() && lists.next(false).is_none());
         lists.complete(&[0; 8]).unwrap();
         assert!(lists.next(false).is_some_and(|(piece, _)| !piece.fenced));
@@ -196,7 +228,7 @@ mod tests {
         let mut lists = WorkLists::default();
         let mut work = WorkList::new();
         work.read(0, (DEPTH + 1) * PIECE_LEN_MAX);
-        let _replies = lists.push(&work);
+        let _replies = lists.push(&work, 0);
         let buffers = std::iter::from_fn(|| lists.next(true)).map(|(_, buffer)| buffer);
         assert!(buffers.eq(0..DEPTH));
         lists.complete(&[0; PIECE_LEN_MAX]).unwrap();

@@ -104,13 +104,20 @@ impl TcpSessionCore {
 }
 
 impl TcpSession {
-    fn post_acking(
-        &self,
-        work: WorkList,
-        ack: KeepAliveToken,
-    ) -> Pending<'_, Result<Replies, InDoubt>> {
+    fn end_because(&self, why: String) {
+        self.shared.end(InDoubt(why));
+        self.pump.abort();
+    }
+}
+
+impl Session for TcpSession {
+    fn server_hello(&self) -> ServerHello {
+        self.server_hello
+    }
+
+    fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
         let shared = &*self.shared;
-        let head = wire::request_head(&work, ack)
+        let head = wire::request_head(&work, self.ack.get())
             .inspect_err(|fault| self.end_because(format!("the client posted {fault}")));
         let replies = head.ok().filter(|_| shared.ended.borrow().is_none()).map(|head| {
             let mut pipeline = shared.pipeline.borrow_mut();
@@ -129,21 +136,6 @@ impl TcpSession {
             }
             Err(shared.ended.borrow().clone().expect("only an ended session drops a work list"))
         })
-    }
-
-    fn end_because(&self, why: String) {
-        self.shared.end(InDoubt(why));
-        self.pump.abort();
-    }
-}
-
-impl Session for TcpSession {
-    fn server_hello(&self) -> ServerHello {
-        self.server_hello
-    }
-
-    fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
-        self.post_acking(work, self.ack.get())
     }
 
     fn channels(&self) -> Option<Arc<dyn ChannelOpener>> {
@@ -166,12 +158,12 @@ impl Session for TcpSession {
         self.ack.set(self.ack.get().max(token));
     }
 
-    fn takes_guesses(&self) -> bool {
-        self.server_hello.keep_alive
-    }
-
-    fn post_with_guess(&self, work: WorkList, guess: KeepAliveToken) {
-        drop(self.post_acking(work, guess));
+    fn guess(&self, guess: KeepAliveToken) {
+        if self.shared.ended.borrow().is_none() {
+            drop(
+                self.shared.pipeline.borrow_mut().post(wire::guess_request(guess), WorkList::new()),
+            );
+        }
     }
 
     fn end(&self) {

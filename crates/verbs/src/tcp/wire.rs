@@ -7,6 +7,7 @@
 //!           2 CAS    address: u64, expect: u64, swap: u64
 //!           3 FAA    address: u64, add: u64
 //! revoke    channel: u64, 0xffffffff: u32, 0: u32
+//! guess     time: u64, 0xfffffffe: u32, 0: u32
 //! reply     token: u64, len: u32, status: u32, what the verbs fetched
 //! ```
 //!
@@ -25,6 +26,8 @@ const VERB_LEN_MAX: usize = 25;
 const FENCED: u8 = 128;
 /// In place of `verbs_len`, it marks a request as a REVOKE.
 const REVOKE: u32 = u32::MAX;
+/// The same for a guess.
+const GUESS: u32 = u32::MAX - 1;
 /// The status of a reply from a node that is behind.
 const BEHIND: u32 = 1 << 31;
 
@@ -62,13 +65,20 @@ pub fn revoke_request(channel: ChannelId) -> Vec<u8> {
     pack(KeepAliveToken(channel.0), REVOKE, 0).to_vec()
 }
 
+/// A request that carries a guess at the node's clock. Its reply is empty.
+pub fn guess_request(guess: KeepAliveToken) -> Vec<u8> {
+    pack(guess, GUESS, 0).to_vec()
+}
+
 /// A whole request, every verb of which is fit to execute.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Request<'a> {
     /// The newest token that the client has acked.
     pub ack: KeepAliveToken,
     /// The channel to revoke. Such a request has no verbs.
     pub revoke: Option<ChannelId>,
+    /// A guess at the node's clock. Such a request has no verbs either.
+    pub guess: Option<KeepAliveToken>,
     /// How many of the verbs are atomics.
     pub atomics: u64,
     /// How many bytes the verbs fetch.
@@ -84,15 +94,9 @@ impl<'a> Request<'a> {
         let Some((header, body)) = bytes.split_first_chunk() else { return Ok(None) };
         let (ack, verbs_len, payload_len) = unpack(header);
         if (verbs_len, payload_len) == (REVOKE, 0) {
-            let (revoke, ack) = (Some(ChannelId(ack.0)), KeepAliveToken::default());
-            return Ok(Some(Self {
-                ack,
-                revoke,
-                atomics: 0,
-                reply_len: 0,
-                payload: &[],
-                verbs: &[],
-            }));
+            return Ok(Some(Self { revoke: Some(ChannelId(ack.0)), ..Self::default() }));
+        } else if (verbs_len, payload_len) == (GUESS, 0) {
+            return Ok(Some(Self { guess: Some(ack), ..Self::default() }));
         }
         let (verbs_len, payload_len) = (verbs_len as usize, payload_len as usize);
         if verbs_len > WORK_LIST_VERBS_MAX * VERB_LEN_MAX || payload_len > WORK_LIST_BYTES_MAX {
@@ -119,7 +123,15 @@ impl<'a> Request<'a> {
         if stored != payload_len as u64 {
             return Err(WireFault::Malformed);
         }
-        Ok(Some(Self { ack, revoke: None, atomics, reply_len: fetched as usize, payload, verbs }))
+        Ok(Some(Self {
+            ack,
+            revoke: None,
+            guess: None,
+            atomics,
+            reply_len: fetched as usize,
+            payload,
+            verbs,
+        }))
     }
 
     /// How many bytes the request took.

@@ -149,14 +149,8 @@ impl Session for Handle {
         self.0.ends.ack.update(|waiting| waiting.max(token));
     }
 
-    fn takes_guesses(&self) -> bool {
-        self.0.ends.server_hello.keep_alive && !self.0.ends.world.scenario.rdma
-    }
-
-    fn post_with_guess(&self, work: WorkList, guess: KeepAliveToken) {
-        let waiting = self.0.ends.ack.replace(guess);
-        drop(self.post(work));
-        self.0.ends.ack.set(waiting);
+    fn guess(&self, guess: KeepAliveToken) {
+        self.0.ends.guess.set(guess);
     }
 
     fn end(&self) {

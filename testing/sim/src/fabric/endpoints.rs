@@ -18,6 +18,8 @@ pub(super) struct Endpoints {
     pub token: Cell<KeepAliveToken>,
     /// An ack that waits for the next work list.
     pub ack: Cell<KeepAliveToken>,
+    /// A guess that does the same.
+    pub guess: Cell<KeepAliveToken>,
     /// When the client's end closed.
     pub ended_at: Cell<Option<Time>>,
 }
@@ -33,6 +35,7 @@ impl Endpoints {
             session_deadline: SessionDeadline::new(token, keep_alive),
             token: Cell::new(token),
             ack: Cell::default(),
+            guess: Cell::default(),
             ended_at: Cell::new(None),
         }
     }
@@ -44,14 +47,23 @@ impl Endpoints {
 
     /// Whether the node still executes its verbs.
     pub fn is_served(&self) -> bool {
-        let world = &self.world;
-        let early = if world.scenario.rdma { ms(50) } else { ms(0) };
-        self.server_hello.incarnation == world.node.incarnation.get()
-            && !self.session_deadline.is_dead(timestamp(world.now() + early).0)
+        self.server_hello.incarnation == self.world.node.incarnation.get()
+            && !self.session_deadline.is_dead(self.horizon())
     }
 
-    pub fn hear_ack(&self, ack: KeepAliveToken) {
+    /// Whether the node refuses its channels, because it has lived on guesses.
+    pub fn have_channels_lapsed(&self) -> bool {
+        self.session_deadline.channel_deadline() <= self.horizon()
+    }
+
+    /// A device cannot be given a deadline, so its node acts a little early.
+    fn horizon(&self) -> u64 {
+        timestamp(self.world.now() + if self.world.scenario.rdma { ms(50) } else { ms(0) }).0
+    }
+
+    pub fn hear(&self, ack: KeepAliveToken, guess: KeepAliveToken) {
         if self.is_served() {
+            self.session_deadline.guess(guess, timestamp(self.world.now()).0);
             self.session_deadline.ack(ack, timestamp(self.world.now()).0);
         }
     }

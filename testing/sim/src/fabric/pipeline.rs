@@ -26,6 +26,9 @@ struct Posted {
     work: WorkList,
     at: Time,
     ack: KeepAliveToken,
+    guess: KeepAliveToken,
+    /// Whether the node has refused it, because its channel had lapsed.
+    is_refused: Cell<bool>,
     replies: RefCell<Vec<u8>>,
     verbs_left: Cell<usize>,
     /// Whether its channel has been revoked, so that its verbs have no effect.
@@ -72,6 +75,8 @@ impl Pipeline {
         let posted = Rc::new(Posted {
             at: process.time(),
             ack: if revoked.is_none() { ends.ack.take() } else { KeepAliveToken::default() },
+            guess: if revoked.is_none() { ends.guess.take() } else { KeepAliveToken::default() },
+            is_refused: Cell::new(false),
             replies: RefCell::new(vec![0; work.reply_len()]),
             verbs_left: Cell::new(work.verbs().len()),
             revoked,
@@ -103,6 +108,9 @@ impl Pipeline {
 
         poll_fn(move |context| match (posted.answer.get(), ends.ended_at.get()) {
             (Some((at, token)), ended) if at <= ended.unwrap_or(world.now()) => {
+                if posted.is_refused.get() {
+                    return Poll::Ready(Err(InDoubt("the channel has lapsed".into())));
+                }
                 // A channel's replies carry no token.
                 if posted.revoked.is_none() {
                     ends.token.update(|newest| newest.max(token));
@@ -327,6 +335,12 @@ impl Sent {
         if self.posted.revoked.as_ref().is_some_and(|revoked| revoked.get()) {
             return ends.world.count_fault("revoked_write_arrives");
         }
+        if self.posted.revoked.is_some() && ends.have_channels_lapsed() {
+            self.posted.is_refused.set(true);
+        }
+        if self.posted.is_refused.get() {
+            return ends.world.count_fault("channel_lapsed");
+        }
         let (world, Posted { work, replies, at, .. }) = (&ends.world, &*self.posted);
         let reply = &mut replies.borrow_mut()[self.reply_at..];
         if work.labels() == ["format"] && matches!(self.verb.op, Op::Write { .. }) {
@@ -375,7 +389,7 @@ impl Sent {
         }
         if self.posted.verbs_left.replace(self.posted.verbs_left.get() - 1) == 1 {
             ends.world.counts.borrow_mut().round_trips += 1;
-            ends.hear_ack(self.posted.ack);
+            ends.hear(self.posted.ack, self.posted.guess);
         }
     }
 }

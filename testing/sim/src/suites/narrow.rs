@@ -149,6 +149,37 @@ fn run_on_one_link(shape: Shape, is_divided: bool, seed: u64, traced: bool) -> O
     })
 }
 
+scene!("leases/one-narrow-queue", 0..64, run_through_one_queue);
+
+/// A client reaches four servers through one queue of 125 kbit/s. It is idle, or it takes pages and returns them.
+/// It must keep its leases, and even its sessions.
+fn run_through_one_queue(seed: u64, traced: bool) -> Outcome {
+    let geometry = Geometry::new(PAGES / 4).with_seats([256, 4_096][seed as usize % 2]);
+    let scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, 1, 1, 1, 1) };
+    World::run_pool(vec![scenario; 4], traced, async move |pool| {
+        pool.iter().for_each(|world| drop(fleet::start_warden(world)));
+        pool[0].sleep(ms(2_000)).await;
+        let (world, facets) = (&pool[0], Client::start_on(pool, Policy::default()));
+        for link in facets.iter().map(|facet| &facet.process.own_link) {
+            link.bytes_per_s.set(Some(125 * 125));
+            link.share_queue_of(&facets[0].process.own_link);
+        }
+        while world.now() < ms(60_000) {
+            if seed % 4 >= 2 {
+                take_and_return(&facets[0], world.rng.within(1..=20_000)).await;
+            }
+            world.sleep(world.rng.up_to(ms(2_000))).await;
+        }
+        require(world, facets[0].cache.counters().leases_lost.get() == 0, "a lease is lost".into());
+        let broke_at = facets.iter().map(|facet| facet.process.session_ended_at.get()).max();
+        require(
+            world,
+            broke_at == Some(Duration::ZERO),
+            format!("a session broke at {broke_at:?}"),
+        );
+    })
+}
+
 /// A known issue: a client has a link of 250 kbit/s to each of three servers. One is paused in the middle of
 /// a return. A return to another must take under a second.
 pub(super) fn run_return_beside_a_paused_server(seed: u64, traced: bool) -> Outcome {

@@ -40,7 +40,7 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         48..52 => {
             World::run(Scenario::calm(seed, 2, 2, 1, 16), traced, die_with_a_write_on_its_way)
         }
-        // On RDMA a client makes no guess, so it needs runs that are longer than a round trip.
+        // These runs are longer than a round trip.
         52..56 => World::run(Scenario { rdma: true, ..calm }, traced, async |world| {
             keep_the_lease(world, 1_500, false).await
         }),
@@ -48,14 +48,100 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
     }
 }
 
+scene!("leases/any-train", 0..48, run_any, reaches["channel_lapsed"]);
+
+/// A train of any shape, on either transport. The client may compete for its pages, and have a
+/// write that stays in the network for several pauses.
+fn run_any(seed: u64, traced: bool) -> Outcome {
+    let (rng, calm) = (Rng::new(seed), Scenario::calm(seed, 64, 2, 1, 16));
+    let geometry = Geometry { parcel_slots: 24, ..calm.geometry };
+    let (rdma, held_max) = (rng.percent(50), rng.pick(&[8, 48]));
+    let scenario = Scenario { geometry, rdma, drift: true, held_max, wake_period: ms(10), ..calm };
+    World::run(scenario, traced, async |world| {
+        let (rng, round_trip) = (&world.rng, world.rng.pick(&[5, 20, 100, 200]));
+        let pause = if rng.percent(30) { 2_000 } else { rng.within(200..=2_000) as u64 };
+        let run = 1 + round_trip * rng.within(10..=150) as u64 / 100;
+        if rng.percent(30) {
+            let rival = Client::start(world, Policy::default());
+            rival.process.spawn(work(vec![Worker::new(&rival)]));
+        }
+        let (is_busy, is_member, is_stalled) = (rng.percent(80), rng.percent(50), rng.percent(40));
+        let is_irregular = rng.percent(50);
+        ride_out(
+            world,
+            Train { round_trip, pause, run, is_irregular, is_busy, is_member, is_stalled },
+        )
+        .await;
+    })
+}
+
+scene!("leases/break-in-a-train", 0..8, run_with_a_break);
+
+/// A session breaks in the middle of a train. A lease that outlasts the train by 2 s must survive that.
+fn run_with_a_break(seed: u64, traced: bool) -> Outcome {
+    let mut scenario =
+        Scenario { rdma: seed % 2 == 1, drift: true, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    (scenario.geometry.lease, scenario.geometry.quarantine) = (ms(20_000), ms(30_000));
+    World::run(scenario, traced, async |world| {
+        fleet::start_warden(world);
+        let (client, pause) = (Client::start(world, Policy::default()), world.rng.pick(&PAUSES));
+        slow_link(&client.process, ms(100), HOUR);
+        world.sleep(ms(5_000) + world.rng.up_to(ms(450))).await;
+        for number in 0..18_000 / (pause + 70) {
+            inject(world, Kind::Pause, pause, &client.process);
+            if number == 0 {
+                inject(world, Kind::Reset, 0, &client.process);
+            }
+            world.sleep(ms(pause + 70)).await;
+        }
+        world.sleep(ms(5_000)).await;
+        if !client.is_served.get() || client.cache.counters().leases_lost.get() > 0 {
+            world.fail("evicted", format!("a break among pauses of {pause} ms has cost a lease"));
+        }
+    })
+}
+
+/// A train's times in milliseconds, and what its client does meanwhile.
+#[derive(Clone, Copy, Debug)]
+struct Train {
+    round_trip: u64,
+    pause: u64,
+    run: u64,
+    /// Whether some of the pauses and runs are shorter than that.
+    is_irregular: bool,
+    is_busy: bool,
+    is_member: bool,
+    /// Whether the network holds up the client's channels when the train begins.
+    is_stalled: bool,
+}
+
+async fn keep_the_lease(world: &Rc<World>, pause: u64, is_busy: bool) {
+    let round_trip = world.rng.pick(&[20, 100, 200]);
+    let run = if world.scenario.rdma { round_trip + 30 } else { round_trip * 7 / 10 };
+    // A group's renewals would carry the acknowledgements that an idle client must send too.
+    let is_member = !world.scenario.rdma && world.rng.percent(50);
+    ride_out(
+        world,
+        Train {
+            round_trip,
+            pause,
+            run,
+            is_busy,
+            is_member,
+            is_irregular: false,
+            is_stalled: false,
+        },
+    )
+    .await;
+}
+
 /// A client that is some way off is paused forty times, idle or at work. It must keep its lease and
 /// its group.
-async fn keep_the_lease(world: &Rc<World>, pause: u64, is_busy: bool) {
+async fn ride_out(world: &Rc<World>, train: Train) {
+    let Train { round_trip, pause, run, is_irregular, is_busy, is_member, is_stalled } = train;
     fleet::start_warden(world);
-    let (client, round_trip) =
-        (Client::start(world, Policy::default()), world.rng.pick(&[20, 100, 200]));
-    // A group's renewals would carry the acknowledgements that an idle client must send too.
-    let member = match !world.scenario.rdma && world.rng.percent(50) {
+    let client = Client::start(world, Policy::default());
+    let member = match is_member {
         true => {
             world.sleep(ms(1_000)).await;
             Some(client.parcels.join("job", ms(0)).await.expect("there is room"))
@@ -67,8 +153,16 @@ async fn keep_the_lease(world: &Rc<World>, pause: u64, is_busy: bool) {
     }
     slow_link(&client.process, ms(round_trip), HOUR);
     world.sleep(ms(5_000) + world.rng.up_to(ms(450))).await;
-    let run = if world.scenario.rdma { round_trip + 30 } else { round_trip * 7 / 10 };
+    if is_stalled {
+        inject(world, Kind::StallData, 10_000, &client.process);
+        world.sleep(ms(300)).await;
+    }
+    let vary = |most: u64| match is_irregular && world.rng.percent(70) {
+        true => world.rng.within(1..=most as usize) as u64,
+        false => most,
+    };
     for _ in 0..40 {
+        let (pause, run) = (vary(pause), vary(run));
         inject(world, Kind::Pause, pause, &client.process);
         world.sleep(ms(pause + run)).await;
     }
@@ -76,16 +170,10 @@ async fn keep_the_lease(world: &Rc<World>, pause: u64, is_busy: bool) {
     if let Some(member) = member
         && let Err(error) = client.parcels.list(&member).await
     {
-        world.fail(
-            "parcel_gone",
-            format!("pauses of {pause} ms from {round_trip} ms away: {error:?}"),
-        );
+        world.fail("parcel_gone", format!("{train:?}: {error:?}"));
     }
     if client.cache.counters().leases_lost.get() > 0 {
-        world.fail(
-            "evicted",
-            format!("pauses of {pause} ms cost a lease from {round_trip} ms away"),
-        );
+        world.fail("evicted", format!("{train:?} has cost a lease"));
     }
 }
 

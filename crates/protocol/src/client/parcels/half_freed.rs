@@ -14,7 +14,7 @@ use super::manifest::{LEVELS_MAX, read_parts};
 use super::sessions::{READS_MAX, SILENCE_MAX};
 use super::strays::find_strays;
 use super::{Failure, ParcelRef, Parcels};
-use crate::connection::CasOp;
+use crate::connection::{CasOp, steps};
 use crate::layout::{GROUP_SERVERS, Link, ServerState, SlotState};
 use crate::ring::{SlotRef, closed_claims};
 use crate::settings::Settings;
@@ -58,7 +58,7 @@ pub(super) async fn read_parents(
 ) -> Result<Vec<Parent>, Fault> {
     let mut parents = Vec::new();
     for slots in slots.chunks(READS_MAX) {
-        for (&at, part) in slots.iter().zip(conn.read_parts("orphans", slots).await?) {
+        for (&at, part) in slots.iter().zip(conn.read_parts(steps::ORPHANS, slots).await?) {
             let Some(part) = part else { continue };
             let (nonce, is_root) = (part.nonce, part.key.is_some());
             let first = part.links.first().and_then(|link| slot_of(conn, link));
@@ -85,7 +85,7 @@ pub(super) async fn finish_frees(
 
     // A link is written after its part's commit, and these words are read after the links.
     let firsts = Vec::from_iter(parents.iter().map(|it| it.first));
-    let firsts = parents.iter().zip(conn.reread_slots("orphans", &firsts).await?);
+    let firsts = parents.iter().zip(conn.reread_slots(steps::ORPHANS, &firsts).await?);
     let has_gone = |(it, now): &(&Parent, SlotRef)| {
         now.word.stamp != it.first.word.stamp || now.word.state == SlotState::Empty
     };
@@ -99,7 +99,7 @@ pub(super) async fn finish_frees(
         // A repair also takes parts away, but notes a loss first, and changes the slot's stamp as no free
         // does. The rest of such a parcel stays until it is abandoned.
         if !freed.contains(nonce) {
-            let root = conn.read_parts("orphans", &[*at]).await?.pop().flatten();
+            let root = conn.read_parts(steps::ORPHANS, &[*at]).await?.pop().flatten();
             freed.extend(root.filter(|it| it.is_abandoned).map(|it| it.nonce));
         }
         let number = u32::from(at.word.stamp.group());
@@ -143,7 +143,8 @@ impl Trees<'_> {
         let slots = Vec::from_iter(links.iter().filter_map(|link| slot_of(conn, link)));
         let (mut ours, mut below, mut deep) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for slots in slots.chunks(READS_MAX) {
-            for (&at, part) in slots.iter().zip(conn.read_parts("orphans", slots).await.ok()?) {
+            for (&at, part) in slots.iter().zip(conn.read_parts(steps::ORPHANS, slots).await.ok()?)
+            {
                 // The nonce tells a part from another parcel's part in the same place.
                 if let Some(part) = part.filter(|part| self.nonces.contains(&part.nonce)) {
                     ours.push(at);

@@ -18,6 +18,7 @@ use futures_util::future::try_join;
 use super::groups::{Role, free_from_any_seat};
 use super::half_freed::{Parent, finish_frees, read_parents};
 use super::strays::{heads, read_table};
+use crate::connection::steps;
 use crate::layout::{
     ClientId, GROUP_SERVERS, HolderWord, LeaseWord, SealedBy, SeatState, SequenceWord,
 };
@@ -37,8 +38,8 @@ struct Seats(Vec<(HolderWord, bool)>);
 
 impl Seats {
     async fn read(conn: &Connection) -> Result<Seats, Fault> {
-        let words = conn.read_lease_words("orphans").await?;
-        let holders = conn.read_holders("orphans", words.len()).await?;
+        let words = conn.read_lease_words(steps::ORPHANS).await?;
+        let holders = conn.read_holders(steps::ORPHANS, words.len()).await?;
         let is_open = |state| !matches!(state, SeatState::Free | SeatState::Quarantined);
         Ok(Seats(holders.into_iter().zip(words.iter().map(|word| is_open(word.state))).collect()))
     }
@@ -148,7 +149,7 @@ async fn is_searcher(
         return Ok(false);
     }
     let (layout, count) = (&conn.layout, conn.layout.geometry.seats - u32::from(own));
-    let read = |address| conn.read_words("orphans", address, count);
+    let read = |address| conn.read_words(steps::ORPHANS, address, count);
     let (words, sequences) =
         try_join(read(layout.lease_word(own)), read(layout.sequence(own))).await?;
     let distances = words.into_iter().zip(sequences).map(|(word, sequence)| {

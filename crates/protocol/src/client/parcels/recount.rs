@@ -12,7 +12,7 @@ use super::groups::{Entry, read_range};
 use super::sessions::READS_MAX;
 use crate::base::notify::Notify;
 use crate::base::timing::PAUSE;
-use crate::connection::CasOp;
+use crate::connection::{CasOp, steps};
 use crate::layout::{GroupState, SlotState};
 use crate::{Connection, Fault};
 
@@ -59,7 +59,7 @@ async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
     };
     let read_slots = async || {
         // An empty slot keeps its stamp, and so shows a part that has come and gone.
-        let mut slots = conn.read_slots("group.read", conn.layout.table()).await?;
+        let mut slots = conn.read_slots(steps::GROUP_READ, conn.layout.table()).await?;
         slots.retain(|at| at.word.stamp.group() == number);
         Ok::<_, Fault>(slots)
     };
@@ -76,7 +76,7 @@ async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
     }
     let _turn = conn.groups.listers.take().await;
     for slots in used.chunks(READS_MAX) {
-        let parts = conn.read_parts("group.read", slots).await?;
+        let parts = conn.read_parts(steps::GROUP_READ, slots).await?;
         pages += parts.iter().flatten().map(|part| part.pages.len() as u64).sum::<u64>();
     }
     if read_slots().await? != slots || read_entry().await?.id() != entry.id() {

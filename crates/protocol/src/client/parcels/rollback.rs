@@ -16,6 +16,7 @@ use super::sessions::{READS_MAX, SILENCE_MAX};
 use super::{Failure, ParcelError, ParcelRef, Parcels, Source};
 use crate::base::notify::Notify;
 use crate::base::timing::TICK;
+use crate::connection::steps;
 use crate::layout::Link;
 use crate::ring::{SlotRef, closed_claims};
 use crate::{Connection, Fault};
@@ -120,10 +121,10 @@ impl Parcels {
 /// Whether a slot still has a claim for this part, which our seat or its reclaimer may yet finish.
 async fn may_be_filled(conn: &Connection, link: Link) -> Result<bool, Fault> {
     let word = link.sealed();
-    let slots = conn.reread_slots("parcel.read", &[SlotRef { slot: link.slot, word }]).await?;
+    let slots = conn.reread_slots(steps::PARCEL_READ, &[SlotRef { slot: link.slot, word }]).await?;
     let is_claimed = slots[0].word.is_filling() && slots[0].word.stamp == word.stamp;
     // A slot that is still FILLING after its generation was closed will never have a part.
     Ok(is_claimed
         && (closed_claims(conn, &slots).await?.is_empty()
-            || conn.reread_slots("parcel.read", &slots).await? != slots))
+            || conn.reread_slots(steps::PARCEL_READ, &slots).await? != slots))
 }

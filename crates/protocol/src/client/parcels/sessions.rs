@@ -15,6 +15,7 @@ use super::{Failure, Source};
 use crate::base::timing::{PAUSE, RECONNECT};
 use crate::client::cache::{Refiller, Refusal};
 use crate::client::servers::KnownPool;
+use crate::connection::steps;
 use crate::layout::{Layout, ServerState, short_format};
 use crate::settings::{self, Settings};
 use crate::{Connection, Fault, Instant, Runtime, SERVERS_MAX};
@@ -95,7 +96,7 @@ impl Sessions {
                 return Ok(false);
             }
             // The watcher's finding may be older than the seal.
-            let is_empty = conn.read_table("parcel.read").await?.is_empty();
+            let is_empty = conn.read_table(steps::PARCEL_READ).await?.is_empty();
             // A server that has been removed is empty too, and another may have its number by now.
             conn.read_counters().await?;
             Ok(is_empty && conn.settings_word().state() == ServerState::Draining)
@@ -246,7 +247,7 @@ impl Remote for Sessions {
         }
         let reads = by_server.iter_mut().map(async |(&server, reads)| {
             for reads in reads.chunks_mut(READS_MAX) {
-                let mut work = WorkList::labelled("parcel.read");
+                let mut work = WorkList::labelled(steps::PARCEL_READ);
                 let places: Vec<_> =
                     reads.iter().map(|(at, into)| work.read(*at, into.len())).collect();
                 let post = async |conn: &Rc<Connection>| conn.post(work.clone()).await;

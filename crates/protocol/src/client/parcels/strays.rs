@@ -13,6 +13,7 @@ use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 use super::groups::placed;
 use super::sessions::SILENCE_MAX;
 use super::{Failure, Parcels};
+use crate::connection::steps;
 use crate::layout::Head;
 use crate::ring::SlotRef;
 use crate::{Connection, Fault, Instant};
@@ -50,7 +51,7 @@ pub(super) async fn find_strays(
 
 /// The slots that have parts.
 pub(super) async fn read_table(conn: &Connection) -> Result<Vec<SlotRef>, Fault> {
-    let mut slots = conn.read_table("orphans").await?;
+    let mut slots = conn.read_table(steps::ORPHANS).await?;
     slots.retain(|at| !at.word.is_filling());
     Ok(slots)
 }
@@ -60,7 +61,7 @@ pub(super) async fn read_table(conn: &Connection) -> Result<Vec<SlotRef>, Fault>
 pub(super) async fn heads(conn: &Connection, parts: &[SlotRef]) -> Result<Vec<Head>, Fault> {
     let mut heads = Vec::new();
     for parts in parts.chunks(WORK_LIST_VERBS_MAX) {
-        let mut work = WorkList::labelled("orphans");
+        let mut work = WorkList::labelled(steps::ORPHANS);
         let reads: Vec<_> =
             parts.iter().map(|at| work.read(conn.layout.part(at.slot), Head::LEN)).collect();
         let replies = conn.post(work).await?;

@@ -3,9 +3,6 @@
 //! A channel goes back to the pool as it is, even in mid-handshake or with READs still to drain,
 //! and its next borrower carries on. A thread that is stalled holds up only the one channel that it
 //! has borrowed, because no lock covers more than one slot.
-//!
-//! Even the shortest lists fill a narrow link if many channels send them, and renewals wait behind them
-//! all. So a [paced](ChannelPool::paced) pool lends only as many channels at once as the link has earned.
 
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -17,11 +14,11 @@ use keelring_verbs::Silence;
 use keelring_verbs::channel::{Class, Direction};
 
 use super::host::TransferHost;
+use super::link_window::Room;
 use super::path::{DataPath, Permit};
-use super::slots::{Choice, Slots, WaitQueue};
-use super::window::{MEMORY, SendWindow};
+use super::slots::{Choice, Slots};
+use super::window::SendWindow;
 use crate::Instant;
-use crate::base::timing::QUEUE_DELAY_MAX;
 use crate::lease::{SerialCheck, WriteSerial};
 
 /// How long a slot is left out after its channel could not be opened.
@@ -29,9 +26,6 @@ const SUSPENSION: Duration = Duration::from_secs(1);
 
 /// How long late jobs are shed, after one that expired in flight has cost a channel.
 const SHEDDING: Duration = Duration::from_secs(1);
-
-/// A paced pool always lends so many channels, so that a stuck one does not hold up every transfer.
-const WIDTH_MIN: u32 = 2;
 
 /// A channel, and all that outlasts one borrower.
 pub(super) struct Open<W> {
@@ -44,6 +38,8 @@ pub(super) struct Open<W> {
     pub silence: Silence<Instant>,
     /// Whether the channel has ever completed a list.
     pub has_worked: bool,
+    /// The room that the handshake took, until that has ended.
+    pub handshake: Option<Room>,
 }
 
 /// An outstanding list.
@@ -58,6 +54,8 @@ pub(super) struct Posted {
     pub extents: usize,
     pub bytes: usize,
     pub at: Instant,
+    /// A list that has only a check needs none.
+    pub room: Option<Room>,
 }
 
 /// A slot is empty until its channel is opened, and while it is borrowed.
@@ -79,19 +77,13 @@ pub struct ChannelPool<H: TransferHost> {
     suspended_until: AtomicU64,
     /// By direction.
     shedding_until: [AtomicU64; 2],
-    /// How many slots may be borrowed at once, and the least that this can be.
-    width: AtomicU32,
-    width_min: u32,
-    /// About when a list was last answered promptly.
-    prompt_at: AtomicU64,
 }
 
 impl<H: TransferHost> ChannelPool<H> {
     /// A pool of up to 32 slots, which have no channels yet.
     pub fn new(class: Class, slots: usize) -> Self {
         let (queue, working, untried, draining) = Default::default();
-        let (suspended, suspended_until, shedding_until, prompt_at) = Default::default();
-        let (width, width_min) = (AtomicU32::new(slots as u32), slots as u32);
+        let (suspended, suspended_until, shedding_until) = Default::default();
         let (free, slots) = (Slots::new(slots), (0..slots).map(|_| Mutex::new(None)).collect());
         Self {
             class,
@@ -104,16 +96,7 @@ impl<H: TransferHost> ChannelPool<H> {
             suspended,
             suspended_until,
             shedding_until,
-            width,
-            width_min,
-            prompt_at,
         }
-    }
-
-    /// A pool that lends only two slots at first, and more as their lists are answered promptly.
-    pub fn paced(class: Class, slots: usize) -> Self {
-        let width_min = WIDTH_MIN.min(slots as u32);
-        Self { width: AtomicU32::new(width_min), width_min, ..Self::new(class, slots) }
     }
 
     /// What the pool's channels are used for.
@@ -136,17 +119,7 @@ impl<H: TransferHost> ChannelPool<H> {
 
     pub(super) fn try_borrow(&self, now: Instant) -> Option<Borrowed<'_, H>> {
         self.end_suspension(now);
-        if now >= Instant(self.prompt_at.load(Relaxed)) + MEMORY {
-            // Earned slots whose handshakes hang must not keep the working channels idle.
-            self.width.fetch_min(self.width_min + self.count_opening(), Relaxed);
-        }
         self.borrow(Slots::take)
-    }
-
-    /// How many of the borrowed slots had no working channel when they were lent.
-    fn count_opening(&self) -> u32 {
-        let others = self.working.load(Relaxed) | self.suspended.load(Relaxed);
-        self.slots.len() as u32 - (self.free.free_set() | others).count_ones()
     }
 
     fn end_suspension(&self, now: Instant) {
@@ -166,36 +139,8 @@ impl<H: TransferHost> ChannelPool<H> {
         let [working, untried, draining] =
             [&self.working, &self.untried, &self.draining].map(|mask| mask.load(Relaxed));
         let preferred = [working & !draining, untried, !draining];
-        let slot = take(&self.free, Choice { preferred, withheld: self.withheld() })?;
+        let slot = take(&self.free, Choice { preferred })?;
         Some(Borrowed { pool: self, slot, open: self.contents(slot).take(), is_suspended: false })
-    }
-
-    /// How many slots must stay free. A suspended slot carries nothing, so it counts among those.
-    fn withheld(&self) -> u32 {
-        let suspended = self.suspended.load(SeqCst).count_ones();
-        (self.slots.len() as u32).saturating_sub(self.width.load(Relaxed) + suspended)
-    }
-
-    /// Hears that a list has completed, on a link whose empty round trip is `least`. A prompt list adds
-    /// a slot if all are in use, so their number can double in a round trip. A very late one takes a slot away.
-    pub(super) fn completed(&self, posted_at: Instant, now: Instant, least: Duration) {
-        let (took, prompt) = (now - posted_at, least + QUEUE_DELAY_MAX);
-        let resize = |to: fn(u32) -> u32| {
-            let allowed = self.width_min..=self.slots.len() as u32;
-            let to = |width| Some(to(width)).filter(|to| allowed.contains(to));
-            self.width.fetch_update(Relaxed, Relaxed, to).is_ok()
-        };
-        if took > 2 * prompt {
-            resize(|width| width.saturating_sub(1));
-        } else if took <= prompt {
-            // Every thread reads this word, so it is seldom written.
-            if now >= Instant(self.prompt_at.load(Relaxed)) + MEMORY / 16 {
-                self.prompt_at.store(now.0, Relaxed);
-            }
-            if self.free.count_free() <= self.withheld() && resize(|width| width + 1) {
-                self.queue.wake(1);
-            }
-        }
     }
 
     pub(super) fn begin_shedding(&self, direction: Direction, now: Instant) {
@@ -241,6 +186,7 @@ impl<H: TransferHost> Drop for Borrowed<'_, H> {
         let (pool, bit) = (self.pool, 1 << self.slot);
         // Only a pipeline that is dropped half-way leaves lists that still name a caller's memory.
         let open = (self.open.take())
+            .filter(|open| open.has_worked || !crate::planted!("deadline-destroys-handshake"))
             .filter(|open| !open.path.has_ended() && open.lists.iter().all(|at| at.extents == 0));
         let note = |mask: &AtomicU32, is_so: fn(&Open<H::Wire>) -> bool| {
             if open.as_ref().is_some_and(is_so) != (mask.load(Relaxed) & bit != 0) {
@@ -253,10 +199,6 @@ impl<H: TransferHost> Drop for Borrowed<'_, H> {
         *pool.contents(self.slot) = open;
         if self.is_suspended {
             pool.suspended.fetch_or(bit, SeqCst);
-            // Another slot may now be lent in its place.
-            if pool.free.count_free() > 0 {
-                pool.queue.wake(1);
-            }
         } else {
             pool.free.give_back(self.slot, &pool.queue);
         }

@@ -10,6 +10,7 @@ use keelring_verbs::channel::LIST_BYTES_MAX;
 
 use crate::Instant;
 use crate::base::timing::QUEUE_DELAY_MAX;
+use crate::connection::MEMORY;
 use crate::layout::PAGE_SIZE;
 
 /// The limit on a link whose speed is not known. Any small transfer fits.
@@ -18,9 +19,6 @@ const LIST_BYTES_MIN: usize = 2 * PAGE_SIZE;
 
 /// The most by which one list can multiply the limit.
 const GROWTH_MAX: f64 = 2.0;
-
-/// What was learned of a link holds for this long. Others may fill the link while we are idle.
-pub(super) const MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct SendWindow {
@@ -38,7 +36,11 @@ impl SendWindow {
         if now >= self.learned_at + MEMORY {
             self.limit = self.limit.min(LIST_BYTES_FIRST);
         }
-        self.limit / PAGE_SIZE * PAGE_SIZE
+        if crate::planted!("no-bound-in-flight") {
+            LIST_BYTES_MAX
+        } else {
+            self.limit / PAGE_SIZE * PAGE_SIZE
+        }
     }
 
     /// Hears that a list has completed, on a link whose empty round trip is `least`.

@@ -15,7 +15,7 @@ use crate::base::timing::{
     with_drift,
 };
 use crate::layout::RelayWord;
-use crate::{Connection, Instant};
+use crate::{Connection, Instant, planted};
 
 /// A scan that takes this much longer than our quickest has met an outage. Our session has survived
 /// that, but the session of a more distant client may not have.
@@ -37,7 +37,7 @@ pub(crate) struct Scan {
 impl Scan {
     /// A scan whose reply has just come.
     pub fn answered(conn: &Connection, posted_at: Instant, absences: u64) -> Scan {
-        let is_node_behind = conn.session.is_node_behind();
+        let is_node_behind = conn.session.is_node_behind() && !planted!("behind-counts");
         Scan { round_trip: conn.now() - posted_at, absences, is_node_behind }
     }
 }
@@ -85,7 +85,8 @@ impl Doubt {
         }
         // The holder may have been paused for most of a lease before the trouble began.
         let is_as_long = with_drift(evidence.absent) + lease >= self.still_for;
-        let is_forgiven = is_as_long && !evidence.absent.is_zero();
+        let is_forgiven =
+            is_as_long && !planted!("long-queue-evicts") && !evidence.absent.is_zero();
         if is_forgiven { std::mem::take(&mut self.silence) } else { Duration::ZERO }
     }
 }
@@ -100,8 +101,12 @@ impl Evidence {
     pub fn silence(&self, lease: Duration) -> Duration {
         let needed = LEASE_ROUND_TRIPS * self.round_trip;
         let may_be_kept_out = self.is_admitting || self.is_node_behind;
-        let slowdown = if may_be_kept_out { ADMISSION_SLOWDOWN } else { 1.0 };
-        self.served.div_f64(needed.div_duration_f64(lease).max(slowdown))
+        let slowdown = if may_be_kept_out { admission_slowdown() } else { 1.0 };
+        self.served.div_f64(if planted!("slowness-counts") {
+            slowdown
+        } else {
+            needed.div_duration_f64(lease).max(slowdown)
+        })
     }
 }
 
@@ -139,7 +144,7 @@ impl ServiceHistory {
         (self.relay, self.relieved) = (None, Duration::ZERO);
         self.stalled_at = None;
         self.has_seen_a_break = self.absences.is_some();
-        if was_brief { counted - counted.div_f64(ADMISSION_SLOWDOWN) } else { Duration::ZERO }
+        if was_brief { counted - counted.div_f64(admission_slowdown()) } else { Duration::ZERO }
     }
 
     /// Takes in the relay word of a scan, ahead of [`record_scan`](Self::record_scan). `uptime` is the
@@ -160,7 +165,11 @@ impl ServiceHistory {
     }
 
     fn relieved(&self) -> Duration {
-        if self.has_seen_a_break { Duration::ZERO } else { self.relieved }
+        if self.has_seen_a_break && !planted!("broken-watch-relayed") {
+            Duration::ZERO
+        } else {
+            self.relieved
+        }
     }
 
     /// Whether a scan has been answered since then.
@@ -181,14 +190,23 @@ impl ServiceHistory {
         }
         let forgotten =
             if is_node_behind { Duration::ZERO } else { (now - self.scanned_at) / FORGETTING };
-        let remembered = self.quickest.map_or(round_trip, |quickest| quickest + forgotten);
-        let quickest = self.quickest.insert(remembered.min(round_trip));
+        let remembered = self.quickest.map_or(round_trip, |quickest| {
+            if planted!("slow-server-stalls-for-ever") { quickest } else { quickest + forgotten }
+        });
+        let quickest = match planted!("stalls-in-a-row-are-no-outage") {
+            false => *self.quickest.insert(remembered.min(round_trip)),
+            true => self.quickest.replace(round_trip).unwrap_or(round_trip),
+        };
         // A detector that has begun among stalls knows no quick scan, but the node tells it of those.
         let has_stalled =
-            round_trip > STALL + if is_node_behind { Duration::ZERO } else { *quickest };
+            round_trip > STALL + if is_node_behind { Duration::ZERO } else { quickest };
         // The stall lasts for as long as the node is behind, since a scan may come just as a pause ends.
-        if has_stalled || is_node_behind && self.stalled_at == Some(self.scanned_at) {
-            self.stalled_at = Some(now);
+        if has_stalled
+            || is_node_behind
+                && self.stalled_at == Some(self.scanned_at)
+                && !planted!("stall-ends-while-the-node-is-behind")
+        {
+            self.stalled_at = Some(now).filter(|_| !planted!("stall-is-no-outage"));
         }
         // The clients that resumed since the last scan were kept out along with us only if they
         // had been away since our own disturbance. Others' troubles excuse no silent holder.
@@ -196,14 +214,25 @@ impl ServiceHistory {
         // Once they have stopped coming, the server is letting everybody in, and the disturbance is over.
         let has_lasted =
             self.scanned_at <= self.admitting_until.max(self.disturbed_at + ADMISSION_GAP_MAX);
-        if has_lasted && Duration::from_millis(absent) > self.scanned_at - self.disturbed_at {
+        let disturbed_for = if planted!("arrivals-always-count") {
+            Duration::ZERO
+        } else {
+            self.scanned_at - self.disturbed_at
+        };
+        if (has_lasted || planted!("stragglers-slow-time"))
+            && Duration::from_millis(absent) > disturbed_for
+        {
             self.admitting_until = now + ADMISSION_GAP_MAX;
         }
         self.has_seen_a_break |= absent > 0;
         let in_session = now - self.scanned_at.max(self.session_began_at);
         let evidence = Evidence {
             elapsed: now - self.scanned_at,
-            served: in_session.min(SCAN_WAIT_MAX + round_trip),
+            served: if planted!("outage-counts") {
+                now - self.scanned_at
+            } else {
+                in_session.min(SCAN_WAIT_MAX + round_trip)
+            },
             session_age: now - self.session_began_at + self.relieved(),
             since_stall: self.stalled_at.map(|at| now - at),
             round_trip,
@@ -215,6 +244,10 @@ impl ServiceHistory {
         self.in_this_session += evidence.silence(lease);
         evidence
     }
+}
+
+fn admission_slowdown() -> f64 {
+    if planted!("arrivals-stop-time") { 1e9 } else { ADMISSION_SLOWDOWN }
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@ use crate::base::timing::{
     with_drift,
 };
 use crate::layout::{Geometry, HolderWord, LeaseWord, SeatState, TallyWord};
+use crate::planted;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Observation {
@@ -68,7 +69,8 @@ impl Observation {
         if word.under_suspicion() == self.word.under_suspicion() {
             let is_early = word.state.is_clients()
                 && evidence.since_stall.unwrap_or(evidence.session_age)
-                    < COMEBACK_ROUND_TRIPS * self.distance;
+                    < COMEBACK_ROUND_TRIPS * self.distance
+                && !planted!("distance-is-ignored");
             let proven = if is_early { silence.min(self.silence) } else { silence };
             return Observation { word, silence: proven, unproven: silence - proven, ..self };
         }
@@ -77,7 +79,8 @@ impl Observation {
         // A joiner's first word does not tell one client from another, so it proves nothing.
         let covered = self.word.time_until(word).filter(|_| !self.word.may_be_new());
         let won = covered.map_or(silence, with_drift);
-        let silence = silence.saturating_sub(won);
+        let silence =
+            if planted!("late-cas-renews") { Duration::ZERO } else { silence.saturating_sub(won) };
         Observation {
             word,
             silence,
@@ -92,7 +95,8 @@ impl Observation {
     /// Whether a new session has found the seat as the last session left it. If not, the memory may
     /// have been restored meanwhile, and the silence may have been another client's.
     pub fn is_unchanged(&self, word: LeaseWord, holder: Option<HolderWord>) -> bool {
-        self.holder == holder && self.word.under_suspicion() == word.under_suspicion()
+        (self.holder == holder || planted!("silence-of-another-holder"))
+            && self.word.under_suspicion() == word.under_suspicion()
     }
 
     /// Whether the word may have stood still since before we came, and we have yet to read its tally.
@@ -114,7 +118,9 @@ impl Observation {
         let added = found.silence(current).saturating_sub(self.silence);
         // What we have counted ourselves may be the same time.
         self.unproven = self.unproven.saturating_sub(added);
-        self.silence += added;
+        if !planted!("tally-forgotten") {
+            self.silence += added;
+        }
         self.tallies = Some((found, current));
     }
 
@@ -140,7 +146,9 @@ impl Observation {
     pub fn inherit_suspicion(&mut self, geometry: &Geometry) -> bool {
         let adds = self.word.suspected && self.is_before_half_time(geometry);
         if adds {
-            self.silence = geometry.lease / 2;
+            if !planted!("suspicion-forgotten") {
+                self.silence = geometry.lease / 2;
+            }
             // What we have counted ourselves may be the same time.
             self.unproven = Duration::ZERO;
         }
@@ -163,8 +171,17 @@ impl Observation {
 
     fn allowed(&self, geometry: &Geometry) -> Option<Duration> {
         match self.word.state {
-            SeatState::Live | SeatState::Resuming | SeatState::Evicted => Some(geometry.lease),
-            SeatState::Fenced | SeatState::Reclaiming => Some(RECLAIMER_LEASE),
+            SeatState::Live | SeatState::Resuming | SeatState::Evicted => {
+                Some(if planted!("short-lease") { geometry.lease * 3 / 4 } else { geometry.lease })
+            }
+            SeatState::Fenced | SeatState::Reclaiming => {
+                Some(if planted!("slow-second-adoption") {
+                    geometry.lease
+                } else {
+                    RECLAIMER_LEASE
+                })
+            }
+            SeatState::Quarantined if planted!("no-quarantine") => Some(Duration::ZERO),
             SeatState::Quarantined => Some(geometry.quarantine),
             SeatState::Free | SeatState::Corrupt => None,
         }

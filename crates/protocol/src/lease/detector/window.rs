@@ -16,7 +16,7 @@ use super::evidence::Evidence;
 use super::observation::Observation;
 use crate::base::timing::VALIDITY_WINDOW;
 use crate::layout::{HolderWord, LeaseWord, SeatState, SequenceWord, TallyWord};
-use crate::{Branch, Connection, Instant};
+use crate::{Branch, Connection, Instant, planted};
 
 /// How many running clients a window should reach. It grows when it has fewer than half as many.
 const SUCCESSORS: usize = 16;
@@ -95,7 +95,10 @@ impl SeatWindow {
                 Some(before) => before.after(word, evidence, geometry),
                 None => Observation::first(index, word, Instant(0)),
             };
-            if self.is_inherited && before.is_some_and(|it| !it.is_unchanged(word, holder)) {
+            if self.is_inherited
+                && !planted!("silence-crosses-rollback")
+                && before.is_some_and(|it| !it.is_unchanged(word, holder))
+            {
                 observation.silence = Duration::ZERO;
             }
             observation.holder = holder.or(observation.holder);
@@ -109,7 +112,11 @@ impl SeatWindow {
             // until it has stayed for that long.
             let was_scanned = self.scanned.iter().any(|range| range.contains(&seat));
             if was_scanned && !before.is_some_and(|before| before.word.state.is_clients()) {
-                observation.trusted_from = now + geometry.lease + geometry.quarantine;
+                observation.trusted_from = if planted!("newcomers-trusted") {
+                    now
+                } else {
+                    now + geometry.lease + geometry.quarantine
+                };
             }
             if observation.inherit_suspicion(geometry) {
                 conn.took(Branch::SuspicionInherited);
@@ -143,7 +150,9 @@ impl SeatWindow {
 
     /// Fits the window to the clients that are running, and says whether it has grown.
     pub fn resize(&mut self, conn: &Connection) -> bool {
-        let Some(own) = conn.own.seat.get() else { return false };
+        let Some(own) = conn.own.seat.get().filter(|_| !planted!("watch-never-widens")) else {
+            return false;
+        };
         let (seats, now, before) = (conn.layout.geometry.seats, conn.now(), self.len);
         let split = self.observations.partition_point(|seen| seen.seat < own);
         let (wrapped, after) = self.observations.split_at(split);

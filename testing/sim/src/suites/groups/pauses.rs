@@ -15,19 +15,24 @@ use crate::world::injection::Kind;
 /// The seeds of these scripts.
 pub(super) const SEEDS: Range<u64> = super::remains::SEEDS.end..super::remains::SEEDS.end + 84;
 
-/// The seed of a known issue.
-pub(super) const OPEN: u64 = 2_000_000_200;
-
 const KEEP: Duration = ms(20_000);
 
+/// The case in which a client on RDMA runs for less than a round trip.
+const ON_RDMA: u64 = 84;
+
+scene!("groups/short-runs-on-rdma", 0..4, |seed, traced| run_case(ON_RDMA, seed, traced));
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
-    let case = seed - SEEDS.start;
+    run_case(seed - SEEDS.start, seed, traced)
+}
+
+fn run_case(case: u64, seed: u64, traced: bool) -> Outcome {
     let server = |number| {
         let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
         (scenario.geometry.parcel_slots, scenario.drift) = (24, true);
         // The keep-alive would end the sessions of a client that runs for less than a round trip.
         scenario.keep_alive &= !(56..64).contains(&case);
-        scenario.rdma |= seed == OPEN;
+        scenario.rdma |= case == ON_RDMA;
         if case == 55 && number == 1 {
             (scenario.geometry.lease, scenario.geometry.quarantine) = (KEEP, KEEP);
         }

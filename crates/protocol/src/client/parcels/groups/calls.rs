@@ -33,6 +33,7 @@ use crate::base::timing::{LEASE, RECONNECT, SCAN_PERIOD};
 use crate::client::cache::Refusal;
 use crate::client::parcels::sessions::{READS_MAX, SILENCE_MAX, Sessions, has_caught_up};
 use crate::client::parcels::{Failure, ParcelError, ParcelRef, Source};
+use crate::connection::steps;
 use crate::layout::{
     EntryId, Facts, GROUP_SERVERS, GroupState, Link, Part, ServerState, SlotState,
 };
@@ -613,12 +614,12 @@ impl Groups {
 
 /// The parcels whose roots a group has on one server, or `None` if it has ended there.
 async fn list_roots(conn: &Connection, id: EntryId) -> Result<Option<Listing>, Fault> {
-    let mut slots = conn.read_table("parcel.read").await?;
+    let mut slots = conn.read_table(steps::PARCEL_READ).await?;
     let (mut parcels, mut unreadable) = (Vec::new(), Vec::new());
     slots.retain(|at| at.word.state == SlotState::Full && at.word.stamp.group() == id.entry);
     let _turn = if slots.len() > READS_MAX { Some(conn.groups.listers.take().await) } else { None };
     for slots in slots.chunks(READS_MAX) {
-        for (at, part) in slots.iter().zip(conn.read_parts("parcel.read", slots).await?) {
+        for (at, part) in slots.iter().zip(conn.read_parts(steps::PARCEL_READ, slots).await?) {
             unreadable.extend(part.is_none().then_some(*at));
             if let Some(Part { nonce, len, key: Some(key), .. }) = part {
                 let root =
@@ -630,7 +631,7 @@ async fn list_roots(conn: &Connection, id: EntryId) -> Result<Option<Listing>, F
         }
     }
     // A part that fails its checksum while its slot stays sealed is damaged, and may be a root.
-    let again = conn.reread_slots("parcel.read", &unreadable).await?;
+    let again = conn.reread_slots(steps::PARCEL_READ, &unreadable).await?;
     let is_damaged = again.iter().zip(&unreadable).any(|(now, before)| now == before);
     let loss = is_damaged.then_some(ParcelError::Corrupt { server: conn.server });
     // Had the group ended meanwhile, these might be the parcels of the entry's next group.

@@ -15,7 +15,7 @@ use super::ending::REST;
 use super::entries::{Change, Entry, change_all, read_entries, update};
 use super::removals::is_given_up;
 use crate::base::timing::{WRITE_AGE_MAX, with_drift};
-use crate::connection::CasOp;
+use crate::connection::{CasOp, steps};
 use crate::layout::{
     Deadline, EntryId, Facts, GROUP_NAME_LEN, GROUP_SERVERS, GroupRecord, GroupState, GroupWord,
     RECORD_LEN, checksum,
@@ -144,7 +144,7 @@ fn end_of_level(start: u32) -> u32 {
 pub(super) async fn look_up(conn: &Connection, name: &str) -> Result<Lookup, Fault> {
     let (layout, hash) = (&conn.layout, checksum([], name.as_bytes()));
     let (opened, buckets, words, names, replies) = loop {
-        let (opened, mut work) = (conn.groups_used(), WorkList::labelled("group.read"));
+        let (opened, mut work) = (conn.groups_used(), WorkList::labelled(steps::GROUP_READ));
         let buckets = buckets(hash, opened);
         let read_words =
             |at: &Range<u32>| work.read(layout.group_word(at.start as u16), 16 * at.len());
@@ -236,7 +236,7 @@ pub(crate) async fn read_records(
 }
 
 async fn read_some_records(conn: &Connection, entries: &[Entry]) -> Result<Vec<Namesake>, Fault> {
-    let (layout, mut work) = (&conn.layout, WorkList::labelled("group.read"));
+    let (layout, mut work) = (&conn.layout, WorkList::labelled(steps::GROUP_READ));
     let records: Vec<_> =
         entries.iter().map(|at| work.read(layout.group_record(at.number), RECORD_LEN)).collect();
     // If an entry is still in the same life afterwards, then no word that we have read is of a later

@@ -19,7 +19,7 @@ use crate::base::timing::{LEASE_ROUND_TRIPS, PAUSE, RECLAIMER_LEASE, SCAN_PERIOD
 use crate::client::parcels::Parcels;
 use crate::client::parcels::moves::{self, parts_per_commit};
 use crate::client::parcels::queue::Placed;
-use crate::connection::BORROWED_SEATS_MAX;
+use crate::connection::{BORROWED_SEATS_MAX, steps};
 use crate::layout::{EntryId, GroupState, GroupWord, Link, SeatState, SlotState};
 use crate::lease::Seat;
 use crate::ring::{SlotRef, closed_claims};
@@ -130,7 +130,7 @@ pub(super) async fn give_back(conn: &Connection, ids: Vec<EntryId>) -> Result<()
 /// Ends when the groups have no part and can get none, or when somebody else has seen to that.
 async fn free_parts(conn: &Connection, ids: &[EntryId]) -> Result<(), Fault> {
     // A sealer that claims a slot after this READ finds its group ended, and commits nothing.
-    let mut left = conn.read_table("group.read").await?;
+    let mut left = conn.read_table(steps::GROUP_READ).await?;
     // Had we been slow, an entry might belong to another group by now, and its parts with it.
     let ending = still_in(conn, GroupState::Ending, ids).await?;
     let mut ids: Vec<_> = ending.iter().map(|entry| entry.id()).collect();
@@ -254,7 +254,7 @@ pub(crate) async fn free_from_any_seat(
 }
 
 async fn has_spare_seat(conn: &Connection) -> Result<bool, Fault> {
-    let seats = conn.read_lease_words("group.read").await?;
+    let seats = conn.read_lease_words(steps::GROUP_READ).await?;
     Ok(seats.iter().any(|word| matches!(word.state, SeatState::Free | SeatState::Quarantined)))
 }
 
@@ -279,7 +279,7 @@ pub(super) async fn lend_seat(
     if has_spare_seat(conn).await? {
         return Ok(());
     }
-    let mut parts = conn.read_table("group.read").await?;
+    let mut parts = conn.read_table(steps::GROUP_READ).await?;
     // The entries are read after the table, so these parts are no later group's. Parcels that expire
     // must stay until the ender has set the flag for their tombstone.
     let mut ended = still_in(conn, GroupState::Ending, &ids).await?;
@@ -294,7 +294,7 @@ pub(super) async fn lend_seat(
 /// Those of the slots that still have the same part, or the same claim for one, with their words.
 async fn read_again(conn: &Connection, slots: &[SlotRef]) -> Result<Vec<SlotRef>, Fault> {
     let mut left = Vec::new();
-    for (before, now) in slots.iter().zip(conn.reread_slots("group.read", slots).await?) {
+    for (before, now) in slots.iter().zip(conn.reread_slots(steps::GROUP_READ, slots).await?) {
         if now.word.stamp == before.word.stamp && now.word.state != SlotState::Empty {
             left.push(now);
         }

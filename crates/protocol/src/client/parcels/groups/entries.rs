@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
+use crate::connection::steps;
 use crate::layout::{EntryId, GROUP_NAME_LEN, GroupState, GroupWord};
 use crate::{Connection, Fault};
 
@@ -43,7 +44,8 @@ pub(crate) async fn read_entries(conn: &Connection) -> Result<Vec<Entry>, Fault>
 
 pub(crate) async fn read_range(conn: &Connection, range: Range<u32>) -> Result<Vec<Entry>, Fault> {
     let (first, count) = (range.start as u16, range.len() as u32);
-    let words = conn.read_words("group.read", conn.layout.group_word(first), 2 * count).await?;
+    let words =
+        conn.read_words(steps::GROUP_READ, conn.layout.group_word(first), 2 * count).await?;
     Ok(Entry::from_words(first, &words).collect())
 }
 
@@ -51,7 +53,7 @@ pub(crate) async fn read_range(conn: &Connection, range: Range<u32>) -> Result<V
 pub(crate) async fn read_each(conn: &Connection, ids: &[EntryId]) -> Result<Vec<Entry>, Fault> {
     let mut entries = Vec::new();
     for ids in ids.chunks(WORK_LIST_VERBS_MAX - 1) {
-        let mut work = WorkList::labelled("group.read");
+        let mut work = WorkList::labelled(steps::GROUP_READ);
         let reads: Vec<_> =
             ids.iter().map(|id| work.read(conn.layout.group_word(id.entry), 16)).collect();
         let replies = conn.post_at_once_and_read_counters(work).await?;
@@ -79,7 +81,7 @@ pub(crate) async fn read_names(
 ) -> Result<Vec<Option<String>>, Fault> {
     let (layout, mut names) = (&conn.layout, Vec::new());
     for entries in entries.chunks(WORK_LIST_VERBS_MAX) {
-        let mut work = WorkList::labelled("group.read");
+        let mut work = WorkList::labelled(steps::GROUP_READ);
         let read = |at: &Entry| work.read(layout.group_name(at.number), GROUP_NAME_LEN);
         let reads: Vec<_> = entries.iter().map(read).collect();
         let replies = conn.post(work).await?;
@@ -118,7 +120,7 @@ pub(super) async fn try_all(conn: &Connection, changes: &[Change]) -> Result<Vec
     for changes in changes.chunks(WORK_LIST_VERBS_MAX) {
         let mut work = WorkList::new();
         let cas = |Change { step, entry, to }: &Change| {
-            work.label(step);
+            work.label(*step);
             work.cas(conn.layout.group_word(entry.number), entry.word.word(), to.word())
         };
         let found: Vec<_> = changes.iter().map(cas).collect();

@@ -23,6 +23,7 @@ use crate::base::timing::{BRIEF_SESSION, LEASE, PAUSE, SCAN_PERIOD, with_drift};
 use crate::client::parcels::Parcels;
 use crate::client::parcels::orphans::free_orphans;
 use crate::client::servers::KnownPool;
+use crate::connection::steps;
 use crate::layout::{EntryId, GroupState, GroupWord, ServerState, SlotState};
 use crate::lease::{Doubt, Evidence, Jobs, Scan, ServiceHistory, alongside};
 use crate::ring::SlotRef;
@@ -245,7 +246,7 @@ impl GroupWatcher {
         let (posted_at, lease) = (conn.now(), conn.layout.geometry.lease);
         let can_join = conn.has_caught_up();
         let [first, wrapped] = share(conn).map(|range| read_range(conn, range));
-        let absences = conn.read_words("group.read", conn.layout.absences(), 1);
+        let absences = conn.read_words(steps::GROUP_READ, conn.layout.absences(), 1);
         let (mut entries, wrapped, absences) = try_join3(first, wrapped, absences).await?;
         let scan = Scan::answered(conn, posted_at, absences[0]);
         let evidence = self.history.record_scan(scan, conn.now(), lease);
@@ -407,14 +408,14 @@ impl PartSearch {
     }
 
     async fn finds_part(&mut self, conn: &Connection) -> Result<bool, Fault> {
-        let witness = conn.reread_slots("group.read", self.witness.as_slice()).await?;
+        let witness = conn.reread_slots(steps::GROUP_READ, self.witness.as_slice()).await?;
         self.witness = witness.into_iter().find(|at| at.word.state != SlotState::Empty);
         if self.witness.is_some() {
             return Ok(true);
         }
         let counts: Vec<u64> = read_entries(conn).await?.iter().map(Entry::pages).collect();
         if counts != self.empty.0 || conn.now() >= self.empty.1 {
-            self.witness = conn.read_table("group.read").await?.first().copied();
+            self.witness = conn.read_table(steps::GROUP_READ).await?.first().copied();
             if self.witness.is_none() {
                 self.empty = (counts, conn.now() + 8 * LEASE);
             }
