@@ -138,6 +138,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 57 | [Strangers at the ports](57-strangers-at-the-ports.md) | stands |
 | 68 | [A stand-in for the NIC, in which the requester executes its own verbs](68-a-stand-in-for-the-nic.md) | stands |
 | 69 | [Driver calls leave the threads that answer pings and renew leases](69-driver-calls-leave-the-threads-that-keep-time.md) | stands |
+| 340 | [A guess extends no channel, and on RDMA it is the replies that wait](340-a-guess-extends-no-channel.md) | stands |
+| 341 | [All of a client's transfers share one window of bytes](341-one-window-for-all-transfers.md) | stands |
+| 342 | [A wait behind another session's bytes is not distance](342-a-queue-is-not-distance.md) | stands |
 | 70 | [A NIC's reset is an error, not an abort](70-a-reset-is-an-error-not-an-abort.md) | stands |
 | 71 | [The cold grab is measured in real time, and the control queue polls before it sleeps](71-the-cold-grab-is-measured.md) | stands |
 | 72 | [A region on huge pages](72-a-region-on-huge-pages.md) | stands |

@@ -60,7 +60,8 @@ pub use session::{
 };
 pub use silence::Silence;
 pub use work_list::{
-    Bytes, Op, Replies, Verb, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, Word, WorkList,
+    Bytes, Op, Priority, Replies, Step, Verb, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, Word,
+    WorkList,
 };
 
 /// Runs a statement that logs. The logger is the application's, and may panic, as `eprintln!` does

@@ -84,10 +84,7 @@ impl Io {
     pub fn attach(&self, server: usize, path: Arc<DataPath>) {
         let pool = |class| {
             let suggested = path.channels().map(|opener| opener.suggested(class));
-            ChannelPool::paced(
-                class,
-                self.channels.or(suggested).unwrap_or(1).clamp(1, CHANNELS_MAX),
-            )
+            ChannelPool::new(class, self.channels.or(suggested).unwrap_or(1).clamp(1, CHANNELS_MAX))
         };
         self.server(server).pools.get_or_init(|| Class::ALL.map(pool));
         self.server(server).route.path.store(Some(path));

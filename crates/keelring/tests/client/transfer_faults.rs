@@ -71,7 +71,7 @@ fn handshakes_that_hang_do_not_keep_a_working_channel_idle() {
         let work = || while !is_crowded() && read().is_ok() {};
         (0..4).for_each(|_| drop(scope.spawn(work)));
         eventually(|| is_crowded().then_some(()));
-        // After a second's rest, a pool forgets how many channels its link has earned.
+        // After a second's rest, a client forgets the window that its link has earned.
         sleep(Duration::from_millis(1_500));
         let written = write(&client, &page, 2, Duration::from_secs(2));
         relay.hold(0..0);

@@ -232,7 +232,10 @@ impl ChannelSocket {
                         .read(address, rest.split_off_mut(..len).expect("it has room"));
                 }
             };
-            turn.machine.barrier.pass(turn.worker, &self.session, load).ok_or(WireFault::Dead)?;
+            turn.machine
+                .barrier
+                .pass_channel(turn.worker, &self.session, load)
+                .ok_or(WireFault::Dead)?;
         }
         // SAFETY: the vectors point into `reply` and into the region, which outlives the worker.
         self.execute(turn, |vectors, socket| unsafe { vectors.send(socket.as_fd()) })??;
@@ -253,7 +256,11 @@ impl ChannelSocket {
         turn.machine.region.restores.expect_none();
         let (session, id) = (&*self.session, self.id);
         let work = || (!session.is_revoked(id)).then(|| call(&mut self.vectors, &self.socket));
-        turn.machine.barrier.pass(turn.worker, session, work).flatten().ok_or(WireFault::Dead)
+        turn.machine
+            .barrier
+            .pass_channel(turn.worker, session, work)
+            .flatten()
+            .ok_or(WireFault::Dead)
     }
 }
 

@@ -53,7 +53,8 @@ impl<'a> FormatClaim<'a> {
     /// Keeps the claim for a while.
     pub async fn wait(&mut self, span: Duration) -> Result<(), Fault> {
         let until = self.conn.now() + span;
-        while self.conn.now() < until {
+        // On RDMA, a reply shows only which sessions the node had ended when its list was posted.
+        while self.renewed_at < until && !span.is_zero() {
             self.conn.sleep(TICK).await;
             self.flush().await?;
         }

@@ -63,7 +63,7 @@ impl Server {
 
 /// A work list that only asks for a reply.
 pub(crate) fn probe() -> WorkList {
-    let mut work = WorkList::labelled("probe");
+    let mut work = WorkList::labelled(super::steps::PROBE);
     work.read_word(FORMAT_WORD);
     work
 }

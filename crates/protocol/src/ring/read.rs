@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
+use keelring_verbs::{Step, WORK_LIST_VERBS_MAX, WorkList};
 
 use super::SlotRef;
 use crate::layout::{Part, Slot, SlotState};
@@ -12,7 +12,7 @@ impl Connection {
     /// Reads the words of consecutive slots.
     pub(crate) async fn read_slots(
         &self,
-        step: &'static str,
+        step: impl Into<Step> + Copy,
         slots: Range<u32>,
     ) -> Result<Vec<SlotRef>, Fault> {
         let words =
@@ -24,7 +24,10 @@ impl Connection {
     }
 
     /// Reads the slots of the parcel table that are not empty.
-    pub(crate) async fn read_table(&self, step: &'static str) -> Result<Vec<SlotRef>, Fault> {
+    pub(crate) async fn read_table(
+        &self,
+        step: impl Into<Step> + Copy,
+    ) -> Result<Vec<SlotRef>, Fault> {
         let mut slots = self.read_slots(step, self.layout.table()).await?;
         slots.retain(|at| at.word.state != SlotState::Empty);
         Ok(slots)
@@ -33,7 +36,7 @@ impl Connection {
     /// Reads the words that these slots have now.
     pub(crate) async fn reread_slots(
         &self,
-        step: &'static str,
+        step: impl Into<Step> + Copy,
         slots: &[SlotRef],
     ) -> Result<Vec<SlotRef>, Fault> {
         let mut found = Vec::new();
@@ -52,7 +55,7 @@ impl Connection {
     /// written under its slot's stamp is `None`.
     pub(crate) async fn read_parts(
         &self,
-        step: &'static str,
+        step: impl Into<Step> + Copy,
         slots: &[SlotRef],
     ) -> Result<Vec<Option<Part>>, Fault> {
         let (layout, mut work) = (&self.layout, WorkList::labelled(step));

@@ -112,7 +112,7 @@ impl Route {
     pub fn new(world: &Rc<World>, process: &Rc<Process>, cache: &Arc<Cache<Simulated>>) -> Route {
         let (path, memory, handles) = Default::default();
         let (world, process, cache) = (world.clone(), process.clone(), cache.clone());
-        let pool = ChannelPool::paced(Class::Small, world.scenario.channels);
+        let pool = ChannelPool::new(Class::Small, world.scenario.channels);
         Route { world, process, cache, path, pool, memory, handles }
     }
 

@@ -248,7 +248,7 @@ impl Wire for Channel {
             std::mem::replace(&mut self.is_connected, self.state.has_shaken_hands.get());
         let mut progress = Progress { completed: 0, moved: self.is_connected != was_connected };
         while let Some(replies) = self.lists.front().and_then(|list| list.replies.take()) {
-            let replies = replies.map_err(|_| ChannelError::SessionEnded)?;
+            let replies = replies.map_err(|InDoubt(why)| ChannelError::Broken(why))?;
             let List { extents, check, .. } = self.lists.pop_front().expect("it was just seen");
             self.checked.extend(check.and_then(|check| replies.bytes(check).first_chunk()));
             for (extent, fetched) in extents {

@@ -215,11 +215,7 @@ impl Suite {
             Suite::Foundings => foundings::run(seed, traced),
             Suite::Restores => restores::run(seed, traced),
             Suite::Additions => additions::run(seed, traced),
-            Suite::Links
-                if crowded_link::SEEDS.contains(&seed) || crowded_link::OPEN.contains(&seed) =>
-            {
-                crowded_link::run(seed, traced)
-            }
+            Suite::Links if crowded_link::SEEDS.contains(&seed) => crowded_link::run(seed, traced),
             Suite::Links => links::run(seed, traced),
             Suite::Stores => stores::run(seed, traced),
             Suite::Hiccups => hiccups::run(seed, traced),

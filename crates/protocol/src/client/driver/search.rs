@@ -76,6 +76,11 @@ impl Search {
         } else if is_outrun(conn) {
             conn.took(Branch::SweepSkipped);
         } else if (plan.may_sweep || must_look) && (distrusts_counters || shows_none) {
+            let _turn = if crate::planted!("sweep-takes-no-turn") {
+                None
+            } else {
+                seat.turn_on_link(conn).await?
+            };
             self.sweeper.corrupt.append(&mut seat.corrupt);
             self.sweeper.leaves_ahead = waiting.must_yield(began);
             match seat.keep_during(conn, self.sweeper.sweep(conn, plan.may_sweep)).await? {

@@ -65,7 +65,10 @@ impl Announcer<'_> {
     fn announce(&self, renewed_at: Instant) {
         self.open();
         self.announced.set(renewed_at);
-        self.path.renewed(renewed_at);
+        // The channels may have lapsed, and only the next renewal's ack will revive them.
+        if !self.conn.own.guesses.is_unconfirmed.get() {
+            self.path.renewed(renewed_at);
+        }
         self.path.answered(self.conn);
         let opens_at = if crate::planted!("no-lease-check") { self.conn.now() } else { renewed_at };
         self.driver.refiller.renewed(self.driver.number(), opens_at);
@@ -166,7 +169,8 @@ impl<'a> Service<'a> {
     /// page is leaving, so takes and frees must not keep adding pages. A ring that has no room for
     /// those pages holds nothing else up.
     fn must_give_first(&self) -> bool {
-        self.has_unplanned
+        let fills_link = self.conn.is_one_way() && !self.seat.leaving.is_empty();
+        (self.has_unplanned || fills_link)
             && self.conn.now() >= self.give_backoff.until()
             && !crate::planted!("returns-wait-behind-other-pages")
     }

@@ -13,10 +13,11 @@
 //!   For a second after that, WRITEs that have waited away most of their time fail without leaving.
 //! - **While anything is heard from a server, only the deadline ends a transfer.**
 //! - **A channel has no more in flight than it can move promptly,** so renewals meet short queues.
-//!   For the same reason, a pool lends more channels only while their lists are answered promptly.
+//!   So do all the channels of a session together, and those of a client.
 
 mod host;
 mod job;
+mod link_window;
 mod path;
 mod pipeline;
 mod pool;

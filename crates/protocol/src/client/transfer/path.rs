@@ -4,9 +4,8 @@
 //! session. A [`DataPath`] is all that they share with the driver, and it holds the rules:
 //!
 //! 1. A list of verbs is posted only inside the validity window, and only on a channel of the
-//!    session whose renewal opened that window. The keep-alive ends that session before the lease
+//!    session whose renewal opened that window. The keep-alive ends that channel before the lease
 //!    ends, and the node ends it before a later session of ours can give the page away.
-//!    The driver lets a session live for longer only behind a shut [`WriteGate`].
 //! 2. A list counts as done only if the lease still holds afterwards. A worker that was frozen for
 //!    a lease may have read the next holder's bytes.
 //! 3. A closing client gives its pages back only when none of its WRITEs is outstanding.
@@ -19,8 +18,8 @@ use std::time::Duration;
 
 use keelring_verbs::channel::{ChannelOpener, Direction};
 
+use super::link_window::LinkWindow;
 use crate::base::timing::{LEASE, PROBE_AFTER, SILENT_ROUND_TRIPS, VALIDITY_WINDOW};
-use crate::connection::WriteGate;
 use crate::layout::{Layout, PAGE_SIZE};
 use crate::lease::WriteSerials;
 use crate::{Connection, Instant, planted};
@@ -47,6 +46,8 @@ pub struct DataPath {
     pub(super) fences_earlier: bool,
     /// Numbers the lists of WRITEs, so that the driver can tell if they are undone.
     pub(super) serials: Option<Arc<WriteSerials>>,
+    /// Keeps the bytes of all channels from holding up a renewal.
+    pub(super) window: LinkWindow,
     /// When the validity window ends. It is zero before the first renewal.
     valid_until: AtomicU64,
     liveness: AtomicU8,
@@ -55,7 +56,8 @@ pub struct DataPath {
     /// The session's usual round trip, its least and its recent longest, in nanoseconds.
     round_trips: [AtomicU64; 3],
     ended: AtomicBool,
-    writes: Arc<WriteGate>,
+    /// How many lists of WRITEs are outstanding.
+    writes: AtomicUsize,
 }
 
 /// The driver's calls.
@@ -68,7 +70,9 @@ impl DataPath {
             opened_at,
             fences_earlier,
             serials,
-            writes: conn.own.write_gate.clone(),
+            window: LinkWindow::new(
+                conn.link.shared.get().map(|it| it.transfers.clone()).unwrap_or_default(),
+            ),
             ..DataPath::bare(conn.layout)
         })
     }
@@ -82,6 +86,7 @@ impl DataPath {
             opened_at,
             fences_earlier,
             serials,
+            window: LinkWindow::default(),
             valid_until,
             liveness,
             doubts,
@@ -93,6 +98,7 @@ impl DataPath {
 
     /// Notes when the last successful renewal was posted.
     pub(crate) fn renewed(&self, posted_at: Instant) {
+        self.window.renewed(posted_at);
         self.valid_until.store((posted_at + VALIDITY_WINDOW).0, SeqCst);
     }
 
@@ -118,7 +124,7 @@ impl DataPath {
 
     /// Whether no WRITE is outstanding. After [`end`](Self::end), none can begin either.
     pub(crate) fn is_idle(&self) -> bool {
-        self.writes.is_idle() || planted!("close-overtakes-write")
+        self.writes.load(SeqCst) == 0 || planted!("close-overtakes-write")
     }
 }
 
@@ -159,14 +165,14 @@ impl DataPath {
     pub(super) fn is_valid(&self, now: Instant) -> bool {
         let until = self.valid_until.load(SeqCst);
         let is_open = now.0 < until || planted!("transfer-outside-window") && until > 0;
-        is_open && !self.has_ended() && !self.writes.is_shut()
+        is_open && !self.has_ended()
     }
 
     /// Allows one list to be posted now, if the path is valid.
     pub(super) fn admit(self: &Arc<Self>, direction: Direction, now: Instant) -> Option<Permit> {
         // The count rises before the check, so either a closing driver sees it or the check fails.
         if direction == Direction::Write {
-            self.writes.enter();
+            self.writes.fetch_add(1, SeqCst);
         }
         Some(Permit { path: self.clone(), direction }).filter(|_| self.is_valid(now))
     }
@@ -241,7 +247,7 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         if self.direction == Direction::Write {
-            self.path.writes.leave();
+            self.path.writes.fetch_sub(1, SeqCst);
         }
     }
 }
@@ -270,18 +276,6 @@ mod tests {
         assert!(!permit.is_still_leased(at(4_000 - window)));
         path.end();
         assert!(!permit.is_still_leased(at(1)));
-    }
-
-    #[test]
-    fn a_worker_that_read_the_clock_before_a_pause_does_not_pass_a_shut_gate() {
-        let path = renewed_at(0);
-        let permit = path.admit(Direction::Write, at(1)).unwrap();
-        assert!(!path.writes.shut());
-        drop(permit);
-        assert!(path.writes.shut());
-        assert!(path.admit(Direction::Write, at(1)).is_none());
-        path.writes.open();
-        assert!(path.admit(Direction::Write, at(1)).is_some());
     }
 
     #[test]

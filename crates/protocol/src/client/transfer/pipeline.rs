@@ -17,6 +17,7 @@ use keelring_verbs::channel::{
 
 use super::host::{TransferHost, Wire};
 use super::job::{Job, JobError};
+use super::link_window::{HANDSHAKE_LEN, LinkWindow, Room};
 use super::path::DataPath;
 use super::pool::{Borrowed, ChannelPool, Open, Posted};
 use super::slots::{Slots, WaitQueue};
@@ -114,6 +115,8 @@ pub struct Pipeline<'a, H: TransferHost, T> {
     look_at: Instant,
     /// No channel is opened before this, because the last ones broke.
     reopen_at: Instant,
+    /// Since when the pipeline has waited for room on the link.
+    refused_at: Option<Instant>,
     /// The list that is being put together.
     list: Vec<Extent>,
     waiting: Awaited,
@@ -139,6 +142,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             looked_at: None,
             look_at: Instant::NEVER,
             reopen_at: Instant::default(),
+            refused_at: None,
             list: Vec::new(),
             waiting: Awaited::Idle,
         }
@@ -211,12 +215,14 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
 
     /// When to advance again at the latest, unless the pipeline is in the queue for a slot.
     pub fn wake_at(&self, now: Instant) -> Instant {
+        let ask_at = self.refused_at.map_or(Instant::NEVER, |at| LinkWindow::poll_at(at, now));
+        let look_at = self.look_at.min(ask_at);
         let poll = |at: &Blocked<T>| now + ((now - at.since) / 4).clamp(CLAIM_POLL, TRANSFER_LOOK);
         self.blocked.iter().map(poll).fold(self.deadline(), Instant::min).min(match self.waiting {
             Awaited::Idle | Awaited::Claim => Instant::NEVER,
             Awaited::Slot => now + TRANSFER_LOOK,
-            Awaited::Renewal => self.look_at.min(now + RENEWAL_POLL.max((now - self.moved_at) / 4)),
-            Awaited::Channel => self.look_at,
+            Awaited::Renewal => look_at.min(now + RENEWAL_POLL.max((now - self.moved_at) / 4)),
+            Awaited::Channel => look_at,
         })
     }
 
@@ -263,7 +269,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             self.open().into_iter().flat_map(|open| &mut open.lists).for_each(|at| at.extents = 0);
             self.queue.clear();
             (self.borrowed, self.deadline) = (None, Instant::NEVER);
-            (self.moved_at, self.looked_at) = (Instant::NEVER, None);
+            (self.moved_at, self.looked_at, self.refused_at) = (Instant::NEVER, None, None);
             return Some(if self.blocked.is_empty() { Awaited::Idle } else { Awaited::Claim });
         }
         // The path is loaded before any lease is checked. A path that is newer than a job's lease
@@ -398,6 +404,8 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
     /// since one lost packet can hold up a renewal and every probe behind it.
     fn probe(&mut self, path: &Arc<DataPath>, now: Instant) -> bool {
         let Some(Borrowed { open, .. }) = &mut self.borrowed else { return false };
+        let len = if open.is_some() { 8 } else { HANDSHAKE_LEN };
+        let Some(room) = path.window.reserve_for_probe(len, now) else { return false };
         match open {
             Some(open) => {
                 open.lists.push_back(Posted {
@@ -406,6 +414,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
                     check: None,
                     extents: 0,
                     bytes: 8,
+                    room: Some(room),
                     at: now,
                 });
                 open.silence.reset(now);
@@ -413,7 +422,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             }
             None => {
                 let wire = self.host.open(path, self.pool.class()).ok();
-                *open = wire.map(|wire| Open::new(wire, path.clone(), now));
+                *open = wire.map(|wire| Open::new(wire, path.clone(), room, now));
             }
         }
         open.is_some()
@@ -453,8 +462,11 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             if now < self.reopen_at {
                 return false;
             }
+            let Some(room) = path.window.reserve(HANDSHAKE_LEN, &mut self.refused_at, now) else {
+                return false;
+            };
             match self.host.open(path, self.pool.class()) {
-                Ok(wire) => *slot = Some(Open::new(wire, path.clone(), now)),
+                Ok(wire) => *slot = Some(Open::new(wire, path.clone(), room, now)),
                 Err(error) => self.broke(&error, path, now, finish),
             }
             return true;
@@ -490,14 +502,18 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
                 check,
                 extents: 0,
                 bytes: 0,
+                room: None,
                 at: now,
             });
             return true;
         }
         let Some(permit) = path.admit(direction, now) else { return true };
 
-        let room = open.window.list_bytes(now);
-        let Some(bytes) = gather(&mut self.queue, first, room, path, &mut self.list) else {
+        let wanted = unposted_len(&self.queue, first).min(open.window.list_bytes(now));
+        let Some(room) = path.window.reserve(wanted, &mut self.refused_at, now) else {
+            return false;
+        };
+        let Some(bytes) = gather(&mut self.queue, first, room.len, path, &mut self.list) else {
             let mut places = 0..;
             return self
                 .fail(finish, |_| (places.next() == Some(first)).then_some(JobError::NoSuchPage));
@@ -523,7 +539,15 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             }
         };
         let (permit, extents) = (Some(permit), self.list.len());
-        open.lists.push_back(Posted { permit, serial, check, extents, bytes, at: now });
+        open.lists.push_back(Posted {
+            permit,
+            serial,
+            check,
+            extents,
+            bytes,
+            at: now,
+            room: Some(room),
+        });
         match open.lists.back().expect("it was just pushed") {
             Posted { serial: Some(serial), .. } => open.wire.post_numbered(&self.list, serial),
             Posted { check: Some(check), .. } => open.wire.post_checked(&self.list, check),
@@ -554,6 +578,9 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         if progress.moved || progress.completed > 0 {
             open.silence.reset(now);
             open.path.hear();
+            open.handshake
+                .take_if(|_| open.wire.is_connected())
+                .inspect(|room| open.path.window.answered(*room));
             (self.moved_at, self.looked_at) = (now, None);
         }
         for _ in 0..progress.completed {
@@ -570,12 +597,13 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
                 self.drop_channel();
                 break;
             }
-            let Posted { extents: mut left, bytes, at, serial, .. } =
+            let Posted { extents: mut left, bytes, at, serial, room, .. } =
                 open.lists.pop_front().unwrap();
             serial.into_iter().for_each(WriteSerial::complete);
-            if left > 0 {
+            room.inspect(|room| open.path.window.answered(*room));
+            if let Some(room) = room.filter(|_| left > 0) {
                 open.window.completed(bytes, at, now, open.path.least_round_trip());
-                self.pool.completed(at, now, open.path.least_round_trip());
+                open.path.window.completed(room, bytes, at, now, open.path.least_round_trip());
             }
             while left > 0 {
                 let first = &mut self.queue[0];
@@ -701,9 +729,17 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
 }
 
 impl<W> Open<W> {
-    fn new(wire: W, path: Arc<DataPath>, now: Instant) -> Self {
+    fn new(wire: W, path: Arc<DataPath>, handshake: Room, now: Instant) -> Self {
         let (window, silence) = (SendWindow::new(now), Silence::new(now, 2 * TRANSFER_LOOK));
-        Open { wire, path, lists: VecDeque::new(), window, silence, has_worked: false }
+        Open {
+            wire,
+            path,
+            lists: VecDeque::new(),
+            window,
+            silence,
+            has_worked: false,
+            handshake: Some(handshake),
+        }
     }
 }
 
@@ -722,6 +758,12 @@ impl<W: Wire> Open<W> {
         }
         is_released
     }
+}
+
+/// The bytes of the extents that could go in the next list.
+fn unposted_len<T>(queue: &VecDeque<Queued<T>>, first: usize) -> usize {
+    let extents = queue.range(first..).flat_map(|queued| &queued.job.extents[queued.posted..]);
+    extents.take(LIST_EXTENTS_MAX).map(|extent| extent.len).sum()
 }
 
 /// Fills `list` with up to `room` bytes of the jobs from `first` on, so that small jobs that are

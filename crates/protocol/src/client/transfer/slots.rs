@@ -19,8 +19,6 @@ pub trait WaitQueue {
 pub struct Choice {
     /// The slot comes from the first of these sets that has one.
     pub preferred: [u32; 3],
-    /// So many slots must stay free. They are not all, so a thread that waits has a borrower to wake it.
-    pub withheld: u32,
 }
 
 /// The word's fields.
@@ -36,9 +34,9 @@ struct SlotsWord {
 }
 
 impl SlotsWord {
-    /// Takes a free slot that is neither promised nor withheld.
-    fn take(&mut self, Choice { preferred, withheld }: Choice) -> Option<u32> {
-        if self.free.count_ones() <= u32::from(self.promised) + withheld {
+    /// Takes a free slot that is not promised.
+    fn take(&mut self, Choice { preferred }: Choice) -> Option<u32> {
+        if self.free.count_ones() <= u32::from(self.promised) {
             return None;
         }
         let best = preferred.iter().map(|set| set & self.free).find(|&set| set != 0);
@@ -94,16 +92,6 @@ impl Slots {
             // A thread may have gone to sleep because of that promise.
             queue.wake(1);
         }
-    }
-
-    /// A bit for each slot that nobody has borrowed.
-    pub fn free_set(&self) -> u32 {
-        self.0.load(Relaxed) as u32
-    }
-
-    /// How many slots nobody has borrowed.
-    pub fn count_free(&self) -> u32 {
-        self.free_set().count_ones()
     }
 
     /// Whether any thread is in the queue.
