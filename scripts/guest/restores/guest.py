@@ -7,6 +7,8 @@ import shutil
 import socket
 import subprocess
 from pathlib import Path
+from queue import SimpleQueue
+from threading import Thread
 
 PORT = 7400
 PATIENCE_S = 150
@@ -64,9 +66,10 @@ class Guest:
                 pass_fds=[its_serial.fileno(), its_monitor.fileno()],
                 env=env,
             )
-        for end in serial, monitor:
-            end.settimeout(PATIENCE_S)
-        self.output, self.input = serial.makefile("r"), serial.makefile("w")
+        monitor.settimeout(PATIENCE_S)
+        self.input = serial.makefile("w")
+        self.lines: SimpleQueue[str] = SimpleQueue()
+        Thread(target=self._listen, args=[serial], daemon=True).start()
         self.answers, self.orders = monitor.makefile("r"), monitor.makefile("w")
 
     def until_booted(self) -> None:
@@ -80,7 +83,7 @@ class Guest:
     def until(self, pattern: str) -> str:
         """Gives what the guest says, up to a line that begins with the pattern."""
         said = ""
-        while line := self.output.readline():
+        while line := self.lines.get(timeout=PATIENCE_S):
             said += line
             if re.match(pattern, line):
                 return said
@@ -94,6 +97,12 @@ class Guest:
     def close(self) -> None:
         self.process.kill()
         self.process.wait()
+
+    def _listen(self, serial: socket.socket) -> None:
+        """A node whose log nobody read would stop when the serial port's buffers are full."""
+        for line in serial.makefile("r"):
+            self.lines.put(line)
+        self.lines.put("")
 
     def _ask(self, name: str, arguments: dict[str, str]) -> object:
         print(json.dumps({"execute": name, "arguments": arguments}), file=self.orders, flush=True)
