@@ -37,8 +37,14 @@ QUICK = [
     Job("lint", "scripts/lint", 150),
     # Each suite fills all cores by itself.
     Job("simulator/suites", '"$TESTS/sim.suites" --test-threads 4', 100, TESTS),
-    Job("simulator", '"$TESTS/$PART"', 100, TESTS, parts=r'ls "$TESTS" | grep "^sim\." | grep -vx sim.suites'),
-    Job("unit", '"$TESTS/$PART"', 60, TIMED, 4, parts=r'ls "$TESTS" | grep -vE "^(sim|lab|outsider)\."'),
+    Job(
+        "simulator",
+        '"$TESTS/$PART"',
+        100,
+        TESTS,
+        parts=r'ls "$TESTS" | grep -E "^sim\.|\.simulated$" | grep -vx sim.suites',
+    ),
+    Job("unit", '"$TESTS/$PART"', 60, TIMED, 4, parts=r'ls "$TESTS" | grep -vE "^(sim|lab|outsider)\.|\.simulated$"'),
     Job("unit/examples", "cargo test --quiet --profile ci --workspace --locked --doc", 60, TIMED, 4),
     Job("faults", '"$TESTS/$PART"', 300, TIMED, 4, parts=r'ls "$TESTS" | grep "^lab\."'),
     Job("outsider", '"$TESTS/$PART"', 100, TIMED, 4, parts=r'ls "$TESTS" | grep "^outsider\."'),
@@ -60,6 +66,7 @@ QUICK = [
 ]
 
 SLOW = [
+    Job("models", "scripts/apt-install spin gcc; testing/models/run", 150),
     Job("mutants/beside", "scripts/mutants --only beside", 100, TESTS),
     Job("mutants/edited", "scripts/mutants --only edited", 350),
     # The clock of a guest counts instructions, so only a real device has deadlines.
