@@ -49,8 +49,12 @@ impl Word {
     /// that generation until a grab has made its serial number. Only one thread may call this.
     #[inline]
     pub fn renew(&self) {
-        let next = (self.0.load(Relaxed) | SHARED | STATE).wrapping_add(1);
-        self.0.store(next | State::Held as u32, Relaxed);
+        let next = |word: u32| (word | SHARED | STATE).wrapping_add(1) | State::Held as u32;
+        match self.0.load(Relaxed) {
+            word if word & STATE == State::Vacant as u32 => self.0.store(next(word), Relaxed),
+            // A call of a lease that has ended may still be changing the word.
+            _ => _ = self.0.fetch_update(Relaxed, Relaxed, |word| Some(next(word))),
+        }
     }
 
     /// The generation, if the word is held.

@@ -177,10 +177,10 @@ async fn stale_write(client: &Rc<Client>) {
     };
     let mut stale = old.thread();
     old.submit(&mut stale, Write, &everywhere(0..8), AMPLE);
+    let _watcher = Client::start(world, Policy::default());
     world.inject(Injection { kind: Kind::CutBoth, span: ms(10_000) }, &client.process);
-    while client.cache.holds(old.pages[0].lease()) {
-        world.sleep(ms(500)).await;
-    }
+    world.sleep(ms(15_000)).await;
+    require(world, !client.cache.holds(old.pages[0].lease()), "the lease has survived".into());
     let new = Holder::grab(client, PAGES as usize).await;
     let mut padding = new.thread();
     new.submit(&mut padding, Write, &everywhere(100..200), AMPLE);
