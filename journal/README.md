@@ -173,7 +173,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 22 | [C handles are recorded in blocks that a thread takes whole](22-c-handles-in-blocks.md) | superseded by 75 |
 | 73 | [A forked child is refused](73-a-forked-child-is-refused.md) | stands |
 | 74 | [Warm calls through C touch no fresh memory](74-warm-calls-touch-no-fresh-memory.md) | stands |
-| 75 | [Two bits for a handle](75-two-bits-for-a-handle.md) | stands |
+| 75 | [Two bits for a handle](75-two-bits-for-a-handle.md) | superseded by 330 |
 | 166 | [A warm grab touches few pages of memory](166-a-warm-grab-touches-five-pages.md) | stands; the target is missed through C |
 | 167 | [A scattered return is one cache miss, so it must be short](167-a-return-is-one-cache-miss.md) | stands; the aim is missed |
 | 236 | [A cold grab through C waits for its cache misses together](236-a-cold-grab-waits-for-its-misses-together.md) | stands; the aims are missed |
@@ -234,6 +234,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 254 | [What two million seeds found in returns, lossy links and crowds](254-what-two-million-seeds-found.md) | stands |
 | 300 | [Wide server numbers](300-wide-server-numbers.md) | stands |
 | 301 | [One file for each feature of a session](301-one-file-for-each-feature-of-a-session.md) | stands |
+| 330 | [A handle carries its position](330-a-handle-carries-its-position.md) | stands; batches and C returns got slower |
+| 331 | [Unwritten bytes read as zeros](331-unwritten-bytes-read-as-zeros.md) | stands |
+| 332 | [A closed parcel writer can be sealed](332-a-closed-writer-can-be-sealed.md) | stands |
 | 350 | [A page that others wait for stays in a reserve for 90 ms](350-a-short-stay-in-each-reserve.md) | stands |
 | 351 | [An overloaded fleet does less, and not more](351-an-overloaded-fleet-sheds-work.md) | stands |
 
