@@ -24,9 +24,6 @@
 // The longest key of a parcel, in bytes.
 #define KEELRING_KEY_MAX 64
 
-// For so many servers, a client keeps the table beside what else a grab reads.
-#define Tables_AT_HAND 64
-
 // How a call ended. Later versions may add codes.
 typedef enum keelring_status {
   // It succeeded.

@@ -42,7 +42,7 @@ impl Table {
 
 impl Tables {
     /// For so many servers, a client keeps the table beside what else a grab reads.
-    pub const AT_HAND: usize = 64;
+    pub(crate) const AT_HAND: usize = 64;
 
     /// Takes tables for so many servers, unless there is no memory for them.
     ///
