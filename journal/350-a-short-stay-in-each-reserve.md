@@ -46,3 +46,6 @@ With exponential rests, as in the real test, the longest journeys were 0.82 and 
 The bound is one of chance: a page can still meet many absent callers in a row, but needs about four times as many to be late.
 
 **The tests.** `turns/detours` fails in three of its six seeds with the planted bug `page-rests-in-every-reserve`. The planner's `tests/stays.rs` has each rule.
+
+**Real processes,** four runs at a time on two cores: the fault test's workload was clean in both of its runs, and its slowest returns took 0.95 and 1.05 s.
+With the sleepy load, two runs of four reported one late page each. That fits a page that is kept for a seldom caller, but we did not trace them. The old code failed six runs of ten with that load, and passed one more beside these.

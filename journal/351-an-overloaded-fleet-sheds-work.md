@@ -37,7 +37,13 @@ The host took a varying share of the cores away, which matters as much as any op
 | Change 2, and no watching while timers are 40 ms late, for up to 20 s | 12% | 2 | 0 | 11 s |
 | Change 2, and reclaims wait for 2 s, with scans as before | 22% | 2,370 | 51 | over 20 s |
 | The same, with 8 s after a mass failure | 24% | 987 | 26 | over 20 s |
-| **Change 2, reclaims wait, and scans rest meanwhile** | 19% | 40 | 3 | 12 s |
+| Change 2, reclaims wait, and scans rest meanwhile | 19% | 40 | 3 | 12 s |
+| **All four changes** | 6% | 0 | 0 | 7.5 s |
+| | 9% | 0 | 0 | 12 s |
+| | 6% | 0 | 0 | 6 s |
+
+Before the last three runs, change 2 did not cover a client whose first 16 seats had only suspects. The rows that stop all watching also had change 4.
+No run of the final code met a host that took 19%, so an overload that deep may still cost a few leases.
 
 We first took 150 ms for late, which was just above the ordinary wait, so nothing was shed.
 
@@ -47,3 +53,4 @@ So a strained client goes on counting, and only puts off what follows: by 2 s, o
 ## The tests
 
 `fleets/idle-restart`, `fleets/newcomers-among-the-dead` and `fleets/starved-watcher` each have planted bugs. The simulator has no model of a shared processor, so only real processes show the lost leases.
+[`idle-restart.toml`](../workloads/idle-restart.toml) is such a restart. The table comes from a separate program with five clients in each process.
