@@ -1,6 +1,6 @@
 # The pool's settings are copies that merge
 
-**Status:** adopted, in `crates/protocol/src/settings` and `crates/protocol/src/admin/operator.rs`.
+**Status:** replaced by [380](380-the-wardens-decide-the-map.md).
 
 ## The problem
 

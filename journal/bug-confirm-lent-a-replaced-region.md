@@ -15,3 +15,7 @@
 The command reaches only the old region and its own pool file. The region was away during the format. So nothing tells it from a current one if the format was run with another copy of the file, or by a program through `admin::format`.
 The same holds if the format founded the pool anew, since no server could name the old formats then. To refuse in these cases, the command would have to refuse always.
 So it now does refuse while any server that could contradict it is silent, and names those servers. Only `--force` overrides that.
+
+## The outcome
+
+The command is gone. [The wardens](380-the-wardens-decide-the-map.md) know each format, and stamp a restarted node by themselves.

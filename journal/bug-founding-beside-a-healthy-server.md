@@ -49,3 +49,7 @@ Only an added server can be disputed, since no outdated file lacks one of the po
 
 **Cost.** The settings grow by up to 65 bytes for each server, as part of format 6. A new client cannot list or close a group if its file has an added server that was replaced before the pool was last founded, or more than 16 replacements ago. It needs the right file. Its pages are not affected.
 The fix relies on the file's key `added`, which `keelring server add` writes. Somebody who copies a server's address into another file by hand must copy that key too.
+
+## The outcome
+
+[The wardens](380-the-wardens-decide-the-map.md) now take such a founding over, and bring the healthy server back. The scene is `foundings/outdated-file`.

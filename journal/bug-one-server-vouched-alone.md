@@ -36,3 +36,7 @@ Nor can a removal wait for a second copy, since the first run looks just like on
 Server 0 lends nothing after its format until server 2 answers, is removed again, or the operator confirms server 0, so the loss does not go unnoticed while that node is stopped.
 
 In the third case, the removed node may also have been only paused. That has [a fix of its own](bug-paused-node-denied-its-successors-parcels.md).
+
+## The outcome
+
+[The wardens](380-the-wardens-decide-the-map.md) now keep each removal on their disks. The scene `foundings/wiped-witnesses` wipes the only server that has stored one.

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use keelring::admin::{self, ClientId, Observer, SeatState};
 use keelring::{Options, Pool, Warden};
 
 use crate::flags::PoolFile;
-use crate::output::{in_force, pages_text, say, table};
+use crate::output::{pages_text, say, table, warn_of_missed};
 use crate::parallel::at_once;
 
 /// How often the command looks whether the pages are back.
@@ -86,18 +86,14 @@ pub fn run(args: Args) -> Result<()> {
         "nothing was evicted; add --yes to go on without a question"
     );
 
-    let mut saved = Ok(());
     for &victim in victims.keys() {
-        saved = saved.and(in_force(admin::evict(&pool, victim))?);
+        warn_of_missed(&admin::evict(&pool, victim)?);
     }
     say(format!("Evicted. The pages come back after a lease of {longest_lease:?}."));
-    if !args.no_wait
-        && let Err(error) = reclaim(&pool, &Vec::from_iter(victims.into_keys()), longest_lease)
-    {
-        saved.map_err(|unsaved| anyhow!("{unsaved}\n{error:#}"))?;
-        return Err(error);
+    if !args.no_wait {
+        reclaim(&pool, &Vec::from_iter(victims.into_keys()), longest_lease)?;
     }
-    Ok(saved?)
+    Ok(())
 }
 
 /// Runs a warden until the victims' pages are back on every server.

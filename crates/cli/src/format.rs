@@ -1,5 +1,7 @@
 //! `keelring format` makes every page of a server free.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, anyhow, bail, ensure};
 use keelring::admin::{self, Configuration, Format, Geometry};
 use keelring::{Error, Pool, Unusable};
@@ -9,6 +11,8 @@ use crate::nodes::check_distinct_nodes;
 use crate::output::{pages_text, say, warn_of_missed};
 use crate::parallel::at_once;
 use crate::shape::{Reference, Shape, reference_geometry};
+
+const TAKEOVER_TIME: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,23 +34,11 @@ pub fn run(args: Args) -> Result<()> {
     // No server is touched unless all are fit to be.
     let file = args.servers.pool.load()?;
     check_distinct_nodes(&file).map_err(|error| anyhow!("nothing was formatted: {error}"))?;
-    let (Configuration { pool, settings, missed, .. }, servers) = args.servers.load()?;
+    let (Configuration { pool, .. }, servers) = args.servers.load()?;
     let reference = reference_geometry(&pool, &servers);
     let plans = at_once(servers, |server| Ok((server, args.plan(&pool, server, reference)?)));
     let plans = all(plans, "nothing was formatted")?;
 
-    // A region that is away may come back. The file learns of it first, since we may be killed.
-    let is_away = |at: &usize| {
-        missed.iter().any(|error| matches!(error, Error::Unusable { server, .. } | Error::NoAnswer { server, .. } if server == at))
-    };
-    let away = plans.iter().map(|(server, _)| *server).filter(is_away);
-    let replaced = Vec::from_iter(away.filter_map(|server| settings.format_id(server)));
-    let note = |file: &mut Pool| replaced.iter().for_each(|&id| file.note_replaced(id));
-    if !replaced.is_empty()
-        && let Err(error) = args.servers.pool.update(note)
-    {
-        eprintln!("warning: `server confirm` will not know that a region was replaced: {error:#}");
-    }
     let outcomes = at_once(plans, |(server, format)| {
         admin::format(&pool, server, &format)?;
         let Geometry { pages, seats, .. } = format.geometry;
@@ -54,10 +46,18 @@ pub fn run(args: Args) -> Result<()> {
         Ok(server)
     });
     let formatted = all(outcomes, "those servers are refused until they are formatted again")?;
-    let now = admin::configuration(&pool)?;
-    if let Some((server, why)) = formatted.iter().find_map(|&at| Some((at, now.refusal(at)?))) {
-        bail!("another format ran at the same time, and server {server} cannot be used: {why}");
-    }
+    // Wardens that have outlived a power cycle need a moment to take the new regions over.
+    let began = Instant::now();
+    let now = loop {
+        let now = admin::configuration(&pool)?;
+        match formatted.iter().find_map(|&at| Some((at, now.refusal(at)?))) {
+            None => break now,
+            Some(_) if began.elapsed() < TAKEOVER_TIME => std::thread::sleep(TAKEOVER_TIME / 50),
+            Some((server, why)) => bail!(
+                "another format ran at the same time, and server {server} cannot be used: {why}"
+            ),
+        }
+    };
     if formatted.len() < pool.numbers().count() && now.missed.iter().any(is_silent) {
         warn_of_missed(&now);
     }

@@ -109,8 +109,16 @@ fn retire(pool_file: &PoolFile, wait: Duration, force: bool) -> Result<()> {
 
 /// A line for each server, and whether every node and every connected process has our newest key.
 fn examine(pool: &Pool) -> Result<(String, bool)> {
+    let now = admin::configuration(pool)?;
+    let asked = match now.settings.is_fixed() && admin::wardens(pool)?.is_empty() {
+        true => Err(keelring::Invalid::NoWarden.into()),
+        false => admin::request_key_reload(pool),
+    };
     // A pool with no formatted server has no clients to ask.
-    let now = admin::request_key_reload(pool).or_else(|_| admin::configuration(pool))?.pool;
+    if let (Err(error), true) = (asked, now.is_founded) {
+        eprintln!("warning: the clients were not asked to read their keys again: {error}");
+    }
+    let now = now.pool;
     std::thread::sleep(RELOAD_TIME);
     let mut newest_only = now.clone();
     newest_only.old_key = None;

@@ -56,22 +56,3 @@ pub fn warn_of_missed(now: &admin::Configuration) {
         );
     }
 }
-
-/// The outcome of a change that is in force, so that its command can go on. It is an error if the
-/// change is not saved, and the command must then end with that.
-pub fn in_force(
-    outcome: keelring::Result<admin::Configuration>,
-) -> keelring::Result<keelring::Result<()>> {
-    match outcome {
-        Ok(now) => {
-            warn_of_missed(&now);
-            Ok(Ok(()))
-        }
-        Err(
-            error @ keelring::Error::Invalid(
-                keelring::Invalid::NotSaved { .. } | keelring::Invalid::NotConfirmed,
-            ),
-        ) => Ok(Err(error)),
-        Err(error) => Err(error),
-    }
-}

@@ -11,14 +11,15 @@ use keelring::admin::{Observer, SeatSnapshot};
 use keelring::{Busy, Client, Error, Options, Page, Pool};
 use keelring_harness::{Process, Relay, free_address};
 use keelring_lab::Cluster;
-use keelring_protocol::layout::{CaughtUpWord, FORMAT_WORD, Layout, SETTINGS_WORD, SettingsWord};
-
-use crate::fixture::{
-    Holder, PAGES, TIMEOUT, cluster, command, eventually, fails, json, scrape, spec, start,
-    succeeds, tamper,
+use keelring_protocol::council::Report;
+use keelring_protocol::layout::{
+    CaughtUpWord, FORMAT_WORD, FormatWord, Layout, SETTINGS_WORD, SettingsWord,
 };
 
-const NOT_SAVED: &str = "in force but not saved";
+use crate::fixture::{
+    Holder, PAGES, TIMEOUT, await_adoption, cluster, command, eventually, fails, governed, json,
+    scrape, spec, start, succeeds, tamper,
+};
 
 fn connect(file: &Path, name: &str) -> Client {
     Client::connect(&Pool::load(file).unwrap(), Options::default().with_name(name)).unwrap()
@@ -62,7 +63,7 @@ fn spare_node(cluster: &Cluster, name: &str) -> (Process, String) {
 
 #[test]
 fn a_limit_binds_new_and_running_clients_by_the_closest_name() {
-    let cluster = cluster(&spec(2));
+    let cluster = governed(&spec(2));
     let file = cluster.pool_file();
     succeeds(&file, "limit 100");
     succeeds(&file, "limit 4MiB --client sorter-*");
@@ -90,7 +91,7 @@ fn a_limit_binds_new_and_running_clients_by_the_closest_name() {
 
 #[test]
 fn a_reserve_on_a_server_that_is_down_uses_up_none_of_a_limit() {
-    let mut cluster = cluster(&spec(2));
+    let mut cluster = governed(&spec(2));
     let file = cluster.pool_file();
     succeeds(&file, "limit 8");
     let (client, mut pages) = (connect(&file, "small"), Vec::new());
@@ -110,7 +111,7 @@ fn a_reserve_on_a_server_that_is_down_uses_up_none_of_a_limit() {
 
 #[test]
 fn settings_outlive_a_killed_writer_a_corrupt_copy_and_the_loss_of_each_server() {
-    let mut cluster = cluster(&spec(2));
+    let mut cluster = governed(&spec(2));
     let file = cluster.pool_file();
     let default = || json(&file, "limit")["default"].as_u64();
     let word = |cluster: &Cluster, server| {
@@ -122,24 +123,23 @@ fn settings_outlive_a_killed_writer_a_corrupt_copy_and_the_loss_of_each_server()
     tamper(cluster.pool(), 0, |work| work.cas(SETTINGS_WORD, unclaimed.word(), claimed));
     assert!(word(&cluster, 0).is_claimed());
     cluster.kill(1);
-    fails(&file, "limit 7", NOT_SAVED);
+    succeeds(&file, "limit 7");
     assert_eq!(default(), Some(7));
 
     // The later change wins, although its author never saw the earlier one.
     cluster.kill(0);
     cluster.restart(1).unwrap();
-    fails(&file, "limit 8", "keelring server confirm 1");
-    succeeds(&file, "server confirm 1 --force");
-    fails(&file, "limit 8", NOT_SAVED);
+    succeeds(&file, "limit 8");
+    cluster.wardens()[0].pause();
     cluster.restart(0).unwrap();
-    assert_eq!(default(), Some(8));
-    assert!(succeeds(&file, "doctor").contains("servers [0] have missed a change"));
+    let doctor = || String::from_utf8(command(&file, "doctor").output().unwrap().stdout).unwrap();
+    assert!(doctor().contains("servers [0] have missed a change"));
 
     let copy = Layout::new(spec(2).geometry(), 0).settings(word(&cluster, 0).current);
     tamper(cluster.pool(), 0, |work| work.write(copy, &[0xff; 8]));
-    let warden = start(command(&file, "warden"));
-    eventually(|| (!succeeds(&file, "doctor").contains("missed a change")).then_some(()));
-    drop(warden);
+    cluster.wardens()[0].resume();
+    assert_eq!(default(), Some(8));
+    eventually(|| (!doctor().contains("missed a change")).then_some(()));
     for server in [1, 0] {
         cluster.kill(server);
         fs::remove_file(cluster.region(server)).unwrap();
@@ -150,19 +150,57 @@ fn settings_outlive_a_killed_writer_a_corrupt_copy_and_the_loss_of_each_server()
 }
 
 #[test]
-fn corrupt_settings_do_not_erase_the_pool_files_limits() {
-    let cluster = cluster(&spec(1));
+fn corrupt_settings_lose_no_limit() {
+    let cluster = governed(&spec(1));
     let file = cluster.pool_file();
     succeeds(&file, "limit 55");
     for serial in 0..SettingsWord::BUFFERS {
         let copy = Layout::new(spec(1).geometry(), 0).settings(serial);
         tamper(cluster.pool(), 0, |work| work.write(copy, &[0xff; 8]));
     }
-    for line in ["limit", "limit --save"] {
-        fails(&file, line, "are corrupt");
-    }
-    succeeds(&file, "limit --restore");
-    assert_eq!(json(&file, "limit")["default"], 55);
+    assert_eq!(json(&file, "limit --save")["default"], 55);
+    assert_eq!(Pool::load(&file).unwrap().limits["*"], keelring::admin::Limit::Pages(55));
+    await_adoption(cluster.pool());
+    gets_exactly(&connect(&file, "plain"), &mut Vec::new(), 55);
+}
+
+#[test]
+fn a_command_says_how_to_start_a_warden_and_is_busy_without_a_majority() {
+    let (bare, mut cluster) = (cluster(&spec(1)), cluster(&spec(1)));
+    std::thread::scope(|scope| {
+        let file = bare.pool_file();
+        scope.spawn(move || {
+            fails(&file, "limit 5", "keelring warden --pool");
+            assert!(json(&file, "limit")["default"].is_null());
+        });
+        let file = cluster.pool_file();
+        (0..3).for_each(|_| cluster.start_warden().unwrap());
+        succeeds(&file, "limit 5");
+        _ = eventually(|| {
+            let reports = keelring::admin::wardens(cluster.pool()).unwrap();
+            reports.into_iter().find(|(_, report)| {
+                matches!(report, Ok(Report::Leads(all)) if all.iter().filter(|it| it.votes).count() == 3)
+            })
+        });
+        cluster.wardens().truncate(1);
+        let outcome = keelring::admin::set_limit(cluster.pool(), "*", None);
+        assert!(matches!(outcome, Err(Error::Busy(Busy::Undecided))), "{outcome:?}");
+        gets_exactly(&connect(&file, "plain"), &mut Vec::new(), 5);
+    });
+}
+
+#[test]
+fn a_node_with_an_empty_volume_lends_again_by_itself_and_keeps_its_rack() {
+    let mut cluster = governed(&spec(2));
+    let file = cluster.pool_file();
+    assert!(succeeds(&file, "server rack 1 east-7").contains("east-7"));
+    fails(&file, &format!("server rack 1 {:033}", 0), "up to 32 bytes");
+    cluster.kill(1);
+    fs::remove_file(cluster.region(1)).unwrap();
+    cluster.restart(1).unwrap();
+    gets_exactly(&connect(&file, "holder"), &mut Vec::new(), 2 * PAGES);
+    let now = keelring::admin::configuration(cluster.pool()).unwrap().settings;
+    assert_eq!((now.rack(0), now.rack(1), now.pages(1)), (None, Some("east-7"), Some(PAGES)));
 }
 
 #[test]
@@ -206,7 +244,7 @@ fn an_evicted_writer_is_told_and_stays_out_and_its_pages_wait_a_lease() {
 
 #[test]
 fn evict_finishes_the_job_itself_and_a_victim_that_slept_through_it_stays_out() {
-    let cluster = cluster(&spec(1));
+    let cluster = governed(&spec(1));
     let file = cluster.pool_file();
     let holder = Holder::new(cluster.pool(), "sleeper", 100);
     holder.freeze();
@@ -216,11 +254,9 @@ fn evict_finishes_the_job_itself_and_a_victim_that_slept_through_it_stays_out() 
     assert_eq!(json(&file, "audit")["servers"][0]["free"], PAGES);
 }
 
-/// The loss of server 0 would undo these changes. They are in force all the same, and the dead
-/// machines can be removed.
 #[test]
-fn a_change_that_only_one_server_has_stored_is_not_confirmed() {
-    let mut cluster = cluster(&spec(3));
+fn changes_are_confirmed_and_dead_machines_removed_although_one_server_is_left() {
+    let mut cluster = governed(&spec(3));
     let file = cluster.pool_file();
     let holder = Holder::new(cluster.pool(), "sleeper", 2 * PAGES as usize + 1);
     cluster.kill(2);
@@ -228,29 +264,28 @@ fn a_change_that_only_one_server_has_stored_is_not_confirmed() {
     succeeds(&file, "server drain 2");
     cluster.kill(1);
     holder.freeze();
-    fails(&file, "evict sleeper --yes", NOT_SAVED);
+    fails(&file, "evict sleeper --yes", "only on the servers that answer");
     assert_eq!(json(&file, "status")["servers"][0]["held"], 0);
-    fails(&file, "server drain 1", NOT_SAVED);
+    succeeds(&file, "server drain 1");
     succeeds(&file, "server remove 2 --force");
-    fails(&file, "limit 55", NOT_SAVED);
+    succeeds(&file, "limit 55");
     assert_eq!(json(&file, "limit")["default"], 55);
     succeeds(&file, "server remove 1 --force");
     succeeds(&file, "limit 56");
 }
 
 /// While one node of two is down, the default limit is unset, and a scheduler sets and unsets a limit
-/// for each of 300 jobs, which may be refused. When the node is back, the default stays unset.
+/// for each of 300 jobs. When the node is back, the default stays unset.
 #[test]
-fn an_unset_on_one_server_is_not_confirmed_and_yet_outlasts_the_outage() {
-    let mut cluster = cluster(&spec(2));
+fn an_unset_on_one_server_outlasts_the_outage() {
+    let mut cluster = governed(&spec(2));
     let file = cluster.pool_file();
-    let _warden = start(command(&file, "warden"));
     succeeds(&file, "limit 10");
     cluster.kill(1);
-    fails(&file, "limit --unset", NOT_SAVED);
+    succeeds(&file, "limit --unset");
     for job in 0..300 {
         for change in ["1GiB", "--unset"] {
-            command(&file, &format!("limit {change} --client job-{job}")).output().unwrap();
+            succeeds(&file, &format!("limit {change} --client job-{job}"));
         }
     }
     std::thread::sleep(Duration::from_secs(1));
@@ -262,7 +297,7 @@ fn an_unset_on_one_server_is_not_confirmed_and_yet_outlasts_the_outage() {
 
 #[test]
 fn evict_does_not_say_that_the_pages_of_a_silent_server_are_back() {
-    let mut cluster = cluster(&spec(3));
+    let mut cluster = governed(&spec(3));
     let file = cluster.pool_file();
     let holder = Holder::new(cluster.pool(), "sleeper", 2 * PAGES as usize + 1);
     cluster.kill(1);
@@ -278,27 +313,25 @@ fn evict_does_not_say_that_the_pages_of_a_silent_server_are_back() {
 /// The test plays a second command, which sets its limit later and gets to the file first.
 #[test]
 fn the_file_gets_the_later_of_two_limits() {
-    let cluster = cluster(&spec(2));
+    let cluster = governed(&spec(2));
     let file = cluster.pool_file();
-    for (line, first, second) in [("limit 1", 1, 2), ("limit --save", 2, 3)] {
-        let lock = fs::File::open(&file).unwrap();
-        lock.lock().unwrap();
-        let mut slow = command(&file, line).stdout(Stdio::null()).spawn().unwrap();
-        eventually(|| (json(&file, "limit")["default"] == first).then_some(()));
-        std::thread::sleep(Duration::from_secs(1));
-        let (mut pool, later) = (Pool::load(&file).unwrap(), keelring::admin::Limit::Pages(second));
-        keelring::admin::set_limit(&pool, "*", Some(later)).unwrap();
-        pool.limits.insert("*".into(), later);
-        pool.save(&file).unwrap();
-        drop(lock);
-        assert!(slow.wait().unwrap().success());
-        assert_eq!(Pool::load(&file).unwrap().limits["*"], later, "{line}");
-    }
+    succeeds(&file, "limit 1");
+    let lock = fs::File::open(&file).unwrap();
+    lock.lock().unwrap();
+    let mut slow = command(&file, "limit --save").stdout(Stdio::null()).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    let (mut pool, later) = (Pool::load(&file).unwrap(), keelring::admin::Limit::Pages(2));
+    keelring::admin::set_limit(&pool, "*", Some(later)).unwrap();
+    pool.limits.insert("*".into(), later);
+    pool.save(&file).unwrap();
+    drop(lock);
+    assert!(slow.wait().unwrap().success());
+    assert_eq!(Pool::load(&file).unwrap().limits["*"], later);
 }
 
 #[test]
 fn the_file_gets_the_later_of_two_removals() {
-    let cluster = cluster(&spec(3));
+    let cluster = governed(&spec(3));
     let file = cluster.pool_file();
     succeeds(&file, "server drain 1");
     succeeds(&file, "server drain 2");
@@ -313,51 +346,15 @@ fn the_file_gets_the_later_of_two_removals() {
 }
 
 #[test]
-fn a_restore_takes_its_file_from_a_pipe() {
-    let cluster = cluster(&spec(1));
+fn a_limit_takes_its_file_from_a_pipe() {
+    let cluster = governed(&spec(1));
     let file = cluster.pool_file();
-    succeeds(&file, "limit 100");
     let (reader, mut writer) = std::io::pipe().unwrap();
     std::io::copy(&mut fs::File::open(&file).unwrap(), &mut writer).unwrap();
     drop(writer);
-    succeeds(&file, "limit 50");
-    let output = command("/dev/stdin".as_ref(), "limit --restore").stdin(reader).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+    let output = command("/dev/stdin".as_ref(), "limit 100").stdin(reader).output().unwrap();
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
     assert_eq!(json(&file, "limit")["default"].as_u64(), Some(100));
-}
-
-/// The restore reads the file when the change is in the pool, and not yet in the file.
-#[test]
-fn a_restore_undoes_no_limit_that_is_confirmed_beside_it() {
-    let cluster = cluster(&spec(2));
-    let file = cluster.pool_file();
-    let default = || json(&file, "limit")["default"].as_u64();
-    for (line, wanted) in [("limit 50", Some(50)), ("limit --unset", None)] {
-        for first in [0, 1] {
-            succeeds(&file, "limit 100");
-            let lock = fs::File::open(&file).unwrap();
-            lock.lock().unwrap();
-            let mut commands =
-                [(line, wanted), ("limit --restore", Some(100))].map(|(line, due)| {
-                    let mut command = command(&file, line);
-                    command.stdout(Stdio::null());
-                    let process = Process::spawn(command).unwrap();
-                    eventually(|| (default() == due).then_some(()));
-                    std::thread::sleep(Duration::from_secs(1));
-                    process
-                });
-            commands[1 - first].pause();
-            std::thread::sleep(Duration::from_millis(100));
-            drop(lock);
-            eventually(|| commands[first].exited());
-            commands[1 - first].resume();
-            let [change, restore] = commands.map(|mut it| eventually(|| it.exited()).success());
-            assert!(restore && (change || first == 1));
-            assert_eq!(default(), if change { wanted } else { Some(100) }, "{line}, {first}");
-            let in_file = Pool::load(&file).unwrap().limits.get("*").copied();
-            assert_eq!(in_file, default().map(keelring::admin::Limit::Pages));
-        }
-    }
 }
 
 #[test]
@@ -493,19 +490,23 @@ fn a_spare_node_in_an_edited_file_replaces_a_moved_server_only_by_force() {
 }
 
 #[test]
-fn half_of_the_servers_confirm_neither_a_drain_nor_its_end() {
-    let mut cluster = cluster(&spec(4));
+fn a_drain_and_its_end_that_half_of_the_servers_have_missed_stay_in_force() {
+    let mut cluster = governed(&spec(4));
     let (file, address) = (cluster.pool_file(), cluster.pool().servers[3].clone());
-    (0..2).for_each(|server| cluster.kill(server));
-    for line in ["server drain 3", &format!("server add {address} --force")] {
-        fails(&file, line, "in force but not confirmed");
+    for (line, is_draining) in [("server drain 3", true), (&format!("server add {address}"), false)]
+    {
+        (0..2).for_each(|server| cluster.kill(server));
+        succeeds(&file, line);
+        (0..2).for_each(|server| cluster.restart(server).unwrap());
+        await_adoption(cluster.pool());
+        assert_eq!(json(&file, "status")["servers"][3]["draining"], is_draining);
     }
 }
 
 /// The command's own check for two names of one node passes over a node that is paused.
 #[test]
 fn a_forced_addition_does_not_format_a_member_under_another_name() {
-    let cluster = cluster(&spec(2));
+    let cluster = governed(&spec(2));
     let file = cluster.pool_file();
     let pool = Pool::load(&file).unwrap();
     let (host, port) = pool.servers[1].rsplit_once(':').unwrap();
@@ -518,29 +519,27 @@ fn a_forced_addition_does_not_format_a_member_under_another_name() {
 
 #[test]
 fn a_node_that_has_missed_a_limit_neither_shows_nor_saves_the_old_one() {
-    let mut cluster = cluster(&spec(3));
+    let mut cluster = governed(&spec(3));
     let file = cluster.pool_file();
     succeeds(&file, "limit 900");
     cluster.kill(0);
     succeeds(&file, "limit 100");
     assert_eq!(json(&file, "limit")["default"], 100);
-    let before = fs::read_to_string(&file).unwrap();
     cluster.kill(1);
     cluster.kill(2);
     cluster.restart(0).unwrap();
-    for line in ["limit", "limit --save"] {
-        fails(&file, line, "may have missed a change");
-    }
-    assert_eq!(fs::read_to_string(&file).unwrap(), before);
+    assert_eq!(json(&file, "limit --save")["default"], 100);
+    assert_eq!(Pool::load(&file).unwrap().limits["*"], keelring::admin::Limit::Pages(100));
     (1..3).for_each(|server| cluster.restart(server).unwrap());
     assert_eq!(json(&file, "limit")["default"], 100);
 }
 
 #[test]
-fn a_restore_names_the_limits_of_another_file_and_unsets_none() {
-    let mut cluster = cluster(&spec(1));
+fn a_format_with_an_older_file_brings_back_no_limit_that_was_unset() {
+    let mut cluster = governed(&spec(1));
     let file = cluster.pool_file();
     succeeds(&file, "limit 10 --client gone");
+    succeeds(&file, "limit --save");
     let old_file = copy_of(&file, "old");
     succeeds(&file, "limit --unset --client gone");
     cluster.kill(0);
@@ -548,10 +547,6 @@ fn a_restore_names_the_limits_of_another_file_and_unsets_none() {
     cluster.restart(0).unwrap();
     succeeds(&old_file, &format!("format --seats 16 --pages {PAGES}"));
     succeeds(&old_file, "limit 20 --client later");
-    fails(&file, "limit --restore", "keelring limit --unset --client 'gone'");
-    assert_eq!(json(&file, "limit")["exceptions"], serde_json::json!({ "gone": 10, "later": 20 }));
-    succeeds(&file, "limit --unset --client gone");
-    succeeds(&file, "limit --restore");
     assert_eq!(json(&file, "limit")["exceptions"], serde_json::json!({ "later": 20 }));
 }
 
@@ -608,26 +603,31 @@ fn a_running_client_follows_servers_that_come_and_go_and_keeps_its_pages() {
     assert_eq!(client.stats().leases_lost, 0);
 }
 
-#[test]
-fn an_add_that_was_killed_after_its_format_is_finished_although_a_client_uses_the_server() {
-    let cluster = cluster(&spec(2));
-    let (stale, file) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "operator"));
-    let add = format!("server add {} --pages {PAGES}", cluster.pool().servers[1]);
-    let settings_word = || {
-        let bytes = tamper(cluster.pool(), 0, |work| work.read_word(SETTINGS_WORD));
-        u64::from_le_bytes(bytes.try_into().unwrap())
-    };
-    succeeds(&file, "server drain 1");
-    succeeds(&file, "server remove 1");
-    let (file_before, word_before) = (copy_of(&file, "before"), settings_word());
-    succeeds(&file, &add);
-    let (client, mut pages) = (connect(&stale, "early"), Vec::new());
-    gets_exactly(&client, &mut pages, 2 * PAGES);
+/// Runs an addition until it has formatted server 1, and kills it before it can tell the wardens.
+fn kill_after_the_format(cluster: &mut Cluster, file: &Path, line: &str) -> u64 {
+    let word = |cluster: &Cluster| FormatWord(read_word(cluster, 1, FORMAT_WORD));
+    let mut adding = Process::spawn(command(file, line)).unwrap();
+    eventually(|| word(cluster).is_claim().then_some(()));
+    cluster.wardens().clear();
+    let formatted = eventually(|| Some(word(cluster)).filter(|word| !word.is_claim()));
+    assert!(adding.exited().is_none());
+    drop(adding);
+    cluster.start_warden().unwrap();
+    formatted.0
+}
 
-    // This leaves what a kill would have left: only the new server knows that it was added.
-    let word_after = settings_word();
-    tamper(cluster.pool(), 0, |work| work.cas(SETTINGS_WORD, word_after, word_before));
-    assert!(succeeds(&file_before, &add).contains("Server 1"));
+#[test]
+fn an_add_that_was_killed_after_its_format_lends_nothing_and_is_finished_with_that_format() {
+    let mut cluster = governed(&spec(2));
+    let (stale, file) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "operator"));
+    let add = remove_second_server(&cluster, &file);
+    let first = kill_after_the_format(&mut cluster, &file, &add);
+    let (client, mut pages) = (connect(&stale, "early"), Vec::new());
+    gets_exactly(&client, &mut pages, PAGES);
+    assert!(succeeds(&file, &add).contains("Server 1"));
+    assert_eq!(read_word(&cluster, 1, FORMAT_WORD), first);
+    gets_exactly(&client, &mut pages, 2 * PAGES);
+    succeeds(&file, &add);
     pages.iter_mut().for_each(|page| eventually(|| page.write(0, b"still mine").ok()));
 }
 
@@ -644,26 +644,18 @@ fn remove_second_server(cluster: &Cluster, file: &Path) -> String {
 }
 
 #[test]
-fn a_repeated_add_keeps_a_finished_format_unless_it_asks_for_another_geometry() {
-    let cluster = cluster(&spec(2));
+fn a_repeated_add_that_asks_for_another_geometry_formats_again() {
+    let mut cluster = governed(&spec(2));
     let file = copy_of(&cluster.pool_file(), "operator");
     let add = remove_second_server(&cluster, &file);
-    let word_before = read_word(&cluster, 0, SETTINGS_WORD);
-    let format_id_after = |line: &str| {
-        succeeds(&copy_of(&file, "attempt"), line);
-        // This leaves what a kill would have left: only the new server knows that it was added.
-        let word_after = read_word(&cluster, 0, SETTINGS_WORD);
-        tamper(cluster.pool(), 0, |work| work.cas(SETTINGS_WORD, word_after, word_before));
-        read_word(&cluster, 1, FORMAT_WORD)
-    };
-    let first = format_id_after(&add);
-    assert_eq!(format_id_after(&add), first, "a client could have joined during this format");
-    assert_ne!(format_id_after(&format!("{add} --lanes 3")), first);
+    kill_after_the_format(&mut cluster, &file, &add);
+    succeeds(&file, &format!("{add} --lanes 3"));
+    assert_eq!(keelring::admin::geometry(cluster.pool(), 1).unwrap().lanes, 3);
 }
 
 #[test]
 fn a_repeated_add_formats_an_added_server_whose_format_is_unfinished() {
-    let cluster = cluster(&spec(2));
+    let cluster = governed(&spec(2));
     let file = copy_of(&cluster.pool_file(), "operator");
     let interrupt =
         |server| tamper(cluster.pool(), server, |work| work.write(FORMAT_WORD, &[0; 8]));
@@ -680,7 +672,7 @@ fn a_repeated_add_formats_an_added_server_whose_format_is_unfinished() {
 
 #[test]
 fn a_drain_can_be_called_off_and_a_dead_server_given_up() {
-    let mut cluster = cluster(&spec(2));
+    let mut cluster = governed(&spec(2));
     let (file, address) = (cluster.pool_file(), cluster.pool().servers[0].clone());
     succeeds(&file, "server drain 0");
     fails(&file, "server drain 1", "add another first");
@@ -693,7 +685,7 @@ fn a_drain_can_be_called_off_and_a_dead_server_given_up() {
     fails(&file, &format!("server add [::ffff:{host}]:{port} --force"), "are one memory node");
 
     cluster.kill(0);
-    fails(&file, &format!("server drain {address}"), NOT_SAVED);
+    succeeds(&file, &format!("server drain {address}"));
     fails(&file, "server remove 0", "add --force");
     assert!(pages.iter().all(Page::is_held));
     assert!(succeeds(&file, "server remove 0 --force").contains("paused or cut off, stop it"));
@@ -705,7 +697,7 @@ fn a_drain_can_be_called_off_and_a_dead_server_given_up() {
 
 #[test]
 fn a_server_that_is_down_counts_against_empty_again_once_its_drain_is_called_off() {
-    let mut cluster = cluster(&spec(2));
+    let mut cluster = governed(&spec(2));
     let (file, address) = (cluster.pool_file(), cluster.pool().servers[0].clone());
     succeeds(&file, "server drain 0");
     let (client, mut pages) = (connect(&file, "holder"), Vec::new());
@@ -724,7 +716,7 @@ fn a_server_that_is_down_counts_against_empty_again_once_its_drain_is_called_off
 
 #[test]
 fn the_key_changes_without_breaking_a_session_and_the_old_one_stops_working() {
-    let cluster = cluster(&spec(2));
+    let cluster = governed(&spec(2));
     let nodes = cluster.pool_file();
     let [operator, clients, stolen] =
         ["operator", "clients", "stolen"].map(|name| copy_of(&nodes, name));
@@ -812,7 +804,7 @@ fn format_and_doctor_notice_servers_whose_settings_differ() {
 
 #[test]
 fn a_server_that_only_the_file_lists_is_not_formatted_and_running_clients_follow_its_add() {
-    let cluster = cluster(&spec(1));
+    let cluster = governed(&spec(1));
     let file = cluster.pool_file();
     let running = connect(&file, "running");
     let (_node, address) = spare_node(&cluster, "spare");
@@ -829,8 +821,8 @@ fn a_server_that_only_the_file_lists_is_not_formatted_and_running_clients_follow
 }
 
 #[test]
-fn limits_and_servers_come_back_from_the_pool_file_after_a_power_cycle() {
-    let mut cluster = cluster(&spec(1));
+fn limits_and_servers_come_back_from_the_wardens_after_a_power_cycle() {
+    let mut cluster = governed(&spec(1));
     let file = cluster.pool_file();
     let old_file = copy_of(&file, "old");
     let (mut node, address) = spare_node(&cluster, "spare");
@@ -851,12 +843,13 @@ fn limits_and_servers_come_back_from_the_pool_file_after_a_power_cycle() {
         fails(&file, "doctor", "region is blank");
         succeeds(kept, &format!("format --seats 16 --pages {PAGES}"));
         if kept == &old_file {
-            fails(&file, "doctor", "formatted without this file's limits");
-            succeeds(&file, "limit --restore");
-            fails(&file, "doctor", "server 1 is in the pool file, but not in the pool");
-            succeeds(&file, &format!("server add {address} --pages {PAGES}"));
+            eventually(|| {
+                (json(kept, "status")["servers"][1]["address"] == *address).then_some(())
+            });
+            succeeds(kept, &format!("format --server 1 --pages {PAGES}"));
         }
-        assert!(succeeds(&file, "doctor").contains("the same limits as the pool"));
+        await_adoption(cluster.pool());
+        succeeds(&file, "doctor");
         assert_eq!(json(&old_file, "limit"), limits);
         gets_exactly(&connect(&old_file, "plain"), &mut Vec::new(), 100);
         gets_exactly(&connect(&old_file, "sorter-1"), &mut Vec::new(), 2 * PAGES);
@@ -865,7 +858,7 @@ fn limits_and_servers_come_back_from_the_pool_file_after_a_power_cycle() {
 
 #[test]
 fn an_older_file_finds_a_replaced_server_after_a_power_cycle() {
-    let mut cluster = cluster(&spec(2));
+    let mut cluster = governed(&spec(2));
     let file = cluster.pool_file();
     let old_file = copy_of(&file, "old");
     remove_second_server(&cluster, &file);
@@ -886,10 +879,9 @@ fn an_older_file_finds_a_replaced_server_after_a_power_cycle() {
 }
 
 #[test]
-fn a_warden_catches_restarted_nodes_up_once_it_can_prove_that_they_are_members() {
-    let mut cluster = cluster(&spec(2));
+fn a_warden_catches_restarted_nodes_up_although_the_other_servers_are_down() {
+    let mut cluster = governed(&spec(2));
     let pool = cluster.pool().clone();
-    let _warden = keelring::Warden::start(&pool, Options::default()).unwrap();
     let address = Layout::new(keelring::admin::geometry(&pool, 0).unwrap(), 0).caught_up();
     let has_caught_up = |cluster: &Cluster, server| {
         CaughtUpWord(read_word(cluster, server, address))
@@ -897,8 +889,7 @@ fn a_warden_catches_restarted_nodes_up_once_it_can_prove_that_they_are_members()
     };
     (0..2).for_each(|server| cluster.kill(server));
     cluster.restart(1).unwrap();
-    std::thread::sleep(Duration::from_secs(3));
-    assert!(!has_caught_up(&cluster, 1), "server 0 may know that server 1 was removed");
+    eventually(|| has_caught_up(&cluster, 1).then_some(()));
     cluster.restart(0).unwrap();
     eventually(|| (0..2).all(|server| has_caught_up(&cluster, server)).then_some(()));
 }

@@ -29,6 +29,22 @@ pub fn cluster(spec: &PoolSpec) -> Cluster {
     Cluster::start(KEELRING.as_ref(), spec, 1).unwrap()
 }
 
+/// A cluster with one warden, which has adopted the pool.
+pub fn governed(spec: &PoolSpec) -> Cluster {
+    let mut cluster = cluster(spec);
+    cluster.start_warden().unwrap();
+    await_adoption(cluster.pool());
+    cluster
+}
+
+/// Waits until every server has the wardens' map.
+pub fn await_adoption(pool: &Pool) {
+    eventually(|| {
+        let now = keelring::admin::configuration(pool).unwrap();
+        (!now.settings.is_fixed() && now.behind.is_empty() && now.missed.is_empty()).then_some(())
+    });
+}
+
 pub fn command(pool_file: &Path, line: &str) -> Command {
     let mut command = Command::new(KEELRING);
     command.args(line.split(' ')).env("KEELRING_POOL", pool_file);

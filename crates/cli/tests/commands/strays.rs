@@ -9,7 +9,7 @@ use keelring::{Busy, Client, Error, Options, Pool};
 use keelring_harness::Process;
 use keelring_node::local::{Scratch, free_address};
 
-use crate::fixture::{command, eventually, fails, json, scrape, start, succeeds};
+use crate::fixture::{await_adoption, command, eventually, fails, json, scrape, start, succeeds};
 
 const FORMAT: &str = "format --pages 1024 --seats 16";
 
@@ -50,6 +50,23 @@ impl Machines {
     }
 }
 
+/// Starts a warden with a directory of this name, and waits until it has adopted the pool.
+fn warden(file: &Path, name: &str) -> Process {
+    let line = format!("warden --dir {}", file.with_file_name(name).display());
+    let warden = start(command(file, &line)).0;
+    await_adoption(&Pool::load(file).unwrap());
+    warden
+}
+
+/// Whether a new client gets a page while the leader looks at every server several times.
+fn lends(file: &Path) -> bool {
+    let client = Client::connect(&Pool::load(file).unwrap(), Options::default()).unwrap();
+    (0..50).any(|_| {
+        std::thread::sleep(Duration::from_millis(50));
+        client.grab().is_ok()
+    })
+}
+
 /// Starts a warden, and waits until its metrics call server 0 down and server 1 up.
 fn warden_that_raises_the_alert(file: &Path) -> Process {
     let (warden, line) = start(command(file, "warden --metrics 127.0.0.1:0"));
@@ -75,24 +92,26 @@ fn every_view_of_the_pool_refuses_a_region_that_was_replaced() {
 }
 
 #[test]
-fn a_region_that_was_replaced_is_not_confirmed_while_the_other_server_is_down() {
+fn a_region_that_was_replaced_is_not_stamped_while_the_other_server_is_down() {
     let machines = Machines::new();
     let (file, nodes) = machines.replace_a_region();
+    let _warden = warden(&file, "warden");
     drop(nodes);
     let old = machines.node(&file, 0, "old");
-    fails(&file, "server confirm 0", "has been replaced");
+    assert!(!lends(&file));
     drop(old);
     let _new = machines.node(&file, 0, "new");
-    succeeds(&file, "server confirm 0 --force");
+    eventually(|| lends(&file).then_some(()));
 }
 
-/// Only server 1, which is paused, and the other copy of the pool file know of the format.
+/// Only the warden and server 1, which is paused, know of the format.
 #[test]
 fn nor_is_a_region_that_was_replaced_with_another_copy_of_the_pool_file() {
     let machines = Machines::new();
     let file = machines.init("pool.toml", 2);
     let (old, mut other) = (machines.node(&file, 0, "old"), machines.node(&file, 1, "other"));
     succeeds(&file, FORMAT);
+    let _warden = warden(&file, "warden");
     let copy = file.with_extension("copy");
     fs::copy(&file, &copy).unwrap();
     drop(old);
@@ -101,10 +120,7 @@ fn nor_is_a_region_that_was_replaced_with_another_copy_of_the_pool_file() {
     other.pause();
     drop(new);
     let _old = machines.node(&file, 0, "old");
-    fails(&file, "server confirm 0", "servers [1] cannot be used");
-    let client = Client::connect(&Pool::load(&file).unwrap(), Options::default()).unwrap();
-    let outcome = client.grab_within(Duration::from_secs(1));
-    assert!(matches!(outcome, Err(Error::Busy(_))), "{outcome:?}");
+    assert!(!lends(&file));
 }
 
 #[test]
@@ -113,15 +129,15 @@ fn nor_is_a_region_that_was_removed_by_force_and_whose_address_was_added_again()
     let file = machines.init("pool.toml", 2);
     let (other, old) = (machines.node(&file, 0, "other"), machines.node(&file, 1, "old"));
     succeeds(&file, FORMAT);
+    let _warden = warden(&file, "warden");
     drop(old);
     let new = machines.node(&file, 1, "new");
-    // A drain needs more than half of the servers to be confirmed, and is in force without that.
-    command(&file, "server drain 1").output().unwrap();
+    succeeds(&file, "server drain 1");
     succeeds(&file, "server remove 1 --force");
     succeeds(&file, &format!("server add {} --pages 1024", machines.addresses[1]));
     drop((new, other));
     let _old = machines.node(&file, 1, "old");
-    fails(&file, "server confirm 1", "has been replaced");
+    assert!(!lends(&file));
 }
 
 #[test]
@@ -131,8 +147,8 @@ fn a_region_that_was_replaced_does_not_answer_for_a_removal() {
     let client = Client::connect(&Pool::load(&file).unwrap(), Options::default()).unwrap();
     drop(eventually(|| client.join_group("job", Duration::from_secs(600)).ok()));
     drop(client);
+    let _warden = warden(&file, "warden");
     succeeds(&file, "server drain 1");
-    let _warden = start(command(&file, "warden"));
     drop(new);
     let _old = machines.node(&file, 0, "old");
     fails(&file, "server remove 1 --wait-s 60", "replaced by a later format");
@@ -150,6 +166,7 @@ fn a_namesake_is_neither_used_nor_formatted_nor_added() {
 
     let (own, _other) = (machines.node(&file, 0, "own"), machines.node(&file, 1, "other"));
     succeeds(&file, FORMAT);
+    let _warden = warden(&file, "warden");
     drop(own);
     let stray = machines.node(&file, 0, "trial");
     for line in ["status", FORMAT] {
@@ -206,14 +223,18 @@ fn a_founding_from_an_older_file_does_not_hide_a_server_that_was_added() {
     let file = machines.init("pool.toml", 1);
     let (first, _added) = (machines.node(&file, 0, "first"), machines.node(&file, 1, "added"));
     succeeds(&file, FORMAT);
+    let lost_warden = warden(&file, "lost");
     let older = file.with_extension("older");
     fs::copy(&file, &older).unwrap();
     succeeds(&file, &format!("server add {} --pages 1024", machines.addresses[1]));
     drop(first);
     let _blank = machines.node(&file, 0, "blank");
+    drop(lost_warden);
     succeeds(&older, FORMAT);
 
     fails(&file, "status", "another founding");
+    let dir = file.with_file_name("lost");
+    let _warden = start(command(&file, &format!("warden --dir {}", dir.display())));
     succeeds(&file, &format!("{FORMAT} --server 0 --force"));
     assert_eq!(json(&older, "status")["servers"][1]["address"], *machines.addresses[1]);
     succeeds(&older, "status");
@@ -233,6 +254,7 @@ fn a_founding_that_gives_a_healthy_servers_number_away_does_not_answer_for_that_
     let (file, [_, healthy, third]) = (machines.init("pool.toml", 1), &machines.addresses);
     let [first, added, _third] = [0, 1, 2].map(|at| machines.node(&file, at, &at.to_string()));
     succeeds(&file, FORMAT);
+    let lost_warden = warden(&file, "lost");
     let older = file.with_extension("older");
     fs::copy(&file, &older).unwrap();
     succeeds(&file, &format!("server add {healthy} --pages 1024"));
@@ -241,7 +263,9 @@ fn a_founding_that_gives_a_healthy_servers_number_away_does_not_answer_for_that_
     let parcel = eventually(|| job.put(b"", b"kept").ok());
     drop((job, writer, first, added));
     let _blank = machines.node(&file, 0, "blank");
+    drop(lost_warden);
     succeeds(&older, FORMAT);
+    let _warden = warden(&older, "new");
     succeeds(&older, &format!("server add {third} --pages 1024"));
 
     let expect_no_answer = || {
@@ -265,11 +289,13 @@ fn status_and_audit_report_a_server_that_the_founding_has_never_heard_of() {
     let file = machines.init("pool.toml", 1);
     let [first, _added] = [0, 1].map(|at| machines.node(&file, at, &at.to_string()));
     succeeds(&file, FORMAT);
+    let lost_warden = warden(&file, "lost");
     let older = file.with_extension("older");
     fs::copy(&file, &older).unwrap();
     succeeds(&file, &format!("server add {} --pages 1024", machines.addresses[1]));
     drop((first, _added));
     let _blank = machines.node(&file, 0, "blank");
+    drop(lost_warden);
     succeeds(&older, FORMAT);
     for line in ["status", "audit"] {
         fails(&file, line, "server 1 is in the pool file, but not in the pool");
@@ -283,6 +309,7 @@ fn the_file_keeps_a_server_whose_number_an_earlier_machine_has_in_a_new_founding
     let (file, [_, earlier, healthy]) = (machines.init("pool.toml", 1), &machines.addresses);
     let [first, second, _third] = [0, 1, 2].map(|at| machines.node(&file, at, &at.to_string()));
     succeeds(&file, FORMAT);
+    let lost_warden = warden(&file, "lost");
     succeeds(&file, &format!("server add {earlier} --pages 1024"));
     let older = file.with_extension("older");
     fs::copy(&file, &older).unwrap();
@@ -291,7 +318,9 @@ fn the_file_keeps_a_server_whose_number_an_earlier_machine_has_in_a_new_founding
     }
     drop((first, second));
     let _blank = [0, 1].map(|at| machines.node(&file, at, &format!("blank{at}")));
+    drop(lost_warden);
     succeeds(&older, FORMAT);
+    let _warden = warden(&older, "new");
 
     // The last command adds the earlier machine as a new one, which must not get the number either.
     for line in ["drain 1", "remove 1", &format!("add {earlier} --pages 1024")] {
@@ -308,6 +337,7 @@ fn a_client_whose_file_has_an_added_server_lists_after_that_server_was_replaced(
     let (file, [_, second, third]) = (machines.init("pool.toml", 1), &machines.addresses);
     let [_first, added, _third] = [0, 1, 2].map(|at| machines.node(&file, at, &at.to_string()));
     succeeds(&file, FORMAT);
+    let _warden = warden(&file, "warden");
     succeeds(&file, &format!("server add {second} --pages 1024"));
     let older = file.with_extension("older");
     fs::copy(&file, &older).unwrap();
@@ -355,6 +385,7 @@ fn an_old_address_does_not_name_the_machine_that_has_its_number() {
     let file = machines.init("pool.toml", 2);
     let _nodes = [0, 1, 2].map(|machine| machines.node(&file, machine, &machine.to_string()));
     succeeds(&file, FORMAT);
+    let _warden = warden(&file, "warden");
     let older = file.with_extension("older");
     fs::copy(&file, &older).unwrap();
     let [_, gone, new] = &machines.addresses;
@@ -362,7 +393,7 @@ fn an_old_address_does_not_name_the_machine_that_has_its_number() {
         succeeds(&file, &format!("server {line}"));
     }
     succeeds(&file, &format!("server add {new} --pages 1024"));
-    for action in ["drain", "remove", "confirm"] {
+    for action in ["drain", "remove"] {
         fails(&older, &format!("server {action} {gone}"), "the pool has no server at");
     }
     let server = &json(&file, "status")["servers"][1];

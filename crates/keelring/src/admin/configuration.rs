@@ -1,28 +1,31 @@
 //! Reading and changing the settings of a running pool.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use keelring_protocol::admin::{ChangeError, Format, Operator, PoolSettings};
+use keelring_protocol::admin::{self, Census, ChangeError, Format, Operator, Surroundings};
+use keelring_protocol::council::Unanswered;
 use keelring_protocol::layout::ClientId;
-use keelring_protocol::settings::{Limit, Settings};
+use keelring_protocol::map::{Limit, Map as Settings, machine_at};
+use keelring_verbs::{Pending, shield_log};
 
 use super::blocking::{dial, on_event_loop};
-use crate::runtime;
-use crate::{Error, Invalid, Pool, Result, Unusable};
+use crate::council::Wardens;
+use crate::{Busy, Error, Invalid, Pool, Result, Unusable, runtime};
+
+/// How long a call waits for an election, or for a warden that is starting.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// A pool's settings, as its servers have them.
 ///
-/// A change has taken effect when its call returns, even if some servers [`missed`](Self::missed)
-/// it. A warden gives those servers the change when they are back, and so does any later change.
-/// A limit, a drain or an eviction that only one of several servers has stored is in force too, but its
-/// call gives [`Invalid::NotSaved`].
+/// The wardens decide each change, and it has taken effect when its call returns, even if some servers
+/// [`missed`](Self::missed) it. Their leader gives those servers the change when they are back.
 /// Each call here may be interrupted at any point, and repeated.
 #[derive(Debug)]
 #[non_exhaustive]
 pub struct Configuration {
     /// The pool, with the servers that were added and removed since its file was written.
     pub pool: Pool,
-    /// The merge of all servers' copies.
+    /// The newest of the servers' copies.
     pub settings: Settings,
     /// Why each server that could not be asked or told could not be.
     pub missed: Vec<Error>,
@@ -30,9 +33,6 @@ pub struct Configuration {
     pub behind: Vec<usize>,
     /// Whether any server has settings. If none has, they are those of the pool file.
     pub is_founded: bool,
-    /// Whether enough servers have answered to show every confirmed limit. That takes half of them,
-    /// not counting nodes that have restarted and not caught up, or else all.
-    pub has_every_limit: bool,
 }
 
 impl Configuration {
@@ -46,7 +46,7 @@ impl Configuration {
             };
             self.pool.address(server) != file.address(server)
                 && is_unknown(file.machine(server))
-                && is_unknown(keelring_protocol::settings::machine_at(&file.servers[server]))
+                && is_unknown(machine_at(&file.servers[server]))
         };
         file.numbers().filter(is_stranger).collect()
     }
@@ -69,6 +69,20 @@ pub fn configuration(pool: &Pool) -> Result<Configuration> {
     operate(pool, async |operator| Ok(operator.read().await))
 }
 
+/// The settings with every change that was confirmed before this call, which the servers that answer
+/// may have missed. The wardens are asked, unless the pool has never had one.
+pub fn decided_settings(pool: &Pool) -> Result<Settings> {
+    let mut now = configuration(pool)?;
+    let is_blind = now.missed.len() == now.pool.numbers().count();
+    match now.missed.pop() {
+        Some(error) if is_blind => Err(error),
+        None if now.is_founded && now.settings.is_fixed() && super::wardens(pool)?.is_empty() => {
+            Ok(now.settings)
+        }
+        _ => run(pool, async |operator| operator.decided().await),
+    }
+}
+
 /// Makes every page of a server free. Unless forced, it refuses a server that is in use or that
 /// holds something else. A server that was formatted before takes a lease to format, or at least 6.4 s
 /// if forced over TCP, so that its old clients have stopped. If this is interrupted, the server is refused
@@ -76,7 +90,8 @@ pub fn configuration(pool: &Pool) -> Result<Configuration> {
 ///
 /// The server starts with the pool's [`Settings`]. If no server has any, as after a power cycle,
 /// the pool is founded with the servers and the [limits](Pool::limits) of `pool`. All of those
-/// servers must then answer, even if the format is forced.
+/// servers must then answer, even if the format is forced. Otherwise it needs the wardens, if the pool
+/// has ever had one.
 ///
 /// # Errors
 ///
@@ -113,7 +128,7 @@ pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
 ///
 /// Fails with the [errors of all these calls](super#errors). A bad pattern is [`Invalid::Change`].
 pub fn set_limit(pool: &Pool, pattern: &str, limit: Option<Limit>) -> Result<Configuration> {
-    save(pool, async |operator| operator.set_limit(pattern, limit).await)
+    operate(pool, async |operator| operator.set_limit(pattern, limit).await)
 }
 
 /// Ends a client's leases on every server, for good. A [`Snapshot`](super::Snapshot) has its id.
@@ -121,7 +136,7 @@ pub fn set_limit(pool: &Pool, pattern: &str, limit: Option<Limit>) -> Result<Con
 /// The client may still be writing, so its pages stay where they are for a whole lease. Then any
 /// warden or client takes them back.
 pub fn evict(pool: &Pool, client: ClientId) -> Result<Configuration> {
-    save(pool, async |operator| operator.evict(client).await)
+    operate(pool, async |operator| operator.evict(client).await)
 }
 
 /// Asks every client and warden to read the keys in its pool file again, and to prove the newest.
@@ -136,17 +151,23 @@ pub fn request_key_reload(pool: &Pool) -> Result<Configuration> {
 /// # Errors
 ///
 /// Fails as [`format()`] does, or with [`Invalid::Change`] if the pool is full, or if the node is
-/// new and any server of the pool cannot be used. Unless forced, a drain is not called off while a
-/// server cannot be used, because that server may alone know of an interrupted removal. For a
-/// member, it fails with [`Invalid::NotConfirmed`] unless more than half of the servers can be used.
+/// new and any server of the pool cannot be used.
 pub fn add_server(pool: &Pool, address: &str, format: &Format) -> Result<Configuration> {
     format.geometry.check().map_err(Invalid::Geometry)?;
     pool.with_servers(vec![address.into()]).check()?;
-    let now = run(pool, async |operator| {
+    operate(pool, async |operator| {
         outrank_for_format();
         operator.add(address, format).await
-    })?;
-    confirm(pool, now)
+    })
+}
+
+/// Declares the rack of a server. An empty name means none.
+///
+/// # Errors
+///
+/// Fails as [`drain_server`] does. A name of over 32 bytes is [`Invalid::Change`].
+pub fn set_rack(pool: &Pool, server: usize, rack: &str) -> Result<Configuration> {
+    operate(pool, async |operator| operator.set_rack(server, rack).await)
 }
 
 /// Makes a server lend nothing more. Those who hold its pages keep them.
@@ -155,10 +176,8 @@ pub fn add_server(pool: &Pool, address: &str, format: &Format) -> Result<Configu
 ///
 /// Fails with the [errors of all these calls](super#errors), or with [`Invalid::Change`] if no
 /// other server lends pages, or if `pool` has an earlier machine's address for this number.
-/// Unless more than half of the servers can be used, the drain is stored, and the call fails with
-/// [`Invalid::NotSaved`] or [`Invalid::NotConfirmed`].
 pub fn drain_server(pool: &Pool, server: usize) -> Result<Configuration> {
-    save(pool, async |operator| operator.drain(server).await)
+    operate(pool, async |operator| operator.drain(server).await)
 }
 
 /// Removes a draining server that no client uses any more.
@@ -177,34 +196,37 @@ pub fn remove_server(pool: &Pool, server: usize) -> Result<Configuration> {
 ///
 /// # Errors
 ///
-/// Fails as [`remove_server`] does, or with [`Invalid::Change`] if another server that lends pages
-/// cannot be told, or more than half of the other servers cannot.
+/// Fails as [`remove_server`] does, or with [`Invalid::Change`] if more than half of the other
+/// servers cannot be told.
 pub fn remove_lost_server(pool: &Pool, server: usize) -> Result<Configuration> {
     operate(pool, async |operator| operator.remove(server, true).await)
 }
 
-/// Declares that a server whose node has restarted is still in the pool.
-///
-/// Clients normally prove that by asking the other servers, and take no new seat on the server
-/// until they have. This call is for when those servers are down. If the server was in fact removed
-/// with [`remove_lost_server`], or has since been formatted on another region, what clients write
-/// there afterwards is lost. The commands note both in their pool file, so use the latest file.
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](super#errors), or with [`Invalid::Change`] if the pool
-/// file or a server that answers says that there is no such server, or that its region was replaced.
-/// Without `force`, it fails in the same way while a server that could say so cannot be used.
-pub fn confirm_server(pool: &Pool, server: usize, force: bool) -> Result<Configuration> {
-    operate(pool, async |operator| operator.confirm_unless(server, &pool.replaced, force).await)
+/// What the wardens' leader needs from its process. This must be called inside an event loop.
+#[doc(hidden)]
+pub fn surroundings(pool: &Pool) -> Surroundings {
+    let (file, added, pool) = (pool.servers.clone(), pool.added.clone(), pool.clone());
+    Surroundings {
+        file,
+        added,
+        dial: Box::new(move |server, address| dial(&pool.with_server(server, address), server)),
+        runtime: runtime::machine(0, 0, Default::default()),
+        warn: Box::new(|text| shield_log(|| log::warn!("{text}"))),
+    }
+}
+
+impl admin::Wardens for Wardens {
+    fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
+        Box::pin((**self).call(request, PATIENCE))
+    }
 }
 
 /// Runs a task with an operator of this pool. It must be called inside an event loop.
-pub(crate) async fn as_operator<T>(pool: &Pool, task: impl AsyncFnOnce(&Operator) -> T) -> T {
-    let dial = |server, address: &str| dial(&pool.with_server(server, address), server);
-    let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
-    task(&Operator { file: &pool.servers, added: &pool.added, dial: &dial, clock: clock as u64 })
-        .await
+async fn as_operator<T>(pool: &Pool, task: impl AsyncFnOnce(&Operator) -> T) -> T {
+    let Surroundings { file, added, dial, runtime, .. } = &surroundings(pool);
+    let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+    let (wardens, runtime) = (&Wardens::new(pool), &**runtime);
+    task(&Operator { file, added, dial, wardens, runtime, clock }).await
 }
 
 fn run<T: Send>(
@@ -213,6 +235,8 @@ fn run<T: Send>(
 ) -> Result<T> {
     pool.check()?;
     on_event_loop(async || as_operator(pool, task).await)?.map_err(|error| match error {
+        ChangeError::Wardens(Unanswered::NoWarden) => Invalid::NoWarden.into(),
+        ChangeError::Wardens(Unanswered::Busy) => Busy::Undecided.into(),
         ChangeError::Refused(why) => Invalid::Change(why).into(),
         ChangeError::InUse(clients) => Invalid::ServerInUse { clients }.into(),
         ChangeError::HasParcels(parts) => Invalid::ServerHasParcels { parts }.into(),
@@ -222,41 +246,21 @@ fn run<T: Send>(
     })
 }
 
-/// Makes a change, and confirms it only if it outlasts the loss of any one server's memory.
-fn save(
-    pool: &Pool,
-    task: impl AsyncFnOnce(&Operator) -> Result<PoolSettings, ChangeError> + Send,
-) -> Result<Configuration> {
-    let now = run(pool, task)?;
-    match now.sole_keeper() {
-        Some(server) => Err(Invalid::NotSaved { server }.into()),
-        None => confirm(pool, now),
-    }
-}
-
-fn confirm(pool: &Pool, now: PoolSettings) -> Result<Configuration> {
-    if now.is_unconfirmed { Err(Invalid::NotConfirmed.into()) } else { Ok(describe(pool, now)) }
-}
-
 fn operate(
     pool: &Pool,
-    task: impl AsyncFnOnce(&Operator) -> Result<PoolSettings, ChangeError> + Send,
+    task: impl AsyncFnOnce(&Operator) -> Result<Census, ChangeError> + Send,
 ) -> Result<Configuration> {
     run(pool, task).map(|now| describe(pool, now))
 }
 
-fn describe(pool: &Pool, now: PoolSettings) -> Configuration {
-    let has_every_limit = now.has_every_limit();
-    let PoolSettings { settings, addresses, copies, is_founded, .. } = now;
+fn describe(pool: &Pool, now: Census) -> Configuration {
+    let Census { map: settings, addresses, copies, is_founded, .. } = now;
     let (pool, mut missed, mut behind) = (pool.with_servers(addresses), Vec::new(), Vec::new());
     for (server, copy) in copies {
         match copy {
             Err(fault) => missed.push(pool.explain(server, fault)),
-            Ok(mut copy) => {
-                behind
-                    .extend((copy.is_corrupt || copy.settings.merge(&settings)).then_some(server));
-            }
+            Ok(is_current) => behind.extend((!is_current).then_some(server)),
         }
     }
-    Configuration { pool, settings, missed, behind, is_founded, has_every_limit }
+    Configuration { pool, settings, missed, behind, is_founded }
 }

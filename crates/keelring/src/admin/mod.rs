@@ -19,6 +19,9 @@
 //! - [`Error::NoAnswer`]: the server cannot be reached, or stopped answering.
 //! - [`Error::Unusable`]: the server answers, but has another key or is not formatted as needed.
 //! - [`Error::Io`]: this machine has no thread or file descriptor to spare.
+//!
+//! A call that changes the pool waits for the wardens for 10 s. It then fails with
+//! [`Invalid::NoWarden`] if none runs, or with [`Busy::Undecided`](crate::Busy::Undecided).
 
 #![allow(clippy::missing_errors_doc, reason = "the errors of all these calls are listed above")]
 
@@ -30,7 +33,7 @@ mod wardens;
 use keelring_protocol::admin as protocol;
 pub use keelring_protocol::admin::{Audit, Format, GroupSnapshot, SeatSnapshot, Snapshot, Speed};
 pub use keelring_protocol::layout::{ClientId, Geometry, GroupState, SeatState, ServerState};
-pub use keelring_protocol::settings::{Limit, Revision, Settings};
+pub use keelring_protocol::map::{Limit, Map as Settings, Revision};
 use keelring_verbs::Dialer;
 #[cfg(feature = "rdma")]
 pub use keelring_verbs::ibverbs::Preflight;
@@ -38,10 +41,10 @@ pub use keelring_verbs::{NodeReport, ServerHello};
 
 pub use blocking::Observer;
 use blocking::{on_server, on_session};
-pub(crate) use configuration::as_operator;
 pub use configuration::{
-    Configuration, add_server, check_format, configuration, confirm_server, drain_server, evict,
-    format, remove_lost_server, remove_server, request_key_reload, set_limit,
+    Configuration, add_server, check_format, configuration, decided_settings, drain_server, evict,
+    format, remove_lost_server, remove_server, request_key_reload, set_limit, set_rack,
+    surroundings,
 };
 use keelring_protocol::client::parcels;
 #[doc(hidden)]

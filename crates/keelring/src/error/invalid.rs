@@ -38,23 +38,9 @@ pub enum Invalid {
     /// A change to the pool's settings would be wrong.
     #[error("{0}")]
     Change(String),
-    /// A change to the pool's settings is in force, but one loss would undo it.
-    #[error(
-        "the change is in force but not saved: only server {server} has it, and it is undone if that \
-         server loses its memory. Bring another server back and run a warden, or remove the \
-         servers that are gone"
-    )]
-    NotSaved {
-        /// The one server that has stored the change.
-        server: usize,
-    },
-    /// A drain was set or called off, but an earlier change on the other servers may beat that.
-    #[error(
-        "the change is in force but not confirmed: too few servers have answered and caught up, and \
-         an earlier drain or `server add` that only the others know of may undo it. Run this again \
-         when more than half of the servers are back, or remove those that are gone"
-    )]
-    NotConfirmed,
+    /// The call needs a warden, and none answers.
+    #[error("{}", keelring_protocol::council::Unanswered::NoWarden)]
+    NoWarden,
     /// A server cannot be removed yet.
     #[error(
         "{clients} clients still use the server; wait for them to return its pages, or evict \

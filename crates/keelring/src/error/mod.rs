@@ -121,6 +121,9 @@ pub enum Busy {
     /// A read or a write reached its deadline, although its servers have answered lately.
     #[error("the transfer did not finish in time; try again, or allow a longer deadline")]
     TimedOut,
+    /// The wardens have no majority, or are still starting. A change may have been made or not.
+    #[error("{}", keelring_protocol::council::Unanswered::Busy)]
+    Undecided,
 }
 
 fn describe_io(action: &str, source: &io::Error, out: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -13,6 +13,7 @@ use crate::small;
 #[test]
 fn a_server_that_has_just_stopped_draining_is_not_unusable() {
     let fixture = Fixture::new(2, small(1_000));
+    let _warden = keelring_harness::Warden::start(&fixture.pool);
     let (pool, geometry) = (&fixture.pool, fixture.geometry);
     let client = Client::connect(pool, Options::default()).unwrap();
     for round in 0..4 {

@@ -54,6 +54,7 @@ fn an_evicted_client_does_not_wait_to_hear_of_an_unknown_server() {
     let client = impatient_client(&fixture);
     eventually(|| client.grab().ok());
     let snapshot = admin::Observer::connect(&fixture.pool, 0).unwrap().snapshot().unwrap();
+    let _warden = keelring_harness::Warden::start(&fixture.pool);
     admin::evict(&fixture.pool, snapshot.seats[0].id).unwrap();
     let took = eventually(|| {
         let began = Instant::now();

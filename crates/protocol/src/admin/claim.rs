@@ -39,7 +39,7 @@ impl<'a> FormatClaim<'a> {
         let wait =
             geometry.lease + if has_keep_alive { Duration::ZERO } else { geometry.quarantine };
         let until = conn.now() + with_drift(wait);
-        while conn.now() < until {
+        while conn.now() < until && !crate::planted!("format-taken-over-at-once") {
             conn.sleep(TICK).await;
             let mut work = WorkList::labelled("format");
             let read = work.read_word(FORMAT_WORD);
@@ -102,7 +102,9 @@ impl<'a> FormatClaim<'a> {
         let (posted_at, token) = (self.conn.now(), session.token());
         work.label("format");
         let found = work.cas(FORMAT_WORD, self.word.0, next.0);
-        if session.post(work).await?.word(found) != self.word.0 {
+        if session.post(work).await?.word(found) != self.word.0
+            && !crate::planted!("two-formats-at-once")
+        {
             return Err(Unusable::Contested.into());
         }
         // The node issued this token before the CAS won, and so before anybody began to time it.

@@ -3,9 +3,11 @@
 use futures_util::future::join_all;
 use keelring_verbs::WorkList;
 
-use super::operator::{ChangeError, Operator, PoolSettings};
+use super::census::Census;
+use super::error::ChangeError;
+use super::operator::Operator;
 use crate::layout::{ClientId, HolderWord, LeaseWord, SeatState};
-use crate::settings::Settings;
+use crate::map::Command;
 use crate::{Connection, Fault};
 
 impl Operator<'_> {
@@ -14,15 +16,11 @@ impl Operator<'_> {
     ///
     /// # Errors
     ///
-    /// Fails if no server can be used.
-    pub async fn evict(&self, client: ClientId) -> Result<PoolSettings, ChangeError> {
+    /// Fails if the wardens do not answer.
+    pub async fn evict(&self, client: ClientId) -> Result<Census, ChangeError> {
         // Evict 1. A crash after this leaves a client that stops renewing as soon as it reads any
-        // server's settings. Its leases then expire in the ordinary way.
-        let edit = |settings: &mut Settings, revision| {
-            settings.evict(client, revision);
-            Ok(())
-        };
-        let mut known = self.change(self.read().await, edit).await?;
+        // server's map. Its leases then expire in the ordinary way.
+        let mut known = self.change(Command::Evict { client: client.0 }).await?;
 
         // Evict 2. Only a server that has the ban is fenced, or the client would just join again.
         let addresses = &known.addresses;
@@ -63,7 +61,12 @@ async fn fence(conn: &Connection, client: ClientId) -> Result<(), Fault> {
                 }
             }
             let mut work = WorkList::labelled("evict.fence");
-            let evicted = word.next_generation(SeatState::Evicted);
+            let state = if crate::planted!("evict-without-a-wait") {
+                SeatState::Fenced
+            } else {
+                SeatState::Evicted
+            };
+            let evicted = word.next_generation(state);
             let found = work.cas(address, word.word(), evicted.word());
             let found = LeaseWord::from_word(conn.post(work).await?.word(found));
             word = if found == word { evicted } else { found };

@@ -1,20 +1,24 @@
 //! Founding a pool, which a format does if no server can be used.
 //!
-//! The settings are then gone, and the new settings start from the pool file. A client, a warden or
-//! a stray region may still have the old ones, and no clock can say which are later. So each
-//! founding draws an id, which every header carries, and settings merge only within one founding.
+//! No warden can be found then, so the pool gets a fixed map from the pool file. A client or a stray
+//! region may still have an earlier map, and no clock can say which is later. So each founding draws
+//! an id, which every header carries. Wardens that have outlived the old pool take the new regions over.
 //!
 //! Servers are formatted side by side, so their founders must agree on that id. Each of them puts it
 //! into the *founding word* of every node, so the agreement outlasts the loss of any node's memory.
-//! A node's word is cleared once that node has the settings, so that the next founding draws another id.
+//! A node's word is cleared once that node has the map, so that the next founding draws another id.
 
 use futures_util::future::{join_all, try_join_all};
 use keelring_verbs::{Session, WorkList};
 
+use super::census::Census;
+use super::error::ChangeError;
 use super::format::RegionSurvey;
-use super::operator::{ChangeError, Operator, PoolSettings};
+use super::operator::Operator;
 use crate::base::timing::{TICK, with_drift};
+use crate::council::Unanswered;
 use crate::layout::{FORMAT_WORD, Layout};
+use crate::map::Map;
 use crate::{Fault, Server, Unusable};
 
 /// The id that founders have agreed on.
@@ -24,23 +28,21 @@ pub(super) struct Agreement {
     pub incarnation: u64,
 }
 
-impl PoolSettings {
-    /// Whether a format would found the pool. A server whose copy is corrupt or empty may have
-    /// holders, so its founding goes on.
-    pub(super) fn is_lost(&self) -> bool {
-        self.copies.values().all(Result::is_err)
-    }
-
+impl Census {
     /// Fails if a format of `own` would rest on the pool file, while another server is silent. That
     /// server may belong to a pool whose list differs from the file's. It may also have holders,
     /// whom a new founding would cut off from the other servers, so no force allows that. A node
     /// that refuses us says as little about its region as one that is silent.
     pub(super) fn expect_answers(&self, own: usize, force: bool) -> Result<(), ChangeError> {
+        if !self.map.is_fixed() {
+            return Ok(());
+        }
         let is_silent = |copy: &Result<_, _>| matches!(copy, Err(Fault::Unreachable(_)));
-        let must_answer = self.is_lost() || !self.is_founded && !force;
+        let must_answer = self.is_lost() && !crate::planted!("founding-beside-a-silent-server")
+            || !self.is_founded && !force;
         match self.copies.iter().find(|(other, copy)| **other != own && is_silent(copy)) {
             Some((other, _)) if must_answer => Err(ChangeError::Refused(format!(
-                "no server that answers has the pool's settings, and server {other} ({}) does not \
+                "no server that answers has the pool's map, and server {other} ({}) does not \
                  answer; start its node, or stop it for good and put \"\" for it in the pool file",
                 self.addresses[*other]
             ))),
@@ -57,7 +59,7 @@ impl PoolSettings {
         // If `own` refuses us too, its format fails with the plainer error.
         match self.copies.keys().find_map(refusal).filter(|_| refusal(&own).is_none()) {
             Some((other, why)) => Err(ChangeError::Refused(format!(
-                "server {other} ({}) may still have the pool's settings, but {why}",
+                "server {other} ({}) may still have the pool's map, but {why}",
                 self.addresses[other]
             ))),
             None => Ok(()),
@@ -66,37 +68,51 @@ impl PoolSettings {
 }
 
 impl Operator<'_> {
-    /// Reads the settings with which to format the server `own`. If they are lost, they get the id
-    /// of a new founding.
+    /// Reads the map with which to format. That is the wardens', unless the pool has had none.
+    pub(super) async fn read_for_format(&self) -> Result<Census, ChangeError> {
+        let known = self.read().await;
+        if known.map.is_fixed() {
+            return Ok(known);
+        }
+        match self.decided().await {
+            Ok(map) if map == known.map => Ok(known),
+            Ok(map) => Ok(self.read_beside(map).await),
+            // Only a removed server has that map, and cannot say who has had its number since.
+            Err(ChangeError::Wardens(Unanswered::NoWarden)) if known.is_lost() => {
+                let mut map = Map::default();
+                map.found(&known.addresses, &known.map.added());
+                Ok(Census { map, is_founded: false, ..known })
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The same for the server `own`. If the map is lost, it gets the id of a new founding.
     pub(super) async fn read_or_found(
         &self,
         own: usize,
-    ) -> Result<(PoolSettings, Option<Agreement>), ChangeError> {
+    ) -> Result<(Census, Option<Agreement>), ChangeError> {
         loop {
-            let known = self.read().await;
-            if !known.is_lost() || !known.is_member(own) {
+            let known = self.read_for_format().await?;
+            if !known.is_lost() || !known.map.is_fixed() || !known.map.lists(own) {
                 return Ok((known, None));
             }
             known.expect_answers(own, true)?;
             let Some(agreement) = self.agree(&known, own).await? else { continue };
-            // A word is cleared only once its server has the settings, so we look again.
-            let mut known = self.read().await;
-            if !known.is_lost() {
+            // A word is cleared only once its server has the map, so we look again.
+            let mut known = self.read_for_format().await?;
+            if !known.is_lost() || !known.map.is_fixed() {
                 return Ok((known, None));
             }
-            known.settings.founding = agreement.founding;
-            known.settings.forget_removed();
+            known.map.founding =
+                if crate::planted!("foundings-look-alike") { 1 } else { agreement.founding };
             return Ok((known, Some(agreement)));
         }
     }
 
     /// Joins the founding that is under way, or begins one. Gives nothing if a running format may
-    /// have the settings after all.
-    async fn agree(
-        &self,
-        known: &PoolSettings,
-        own: usize,
-    ) -> Result<Option<Agreement>, ChangeError> {
+    /// have the map after all.
+    async fn agree(&self, known: &Census, own: usize) -> Result<Option<Agreement>, ChangeError> {
         let dial = |server: usize| (self.dial)(server, &known.addresses[server]);
         let fault_of = |server: usize| known.copies[&server].as_ref().err();
         let is_unfinished = |server: usize| {
@@ -114,7 +130,7 @@ impl Operator<'_> {
         };
         let unfinished = servers().filter(|&other| other != own && is_unfinished(other));
         for is_running in join_all(unfinished.map(watch)).await {
-            if is_running? {
+            if is_running? && !crate::planted!("founding-beside-a-format") {
                 return Ok(None);
             }
         }
@@ -144,9 +160,13 @@ impl Operator<'_> {
         let mut founding = 1 + dial(own).runtime.random(u64::MAX);
         loop {
             let mut words = Vec::new();
-            for at in 0..sessions.len() {
+            for at in 0..if crate::planted!("founders-ask-one-node") { 1 } else { sessions.len() } {
                 let found = cas(at, 0, founding).await?;
-                founding = if found == 0 { founding } else { found };
+                founding = if found == 0 || crate::planted!("founders-disagree") {
+                    founding
+                } else {
+                    found
+                };
                 words.push(founding);
             }
             if words.iter().all(|&word| word == founding) {
@@ -161,9 +181,9 @@ impl Operator<'_> {
         Ok(Some(Agreement { founding, incarnation: session.server_hello().incarnation }))
     }
 
-    /// Clears the founding words of the servers that have the settings. A crash before this leaves
+    /// Clears the founding words of the servers that have the map. A crash before this leaves
     /// that to the next format.
-    pub(super) async fn close_founding(&self, known: &PoolSettings) {
+    pub(super) async fn close_founding(&self, known: &Census) {
         let clear = async |server: usize| {
             let conn = (self.dial)(server, &known.addresses[server]).open().await?;
             clear_founding(&*conn.session).await
@@ -173,7 +193,7 @@ impl Operator<'_> {
     }
 }
 
-/// Clears the founding word of a node that has the settings.
+/// Clears the founding word of a node that has the map.
 pub(super) async fn clear_founding(session: &dyn Session) -> Result<(), Fault> {
     match cas_founding(session, 0, 0).await? {
         0 => Ok(()),
@@ -182,7 +202,7 @@ pub(super) async fn clear_founding(session: &dyn Session) -> Result<(), Fault> {
 }
 
 /// Whether the format word of a region with an unfinished format moves within a lease, or shows that
-/// the format has ended. Its formatter may have read the settings from that very region.
+/// the format has ended. Its formatter may have read the map from that very region.
 async fn is_being_formatted(node: &Server) -> Result<bool, Fault> {
     let survey = match RegionSurvey::of(node).await {
         Err(Fault::Unusable(Unusable::Contested)) => return Ok(true),
@@ -191,7 +211,7 @@ async fn is_being_formatted(node: &Server) -> Result<bool, Fault> {
     let (Ok(header), true) = (&survey.header, survey.word.is_claim()) else {
         return Ok(survey.open(node).is_ok());
     };
-    let (session, runtime) = (survey.session(), &node.runtime);
+    let (session, runtime) = (&survey.session, &node.runtime);
     let until = runtime.now() + with_drift(header.geometry.lease);
     while runtime.now() < until {
         runtime.sleep_until(runtime.now() + TICK).await;

@@ -2,23 +2,32 @@
 
 mod add;
 mod audit;
+mod census;
 mod claim;
+mod error;
 mod evict;
 mod format;
 mod found;
+mod hidden_groups;
+mod leader;
+mod member;
 mod operator;
 mod remove;
 mod repair;
 mod revive;
 mod snapshot;
 mod speed;
+mod wardens;
 
 pub use audit::{Audit, Holder, Whereabouts, audit};
+pub use census::Census;
+pub use error::ChangeError;
 pub use format::{Format, format_alone};
-pub use operator::{ChangeError, Operator, PoolSettings};
+pub use leader::{Leader, Surroundings};
+pub use operator::Operator;
 pub use repair::repair;
-pub use revive::Revival;
 pub use snapshot::{GroupSnapshot, SeatSnapshot, Snapshot, snapshot};
 pub use speed::{Speed, measure};
+pub use wardens::Wardens;
 
 pub use crate::lease::free_stray_claims;

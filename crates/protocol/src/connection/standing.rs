@@ -103,6 +103,11 @@ impl Connection {
         self.standing.caught_up.get().is_some_and(|word| CaughtUpWord(word).is_for(incarnation))
     }
 
+    /// Whether any run of the node has caught up since the format. If none has, nobody has used the format.
+    pub(crate) fn was_ever_stamped(&self) -> bool {
+        self.standing.caught_up.get().is_some_and(|word| CaughtUpWord(word) != CaughtUpWord::NEVER)
+    }
+
     /// The word which says that the node has caught up just now.
     pub(crate) fn caught_up_now(&self) -> CaughtUpWord {
         let hello = self.session.server_hello();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::Layout;
 use crate::base::timing::{LEASE, QUARANTINE};
@@ -11,7 +11,7 @@ use crate::base::timing::{LEASE, QUARANTINE};
 pub const PAGE_SIZE: usize = 4096;
 
 /// The shape of one server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Geometry {
     /// The number of pages that the server lends.
     pub pages: u32,

@@ -1,9 +1,9 @@
-//! The word that says which copy of the pool's settings is current on a server.
+//! The word that says which copy of the pool's map is current on a server.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// Whether a server lends pages.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ServerState {
     /// The server lends pages.
@@ -23,8 +23,8 @@ pub enum ServerState {
 pub struct SettingsWord {
     /// See [`state`](Self::state).
     state: u8,
-    /// The length of the current settings in bytes; zero if there have never been any.
-    pub len: u16,
+    /// The length of the current copy, in pairs of bytes.
+    len: u16,
     /// The serial number of the copy that is being written, or else of the current copy.
     pub claimed: u32,
     /// The serial number of the current copy.
@@ -33,19 +33,26 @@ pub struct SettingsWord {
 
 impl SettingsWord {
     /// The buffers that copies are written to in turn.
-    pub const BUFFERS: u32 = 4;
+    pub const BUFFERS: u32 = 2;
 
     /// The size of each buffer.
-    pub const BUFFER_LEN: usize = 60 << 10;
+    pub const BUFFER_LEN: usize = 116 << 10;
 
     const SERIAL_MASK: u32 = (1 << 23) - 1;
 
-    /// The word that makes a copy current.
-    pub fn new(state: ServerState, len: u16, serial: u32) -> SettingsWord {
+    /// The word that makes a copy of so many bytes current.
+    pub fn new(state: ServerState, len: usize, serial: u32) -> SettingsWord {
+        let len = len.div_ceil(2) as u16;
         SettingsWord { state: state as u8, len, claimed: serial, current: serial }
     }
 
-    /// What the current settings say about this server. A client needs no further READ to obey it.
+    /// How many bytes of the buffer hold the current copy; zero if there has never been one.
+    pub fn copy_len(self) -> usize {
+        (2 * usize::from(self.len)).min(Self::BUFFER_LEN)
+    }
+
+    /// What the current copy says about this server, unless a removal has closed the server since.
+    /// A client needs no further READ to obey it.
     /// The one unused value reads as draining, which endangers no page.
     pub fn state(self) -> ServerState {
         match self.state {
@@ -93,7 +100,7 @@ mod tests {
     #[test]
     fn abandoned_claims_pass_over_the_current_buffer_across_the_wrap() {
         let current = SettingsWord::SERIAL_MASK - 2;
-        let mut word = SettingsWord::new(ServerState::Removed, u16::MAX, current);
+        let mut word = SettingsWord::new(ServerState::Removed, SettingsWord::BUFFER_LEN, current);
         for _ in 0..20 {
             word = word.with_next_claim();
             assert_ne!(word.claimed % SettingsWord::BUFFERS, current % SettingsWord::BUFFERS);

@@ -70,6 +70,9 @@ impl RelayWord {
 pub struct CaughtUpWord(pub u64);
 
 impl CaughtUpWord {
+    /// The word of a format that has not been stamped yet.
+    pub const NEVER: CaughtUpWord = CaughtUpWord(0);
+
     const START_BITS: u32 = 36;
 
     /// The word for this start of the node. The uptime is rounded up.
@@ -80,7 +83,7 @@ impl CaughtUpWord {
 
     /// Whether this start of the node has caught up.
     pub fn is_for(self, incarnation: u64) -> bool {
-        (self.0 ^ incarnation).is_multiple_of(1 << Self::START_BITS)
+        self != Self::NEVER && (self.0 ^ incarnation).is_multiple_of(1 << Self::START_BITS)
     }
 
     /// The node's uptime by which it had caught up, and had its present format.

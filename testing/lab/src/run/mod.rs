@@ -58,6 +58,11 @@ pub fn run(
     if let Some(cluster) = cluster.as_mut().filter(|_| spec.program.is_some()) {
         (0..spec.wardens).try_for_each(|_| cluster.start_warden())?;
     }
+    // The workload's own wardens only reclaim, and an operator's commands need one that decides.
+    let has_operator = workload.faults.iter().any(|fault| fault.kind.operation_target().is_some());
+    let undecided = cluster.as_ref().filter(|_| has_operator && spec.program.is_none());
+    let pool = undecided.map(|it| keelring::Pool::load(it.pool_file())).transpose()?;
+    let _warden = pool.as_ref().map(keelring_harness::Warden::only_deciding);
     let formatted = clock.now();
     let pool_file = cluster.as_ref().map(Cluster::pool_file).unwrap_or_default();
     let mut fleet = Fleet::new(program, workload, &pool_file, Clock::zero_in(0.0), None)?;

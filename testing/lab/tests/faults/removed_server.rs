@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelring::{Client, Error, Page, ParcelError, Pool};
 use keelring_lab::Cluster;
 
-use crate::commands::{TIMEOUT, cluster, command, eventually, fails, spec, succeeds};
+use crate::commands::{TIMEOUT, cluster, eventually, fails, governed, spec, succeeds};
 use crate::fixture::{bystander, patiently};
 
 /// Kills nodes and removes their servers. Only the operator's copy of the pool file shows that.
@@ -16,13 +16,7 @@ fn remove_by_force(cluster: &mut Cluster, servers: &[usize]) {
     fs::copy(cluster.pool_file(), &operators).unwrap();
     servers.iter().for_each(|&server| cluster.kill(server));
     for server in servers {
-        match cluster.pool().servers.len() - servers.len() {
-            1 => fails(&operators, &format!("server drain {server}"), "in force but not saved"),
-            left if 2 * left <= cluster.pool().servers.len() => {
-                fails(&operators, &format!("server drain {server}"), "in force but not confirmed");
-            }
-            _ => _ = succeeds(&operators, &format!("server drain {server}")),
-        }
+        succeeds(&operators, &format!("server drain {server}"));
     }
     for server in servers {
         succeeds(&operators, &format!("server remove {server} --force"));
@@ -37,9 +31,9 @@ fn connect(file: &Path) -> Client {
 #[track_caller]
 fn assert_waits_for(client: &Client, restarted: &[usize]) {
     for &server in restarted {
-        let advice = format!("keelring server confirm {server}");
+        let advice = "keelring warden";
         eventually(|| {
-            client.stats().servers[server].problem.take().filter(|it| it.contains(&advice))
+            client.stats().servers[server].problem.take().filter(|it| it.contains(advice))
         });
     }
     let outcome = client.grab_within(Duration::from_secs(1));
@@ -52,9 +46,10 @@ fn grab(client: &Client) -> Page {
 
 #[test]
 fn it_lends_nothing_while_the_others_are_frozen_even_with_a_second_like_it() {
-    let mut cluster = cluster(&spec(4));
+    let mut cluster = governed(&spec(4));
     let old_file = cluster.pool_file();
     remove_by_force(&mut cluster, &[1, 3]);
+    cluster.wardens()[0].pause();
     for server in [1, 3] {
         cluster.restart(server).unwrap();
     }
@@ -68,41 +63,38 @@ fn it_lends_nothing_while_the_others_are_frozen_even_with_a_second_like_it() {
     assert_eq!(grab(&client).server(), 2);
     assert_eq!(client.stats().servers[1].address, "");
     assert_eq!(client.stats().leases_lost, 0);
-    eventually(|| {
-        let said = command(&old_file, "server confirm 1").output().unwrap();
-        String::from_utf8(said.stderr).unwrap().contains("there is no server 1").then_some(())
-    });
+    cluster.wardens()[0].resume();
+    fails(&old_file, "server drain 1", "there is no server 1");
 }
 
 #[test]
-fn a_forced_removal_waits_for_every_server_that_lends() {
-    let mut cluster = cluster(&spec(3));
+fn a_forced_removal_waits_for_half_of_the_other_servers() {
+    let mut cluster = governed(&spec(4));
     let file = cluster.pool_file();
-    for server in [1, 2] {
-        cluster.kill(server);
-    }
-    fails(&file, "server drain 1", "in force but not saved");
-    fails(&file, "server remove 1 --force", "server 2 cannot be used");
+    (1..4).for_each(|server| cluster.kill(server));
+    succeeds(&file, "server drain 1");
+    fails(&file, "server remove 1 --force", "half of the other servers must store");
     cluster.restart(2).unwrap();
     succeeds(&file, "server remove 1 --force");
 }
 
 #[test]
-fn a_member_that_restarts_alone_serves_its_holders_and_newcomers_wait_for_the_operator() {
-    let mut cluster = cluster(&spec(2));
+fn a_member_that_restarts_alone_serves_its_holders_and_newcomers_wait_for_a_warden() {
+    let mut cluster = governed(&spec(2));
     let file = cluster.pool_file();
     cluster.kill(1);
     let holder = connect(&file);
     let mut page = grab(&holder);
     patiently(|| page.write(0, b"kept")).unwrap();
 
+    cluster.wardens()[0].pause();
     cluster.restart(0).unwrap();
     let mut found = [0; 4];
     patiently(|| page.read(0, &mut found)).unwrap();
     assert_eq!(&found, b"kept");
     let newcomer = connect(&file);
     assert_waits_for(&newcomer, &[0]);
-    succeeds(&file, "server confirm 0 --force");
+    cluster.wardens()[0].resume();
     assert_eq!(grab(&newcomer).server(), 0);
 }
 
@@ -122,7 +114,7 @@ fn after_every_node_has_restarted_one_client_catches_them_up_for_all() {
 #[test]
 fn a_reference_to_its_parcel_gives_no_bytes_of_the_server_that_took_its_number() {
     const SLOTS: u32 = 8;
-    let mut cluster = cluster(&spec(2));
+    let mut cluster = governed(&spec(2));
     let (file, address) = (cluster.pool_file(), cluster.pool().servers[1].clone());
     let shape = format!("--pages 64 --parcel-slots {SLOTS}");
     let fill = |mark: u8| {

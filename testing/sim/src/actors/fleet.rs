@@ -2,17 +2,15 @@
 
 use std::rc::Rc;
 
-use keelring_protocol::admin::Operator;
 use keelring_protocol::base::timing::LINGER_MAX;
 use keelring_protocol::{Policy, run_warden};
 
 use crate::actors::client::Client;
-use crate::actors::operator;
 use crate::actors::shipper::Shipper;
+use crate::actors::wardens;
 use crate::actors::worker::{Worker, work};
 use crate::base::executor::ms;
 use crate::fabric;
-use crate::machines::direct::{Direct, at_once};
 use crate::machines::process::Process;
 use crate::world::World;
 
@@ -27,18 +25,16 @@ pub(crate) fn start_warden(world: &Rc<World>) -> Rc<Process> {
     let world = world.clone();
     let dial =
         move |other| world.pool().get(other).map(|at| fabric::server(at, &at.new_operator()));
-    process.start(async move { match run_warden(&server, dial, Clone::clone, |_| {}).await {} });
+    process.start(async move { match run_warden(&server, dial, |_| {}, |_| {}).await {} });
     process
 }
 
-/// Catches a restarted node up, as a real warden does.
+/// Lets the wardens elect a leader once a node has restarted, and needs a stamp.
 async fn catch_up(world: Rc<World>) {
     loop {
         world.sleep(ms(500)).await;
-        if at_once(Direct(world.env.clone()).server().open()).is_ok_and(|it| !it.has_caught_up()) {
-            let server = world.index;
-            let command = async move |it: &Operator| it.catch_up(server, &it.file[server]).await;
-            _ = operator::start(&world.pool(), command).outcome().await;
+        if wardens::is_unstamped(&world) {
+            return wardens::start(&world);
         }
     }
 }

@@ -5,4 +5,5 @@ pub mod fleet;
 pub mod operator;
 pub mod route;
 pub mod shipper;
+pub mod wardens;
 pub mod worker;

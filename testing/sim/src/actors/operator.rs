@@ -5,8 +5,10 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use futures_util::future::{LocalBoxFuture, select};
-use keelring_protocol::admin::{ChangeError, Operator, PoolSettings};
+use keelring_protocol::admin::{Census, ChangeError, Operator};
 
+use crate::actors::wardens::{Line, new_facets};
+pub(crate) use crate::actors::wardens::{address, pool_file};
 use crate::base::executor::{Signal, ms};
 use crate::base::trace::trace;
 use crate::fabric;
@@ -14,21 +16,6 @@ use crate::machines::process::Process;
 use crate::world::World;
 use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
-
-/// The pool file of a client of these servers. Nobody ever brings it up to date.
-pub(crate) fn pool_file(worlds: &[Rc<World>]) -> Vec<String> {
-    let mut file = vec![String::new(); worlds[0].pool().len()];
-    for world in worlds {
-        if worlds.len() == 1 || world.orders.unlisted.get() != Some(world.index) {
-            file[world.index] = address(world);
-        }
-    }
-    file
-}
-
-pub(crate) fn address(world: &World) -> String {
-    format!("server-{}:1", world.index)
-}
 
 /// A command that runs in a process of its own.
 pub(crate) struct Running<T> {
@@ -61,14 +48,14 @@ type Command = Box<dyn for<'a> FnOnce(&'a Operator<'a>) -> LocalBoxFuture<'a, ()
 
 /// Is not generic, so that it is compiled once, and not once for each command.
 fn spawn(pool: &[Rc<World>], command: Command) -> Vec<Rc<Process>> {
-    let first = pool[0].new_operator();
-    let others = pool[1..].iter().map(|world| world.new_facet(&first));
-    let facets: Vec<_> = std::iter::once(first.clone()).chain(others).collect();
+    let facets = new_facets(pool);
     let own = facets.clone();
     let (file, worlds, clock) = (pool_file(pool), pool.to_vec(), pool[0].now().as_micros() as u64);
-    first.spawn(async move {
+    facets[0].spawn(async move {
         let dial = |server: usize, _: &str| fabric::server(&worlds[server], &own[server]);
-        command(&Operator { file: &file, added: &[].into(), dial: &dial, clock }).await;
+        let (wardens, runtime) = (&Line(worlds[0].clone()), &*own[0]);
+        command(&Operator { file: &file, added: &[].into(), dial: &dial, wardens, runtime, clock })
+            .await;
     });
     facets
 }
@@ -94,8 +81,8 @@ impl<T> Running<T> {
 /// again.
 pub(crate) async fn run(
     pool: &[Rc<World>],
-    command: impl AsyncFn(&Operator) -> Result<PoolSettings, ChangeError> + 'static,
-) -> Result<PoolSettings, ChangeError> {
+    command: impl AsyncFn(&Operator) -> Result<Census, ChangeError> + 'static,
+) -> Result<Census, ChangeError> {
     let (world, command) = (&pool[0], Rc::new(command));
     loop {
         let command = command.clone();
@@ -113,7 +100,7 @@ pub(crate) async fn run(
             pause = (2 * pause).clamp(round_trip, ms(100));
         }
         if let Some(outcome) = running.kill() {
-            trace!(world, first, "ends: {:?}", outcome.as_ref().map(|known| &known.settings));
+            trace!(world, first, "ends: {:?}", outcome.as_ref().map(|known| &known.map));
             return outcome;
         }
         trace!(world, first, "*** is killed");
@@ -124,7 +111,7 @@ pub(crate) async fn run(
 /// Repeats a command until every server has stored its change.
 pub(crate) async fn insist(
     pool: &[Rc<World>],
-    command: impl AsyncFn(&Operator) -> Result<PoolSettings, ChangeError> + Clone + 'static,
+    command: impl AsyncFn(&Operator) -> Result<Census, ChangeError> + Clone + 'static,
 ) {
     let (world, began) = (&pool[0], pool[0].now());
     loop {
@@ -170,7 +157,7 @@ pub(crate) async fn troubled<T: 'static>(
 pub(crate) async fn persist(
     pool: &[Rc<World>],
     server: usize,
-    command: impl AsyncFn(&Operator) -> Result<PoolSettings, ChangeError> + Clone + 'static,
+    command: impl AsyncFn(&Operator) -> Result<Census, ChangeError> + Clone + 'static,
 ) {
     repeat(&pool[0], async || troubled(pool, server, command.clone()).await).await;
 }
@@ -178,15 +165,12 @@ pub(crate) async fn persist(
 /// Repeats a command that nothing troubles, until it has succeeded.
 pub(crate) async fn until_done(
     pool: &[Rc<World>],
-    command: impl AsyncFn(&Operator) -> Result<PoolSettings, ChangeError> + Clone + 'static,
+    command: impl AsyncFn(&Operator) -> Result<Census, ChangeError> + Clone + 'static,
 ) {
     repeat(&pool[0], async || Some(start(pool, command.clone()).outcome().await)).await;
 }
 
-async fn repeat(
-    world: &World,
-    attempt: impl AsyncFn() -> Option<Result<PoolSettings, ChangeError>>,
-) {
+async fn repeat(world: &World, attempt: impl AsyncFn() -> Option<Result<Census, ChangeError>>) {
     let began = world.now();
     loop {
         match attempt().await {

@@ -8,7 +8,6 @@ use futures_util::future::join;
 use keelring_protocol::Server;
 use keelring_protocol::admin::{Format, Operator};
 use keelring_protocol::layout::ServerState;
-use keelring_protocol::settings;
 use keelring_verbs::{ConnectError, Fabric, Pending, Session};
 
 use crate::Outcome;
@@ -138,9 +137,8 @@ async fn numbers(pool: &[Rc<World>]) -> Vec<Option<usize>> {
         let number = async move |it: &Operator| {
             let node = Server { index: header.ok()?.server, ..(it.dial)(machine, "") };
             let conn = node.open().await.expect("the node answers");
-            // An edit that refuses stores nothing.
-            let state = settings::update(&conn, |copy| Err(copy.server_state(conn.server))).await;
-            (state.expect("the node answers") == Err(ServerState::Active)).then_some(conn.server)
+            let lends = conn.has_caught_up() && conn.settings_word().state() == ServerState::Active;
+            lends.then_some(conn.server)
         };
         numbers.push(operator::start(pool, number).outcome().await);
     }

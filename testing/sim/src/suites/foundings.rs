@@ -3,6 +3,7 @@
 
 mod clocks;
 mod halfway;
+mod leaders;
 mod successors;
 
 use std::cell::Cell;
@@ -12,15 +13,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
-use keelring_protocol::admin::{ChangeError, Format, Operator, PoolSettings};
+use keelring_protocol::admin::{Census, ChangeError, Format, Operator};
 use keelring_protocol::client::parcels::end_group;
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, ServerState};
+use keelring_protocol::map::{Limit, Map};
 use keelring_protocol::{Fault, Policy, Runtime, Server, Unusable};
 use keelring_verbs::{ConnectError, Fabric, Pending, Session};
 
 use crate::actors::client::Client;
 use crate::actors::fleet;
 use crate::actors::operator::{self, address, persist, until_done};
+use crate::actors::wardens::{self, Tapped, adopt};
 use crate::base::executor::{Signal, ms, us};
 use crate::base::orders::NOTICE;
 use crate::base::rng::Rng;
@@ -73,16 +76,23 @@ pub(super) const DROPOUTS: Range<u64> = CLOCKS.end..CLOCKS.end + 24;
 /// Ample for clients to find that a server can be used again.
 const PATIENCE: Duration = ms(8_000);
 
-pub(super) fn run(seed: u64, traced: bool) -> Outcome {
-    let rng = Rng::new(seed);
-    let mut scenario = Scenario {
+/// Longer than any run.
+const FOR_GOOD: Duration = ms(100_000_000);
+
+fn scenario(seed: u64, rng: &Rng) -> Scenario {
+    Scenario {
         rdma: rng.percent(30),
         latency: rng.pick(&[us(2), us(20), us(500)]),
         disorder: rng.pick(&[0, 20]),
         // The checker knows one region for each server.
         checked: false,
         ..Scenario::calm(seed, 12, 1, 1, 16)
-    };
+    }
+}
+
+pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let mut scenario = scenario(seed, &rng);
     if (REJOINS.start..OUTDATED.end).contains(&seed)
         || (ABSENCES.start..REPEATS.end).contains(&seed)
     {
@@ -106,6 +116,13 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     World::run_pool(vec![scenario; servers], traced, async move |pool| {
         power_cycle(pool);
         format_all(pool, false).await;
+        // The other scripts begin with a fixed map, and get wardens with their first command.
+        if (MINORITIES.start..SUCCESSORS.end).contains(&seed) && !is_about_formats(seed)
+            || (CLOCKS.start..DROPOUTS.end).contains(&seed)
+            || (MINORITIES.start..SUCCESSORS.end).contains(&seed) && seed % 16 < 8
+        {
+            adopt(pool).await;
+        }
         match seed % COUNT {
             _ if REJOINS.contains(&seed) => rejoin_beside_a_stray(pool, seed % 2 == 1).await,
             _ if SMALLER.contains(&seed) => found_a_smaller_pool(pool, seed % 5).await,
@@ -137,7 +154,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             _ if CLOCKS.contains(&seed) => clocks::run(pool, seed).await,
             _ if DROPOUTS.contains(&seed) => {
                 let kept = if seed % 8 < 4 { 1 } else { pool.len() / 2 };
-                clocks::lose_the_majority_after_the_read(pool, kept, 2 + seed % 4).await
+                clocks::lose_the_majority_after_the_read(pool, kept, seed as u32 % 2).await
             }
             _ if REPEATS.contains(&seed) => match seed % 3 {
                 0 => halfway::use_an_untold_format(pool, false, 2).await,
@@ -159,6 +176,19 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     })
 }
 
+/// Whether a script needs no command but formats, and so is also run without wardens.
+fn is_about_formats(seed: u64) -> bool {
+    ABSENCES.contains(&seed) && matches!(seed % 8, 1 | 3 | 5)
+        || SUCCESSORS.contains(&seed) && seed % 4 == 3
+}
+
+/// Half of the time the wardens stop here, and clients must judge restarted nodes by themselves.
+fn perhaps_stop_the_wardens(world: &Rc<World>) {
+    if world.scenario.seed % 32 < 16 {
+        wardens::kill(world, FOR_GOOD);
+    }
+}
+
 fn power_cycle(pool: &[Rc<World>]) {
     for world in pool {
         world.node.boot.update(|boot| boot + 1);
@@ -166,7 +196,7 @@ fn power_cycle(pool: &[Rc<World>]) {
     }
 }
 
-type Changed = Result<PoolSettings, ChangeError>;
+type Changed = Result<Census, ChangeError>;
 
 fn format(world: &World, force: bool) -> impl AsyncFn(&Operator) -> Changed + Clone + use<> {
     let (server, format) = (world.index, Format { force, ..lifecycle::shape(world) });
@@ -177,7 +207,7 @@ async fn format_all(pool: &[Rc<World>], force: bool) {
     join_all(pool.iter().map(|world| until_done(pool, format(world, force)))).await;
 }
 
-async fn read(pool: &[Rc<World>]) -> PoolSettings {
+async fn read(pool: &[Rc<World>]) -> Census {
     operator::start(pool, async |it: &Operator| it.read().await).outcome().await
 }
 
@@ -340,9 +370,10 @@ async fn ask_for_an_unheard_of_server(pool: &[Rc<World>]) {
 /// Only a removed server still has settings. They cannot say who has had its number since.
 async fn found_beside_a_removed_server(pool: &[Rc<World>]) {
     remove(pool, 1).await;
+    wardens::kill(&pool[0], FOR_GOOD);
     pool.iter().filter(|it| it.index != 1).for_each(|it| restart_blank(it, ms(0)));
     until_done(pool, format(&pool[0], false)).await;
-    if read(pool).await.settings.has_heard_of(1) {
+    if read(pool).await.map.has_heard_of(1) {
         pool[0].fail("guessed", "a new founding vouches that a number is unused".into());
     }
 }
@@ -456,7 +487,7 @@ async fn expect_failure(pool: &[Rc<World>], command: impl AsyncFn(&Operator) -> 
     }
 }
 
-/// The format takes its settings from the removed node, and must not then vouch for that node.
+/// The format hears only from the removed node, and must not then vouch for that node.
 async fn format_beside_a_removed_node(pool: &[Rc<World>]) {
     bring_a_removed_node_back(pool).await;
     silence(&pool[0]);
@@ -466,31 +497,45 @@ async fn format_beside_a_removed_node(pool: &[Rc<World>]) {
     pool[0].sleep(PATIENCE).await;
     if client[2].is_served.get() {
         pool[0].fail("guessed", "a new client has a seat on a removed server".into());
-    } else if client[1].is_served.get() {
+    } else if client[1].is_served.get() && read(pool).await.copies[&1] != Ok(true) {
         pool[0].fail("guessed", "a server counts as caught up, and lacks a removal".into());
+    }
+}
+
+/// Fails unless every server has a map with this `change`, once the silent ones are back.
+async fn expect_lasting(pool: &[Rc<World>], change: impl Fn(&Map) -> bool) {
+    pool[0].sleep(ms(60_000) + NOTICE).await;
+    let now = read(pool).await;
+    if !change(&now.map) || now.copies.values().any(|is_current| *is_current != Ok(true)) {
+        pool[0].fail("guessed", "a command confirms a change that the pool never gets".into());
     }
 }
 
 async fn command_a_removed_node(pool: &[Rc<World>]) {
     bring_a_removed_node_back(pool).await;
     pool[..2].iter().for_each(|world| silence(world));
-    expect_failure(pool, async |it: &Operator| it.drain(1).await).await;
+    until_done(pool, async |it: &Operator| it.drain(1).await).await;
+    let states = |map: &Map| [1, 2].map(|server| map.server_state(server));
+    expect_lasting(pool, |map| states(map) == [ServerState::Draining, ServerState::Removed]).await;
 }
 
-/// Server 1 would go on saying that server 2 lends pages.
+/// Server 1 goes on saying that server 2 lends pages.
 async fn remove_beside_a_silent_lender(pool: &[Rc<World>]) {
-    silence(&pool[1]);
+    pause(&pool[1]);
     until_done(pool, async |it: &Operator| it.drain(2).await).await;
-    expect_failure(pool, async |it: &Operator| it.remove(2, false).await).await;
-    if read(pool).await.settings.server_state(2) == ServerState::Removed {
-        pool[0].fail("guessed", "a server is removed, and a lender lacks even its drain".into());
-    }
+    until_done(pool, async |it: &Operator| it.remove(2, false).await).await;
+    wardens::kill(&pool[0], FOR_GOOD);
+    pool[0].executor.sleep_until(pool[1].node.away.until()).await;
+    pause(&pool[0]);
+    expect_no_seat(pool, 2).await;
 }
 
-/// The limit would go with the memory of server 0.
+/// The limit must not go with the memory of server 0.
 async fn limit_one_server(pool: &[Rc<World>]) {
     pool[1..].iter().for_each(|world| silence(world));
-    expect_failure(pool, async |it: &Operator| it.set_limit("*", None).await).await;
+    until_done(pool, async |it: &Operator| it.set_limit("*", Some(Limit::Pages(1))).await).await;
+    restart_blank(&pool[0], ms(0));
+    expect_lasting(pool, |map| map.limit_of("job") == Some(1)).await;
 }
 
 /// The node misses whatever happens in the next minute, and does not doubt itself afterwards.
@@ -504,6 +549,7 @@ async fn remove_behind_a_paused_server(pool: &[Rc<World>]) {
     silence(&pool[2]);
     until_done(pool, async |it: &Operator| it.drain(1).await).await;
     remove(pool, 2).await;
+    perhaps_stop_the_wardens(&pool[0]);
     pool[0].executor.sleep_until(pool[2].node.away.until()).await;
     pause(&pool[0]);
 }
@@ -518,9 +564,6 @@ async fn expect_no_seat(pool: &[Rc<World>], server: usize) {
 
 async fn vouch_after_a_missed_drain(pool: &[Rc<World>]) {
     remove_behind_a_paused_server(pool).await;
-    let address = address(&pool[2]);
-    let catch_up = async move |it: &Operator| it.catch_up(2, &address).await;
-    _ = operator::start(pool, catch_up).outcome().await;
     expect_no_seat(pool, 2).await;
 }
 
@@ -529,6 +572,7 @@ async fn vouch_after_a_missed_format(pool: &[Rc<World>]) {
     pause(&pool[1]);
     restart_blank(&pool[2], ms(0));
     until_done(pool, format(&pool[2], false)).await;
+    perhaps_stop_the_wardens(&pool[0]);
     pool[0].executor.sleep_until(pool[1].node.away.until()).await;
     pause(&pool[0]);
     serve(&pool[2], earlier, 2);
@@ -539,9 +583,6 @@ async fn vouch_after_a_missed_format(pool: &[Rc<World>]) {
 async fn reboot_and_revive(pool: &[Rc<World>], server: usize) {
     power_cycle(&pool[server..=server]);
     pool[0].sleep(ms(20_000)).await;
-    let address = address(&pool[server]);
-    let revive = async move |it: &Operator| it.revive(server, &address).await;
-    _ = operator::start(pool, revive).outcome().await;
 }
 
 async fn revive_after_a_missed_drain(pool: &[Rc<World>]) {
@@ -559,6 +600,7 @@ async fn free_with_an_old_lease(pool: &[Rc<World>]) {
     let parcel = parcels.seal(&member, b"", (&[], 0), until()).await.expect("there is room");
     parcels.free(&[parcel], until()).await.expect("all servers answer");
     let world = &pool[parcel.server()];
+    wardens::kill(world, FOR_GOOD);
     pool.iter().filter(|it| it.index != world.index).for_each(|it| pause(it));
     world.node.restart(world.now(), ms(0));
     world.sleep(ms(2_000)).await;
@@ -578,8 +620,6 @@ async fn remove_beside_a_paused_majority(pool: &[Rc<World>]) {
 
 async fn format_beside_a_paused_majority(pool: &[Rc<World>]) {
     pool[1..3].iter().for_each(|world| pause(world));
-    // The other half could confirm a later limit without seeing this one.
-    expect_failure(pool, async |it: &Operator| it.set_limit("*", None).await).await;
     restart_blank(&pool[3], ms(0));
     expect_failure(pool, format(&pool[3], false)).await;
     // A server that is a witness leaves no region behind, and stays a witness.
@@ -596,13 +636,13 @@ async fn come_back_beside_a_paused_server(pool: &[Rc<World>]) {
     expect_served(&Client::start_on(pool, Policy::PLAIN)[..3]).await;
 }
 
-/// Without an answer, the command cannot know whether the server was drained.
+/// Without an answer, the command cannot know who holds the pages.
 async fn remove_in_an_outage(pool: &[Rc<World>]) {
     until_done(pool, async |it: &Operator| it.drain(2).await).await;
     pool.iter().for_each(|world| silence(world));
     let remove = async |it: &Operator| it.remove(2, false).await;
     match operator::start(pool, remove).outcome().await {
-        Err(ChangeError::Refused(why)) if why.starts_with("no server can be used") => {}
+        Err(ChangeError::Server { server: 2, fault: Fault::Unreachable(_), .. }) => {}
         other => pool[0].fail("guessed", format!("a removal ends with {:?}", other.map(drop))),
     }
 }
@@ -611,6 +651,7 @@ async fn remove_in_an_outage(pool: &[Rc<World>]) {
 async fn outlive_a_removal(pool: &[Rc<World>]) {
     let survivor = start_client(pool).await;
     remove(pool, 1).await;
+    perhaps_stop_the_wardens(&pool[0]);
     pool[0].sleep(NOTICE).await;
     power_cycle(pool);
     format_all(pool, false).await;
@@ -712,7 +753,7 @@ async fn replace_a_server(pool: &[Rc<World>]) {
 }
 
 async fn expect_state(pool: &[Rc<World>], state: ServerState) {
-    if read(pool).await.settings.server_state(1) != state {
+    if read(pool).await.map.server_state(1) != state {
         pool[1].fail("evicted", "a command has struck the successor of its server".into());
     }
 }
@@ -725,19 +766,7 @@ async fn hold_up(pool: &[Rc<World>], command: Command) {
     let resume = Rc::<Signal>::default();
     let signal = resume.clone();
     let late = operator::start(pool, async move |it: &Operator| {
-        let dials = Cell::new(0);
-        let dial = |server, address: &str| {
-            let node = (it.dial)(server, address);
-            dials.update(|count| count + u32::from(server == 0));
-            if server != 0 || dials.get() != 2 {
-                return node;
-            }
-            Server {
-                fabric: Box::new(HeldUp { fabric: node.fabric, resume: signal.clone() }),
-                ..node
-            }
-        };
-        let it = Operator { dial: &dial, ..*it };
+        let it = Operator { wardens: &Tapped::new(it.wardens, 2, signal.wait()), ..*it };
         if command == Command::Drain { it.drain(1).await } else { it.remove(1, true).await }
     });
     pool[0].sleep(PATIENCE).await;

@@ -5,12 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::admin::{ChangeError, Format, Operator};
-use keelring_protocol::settings::{Limit, Settings};
+use keelring_protocol::map::{Limit, Map};
 
 use super::{pools, storms};
 use crate::Outcome;
-use crate::actors::fleet;
 use crate::actors::operator::{self, address, insist};
+use crate::actors::{fleet, wardens};
 use crate::base::executor::{Time, ms};
 use crate::base::rng::Rng;
 use crate::base::trace::trace;
@@ -35,6 +35,9 @@ async fn operate(pool: &[Rc<World>], length: Duration) {
         world.sleep(world.rng.up_to(length / 2)).await;
         add(pool, last).await;
     }
+    if world.rng.percent(50) {
+        wardens::harass(world, length.saturating_sub(world.now()));
+    }
     while world.now() < length {
         world.sleep(world.rng.up_to(ms(2_000))).await;
         match world.rng.below(4) {
@@ -56,8 +59,7 @@ pub(super) async fn set_limit(pool: &[Rc<World>], pages: Option<usize>) {
     world.orders.limit.take();
     let earlier = world.orders.limits_ordered.borrow().len();
     world.orders.limits_ordered.borrow_mut().extend(pages.map(|pages| (pages, None)));
-    insist(pool, async move |it: &Operator| it.set_limit(Settings::EVERY_CLIENT, limit).await)
-        .await;
+    insist(pool, async move |it: &Operator| it.set_limit(Map::EVERY_CLIENT, limit).await).await;
     for (_, replaced_at) in &mut world.orders.limits_ordered.borrow_mut()[..earlier] {
         replaced_at.get_or_insert(world.now());
     }

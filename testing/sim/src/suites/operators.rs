@@ -7,13 +7,12 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use keelring_protocol::Policy;
 use keelring_protocol::admin::{Format, Operator};
-use keelring_protocol::layout::ClientId;
-use keelring_protocol::settings::{self, EVICTIONS_MAX, Limit, Settings};
+use keelring_protocol::map::{Command, EVICTIONS_MAX, Limit, Map};
 
 use crate::Outcome;
 use crate::actors::client::Client;
-use crate::actors::fleet;
 use crate::actors::operator::{self, address, insist, persist, troubled};
+use crate::actors::{fleet, wardens};
 use crate::base::executor::{Signal, Time, ms, us};
 use crate::base::orders::NOTICE;
 use crate::base::rng::Rng;
@@ -192,6 +191,7 @@ async fn store_settings_behind_a_guess(pool: &[Rc<World>]) {
     world.inject(Injection { kind: Kind::ServerRestart, span: ms(1_500) }, &client.process);
     let limit = async |it: &Operator| it.set_limit("nobody", Some(Limit::Pages(1))).await;
     _ = operator::start(pool, limit).outcome().await;
+    wardens::kill(world, ms(30_000));
     // The seat is resumed before the other servers have vouched for the node.
     clients[1..].iter().for_each(|it| slow_link(&it.process, ms(200), ms(2_500)));
     let pause = Injection { kind: Kind::Pause, span: ms(2_000) };
@@ -278,6 +278,7 @@ async fn add_a_server_that_has_become_a_member(pool: &[Rc<World>]) {
 async fn add_together(pool: &[Rc<World>]) {
     let (first, world) = (&pool[0], found_without_the_last(pool).await);
     let (server, address) = (world.index, address(world));
+    wardens::harass(first, first.rng.pick(&[ms(0), ms(10_000)]));
     let mut clients = vec![Client::start_on(pool, Policy::PLAIN).remove(server)];
 
     if world.rng.percent(50) {
@@ -307,20 +308,19 @@ async fn add_together(pool: &[Rc<World>]) {
     }
 }
 
-async fn read(pool: &[Rc<World>]) -> Settings {
-    operator::start(pool, async |it: &Operator| it.read().await.settings).outcome().await
+async fn read(pool: &[Rc<World>]) -> Map {
+    operator::start(pool, async |it: &Operator| it.read().await.map).outcome().await
 }
 
 /// Schedulers set and unset limits for their jobs, while servers come and go. A sleeper's old copy
-/// of the settings is merged in last, as a warden's would be.
+/// of the map is taken in last, as a warden's would be.
 async fn set_limits_together(pool: &[Rc<World>]) {
     let (world, limit) = (&pool[0], Some(Limit::Pages(1_000)));
     let set = |name: String, limit| async move |it: &Operator| it.set_limit(&name, limit).await;
     insist(pool, set("unset".into(), limit)).await;
     let old = read(pool).await;
 
-    // This limit is stored on one server only, which is then down while the others change. It must
-    // last, although the command confirms it only if that server is half of the pool.
+    // This limit is stored on one server only, which is then down while the others change. It must last.
     let (lonely, others) = pool.split_last().expect("the pool has servers");
     others.iter().for_each(|other| other.node.restart(world.now(), ms(3_000)));
     let is_confirmed = operator::start(pool, set("lonely".into(), limit)).outcome().await.is_ok();
@@ -328,6 +328,7 @@ async fn set_limits_together(pool: &[Rc<World>]) {
     world.sleep(ms(3_000)).await;
     persist(pool, 0, set("unset".into(), None)).await;
 
+    wardens::harass(world, ms(20_000));
     let scheduler = async |number: usize| {
         persist(pool, 0, set(format!("kept-{number}"), limit)).await;
         for job in 0..world.rng.pick(&[3, 100]) {
@@ -340,15 +341,15 @@ async fn set_limits_together(pool: &[Rc<World>]) {
     join_all((0..3).map(scheduler)).await;
     world.executor.sleep_until(lonely.node.away.until()).await;
     let mut settings = read(pool).await;
-    settings.merge(&old);
+    settings.advance(&old);
     let found: Vec<_> = settings.limits().map(|(name, _)| name).collect();
-    if found != ["kept-0", "kept-1", "kept-2", "lonely"] || is_confirmed != (pool.len() == 2) {
+    if found != ["kept-0", "kept-1", "kept-2", "lonely"] || !is_confirmed {
         world.fail("over_limit", format!("the limits are {found:?}"));
     }
     pool.iter().for_each(|world| _ = fleet::start_warden(world));
 }
 
-/// A client sleeps through its eviction and through more evictions than the settings remember. A
+/// A client sleeps through its eviction and through more evictions than the map remembers. A
 /// client that is awake must carry on.
 async fn evict_a_sleeper_among_many(pool: &[Rc<World>]) {
     let world = &pool[0];
@@ -359,18 +360,14 @@ async fn evict_a_sleeper_among_many(pool: &[Rc<World>]) {
     world.orders.evictions.borrow_mut().insert(id, None);
     operator::until_done(pool, async move |it: &Operator| it.evict(id).await).await;
 
-    let servers = pool.len();
-    let evict_many = async move |it: &Operator| {
-        let mut all = it.read().await.settings;
+    let evict_many = async |it: &Operator| {
         for stranger in 0..=EVICTIONS_MAX as u64 {
-            all.evict(ClientId(1 << 32 | stranger), all.next_revision(it.clock));
+            it.commit(Command::Evict { client: 1 << 32 | stranger }).await?;
         }
-        for server in 0..servers {
-            settings::publish(&(it.dial)(server, "").open().await?, &all).await?;
-        }
-        Ok::<_, keelring_protocol::Fault>(all.is_evicted(id))
+        it.request_key_reload().await.map(|now| now.map)
     };
-    assert_eq!(operator::start(pool, evict_many).outcome().await, Ok(false));
+    let map = operator::start(pool, evict_many).outcome().await;
+    assert_eq!(map.map(|map| map.is_evicted(id)), Ok(false));
     world.count_fault("eviction_forgotten");
 
     world.sleep(span + NOTICE).await;

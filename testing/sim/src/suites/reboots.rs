@@ -1,34 +1,33 @@
-//! A server comes up blank, and two wardens race to format it, while a holder sleeps through it all.
-//! The wardens must format the server after a reboot, and must leave it alone in every other case.
+//! A server comes up blank, and two leaders race to format it, while a holder sleeps through it all.
+//! They must format the server if its memory is gone, and must leave it alone in every other case.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_protocol::admin::{Format, Operator, Revival};
+use keelring_protocol::Policy;
+use keelring_protocol::admin::{Format, Operator};
 use keelring_protocol::base::timing::MISPLACED_LEASES;
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord};
-use keelring_protocol::{Policy, Server};
-use keelring_verbs::{ConnectError, Fabric, Pending, Session};
 
 use crate::Outcome;
 use crate::actors::client::Client;
-use crate::actors::fleet;
-use crate::actors::operator::{self, address, troubled, until_done};
-use crate::base::executor::{Signal, ms, us};
+use crate::actors::operator::until_done;
+use crate::actors::{fleet, wardens};
+use crate::base::executor::{ms, us};
 use crate::base::orders::NOTICE;
 use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
-use crate::machines::direct::{Direct, at_once};
 use crate::run::faults::restart_blank;
 use crate::run::lifecycle::{self, expect};
 use crate::world::World;
+use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
 /// Several times what a warden waits.
 const LONG: Duration = ms(60_000);
 
-/// The last seeds, in which a warden is held up after its format.
+/// The last seeds, in which a deposed leader meets a node that was removed since.
 pub(super) const HELD_UP: std::ops::Range<u64> = 300..304;
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
@@ -51,13 +50,19 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         for world in pool {
             format(pool, world).await;
         }
+        // Half of the regions that are replaced are those of a pool that has had no warden.
+        if seed % 20 != 4 {
+            wardens::adopt(pool).await;
+        }
         let world = &pool[0].rng.pick(pool);
         match seed % 10 {
             _ if HELD_UP.contains(&seed) => remove_behind_a_warden(pool, world).await,
             0..4 => reboot(pool, world).await,
             4 => replace_the_region(pool, world).await,
-            5 => mistake_the_path(pool, world).await,
-            case => wait_for_an_operator(pool, world, case).await,
+            5 => mistake_the_path(world).await,
+            7 if seed % 20 == 7 => wait_for_an_operator(pool, world, false).await,
+            9 => wait_for_an_operator(pool, world, true).await,
+            case => heal(pool, world, case).await,
         }
     })
 }
@@ -72,28 +77,37 @@ fn power_cycle(world: &Rc<World>) {
     restart_blank(world, world.rng.up_to(ms(3_000)));
 }
 
-/// Starts two wardens that look at the server now and then. Each dies or freezes quite often, and
-/// is started again. Gives the number of formats that they have finished.
-fn start_wardens(pool: &[Rc<World>], world: &Rc<World>) -> Rc<Cell<u32>> {
+/// Keeps a deposed leader running beside the real one. Each often dies or freezes in mid-format. Gives
+/// the number of formats that have been finished on this server since.
+fn start_wardens(world: &Rc<World>) -> Rc<Cell<u32>> {
     let formats = Rc::<Cell<u32>>::default();
-    for _ in 0..2 {
-        let (pool, world, formats) = (pool.to_vec(), world.clone(), formats.clone());
-        world.clone().spawn(async move {
-            loop {
-                let period = ms(1_000).as_nanos() as u64;
-                let next = (world.now().as_nanos() as u64).next_multiple_of(period);
-                let lag = world.rng.up_to(30 * world.scenario.latency);
-                world.executor.sleep_until(Duration::from_nanos(next) + lag).await;
-                let (server, address) = (world.index, address(&world));
-                let revive = async move |it: &Operator| it.revive(server, &address).await;
-                match troubled(&pool, server, revive).await {
-                    Some(Ok(Revival::Formatted)) => formats.update(|count| count + 1),
-                    Some(Err(_)) => world.count_fault("warden_lost_a_race"),
-                    _ => {}
+    let (world, counted) = (world.clone(), formats.clone());
+    world.clone().spawn(async move {
+        let (rng, mut last) = (&world.rng, format_word(&world));
+        loop {
+            let leaders = || world.council.leaders.borrow();
+            if leaders().iter().flat_map(|it| &it.facets).any(|it| it.life.is_dead()) {
+                wardens::kill(&world, ms(0));
+            }
+            while leaders().len() < 2 && !world.workers_stopped.get() {
+                wardens::depose(&world, ms(0));
+                wardens::start(&world);
+                let kinds = [Kind::Crash, Kind::Pause, Kind::Pause, Kind::Reset, Kind::Stall];
+                let fault = Injection { kind: rng.pick(&kinds), span: rng.up_to(ms(15_000)) };
+                let failpoint = Failpoint::at_step("format", rng.within(0..=150), fault);
+                if rng.percent(50) {
+                    world.failpoints.arm(failpoint.only_for(&wardens::leader(&world)));
                 }
             }
-        });
-    }
+            let word = format_word(&world);
+            if FormatWord::IDS.contains(&word.0) && std::mem::replace(&mut last, word) != word {
+                counted.update(|count| count + 1);
+            } else if word.is_claim() {
+                world.count_fault("revival_interrupted");
+            }
+            world.sleep(ms(100)).await;
+        }
+    });
     formats
 }
 
@@ -112,7 +126,7 @@ async fn start_holder(pool: &[Rc<World>], world: &Rc<World>) -> Rc<Client> {
 async fn reboot(pool: &[Rc<World>], world: &Rc<World>) {
     let (sleeper, awake) = (start_holder(pool, world).await, fleet::start_client(world));
     world.sleep(ms(1_000) + world.rng.up_to(ms(1_000))).await;
-    let (formats, old_lease) = (start_wardens(pool, world), sleeper.lease());
+    let (formats, old_lease) = (start_wardens(world), sleeper.lease());
     let span = world.rng.up_to(LONG);
     world.inject(Injection { kind: Kind::Pause, span }, &sleeper.process);
 
@@ -128,60 +142,29 @@ async fn reboot(pool: &[Rc<World>], world: &Rc<World>) {
         if formats.get() > round {
             world.fail("lost", "both wardens have formatted the server".into());
         }
-        // A warden spreads the record of the format, if its author has died too soon.
-        until_done(pool, async |it: &Operator| it.request_key_reload().await).await;
     }
     let has_rejoined = || sleeper.is_served.get() && sleeper.lease() != old_lease;
     expect(world, "the sleeper has a new lease", 2 * LONG, has_rejoined).await;
     lifecycle::conclude_pool(pool).await;
 }
 
-/// A way to a node on which a connection waits for `resume` once the region is formatted.
-struct HeldUp {
-    fabric: Box<dyn Fabric>,
-    world: Rc<World>,
-    resume: Rc<Signal>,
-}
-
-impl Fabric for HeldUp {
-    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
-        Box::pin(async {
-            if format_word(&self.world) != FormatWord::BLANK {
-                self.resume.wait().await;
-            }
-            self.fabric.connect().await
-        })
-    }
-}
-
-/// A warden formats a server, hears that it is still a member, and is then held up. The server goes
-/// down, is removed by force, and comes back. The warden must not vouch for that run of the node.
+/// A leader formats a server, and is then deposed. The server goes down, is removed by force, and comes
+/// back. That leader must not vouch for this run of the node.
 async fn remove_behind_a_warden(pool: &[Rc<World>], world: &Rc<World>) {
     power_cycle(world);
     world.sleep(LONG).await;
-    let (server, resume) = (world.index, Rc::<Signal>::default());
-    let (address, first) = (address(world), Cell::new(Some((world.clone(), resume.clone()))));
-    let warden = operator::start(pool, async move |it: &Operator| {
-        let dial = |number, address: &str| match ((it.dial)(number, address), first.take()) {
-            (node, Some((world, resume))) => {
-                Server { fabric: Box::new(HeldUp { fabric: node.fabric, world, resume }), ..node }
-            }
-            (node, None) => node,
-        };
-        Operator { dial: &dial, ..*it }.revive(server, &address).await
-    });
-    world.sleep(NOTICE).await;
+    wardens::depose(world, ms(0));
     world.node.restart(world.now(), LONG);
-    until_done(pool, async move |it: &Operator| it.drain(server).await).await;
-    until_done(pool, async move |it: &Operator| it.remove(server, true).await).await;
-    world.executor.sleep_until(world.node.away.until()).await;
-    assert!(!warden.has_ended(), "the warden is held up");
-    resume.raise();
-    assert_eq!(warden.outcome().await, Ok(Revival::Formatted));
-    let conn = at_once(Direct(world.env.clone()).server().open()).expect("it is formatted");
-    if conn.has_caught_up() {
+    remove(pool, world.index).await;
+    world.executor.sleep_until(world.node.away.until() + NOTICE).await;
+    if !wardens::is_unstamped(world) {
         world.fail("guessed", "a node that has missed its removal counts as caught up".into());
     }
+}
+
+async fn remove(pool: &[Rc<World>], server: usize) {
+    until_done(pool, async move |it: &Operator| it.drain(server).await).await;
+    until_done(pool, async move |it: &Operator| it.remove(server, true).await).await;
 }
 
 /// Fails if anybody changes the region for a long time.
@@ -194,40 +177,35 @@ async fn expect_untouched(world: &Rc<World>, case: &str) {
     world.count_fault("revival_refused");
 }
 
-async fn wait_for_an_operator(pool: &[Rc<World>], world: &Rc<World>, case: u64) {
-    let others = || pool.iter().filter(|other| other.index != world.index);
-    let case = match case {
-        6 => {
-            restart_blank(world, ms(0));
-            "its machine has not rebooted"
-        }
-        7 if world.rng.percent(50) => {
-            pool.iter().for_each(power_cycle);
-            "the whole pool is blank"
-        }
-        7 => {
-            let old = world.node.memory.borrow().clone();
-            power_cycle(world);
-            world.node.memory.replace(old);
-            world.node.set_word(world.rng.pick(&[0, 8, 32]), 7);
-            "its region holds something"
-        }
-        8 => {
-            others().for_each(|other| other.node.restart(world.now(), ms(0)));
-            power_cycle(world);
-            "no other server has caught up"
-        }
+/// The wardens need no reboot, and no other server's word.
+async fn heal(pool: &[Rc<World>], world: &Rc<World>, case: u64) {
+    match case {
+        6 => restart_blank(world, ms(0)),
+        7 => pool.iter().for_each(power_cycle),
         _ => {
-            let server = world.index;
-            world.node.restart(world.now(), LONG);
-            until_done(pool, async move |it: &Operator| it.drain(server).await).await;
-            until_done(pool, async move |it: &Operator| it.remove(server, true).await).await;
+            pool.iter().for_each(|other| other.node.restart(world.now(), ms(0)));
             power_cycle(world);
-            world.executor.sleep_until(world.node.away.until()).await;
-            "it was removed"
         }
-    };
-    start_wardens(pool, world);
+    }
+    let client = Client::start_on(pool, Policy::PLAIN);
+    let is_served = || client.iter().all(|facet| facet.is_served.get());
+    expect(world, "every server lends again", ms(25_000), is_served).await;
+}
+
+async fn wait_for_an_operator(pool: &[Rc<World>], world: &Rc<World>, is_removed: bool) {
+    if is_removed {
+        world.node.restart(world.now(), LONG);
+        remove(pool, world.index).await;
+        power_cycle(world);
+        world.executor.sleep_until(world.node.away.until()).await;
+    } else {
+        let old = world.node.memory.borrow().clone();
+        power_cycle(world);
+        world.node.memory.replace(old);
+        world.node.set_word(world.rng.pick(&[0, 8, 32]), 7);
+    }
+    start_wardens(world);
+    let case = if is_removed { "it was removed" } else { "its region holds something" };
     expect_untouched(world, case).await;
 }
 
@@ -246,8 +224,8 @@ fn move_back(world: &Rc<World>, memory: Vec<u8>) {
 }
 
 /// The node has the wrong path for a long time, whether or not its machine has rebooted.
-async fn mistake_the_path(pool: &[Rc<World>], world: &Rc<World>) {
-    start_wardens(pool, world);
+async fn mistake_the_path(world: &Rc<World>) {
+    start_wardens(world);
     world.node.boot.update(|boot| boot + world.rng.below(2));
     move_away(world);
     expect_untouched(world, "its node has another path").await;
@@ -263,7 +241,7 @@ async fn replace_the_region(pool: &[Rc<World>], world: &Rc<World>) {
     let holder = start_holder(pool, world).await;
     let lease = holder.lease();
     move_back(world, old);
-    start_wardens(pool, world);
+    start_wardens(world);
 
     let newcomer = Client::start_on(pool, Policy::PLAIN).remove(world.index);
     world.sleep(span + NOTICE).await;
@@ -275,9 +253,7 @@ async fn replace_the_region(pool: &[Rc<World>], world: &Rc<World>) {
         world.fail("evicted", "the old region has cost a holder of the new one its lease".into());
     }
     world.count_fault("replaced_region_refused");
-    let server = world.index;
-    let confirm = async move |it: &Operator| it.confirm(server).await;
-    if operator::start(pool, confirm).outcome().await.is_ok() {
-        world.fail("double_hold", "an operator could confirm a region that was replaced".into());
+    if !wardens::is_unstamped(world) {
+        world.fail("double_hold", "the leader has stamped a region that was replaced".into());
     }
 }

@@ -10,7 +10,7 @@ use keelring_protocol::admin::Operator;
 
 use crate::Outcome;
 use crate::actors::client::Client;
-use crate::actors::operator;
+use crate::actors::{operator, wardens};
 use crate::base::executor::ms;
 use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
@@ -34,13 +34,17 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let scenario = Scenario { checked: false, disorder: 20, ..Scenario::calm(seed, 8, 2, 1, 32) };
     World::run_pool(vec![scenario; servers], traced, async |pool| {
         let world = &pool[0];
+        wardens::adopt(pool).await;
         let mut kept = pool.to_vec();
         let lost: Vec<_> = (0..world.rng.within(1..=servers_that_may_go(pool)))
             .map(|_| kept.swap_remove(world.rng.within(0..=kept.len() - 1)))
             .collect();
         lost.iter().for_each(|lost| lost.node.restart(world.now(), DOWNTIME));
         remove_by_force(pool, &lost, &kept).await;
-        world.executor.sleep_until(DOWNTIME).await;
+        if world.rng.percent(70) {
+            wardens::kill(world, 10 * DOWNTIME);
+        }
+        world.executor.sleep_until(lost[0].node.away.until()).await;
         for _ in 0..3 {
             tempt(pool, &lost, &kept).await;
         }
@@ -51,10 +55,12 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
 /// before the removals, and the fourth is silent. Each removed node then has a majority that has not caught up.
 async fn outvote_the_only_witness(pool: &[Rc<World>]) {
     let (world, (lost, kept)) = (&pool[0], pool.split_at(2));
+    wardens::adopt(pool).await;
     let old = kept[0].node.memory.borrow().to_vec();
     lost.iter().for_each(|lost| lost.node.restart(world.now(), DOWNTIME));
     remove_by_force(pool, lost, kept).await;
-    world.executor.sleep_until(DOWNTIME).await;
+    wardens::kill(world, 10 * DOWNTIME);
+    world.executor.sleep_until(lost[0].node.away.until()).await;
     kept[0].node.restart(world.now(), ms(0));
     kept[0].node.memory.borrow_mut().copy_from_slice(&old);
     kept[1].node.away.begin(world.now(), DOWNTIME);

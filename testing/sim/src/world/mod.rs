@@ -1,5 +1,6 @@
 //! Everything in one run that concerns one server. A pool of several servers has a world for each.
 
+pub mod council;
 pub mod failpoints;
 pub mod injection;
 
@@ -29,6 +30,8 @@ pub(crate) struct World {
     pub parcels: Rc<RefCell<ParcelLog>>,
     /// The grabs and returns of the whole pool.
     pub demand: Rc<RefCell<DemandLog>>,
+    /// The wardens of the whole pool.
+    pub council: Rc<council::Council>,
 }
 
 impl World {
@@ -39,7 +42,7 @@ impl World {
 
     /// The worlds of a pool that has one server for each scenario.
     pub fn create(scenarios: Vec<Scenario>, traced: bool, injector: Injector) -> Vec<Rc<World>> {
-        let (parcels, demand) = Default::default();
+        let (parcels, demand, council) = Default::default();
         let create = |env| World {
             server: Rc::new(CheckedServer::new(env)),
             pool: RefCell::default(),
@@ -47,6 +50,7 @@ impl World {
             injector,
             parcels: Rc::clone(&parcels),
             demand: Rc::clone(&demand),
+            council: Rc::clone(&council),
         };
         let envs = Environment::of_pool(scenarios, traced);
         let pool: Vec<_> = envs.into_iter().map(create).map(Rc::new).collect();

@@ -1,14 +1,15 @@
 //! A confirmed change beats every earlier one, whatever the operators' clocks say.
 
-use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::admin::{Format, Operator};
 use keelring_protocol::layout::ServerState;
-use keelring_protocol::settings::Limit;
+use keelring_protocol::map::Limit;
 
-use super::{World, format, lifecycle, ms, operator, pause, read, restart_blank, until_done};
+use super::{
+    Tapped, World, format, lifecycle, ms, operator, pause, read, restart_blank, until_done, wardens,
+};
 
 /// A day, in the unit of an operator's clock.
 const DAY: u64 = 86_400_000_000;
@@ -22,6 +23,7 @@ pub(super) async fn run(pool: &[Rc<World>], seed: u64) {
         0 => set_limits_beside_a_wiped_server(pool).await,
         1 => drain_after_interrupted_undrains(pool).await,
         _ => {
+            wardens::harass(&pool[0], pool[0].rng.pick(&[ms(0), ms(1_000_000)]));
             set_limits_in_turn(pool).await;
             drain_in_turn(pool).await;
         }
@@ -44,35 +46,23 @@ async fn set_limits_beside_a_wiped_server(pool: &[Rc<World>]) {
     until_done(pool, format(&pool[1], false)).await;
     let is_confirmed = operator::start(pool, set(2, 0)).outcome().await.is_ok();
     pool[0].executor.sleep_until(pool[0].node.away.until()).await;
-    if is_confirmed && read(pool).await.settings.limit_of("job") != Some(2) {
+    if is_confirmed && read(pool).await.map.limit_of("job") != Some(2) {
         pool[0]
             .fail("over_limit", "a wiped server has helped to confirm a limit that is lost".into());
     }
 }
 
-/// A command with a fast clock has read every server. All but `kept` of them fall silent as it begins its
-/// session with this number on server 0. It has five: to read, and to make and spread a reservation and the limit.
-/// It must fail, and must lose to a later command that does not hear server 0.
-pub(super) async fn lose_the_majority_after_the_read(
-    pool: &[Rc<World>],
-    kept: usize,
-    session: u64,
-) {
+/// All but `kept` servers fall silent just before a command with a fast clock is committed, or just after.
+/// It must lose to a later command that does not hear server 0.
+pub(super) async fn lose_the_majority_after_the_read(pool: &[Rc<World>], kept: usize, step: u32) {
     let (world, silent) = (&pool[0], pool[kept..].to_vec());
     let first = operator::start(pool, async move |it: &Operator| {
-        let sessions = Cell::new(0);
-        let dial = |server, address: &str| {
-            if server == 0 && sessions.replace(sessions.get() + 1) + 1 == session {
-                silent.iter().for_each(|world| pause(world));
-            }
-            (it.dial)(server, address)
-        };
-        let it = Operator { dial: &dial, clock: it.clock + DAY, ..*it };
+        let fall_silent = async { silent.iter().for_each(|world| pause(world)) };
+        let wardens = &Tapped::new(it.wardens, step, fall_silent);
+        let it = Operator { wardens, clock: it.clock + DAY, ..*it };
         it.set_limit("*", Some(Limit::Pages(1))).await
     });
-    if first.outcome().await.is_ok() {
-        world.fail("guessed", "a limit is confirmed without a majority".into());
-    }
+    first.outcome().await.expect("the wardens have their majority");
     world.executor.sleep_until(pool[kept].node.away.until()).await;
     pause(world);
     let later = async |it: &Operator| it.set_limit("*", Some(Limit::Pages(2))).await;
@@ -80,7 +70,7 @@ pub(super) async fn lose_the_majority_after_the_read(
         world.fail("stuck", "a majority does not confirm a limit".into());
     }
     world.executor.sleep_until(world.node.away.until()).await;
-    if read(pool).await.settings.limit_of("job") != Some(2) {
+    if read(pool).await.map.limit_of("job") != Some(2) {
         world.fail("over_limit", "a limit that failed beats a later one".into());
     }
 }
@@ -101,7 +91,7 @@ async fn drain_after_interrupted_undrains(pool: &[Rc<World>]) {
         pause(world);
         until_done(pool, drain).await;
         world.executor.sleep_until(world.node.away.until()).await;
-        if read(pool).await.settings.server_state(2) != ServerState::Draining {
+        if read(pool).await.map.server_state(2) != ServerState::Draining {
             world.fail("guessed", "a command that was killed beats a later drain".into());
         }
     }
@@ -131,12 +121,12 @@ async fn set_limits_in_turn(pool: &[Rc<World>]) {
             } else {
                 Some(running.outcome().await)
             };
-            if outcome.is_some_and(|it| it.is_ok_and(|now| now.sole_keeper().is_none())) {
+            if outcome.is_some_and(|it| it.is_ok()) {
                 confirmed = pages;
             }
             world.sleep(ms(20_000)).await;
         }
-        let found = read(pool).await.settings.limit_of("job").unwrap_or(0);
+        let found = read(pool).await.map.limit_of("job").unwrap_or(0);
         if found < confirmed {
             world.fail("over_limit", format!("limit {found} beats the later limit {confirmed}"));
         }
@@ -169,10 +159,10 @@ async fn drain_in_turn(pool: &[Rc<World>]) {
                 paused.node.away.begin(world.now(), span);
             }
             let outcome = operator::start(pool, set).outcome().await;
-            confirmed = outcome.is_ok_and(|now| !now.is_unconfirmed).then_some(state);
+            confirmed = outcome.is_ok().then_some(state);
             world.sleep(ms(20_000)).await;
         }
-        let found = read(pool).await.settings.server_state(last);
+        let found = read(pool).await.map.server_state(last);
         if confirmed.is_some_and(|state| state != found) {
             world.fail("guessed", format!("an earlier command has left the server {found:?}"));
         }

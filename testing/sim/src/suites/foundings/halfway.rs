@@ -1,22 +1,17 @@
 //! Servers that have heard only the first half of a command, or have forgotten something, mislead nobody.
 
-use std::cell::{Cell, RefCell};
-use std::pin::pin;
 use std::rc::Rc;
 
-use futures_util::future::select;
-use keelring_protocol::Server;
 use keelring_protocol::admin::{Format, Operator};
-use keelring_protocol::settings::{Limit, Settings};
-use keelring_protocol::{Policy, run_warden};
+use keelring_protocol::map::{Limit, State};
+use keelring_protocol::{Policy, Server};
 
 use super::successors::seal_on;
 use super::{
-    Client, HeldUp, NOTICE, PATIENCE, World, address, expect_failure, expect_no_seat, format,
-    format_all, lifecycle, memory, ms, operator, pause, power_cycle, read, remove, restart_blank,
-    serve, silence, start_client, until_done,
+    Client, FOR_GOOD, HeldUp, NOTICE, PATIENCE, Tapped, World, address, adopt, expect_failure,
+    expect_no_seat, format, format_all, lifecycle, memory, ms, operator, pause, power_cycle, read,
+    remove, restart_blank, serve, silence, start_client, until_done, wardens,
 };
-use crate::fabric;
 use crate::run::faults::restore_machine;
 
 pub(super) async fn run(pool: &[Rc<World>], script: u64) {
@@ -29,13 +24,6 @@ pub(super) async fn run(pool: &[Rc<World>], script: u64) {
         6 => remove_a_restored_server(pool).await,
         _ => set_limits_beside_a_hidden_one(pool).await,
     }
-}
-
-/// Does what a warden does when it meets a node that has not caught up.
-async fn catch_up(pool: &[Rc<World>], server: usize) {
-    let address = address(&pool[server]);
-    let catch_up = async move |it: &Operator| it.catch_up(server, &address).await;
-    _ = operator::start(pool, catch_up).outcome().await;
 }
 
 /// So many formats of server 2 are killed before they have told the others. A client uses the new region,
@@ -60,7 +48,7 @@ pub(super) async fn use_an_untold_format(pool: &[Rc<World>], has_warden: bool, f
         assert!(command.kill().is_none(), "the command is held up");
     }
     if has_warden {
-        catch_up(pool, 2).await;
+        adopt(pool).await;
     }
     start_client(pool).await[0].close();
     world.sleep(NOTICE).await;
@@ -75,32 +63,28 @@ async fn miss_the_end_of_an_addition(pool: &[Rc<World>], has_warden: bool) {
     restart_blank(&pool[4], ms(0));
     let (address, shape, worlds) = (address(&pool[4]), lifecycle::shape(&pool[4]), pool.to_vec());
     let add = async move |it: &Operator| {
-        // Server 0 is read, is asked for its groups, stores the reservation, and then lists the new server.
-        let dials = Cell::new(0);
-        let dial = |server, address: &str| {
-            if server == 0 && dials.replace(dials.get() + 1) == 3 {
-                worlds[1..3].iter().for_each(|world| pause(world));
-                silence(&worlds[3]);
-            }
-            (it.dial)(server, address)
-        };
-        Operator { dial: &dial, ..*it }.add(&address, &shape).await
+        // The command reads the map, reserves the number, asks for the roll, and then adds the server.
+        let wardens = &Tapped::new(it.wardens, 6, async {
+            worlds[1..3].iter().for_each(|world| pause(world));
+            silence(&worlds[3]);
+        });
+        Operator { wardens, ..*it }.add(&address, &shape).await
     };
     operator::start(pool, add).outcome().await.expect("the number is reserved everywhere");
     for server in 1..3 {
         until_done(pool, async move |it: &Operator| it.drain(server).await).await;
     }
     remove(pool, 3).await;
+    if !has_warden {
+        wardens::kill(&pool[0], FOR_GOOD);
+    }
     pool[0].executor.sleep_until(pool[3].node.away.until()).await;
     [0, 4].iter().for_each(|&server| pause(&pool[server]));
-    if has_warden {
-        catch_up(pool, 3).await;
-    }
     expect_no_seat(pool, 3).await;
 }
 
-/// A forced removal is killed when only server 0 has it. Server 2 must not lend while server 0 is
-/// paused or on an empty disk, since its pages would be lost afterwards.
+/// Of the servers, only server 0 has a forced removal. That must stand while server 0 is paused or on an
+/// empty disk.
 async fn undrain_beside_a_hidden_removal(pool: &[Rc<World>]) {
     until_done(pool, async |it: &Operator| it.drain(2).await).await;
     let unaware = memory(&pool[1]);
@@ -115,22 +99,21 @@ async fn undrain_beside_a_hidden_removal(pool: &[Rc<World>]) {
         async move |it: &Operator| it.add(&address, &format).await
     };
     expect_failure(pool, add(false)).await;
-    if read(pool).await.settings.server_state(2) != super::ServerState::Draining {
+    if wardens::map(&pool[0]).server_state(2) != super::ServerState::Removed {
         pool[2].fail("guessed", "a drain is called off beside a silent server".into());
     }
+    expect_no_seat(pool, 2).await;
     serve(&pool[0], vec![0; memory(&pool[0]).len()], 1);
     pool[0].executor.sleep_until(pool[0].node.away.until()).await;
     expect_failure(pool, add(false)).await;
-    if read(pool).await.settings.server_state(2) != super::ServerState::Draining {
+    if wardens::map(&pool[0]).server_state(2) != super::ServerState::Removed {
         pool[2].fail("guessed", "a drain is called off beside a blank region".into());
     }
-    // An operator who knows that server 0 is gone for good has a way out.
-    pause(&pool[0]);
     until_done(pool, add(true)).await;
 }
 
-/// Server 0 alone has a removal of server 2, and is formatted on another region. The drain is called off,
-/// and server 0 then starts on its old region. A command, a warden or a new client reads that region first.
+/// Server 0 alone has a removal of server 2, and is formatted on another region. Server 2 is added again,
+/// and server 0 then starts on its old region. A command, a new warden or a new client reads that region first.
 pub(super) async fn bring_a_removal_back(pool: &[Rc<World>], reader: u64) {
     until_done(pool, async |it: &Operator| it.drain(2).await).await;
     let unaware = memory(&pool[1]);
@@ -143,23 +126,13 @@ pub(super) async fn bring_a_removal_back(pool: &[Rc<World>], reader: u64) {
     until_done(pool, format(&pool[0], false)).await;
     let (address, shape) = (address(&pool[2]), lifecycle::shape(&pool[2]));
     until_done(pool, async move |it: &Operator| it.add(&address, &shape).await).await;
-    catch_up(pool, 2).await;
     serve(&pool[0], earlier, 2);
     match reader {
         0 => _ = until_done(pool, async |it: &Operator| it.set_limit("*", None).await).await,
         1 => {
-            let known = Rc::new(RefCell::new(Settings::default()));
-            for world in pool {
-                let (process, known) = (world.new_operator(), known.clone());
-                let server = fabric::server(world, &process);
-                let exchange = move |copy: &Settings| {
-                    known.borrow_mut().merge(copy);
-                    known.borrow().clone()
-                };
-                let warden =
-                    async move { match run_warden(&server, |_| None, exchange, |_| {}).await {} };
-                select(pin!(warden), pin!(world.sleep(ms(1_000)))).await;
-            }
+            pool[1..].iter().for_each(|world| pause(world));
+            wardens::restart_with(&pool[0], State::default(), ms(0));
+            pool[0].sleep(ms(60_000) + PATIENCE).await;
         }
         // These commands hear only that region. The other servers are back in time to be told.
         3.. => {
@@ -183,7 +156,7 @@ pub(super) async fn bring_a_removal_back(pool: &[Rc<World>], reader: u64) {
             }
         }
     }
-    if read(pool).await.settings.server_state(2) != super::ServerState::Active {
+    if read(pool).await.map.server_state(2) != super::ServerState::Active {
         pool[2].fail("parcel_gone", "a replaced region has brought a removal back".into());
     }
 }
@@ -201,7 +174,7 @@ async fn add_beside_an_unheard_of_server(pool: &[Rc<World>]) {
         Operator { file: &it.file[..2], ..*it }.add(&address, &shape).await
     };
     let now = operator::start(pool, add).outcome().await.expect("the node is blank");
-    if now.settings.has_heard_of(1) {
+    if now.map.has_heard_of(1) {
         pool[1].fail("parcel_gone", "a new node has got a healthy server's number".into());
     }
 }
@@ -219,15 +192,16 @@ async fn remove_a_restored_server(pool: &[Rc<World>]) {
 /// Only server 2 has a limit, and is paused while others are set. They must not make it pass for unset.
 async fn set_limits_beside_a_hidden_one(pool: &[Rc<World>]) {
     let set = |name| async move |it: &Operator| it.set_limit(name, Some(Limit::Pages(5))).await;
+    adopt(pool).await;
     pool[..2].iter().for_each(|world| pause(world));
-    expect_failure(pool, set("lonely")).await;
+    until_done(pool, set("lonely")).await;
     pool[0].executor.sleep_until(pool[0].node.away.until()).await;
     pause(&pool[2]);
     for name in ["first", "second"] {
         until_done(pool, set(name)).await;
     }
     pool[0].executor.sleep_until(pool[2].node.away.until()).await;
-    if read(pool).await.settings.limit_of("lonely").is_none() {
+    if read(pool).await.map.limit_of("lonely").is_none() {
         pool[2].fail("over_limit", "a limit is lost that one server has kept".into());
     }
 }

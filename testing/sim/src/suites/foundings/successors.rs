@@ -6,11 +6,11 @@ use keelring_protocol::Runtime;
 use keelring_protocol::admin::Operator;
 use keelring_protocol::client::cache::Handle;
 use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError, ParcelRef};
-use keelring_protocol::layout::{PAGE_SIZE, SETTINGS_WORD, SettingsWord};
+use keelring_protocol::layout::{CaughtUpWord, PAGE_SIZE, SETTINGS_WORD, SettingsWord};
 
 use super::{
-    Client, NOTICE, PATIENCE, Policy, World, address, format, lifecycle, memory, ms, pause, remove,
-    restart_blank, serve, silence, start_client, until_done,
+    Client, FOR_GOOD, NOTICE, PATIENCE, Policy, World, address, format, lifecycle, memory, ms,
+    pause, remove, restart_blank, serve, silence, start_client, until_done, wardens,
 };
 use crate::actors::shipper::Shipper;
 use crate::checker::REFUSAL_LIMIT;
@@ -60,9 +60,11 @@ async fn replace(pool: &[Rc<World>]) {
 }
 
 /// Brings back the earlier node of server 2 as if it had only been paused, so that it has no doubts.
-async fn resume(pool: &[Rc<World>], earlier: Vec<u8>) {
+fn resume(pool: &[Rc<World>], earlier: Vec<u8>) {
     serve(&pool[2], earlier, 2);
-    until_done(pool, async |it: &Operator| it.confirm(2).await).await;
+    wardens::kill(&pool[2], FOR_GOOD);
+    let node = &pool[2].node;
+    node.set_word(node.layout.caught_up(), CaughtUpWord::new(node.incarnation.get(), ms(0)).0);
 }
 
 async fn start_reader(pool: &[Rc<World>]) -> Shipper {
@@ -87,7 +89,7 @@ async fn ask_a_paused_predecessor(pool: &[Rc<World>], is_drained: bool) {
     replace(pool).await;
     let parcel = seal_on(pool, &[2]).await;
     pool[..2].iter().for_each(|world| pause(world));
-    resume(pool, earlier).await;
+    resume(pool, earlier);
     if finds_gone(&start_reader(pool).await, parcel).await.contains(&true) {
         pool[2].fail("parcel_gone", "a removed node speaks for its successor's parcel".into());
     }
@@ -112,7 +114,7 @@ async fn follow_a_link_to_a_predecessor(pool: &[Rc<World>]) {
     let after = memory(&pool[0]);
     restore_settings(&pool[0], &before);
     pause(&pool[1]);
-    resume(pool, earlier).await;
+    resume(pool, earlier);
     let reader = start_reader(pool).await;
     restore_settings(&pool[0], &after);
     if Manifest::load(&reader, parcel).await.err() == GONE {

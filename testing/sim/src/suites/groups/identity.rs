@@ -82,10 +82,10 @@ pub(super) async fn take_down(world: &World, span: Duration) {
     world.sleep(ms(100)).await;
 }
 
-/// Waits until a restarted node is back, and has an operator vouch for it in place of the silent servers.
+/// Waits until a restarted node is back, and has the leader vouch for it in place of the silent servers.
 pub(super) async fn vouch_for(pool: &[Rc<World>], server: usize) {
     pool[server].executor.sleep_until(pool[server].node.closed_until()).await;
-    operator::until_done(pool, async move |it: &Operator| it.confirm(server).await).await;
+    crate::actors::wardens::await_stamp(&pool[server]).await;
 }
 
 /// A server loses its memory, and is formatted again.

@@ -82,6 +82,8 @@ fn pause(runner: &Runner, pool: &[Rc<World>], server: usize, span: Duration) {
 async fn wait_for_a_node_to_catch_up(pool: &[Rc<World>], has_wardens: bool) {
     let (world, first) = (&pool[0], Runner::start(pool, ms(0)).await);
     has_wardens.then(|| start_wardens(pool));
+    // The wardens watch, but have no leader that could stamp the node.
+    crate::actors::wardens::kill(world, 4 * KEEP);
     let parcels = first.seal_on_both(&*first.join("job", KEEP).await).await;
     first.suffer(0, Kind::Crash, ms(0));
     let back_at = world.now() + 2 * KEEP;

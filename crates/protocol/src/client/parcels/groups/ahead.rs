@@ -24,8 +24,8 @@ use crate::connection::CasOp;
 use crate::layout::{
     CaughtUpWord, Deadline, GROUP_SERVERS, GroupRecord, GroupState, GroupWord, RECORD_LEN,
 };
-use crate::settings::Settings;
-use crate::{Connection, Fault, Instant, settings};
+use crate::map::Map;
+use crate::{Connection, Fault, Instant, map};
 
 /// The most marked entries whose time one watcher passes on at once.
 const PASSES_MAX: usize = 64;
@@ -114,7 +114,7 @@ pub(super) async fn pass_time_on(
     let peers = join_all(others.map(|server| role.reach(server))).await;
     let peers: Vec<_> = peers.into_iter().flatten().collect();
     let steps = async {
-        let settings = settings::load(conn).await?.settings;
+        let settings = map::load(conn).await?.map;
         let peers =
             Vec::from_iter(peers.iter().filter(|peer| settings.admit(peer).is_ok()).cloned());
         let entries: Vec<_> = marked.iter().map(|at| at.entry).collect();
@@ -132,7 +132,7 @@ pub(super) async fn pass_time_on(
 
 async fn pass_one_on(
     conn: &Connection,
-    (role, peers, settings): (Role<'_>, &[Rc<Connection>], &Settings),
+    (role, peers, settings): (Role<'_>, &[Rc<Connection>], &Map),
     (at, name): (&Namesake, &str),
     seen: &[SeenMark],
 ) -> Result<(), Fault> {
@@ -303,7 +303,7 @@ pub(super) async fn clear_for_ending(
     if doubtful.is_empty() {
         return Ok(());
     }
-    let settings = settings::load(conn).await?.settings;
+    let settings = map::load(conn).await?.map;
     // A join may have marked only an entry that our record does not name, so every server is asked.
     let servers = (0..GROUP_SERVERS).filter(|&server| server != conn.server);
     let looks = servers.map(async |server| {
@@ -361,7 +361,7 @@ struct Peer {
 }
 
 /// Looks at another server, if that server answers from its own region.
-async fn read_marks(role: Role<'_>, settings: &Settings, server: usize) -> Option<Peer> {
+async fn read_marks(role: Role<'_>, settings: &Map, server: usize) -> Option<Peer> {
     let peer = role.reach(server).await?;
     let marked = async {
         peer.read_counters().await?;

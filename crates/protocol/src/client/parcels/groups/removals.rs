@@ -15,15 +15,11 @@ use super::survey::{Fate, Found, Survey};
 use super::tombstones::clear_away;
 use crate::connection::CasOp;
 use crate::layout::{Facts, GROUP_SERVERS, GroupRecord, GroupState, GroupWord, ServerState, Token};
-use crate::settings::{self, Settings};
+use crate::map::{self, Map};
 use crate::{Connection, Fault};
 
 /// Drops the retired tokens from a record. `conns` are the servers that answer.
-pub(super) fn drop_retired(
-    settings: &Settings,
-    conns: &[Rc<Connection>],
-    record: &mut GroupRecord,
-) {
+pub(super) fn drop_retired(settings: &Map, conns: &[Rc<Connection>], record: &mut GroupRecord) {
     for at @ (server, token) in record.tokens() {
         let is_retired = settings.retired_formats(server).iter().any(|id| token.is_of_format(*id));
         record.0[server].take_if(|_| is_retired && !is_current(conns, at));
@@ -36,19 +32,19 @@ fn is_current(conns: &[Rc<Connection>], (server, token): (usize, Token)) -> bool
 }
 
 /// Whether a server has left the pool. One that we have not heard of may have just been added.
-pub(super) fn is_removed(settings: &Settings, server: usize) -> bool {
+pub(super) fn is_removed(settings: &Map, server: usize) -> bool {
     settings.has_heard_of(server) && !settings.lists(server)
 }
 
 /// Whether the settings show that an entry went with its server's memory, or with a removal by force.
-pub(super) fn is_given_up(settings: &Settings, (server, token): (usize, Token)) -> bool {
+pub(super) fn is_given_up(settings: &Map, (server, token): (usize, Token)) -> bool {
     let is_replaced = settings.latest_format_id(server).is_some_and(|id| !token.is_of_format(id));
     (is_replaced || is_removed(settings, server))
         && !settings.retired_formats(server).iter().any(|id| token.is_of_format(*id))
 }
 
 /// Notes the removed servers in a survey, and drops the retired tokens from it and from the member.
-pub(super) fn heed_removals(settings: &Settings, survey: &mut Survey, member: &Member) {
+pub(super) fn heed_removals(settings: &Map, survey: &mut Survey, member: &Member) {
     survey.removed = (0..GROUP_SERVERS).filter(|&server| is_removed(settings, server)).collect();
     let mut record = member.record.get();
     let (whole, found) = (record, survey.found.iter());
@@ -89,11 +85,11 @@ pub(super) async fn outlast_removal(conn: &Connection) -> Result<bool, Fault> {
         if word.state() != ServerState::Draining || word.current != first.current {
             return Ok(word.state() != ServerState::Removed);
         }
-        let stored = settings::load(conn).await?;
+        let stored = map::load(conn).await?;
         if stored.is_corrupt {
             return Ok(false);
         } else if stored.word == word {
-            settings::try_store(conn, word, &stored.settings).await?;
+            map::try_store(conn, word, &stored.map, word.state()).await?;
         }
         conn.read_counters().await?;
     }
@@ -111,7 +107,7 @@ pub(crate) enum Obstacle {
 /// the losses that it proves, its tokens, its time, and a close. A crash leaves the server in the pool, and
 /// all of that with it.
 pub(crate) async fn keep_losses(
-    settings: &Settings,
+    settings: &Map,
     others: &[Rc<Connection>],
     leaving: &Rc<Connection>,
 ) -> Result<(), Obstacle> {
@@ -134,7 +130,7 @@ pub(crate) async fn keep_losses(
 
 /// `false` means that an entry has ended meanwhile, so the leaving one may now be its group's last.
 async fn try_to_keep_losses(
-    settings: &Settings,
+    settings: &Map,
     others: &[Rc<Connection>],
     leaving: &Rc<Connection>,
 ) -> Result<bool, Obstacle> {
@@ -233,7 +229,7 @@ async fn pass_on(
     (name, last): (&str, &Found),
     facts: Facts,
     survey: &Survey,
-    settings: &Settings,
+    settings: &Map,
     may_inherit: impl Fn(usize) -> bool,
 ) -> Result<bool, Obstacle> {
     let (mut record, time) = (survey.record, last.namesake.entry.word.time_left());

@@ -13,7 +13,7 @@ use super::entries::{Entry, read_names, update};
 use super::removals::drop_retired;
 use super::survey::{Found, Survey};
 use crate::layout::{Facts, GroupState, GroupWord};
-use crate::settings::Settings;
+use crate::map::Map;
 use crate::{Connection, Fault};
 
 /// Frees some tombstones of one server. `all` must have a session with every server of the pool. The losses
@@ -21,7 +21,7 @@ use crate::{Connection, Fault};
 pub(super) async fn clear_away(
     conn: &Connection,
     tombstones: &[Entry],
-    (settings, all): (&Settings, &[Rc<Connection>]),
+    (settings, all): (&Map, &[Rc<Connection>]),
 ) -> Result<(), Fault> {
     let names = read_names(conn, tombstones).await?;
     try_join_all(names.iter().flatten().map(|name| tell_namesakes(name, settings, all))).await?;
@@ -31,11 +31,7 @@ pub(super) async fn clear_away(
 }
 
 /// Notes a loss in each open group of this name that has a rival, as its next member would.
-async fn tell_namesakes(
-    name: &str,
-    settings: &Settings,
-    all: &[Rc<Connection>],
-) -> Result<(), Fault> {
+async fn tell_namesakes(name: &str, settings: &Map, all: &[Rc<Connection>]) -> Result<(), Fault> {
     let mut survey = Survey { answered: all.to_vec(), ..Survey::default() };
     let lookups = try_join_all(all.iter().map(|conn| look_up(conn, name))).await?;
     for (conn, lookup) in all.iter().zip(lookups) {

@@ -1,0 +1,173 @@
+//! The work of the warden that leads: it adopts the pool, answers commands, and tends each server.
+//!
+//! A leader that has been deposed may not know it yet. So it acts only on committed facts that stay
+//! true, by commands that name what it saw, and it asks its majority before each stamp and format.
+
+mod tending;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use keelring_verbs::Pending;
+
+use super::census::Census;
+use super::operator::Operator;
+use super::wardens::{Reply, Request, Wardens};
+use crate::base::timing::{RENEWAL, TICK};
+use crate::base::turns::Turns;
+use crate::council::{Deposed, Leadership, Office, Unanswered, decode, encode, within};
+use crate::map::{Command, Map, Order, Revision, State};
+use crate::{Runtime, Server, planted};
+
+/// How many servers the leader formats at once. Each format takes four bytes of memory for a page.
+const FORMATS_AT_ONCE: usize = 4;
+
+/// What a leader needs from the process that it runs in.
+#[allow(clippy::type_complexity, reason = "the closures are plainer than names for them")]
+pub struct Surroundings {
+    /// The addresses in the warden's pool file, which may be out of date.
+    pub file: Vec<String>,
+    /// The numbers of those servers that the file calls added.
+    pub added: BTreeSet<usize>,
+    /// Makes the way to the server with this number and address.
+    pub dial: Box<dyn Fn(usize, &str) -> Server>,
+    /// The clock and the randomness of the warden's machine.
+    pub runtime: Rc<dyn Runtime>,
+    /// Hears what an operator should know.
+    pub warn: Box<dyn Fn(&str)>,
+}
+
+/// The [`Office`] of one term.
+pub struct Leader {
+    leadership: Rc<dyn Leadership<State>>,
+    around: Surroundings,
+    /// The state's map, as it was when it was last needed across an `await`.
+    shared_map: RefCell<Rc<Map>>,
+    /// For each server that answers, a revision before which it can vouch for nothing.
+    told: RefCell<BTreeMap<usize, Revision>>,
+    /// The last warning about each server, and about the whole pool.
+    warnings: RefCell<BTreeMap<Option<usize>, String>>,
+    formats: Rc<Turns>,
+}
+
+impl Leader {
+    /// A leader that does nothing until it is [run](Office::run).
+    pub fn new(leadership: Rc<dyn Leadership<State>>, around: Surroundings) -> Leader {
+        let (shared_map, told, warnings) = Default::default();
+        Leader {
+            leadership,
+            around,
+            shared_map,
+            told,
+            warnings,
+            formats: Turns::new(FORMATS_AT_ONCE),
+        }
+    }
+
+    fn operator(&self) -> Operator<'_> {
+        let Surroundings { file, added, dial, runtime, .. } = &self.around;
+        Operator { file, added, dial, wardens: self, runtime: &**runtime, clock: 0 }
+    }
+
+    fn map(&self) -> Rc<Map> {
+        let (state, mut shared) = (self.leadership.state(), self.shared_map.borrow_mut());
+        if shared.revision() != state.map().revision() {
+            *shared = Rc::new(state.map().clone());
+        }
+        shared.clone()
+    }
+
+    fn has_adopted(&self) -> bool {
+        let (era, state) = (self.leadership.era(), self.leadership.state());
+        state.is_adopted_in(era)
+            || !state.map().is_fixed() && planted!("cold-start-trusts-the-disk")
+    }
+
+    fn warn(&self, server: Option<usize>, text: String) {
+        if self.warnings.borrow_mut().insert(server, text.clone()).as_ref() != Some(&text) {
+            (self.around.warn)(&text);
+        }
+    }
+
+    /// Takes the map from the servers at the first start. After a cold start the wardens' disks may
+    /// have gone back, so the servers are asked then too.
+    async fn adopt(&self) {
+        let found = self.operator().read_beside((*self.map()).clone()).await;
+        let awaited = self.awaited(&found);
+        if !awaited.is_empty() {
+            let advice = "start their nodes, or put \"\" for them in this warden's pool file";
+            self.warn(None, format!("servers {awaited:?} may have a newer map; {advice}"));
+        } else if !found.is_lost() || !self.map().is_fixed() {
+            let command = Command::Adopt { found: found.map, era: self.leadership.era() };
+            let nonce = self.around.runtime.random(u64::MAX);
+            _ = self.leadership.commit(Order { nonce, command }).await;
+        }
+    }
+
+    /// The silent servers, if an adoption has to wait for them.
+    fn awaited(&self, found: &Census) -> Vec<usize> {
+        let is_given_up =
+            |server: &usize| self.around.file.get(*server).is_some_and(String::is_empty);
+        let silent = Vec::from_iter(found.unheard().map(|it| it.0).filter(|it| !is_given_up(it)));
+        let has_forgotten = found.map.revision() > self.map().revision()
+            && !planted!("forgetful-wardens-skip-a-server");
+        let is_blind =
+            2 * silent.len() > found.copies.len() && !planted!("adoption-from-a-minority");
+        if has_forgotten || is_blind { silent } else { Vec::new() }
+    }
+
+    async fn sleep(&self, span: std::time::Duration) {
+        let runtime = &self.around.runtime;
+        runtime.sleep_until(runtime.next_tick(runtime.now(), span)).await;
+    }
+}
+
+impl Office for Leader {
+    fn run(&self) -> Pending<'_, Deposed> {
+        Box::pin(async {
+            while !self.has_adopted() {
+                self.adopt().await;
+                if !self.has_adopted() {
+                    self.sleep(RENEWAL).await;
+                }
+            }
+            let (mut duties, mut tended) = (FuturesUnordered::new(), BTreeMap::new());
+            loop {
+                let map = self.map();
+                for server in map.numbers() {
+                    let added = map.added_at(server);
+                    if tended.insert(server, added) != Some(added) {
+                        duties.push(self.tend(server, added));
+                    }
+                }
+                if within(&*self.around.runtime, TICK, duties.next()).await == Some(None) {
+                    self.sleep(TICK).await;
+                }
+            }
+        })
+    }
+
+    fn answer<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Deposed>> {
+        Box::pin(async {
+            let outcome = match decode(request) {
+                _ if !self.has_adopted() => return Err(Deposed),
+                Some(Request::Read) if planted!("deposed-leader-answers") => Ok(()),
+                Some(Request::Read) => self.leadership.confirm().await.map(Ok)?,
+                Some(Request::Commit(order)) => self.leadership.commit(*order).await?,
+                Some(Request::Roll) => return Ok(self.leadership.roll()),
+                None => Err("the wardens are of another release; upgrade them".into()),
+            };
+            let reply: Reply = outcome.map(|()| (*self.map()).clone());
+            Ok(encode(&reply))
+        })
+    }
+}
+
+impl Wardens for Leader {
+    fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
+        Box::pin(async { self.answer(request).await.map_err(|Deposed| Unanswered::Busy) })
+    }
+}

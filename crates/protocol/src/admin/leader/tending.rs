@@ -1,0 +1,177 @@
+//! What the leader does for one server: it publishes the map there, stamps the node after a restart,
+//! formats a region that has come up blank, and finishes the commands that died half way.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use super::Leader;
+use crate::admin::census::{is_majority_beside, is_silence};
+use crate::admin::error::ChangeError;
+use crate::base::timing::RENEWAL;
+use crate::layout::{ServerState, SettingsWord};
+use crate::map::{self, Command, FormatRecord, Map, Revision, Stored};
+use crate::{Connection, Fault, Server, Unusable, planted};
+
+/// How often the leader checks a copy whose word has not changed. Damage changes no word.
+const CHECK_PERIOD: Duration = Duration::from_secs(10);
+
+impl Leader {
+    /// Tends the machine that got this number at the revision `added`. Once that machine is removed,
+    /// this goes on only until it answers, and has been told.
+    pub(super) async fn tend(&self, server: usize, added: Revision) {
+        let Some(address) = self.map().route(server, &self.around.file).map(str::to_owned) else {
+            return;
+        };
+        let node = (self.around.dial)(server, &address);
+        let mut unusable_since = None;
+        while self.map().added_at(server) == added {
+            let attending = async {
+                let conn = node.open().await?;
+                unusable_since = None;
+                self.attend(&conn, added).await
+            };
+            let Err(fault) = attending.await;
+            if is_silence(&fault) {
+                self.told.borrow_mut().remove(&server);
+                if !self.map().lists(server) && planted!("removed-server-is-not-told") {
+                    return;
+                }
+            } else if !self.map().lists(server) {
+                return;
+            } else {
+                self.told.borrow_mut().insert(server, Revision(u64::MAX));
+                let since = *unusable_since.get_or_insert(node.runtime.now());
+                if matches!(fault, Fault::Unusable(Unusable::Blank | Unusable::Unfinished)) {
+                    self.revive(&node, &address, node.runtime.now() - since).await;
+                }
+            }
+            self.sleep(RENEWAL).await;
+        }
+    }
+
+    /// One session. While nothing changes, each round is one small READ.
+    async fn attend(&self, conn: &Connection, added: Revision) -> Result<Infallible, Fault> {
+        let (server, mut published, mut recorded_by) = (conn.server, None, None);
+        let mut checked_at = conn.now();
+        loop {
+            let map = self.map();
+            if map.added_at(server) != added {
+                return Err(Fault::Unreachable("another machine has its number".into()));
+            }
+            // This shows that the region still has its format, now that we know the map.
+            conn.read_counters().await?;
+            if conn.now() > checked_at + CHECK_PERIOD {
+                checked_at = conn.now();
+                map::mend(conn, &map).await?;
+            }
+            if published != Some((map.revision(), conn.settings_word())) {
+                let Some(word) = self.reconcile(conn, &map).await? else { continue };
+                published = Some((map.revision(), word));
+                self.told.borrow_mut().insert(server, map.revision());
+                self.warnings.borrow_mut().remove(&Some(server));
+            }
+            if !map.lists(server) {
+                return Err(Unusable::Removed.into());
+            }
+            let recorded_by = *recorded_by.get_or_insert(map.revision());
+            if !conn.has_caught_up()
+                && (conn.was_ever_stamped() || self.is_told(server, recorded_by))
+            {
+                // The node started before this session, so the map then has all that it has missed.
+                if self.leadership.confirm().await.is_ok() || planted!("deposed-leader-stamps") {
+                    map::stamp(conn, &self.map()).await?;
+                }
+            }
+            self.sleep(RENEWAL).await;
+        }
+    }
+
+    /// Whether too few of the other servers lack this revision to vouch for an earlier region of `server`.
+    fn is_told(&self, server: usize, revision: Revision) -> bool {
+        let (map, told) = (self.map(), self.told.borrow());
+        let untold = map.members().filter(|&at| at != server && told.get(&at) < Some(&revision));
+        !is_majority_beside(&map, server, untold.count())
+            || planted!("leader-stamps-an-untold-format")
+    }
+
+    /// Gives the server the map, and returns its settings word. If the server knows something that the
+    /// map lacks, this commits that instead.
+    async fn reconcile(&self, conn: &Connection, map: &Map) -> Result<Option<SettingsWord>, Fault> {
+        let stored = map::load_beside(conn, map).await?;
+        let Some(command) = self.news(conn, map, stored) else {
+            return Ok(Some(map::publish(conn, map).await?.word));
+        };
+        // A command may have been committed while we looked.
+        if self.map().revision() == map.revision() {
+            let refused = |error| Fault::Unreachable(format!("{error:?}"));
+            self.operator().commit(command).await.map_err(refused)?;
+        }
+        Ok(None)
+    }
+
+    fn news(&self, conn: &Connection, map: &Map, stored: Stored) -> Option<Command> {
+        let (server, format, geometry) =
+            (conn.server, FormatRecord::of(conn), conn.layout.geometry);
+        let (replaces, drained) = (map.latest_format_id(server), map.revised_at(server));
+        let is_foreign = map.is_foreign_to(&stored.map);
+        if stored.map.revision() > map.revision() && !is_foreign {
+            Some(Command::Adopt { found: stored.map, era: self.leadership.era() })
+        } else if !map.lists(server) {
+            None
+        } else if replaces != Some(format.id) {
+            is_successor(conn, map, &stored).then_some(Command::Formatted {
+                server,
+                replaces,
+                format,
+                geometry,
+            })
+        } else if self.leadership.state().geometry(server).is_none() {
+            Some(Command::Formatted { server, replaces, format, geometry })
+        } else if is_foreign
+            && map.could_annex(&stored.map)
+            && !planted!("new-founding-not-annexed")
+        {
+            Some(Command::Annex { founded: stored.map })
+        } else {
+            let is_closed = stored.word.state() == ServerState::Removed
+                && map.server_state(server) == ServerState::Draining
+                && stored.map.revised_at(server) == drained;
+            (is_closed && !planted!("closed-server-stays")).then_some(Command::Remove {
+                server,
+                drained,
+                is_lost: false,
+            })
+        }
+    }
+
+    async fn revive(&self, node: &Server, address: &str, watched: Duration) {
+        let (server, _turn) = (node.index as usize, self.formats.take().await);
+        let geometry = self.leadership.state().geometry(server);
+        let last = self.map().latest_format(server).cloned().zip(geometry);
+        let news = match self.operator().revive((node, address), last, watched).await {
+            Ok(Some(revival)) => revival.to_string(),
+            Err(ChangeError::Server { fault, .. }) if fault != Unusable::Contested.into() => {
+                format!("it cannot be formatted: {fault}")
+            }
+            _ => return,
+        };
+        self.warn(Some(server), format!("server {server} ({address}) came up blank; {news}"));
+    }
+}
+
+/// Whether a format that the map lacks has taken the place of the server's latest. Its formatter has
+/// died, or could not know of the wardens.
+fn is_successor(conn: &Connection, map: &Map, stored: &Stored) -> bool {
+    let (format, is_ours) = (FormatRecord::of(conn), conn.standing.founding == map.founding);
+    let is_wardenless = stored.map.is_fixed() && !stored.is_corrupt;
+    match map.latest_format(conn.server) {
+        None => is_ours || is_wardenless,
+        // The latest format's memory is gone, since another lies in its very file.
+        Some(latest) if latest.place == format.place || planted!("stray-format-recorded") => {
+            !planted!("format-left-unrecorded")
+                && if is_ours { format > *latest } else { is_wardenless }
+        }
+        // It was made while the wardens adopted the pool, and lends already.
+        Some(latest) => is_ours && is_wardenless && format > *latest && conn.has_caught_up(),
+    }
+}

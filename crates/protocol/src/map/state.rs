@@ -1,0 +1,197 @@
+//! The state machine that the wardens replicate. It has no clock, no randomness and no verbs.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::command::{Command, Order};
+use super::servers::{Entry, RACK_LEN_MAX, RETIRED_FORMATS_MAX, Revision};
+use super::view::Map;
+use crate::council::Replicated;
+use crate::layout::{ClientId, GROUP_SERVERS, Geometry, ServerState};
+use crate::planted;
+
+/// How many commands are remembered, so that a repeat of one undoes no later one.
+const NONCES_MAX: usize = 4096;
+
+/// So many low bits of a revision count the commands since the last adoption.
+const COMMAND_BITS: u32 = 32;
+
+/// All that the wardens know. The servers store only its [`Map`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    map: Map,
+    /// The shape of each server's latest format, with which the leader repeats that format.
+    geometries: BTreeMap<usize, Geometry>,
+    /// The last era in which the map was compared with the servers' copies.
+    era: Option<u32>,
+    /// The nonces and the outcomes of the last commands, newest first.
+    done: VecDeque<(u64, Result<(), String>)>,
+}
+
+impl Replicated for State {
+    type Command = Order;
+    type Outcome = Result<(), String>;
+
+    /// A command that is refused changes nothing, and says why.
+    fn apply(&mut self, Order { nonce, command }: Order) -> Result<(), String> {
+        if let Some((_, outcome)) = self.done.iter().find(|(earlier, _)| *earlier == nonce)
+            && !planted!("repeated-command-applied")
+        {
+            return outcome.clone();
+        }
+        let outcome = self.obey(command);
+        self.done.truncate(NONCES_MAX - 1);
+        self.done.push_front((nonce, outcome.clone()));
+        outcome
+    }
+}
+
+impl State {
+    fn obey(&mut self, command: Command) -> Result<(), String> {
+        let mut next = self.map.clone();
+        next.revision.0 = next.revision.0.saturating_add(1);
+        next.obey(&command)?;
+        next.expect_room()?;
+        self.geometries.retain(|&at, _| next.latest_format_id(at) == self.map.latest_format_id(at));
+        match command {
+            Command::Adopt { era, .. } => self.era = Some(era),
+            _ if self.era.is_none() => return Err("the wardens have no map yet".into()),
+            Command::Add { server, geometry, .. } | Command::Formatted { server, geometry, .. } => {
+                self.geometries.insert(server, geometry);
+            }
+            _ => {}
+        }
+        self.map = next;
+        Ok(())
+    }
+
+    /// The pool's map.
+    pub fn map(&self) -> &Map {
+        &self.map
+    }
+
+    /// Whether the map has been compared with the servers' copies since the cold start of this era.
+    pub(crate) fn is_adopted_in(&self, era: u32) -> bool {
+        self.era == Some(era)
+    }
+
+    pub(crate) fn geometry(&self, server: usize) -> Option<Geometry> {
+        self.geometries.get(&server).copied()
+    }
+}
+
+impl Map {
+    /// The revision is already that of the command. A refusal may leave half of the change.
+    fn obey(&mut self, command: &Command) -> Result<(), String> {
+        let now = self.revision;
+        match *command {
+            Command::Adopt { ref found, era } => self.adopt(found, era),
+            Command::Annex { ref founded } => {
+                for (&server, Entry { address, format, .. }) in &founded.servers {
+                    if self.expect_vacant(server, address).is_ok() {
+                        self.reserved.remove(&server);
+                        let entry = self.servers.entry(server).or_default();
+                        entry.succeed(address, format.clone(), now);
+                    }
+                }
+            }
+            Command::Limit { ref pattern, limit } => self.limits.set(pattern, limit)?,
+            Command::Evict { client } => self.evictions.add(ClientId(client)),
+            Command::ReloadKeys => self.key_reload = now,
+            Command::Reserve { server, ref address } => {
+                self.expect_vacant(server, address)?;
+                if self.reserved.iter().any(|(other, at)| at == address && *other != server) {
+                    return Err("somebody else is adding that node; run this again".into());
+                }
+                self.reserved.insert(server, address.clone());
+            }
+            Command::Add { server, ref address, ref format, .. } => {
+                let is_later = self.latest_format(server).is_none_or(|latest| latest < format);
+                if self.reserved.remove(&server).as_ref() != Some(address) || !is_later {
+                    return Err(format!("server {server} was added meanwhile; run this again"));
+                }
+                self.servers.entry(server).or_default().succeed(address, Some(format.clone()), now);
+            }
+            Command::Drain { server, added, is_draining } => {
+                let entry = self.machine(server, added)?;
+                let state = if is_draining { ServerState::Draining } else { ServerState::Active };
+                if std::mem::replace(&mut entry.state, state) != state {
+                    entry.revised = now;
+                }
+                if self.servers.values().all(|entry| entry.state != ServerState::Active) {
+                    return Err(format!("only server {server} lends pages; add another first"));
+                }
+            }
+            Command::Remove { server, drained, is_lost } => {
+                self.remove(server, drained, is_lost)?
+            }
+            Command::Formatted { server, replaces, ref format, .. } => {
+                let entry = self.member(server)?;
+                if ![replaces, Some(format.id)].contains(&entry.format_id())
+                    && !planted!("late-format-recorded")
+                {
+                    return Err(format!(
+                        "server {server} was formatted by somebody else meanwhile"
+                    ));
+                }
+                entry.format = Some(format.clone());
+            }
+            Command::Rack { server, added, ref rack } => {
+                if rack.len() > RACK_LEN_MAX || rack.contains(char::is_control) {
+                    return Err(format!("a rack is up to {RACK_LEN_MAX} bytes of printable text"));
+                }
+                self.machine(server, added)?.rack.clone_from(rack);
+            }
+        }
+        Ok(())
+    }
+
+    fn adopt(&mut self, found: &Map, era: u32) {
+        let is_newer = !self.is_foreign_to(found) && found.revision >= self.revision;
+        if !self.is_founded() || is_newer && !planted!("wardens-ignore-a-newer-map") {
+            self.clone_from(found);
+        }
+        // A silent server may have a map that we have forgotten, and ours must beat that one.
+        let adoptions = ((self.revision.0 >> COMMAND_BITS) + 1).max(era.into());
+        if self.is_fixed() || !planted!("adoption-without-a-jump") {
+            self.revision = Revision(adoptions.saturating_mul(1 << COMMAND_BITS));
+        }
+    }
+
+    fn remove(&mut self, server: usize, drained: Revision, is_lost: bool) -> Result<(), String> {
+        if self.has_heard_of(server) && !self.lists(server) {
+            return Ok(());
+        }
+        let now = self.revision;
+        let entry = self.member(server)?;
+        if entry.state == ServerState::Active
+            || entry.revised != drained && !planted!("removal-of-a-later-drain")
+        {
+            return Err(format!("server {server} has lent pages again; see `keelring status`"));
+        }
+        (entry.state, entry.revised) = (ServerState::Removed, now);
+        // No group has lost a part with this format.
+        if let Some(id) = entry.format_id().filter(|_| !is_lost && server < GROUP_SERVERS)
+            && !planted!("retired-is-lost")
+        {
+            let kept = if planted!("one-retired-format") { 0 } else { RETIRED_FORMATS_MAX - 1 };
+            entry.retired_formats.truncate(kept);
+            entry.retired_formats.insert(0, id);
+        }
+        Ok(())
+    }
+
+    fn member(&mut self, server: usize) -> Result<&mut Entry, String> {
+        let entry = self.servers.get_mut(&server).filter(|it| it.state != ServerState::Removed);
+        entry.ok_or_else(|| format!("there is no server {server}; see `keelring status`"))
+    }
+
+    fn machine(&mut self, server: usize, added: Revision) -> Result<&mut Entry, String> {
+        let entry = Some(self.member(server)?)
+            .filter(|entry| entry.added == added || planted!("command-strikes-a-successor"));
+        entry.ok_or_else(|| {
+            format!("another machine has become server {server}; see `keelring status`")
+        })
+    }
+}

@@ -1,0 +1,376 @@
+//! The map as clients and commands see it. They can read it, and replace it by a later one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::rules::{EVICTIONS_MAX, Evictions, Limit, Limits};
+use super::servers::{ADDRESS_LEN_MAX, Entry, FormatRecord, RETIRED_FORMATS_MAX, Revision};
+use crate::layout::{ClientId, GROUP_SERVERS, ServerState, SettingsWord};
+use crate::{Connection, SERVERS_MAX, Unusable, planted};
+
+/// The bytes of a copy that servers and limits may take. The rest is kept for the index, the
+/// evictions, and the earlier formats of the servers that can have groups.
+const ROOM: usize = SettingsWord::BUFFER_LEN
+    - 1024
+    - 8 * EVICTIONS_MAX
+    - GROUP_SERVERS * (9 * RETIRED_FORMATS_MAX + 3 * 32);
+
+/// A pool's servers, limits and evictions. The default has no limits and no list of servers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Map {
+    /// Drawn when a blank pool is formatted, and zero if the map is of no pool yet. Revisions of
+    /// different foundings are never compared.
+    pub(crate) founding: u64,
+    /// The id in the headers of the pool's servers. A format keeps it if the pool file has none.
+    pub(crate) pool_id: u64,
+    pub(super) revision: Revision,
+    pub(super) servers: BTreeMap<usize, Entry>,
+    /// The addresses of the nodes that are being added, by the number that each is to get.
+    pub(super) reserved: BTreeMap<usize, String>,
+    pub(super) limits: Limits,
+    pub(super) evictions: Evictions,
+    /// When clients were last asked to read their keys again. No key is ever stored here.
+    pub(super) key_reload: Revision,
+}
+
+impl Map {
+    /// The pattern of the pool's default limit.
+    pub const EVERY_CLIENT: &str = "*";
+
+    /// A number that each change by the wardens raises.
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    /// Whether this is the map of a pool that has not had a warden yet.
+    pub fn is_fixed(&self) -> bool {
+        self.revision == Revision::default()
+    }
+
+    /// Each limit that is set, by its pattern. A pattern is a client's name, or the start of a name
+    /// followed by `*`.
+    pub fn limits(&self) -> impl Iterator<Item = (&str, Limit)> {
+        self.limits.0.iter().map(|(pattern, limit)| (&**pattern, *limit))
+    }
+
+    /// The most pages for a client of this name. Its own name decides, or else the longest pattern
+    /// that matches it.
+    pub fn limit_of(&self, name: &str) -> Option<u64> {
+        self.limits.of(name)
+    }
+
+    /// Whether an operator has evicted this client.
+    pub fn is_evicted(&self, client: ClientId) -> bool {
+        self.evictions.contains(client)
+    }
+
+    /// The numbers of the pool's servers, lending or draining.
+    pub fn members(&self) -> impl Iterator<Item = usize> {
+        self.servers.keys().copied().filter(|&server| self.lists(server))
+    }
+
+    /// The members that joined the pool after the pool was founded.
+    pub fn added(&self) -> BTreeSet<usize> {
+        self.members().filter(|&server| self.was_added(server)).collect()
+    }
+
+    /// Whether any server has had this number since the pool was founded.
+    pub fn has_heard_of(&self, server: usize) -> bool {
+        self.servers.contains_key(&server)
+    }
+
+    /// Whether a server lends pages. A server that the list lacks counts as removed.
+    pub fn server_state(&self, server: usize) -> ServerState {
+        match self.servers.get(&server) {
+            Some(entry) => entry.state,
+            None if self.is_founded() && !planted!("file-makes-a-member") => ServerState::Removed,
+            None => ServerState::Active,
+        }
+    }
+
+    /// The rack that an operator has declared for a server.
+    pub fn rack(&self, server: usize) -> Option<&str> {
+        Some(&*self.servers.get(&server)?.rack).filter(|rack| !rack.is_empty())
+    }
+
+    /// How many pages a server's latest format has.
+    pub fn pages(&self, server: usize) -> Option<u32> {
+        Some(self.latest_format(server)?.pages)
+    }
+
+    /// The members' addresses, by server number. A number that no member has gets an empty address.
+    /// The pool file gives the route to each founding server, and all addresses until there is a list.
+    #[doc(hidden)]
+    pub fn addresses(&self, file: &[String]) -> Vec<String> {
+        let last = match self.is_founded() {
+            true => self.members().last(),
+            false => file.iter().rposition(|address| !address.is_empty()),
+        };
+        let address = |server| match self.server_state(server) {
+            ServerState::Removed => "",
+            _ => self.route(server, file).unwrap_or_default(),
+        };
+        (0..last.map_or(0, |last| last + 1)).map(|server| address(server).into()).collect()
+    }
+
+    /// Whether a pool file's server has never been in this founding. An `added` one is known by its machine too.
+    #[doc(hidden)]
+    pub fn is_stranger(&self, server: usize, added: Option<u32>) -> bool {
+        !self.has_heard_of(server) || added.is_some_and(|machine| !self.has_had(server, machine))
+    }
+
+    /// Rises each time that clients are asked to read the keys in their pool files again.
+    #[doc(hidden)]
+    pub fn key_reload(&self) -> Revision {
+        self.key_reload
+    }
+
+    /// The id of a server's latest format.
+    #[doc(hidden)]
+    pub fn latest_format_id(&self, server: usize) -> Option<u64> {
+        self.servers.get(&server)?.format_id()
+    }
+}
+
+/// Which of two maps is the pool's.
+impl Map {
+    /// An empty map of this founding.
+    #[doc(hidden)]
+    pub fn of_founding(founding: u64) -> Map {
+        Map { founding, ..Map::default() }
+    }
+
+    /// Whether the two belong to different foundings, and so know nothing of each other.
+    #[doc(hidden)]
+    pub fn is_foreign_to(&self, other: &Map) -> bool {
+        let is_of_a_pool = |map: &Map| map.founding != 0 || map.is_founded();
+        self.founding != other.founding && is_of_a_pool(self) && is_of_a_pool(other)
+    }
+
+    /// Takes in what another copy knows better, and says whether there was any such thing.
+    #[doc(hidden)]
+    pub fn advance(&mut self, other: &Map) -> bool {
+        // Wardens that come back to a pool which was founded without them take its regions over.
+        let is_shared = |(server, entry): (&usize, &Entry)| {
+            entry.format.is_some() && entry.format_id() == other.latest_format_id(*server)
+        };
+        let is_taken_over =
+            self.is_fixed() && !other.is_fixed() && self.servers.iter().any(is_shared);
+        if self.is_foreign_to(other)
+            && !is_taken_over
+            && !planted!("maps-of-two-foundings-compared")
+        {
+            false
+        } else if self.is_fixed() && other.is_fixed() {
+            self.take_later_formats(other)
+        } else {
+            let is_later = other.revision > self.revision
+                || other.revision != self.revision && planted!("older-map-wins");
+            if is_later {
+                self.clone_from(other);
+            }
+            is_later
+        }
+    }
+
+    fn take_later_formats(&mut self, other: &Map) -> bool {
+        if !self.is_founded() {
+            let founding = self.founding.max(other.founding);
+            let before = std::mem::replace(self, Map { founding, ..other.clone() });
+            return before != *self;
+        }
+        self.pool_id = self.pool_id.max(other.pool_id);
+        let mut is_news = false;
+        for (&server, theirs) in &other.servers {
+            if self.servers.get(&server).is_none_or(|ours| ours.format < theirs.format) {
+                self.servers.insert(server, theirs.clone());
+                is_news = true;
+            }
+        }
+        is_news
+    }
+
+    /// Fails unless a session is with the very region that is this server. Another region says nothing
+    /// of what the server holds.
+    pub(crate) fn admit(&self, conn: &Connection) -> Result<(), Unusable> {
+        self.admit_format(conn.server, conn.standing.founding, &FormatRecord::of(conn))
+    }
+
+    /// The same, for a format whose header names this founding.
+    pub(crate) fn admit_format(
+        &self,
+        server: usize,
+        founding: u64,
+        format: &FormatRecord,
+    ) -> Result<(), Unusable> {
+        match self.latest_format(server) {
+            Some(latest) if latest.id == format.id => Ok(()),
+            _ if founding != self.founding && !planted!("founding-is-not-compared") => {
+                Err(Unusable::OtherFounding)
+            }
+            Some(latest) if latest > format => {
+                planted!("replaced-region-lends").then_some(()).ok_or(Unusable::Replaced)
+            }
+            // The wardens have yet to record that format.
+            Some(_) if !self.is_fixed() && !planted!("unrecorded-format-admitted") => {
+                Err(Unusable::Unfinished)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// What only the protocol asks.
+impl Map {
+    /// Whether the map has a list of servers. Only that of a blank pool has none.
+    pub(crate) fn is_founded(&self) -> bool {
+        !self.servers.is_empty()
+    }
+
+    /// The numbers that any server has had.
+    pub(crate) fn numbers(&self) -> impl Iterator<Item = usize> {
+        self.servers.keys().copied()
+    }
+
+    /// Whether a pool that was `founded` without the wardens has a server for which this map has a place.
+    pub(crate) fn could_annex(&self, founded: &Map) -> bool {
+        founded.servers.iter().any(|(&server, it)| self.expect_vacant(server, &it.address).is_ok())
+    }
+
+    /// Fails unless the node at this address can get this number.
+    pub(super) fn expect_vacant(&self, server: usize, address: &str) -> Result<(), String> {
+        let is_taken = self.lists(server)
+            || self.members().any(|other| self.first_address(other) == Some(address))
+            || self.reserved_for(server).is_some_and(|other| other != address)
+                && !planted!("reserved-number-is-taken");
+        if !(1..=ADDRESS_LEN_MAX).contains(&address.len()) || address.contains(char::is_control) {
+            Err(format!("an address is 1 to {ADDRESS_LEN_MAX} bytes of printable text"))
+        } else if server >= SERVERS_MAX || is_taken {
+            Err(format!("{address} or the number {server} is taken; see `keelring status`"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether a later format has taken the place of the server's format with this revision.
+    pub(crate) fn is_replaced(&self, server: usize, revision: Revision) -> bool {
+        self.latest_format(server).is_some_and(|latest| latest.revision > revision)
+    }
+
+    /// Whether the list has this server, lending or draining.
+    pub(crate) fn lists(&self, server: usize) -> bool {
+        self.servers.get(&server).is_some_and(|entry| entry.state != ServerState::Removed)
+    }
+
+    /// Whether this machine is known to have had this number since the pool was founded.
+    pub(crate) fn has_had(&self, server: usize, machine: u32) -> bool {
+        self.servers.get(&server).is_some_and(|it| it.machines().any(|it| it == machine))
+    }
+
+    /// Whether the server joined the pool after the pool was founded.
+    pub(crate) fn was_added(&self, server: usize) -> bool {
+        self.added_at(server) > Revision::default()
+    }
+
+    /// Tells the machines apart that have had this number.
+    pub(crate) fn added_at(&self, server: usize) -> Revision {
+        self.servers.get(&server).map(|entry| entry.added).unwrap_or_default()
+    }
+
+    /// Tells a server's drains apart.
+    pub(crate) fn revised_at(&self, server: usize) -> Revision {
+        self.servers.get(&server).map(|entry| entry.revised).unwrap_or_default()
+    }
+
+    /// The address under which a server has joined the pool, whatever a pool file says now.
+    pub(crate) fn first_address(&self, server: usize) -> Option<&str> {
+        self.servers.get(&server).map(|entry| &*entry.address)
+    }
+
+    /// Where the machine is that has this number, or that had it last. An older file may have another
+    /// machine under the number of a server that was added, so no file gives the route to such a server.
+    pub(crate) fn route<'a>(&'a self, server: usize, file: &'a [String]) -> Option<&'a str> {
+        let in_file = file.get(server).filter(|at| !at.is_empty() && !self.was_added(server));
+        in_file.map(String::as_str).or(self.first_address(server))
+    }
+
+    pub(crate) fn latest_format(&self, server: usize) -> Option<&FormatRecord> {
+        self.servers.get(&server)?.format.as_ref()
+    }
+
+    /// The formats of the last servers of this number that were removed in good order.
+    pub(crate) fn retired_formats(&self, server: usize) -> &[u64] {
+        self.servers.get(&server).map_or(&[], |entry| &entry.retired_formats)
+    }
+
+    /// The retired format that the next removal of this server number makes the map forget.
+    pub(crate) fn format_to_forget(&self, server: usize) -> Option<u64> {
+        self.retired_formats(server).get(RETIRED_FORMATS_MAX - 1).copied()
+    }
+
+    /// Whether the last server of this number was removed in good order.
+    pub(crate) fn is_latest_format_retired(&self, server: usize) -> bool {
+        let latest = self.latest_format_id(server);
+        self.retired_formats(server).first().is_some_and(|id| latest.is_none_or(|it| it == *id))
+    }
+
+    /// The address of the node for which an unfinished addition has reserved this number.
+    pub(crate) fn reserved_for(&self, server: usize) -> Option<&str> {
+        self.reserved.get(&server).map(String::as_str)
+    }
+
+    /// How many numbers are reserved. Each may have become a member, and have stored a removal, unknown
+    /// to this copy. So a majority of the servers must be one of that larger pool too.
+    pub(crate) fn reservations(&self) -> usize {
+        if planted!("majority-of-a-smaller-pool") { 0 } else { self.reserved.len() }
+    }
+
+    /// How many clients were ever evicted.
+    pub(crate) fn evictions(&self) -> u64 {
+        self.evictions.count()
+    }
+
+    /// Whether an eviction after the first `known` ones has been dropped to make room. A client that
+    /// knew only those then cannot tell whether it was meant.
+    pub(crate) fn may_have_forgotten(&self, known: u64) -> bool {
+        self.evictions.forgotten > known
+    }
+
+    /// Fails unless the map will fit its buffer, whatever is evicted, formatted or removed.
+    pub(super) fn expect_room(&self) -> Result<(), String> {
+        let servers = self.servers.values().map(Entry::room);
+        let reserved = self.reserved.values().map(|address| Entry::FIXED_LEN + address.len());
+        let limits = self.limits.0.keys().map(|pattern| 12 + pattern.len());
+        let why = "the pool's map is full; unset some limits, or use shorter addresses and racks";
+        (servers.chain(reserved).chain(limits).sum::<usize>() <= ROOM)
+            .then_some(())
+            .ok_or(why.into())
+    }
+}
+
+/// The making of a fixed map.
+impl Map {
+    /// Makes a pool file's servers the pool's first members.
+    pub(crate) fn found(&mut self, file: &[String], added: &BTreeSet<usize>) {
+        for (server, address) in file.iter().enumerate().filter(|(_, at)| !at.is_empty()) {
+            let (address, added) = (address.clone(), Revision(added.contains(&server).into()));
+            self.servers.insert(server, Entry { address, added, ..Entry::default() });
+        }
+    }
+
+    /// Gives a new pool the limits of its file.
+    pub(crate) fn found_limits(&mut self, limits: &BTreeMap<String, Limit>) -> Result<(), String> {
+        limits.iter().try_for_each(|(pattern, &limit)| self.limits.set(pattern, Some(limit)))?;
+        self.expect_room()
+    }
+
+    /// Notes a server's new format, if no warden has to.
+    pub(crate) fn record_fixed_format(&mut self, server: usize, format: FormatRecord) {
+        if self.is_fixed()
+            && let Some(entry) = self.servers.get_mut(&server)
+        {
+            entry.format = entry.format.take().max(Some(format));
+        }
+    }
+}
