@@ -154,17 +154,18 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 
 | No. | Decision | Status |
 |---|---|---|
-| 58 | [The pool's settings are copies that merge](58-settings-that-merge.md) | stands; extended by 120 |
+| 58 | [The pool's settings are copies that merge](58-settings-that-merge.md) | replaced by 380 |
 | 59 | [Evicting a client, and removing a server](59-evicting-and-removing.md) | stands |
 | 60 | [The key changes in two steps, and no session breaks](60-changing-the-key.md) | stands |
 | 61 | [A Debian package, made with debhelper](61-the-debian-package.md) | stands |
-| 96 | [A restarted node catches up before it gives out a new seat](96-a-restarted-node-catches-up.md) | stands |
+| 96 | [A restarted node catches up before it gives out a new seat](96-a-restarted-node-catches-up.md) | changed by 380 |
 | 120 | [A format claims its region, and the settings are the only list of servers](120-a-format-claims-its-region.md) | stands |
-| 121 | [A rebooted server comes back by itself](121-servers-come-back-by-themselves.md) | stands |
+| 121 | [A rebooted server comes back by itself](121-servers-come-back-by-themselves.md) | changed by 380 |
 | 122 | [The units are tested in a guest, and a local pool fits its machine](122-units-that-are-booted-and-a-pool-that-fits.md) | stands |
 | 370 | [The wardens decide, with `openraft` and `redb`](370-wardens-decide-with-raft.md) | stands |
 | 371 | [Every start of a warden is a new member, with an empty log](371-every-start-is-a-new-member.md) | stands |
 | 372 | [Wardens enrol themselves, through a roll on each server](372-wardens-enrol-through-the-servers.md) | stands |
+| 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | stands |
 
 ## C and Python
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use keelring::admin::{self, Configuration, NodeReport, Revision, Speed};
+use keelring::admin::{self, Configuration, NodeReport, Speed};
 use keelring::{Error, Options, Pool, Transport, Unusable};
 use keelring_node::RestoreGuard;
 use rustix::process::{Resource, getrlimit};
@@ -120,7 +120,7 @@ fn whole_pool(file: &Pool, now: &Configuration) -> Report {
     }
     if !now.behind.is_empty() {
         let finding = format!("servers {:?} have missed a change of the settings", now.behind);
-        report.check(false, finding, "start `keelring warden`, or make the change again");
+        report.check(false, finding, "start `keelring warden`");
     }
     for error in &now.missed {
         if let Error::Unusable { reason: Unusable::Replaced | Unusable::OtherFounding, .. } = error
@@ -128,7 +128,8 @@ fn whole_pool(file: &Pool, now: &Configuration) -> Report {
             report.fail(error.to_string());
         }
     }
-    if now.is_founded {
+    // Once a warden has run, the file's limits no longer count.
+    if now.is_founded && now.settings.is_fixed() {
         report.compare_limits(file, now);
     }
     for server in now.strangers(file) {
@@ -172,15 +173,12 @@ impl Report {
 
     fn compare_limits(&mut self, file: &Pool, now: &Configuration) {
         let limits = now.settings.limits().map(|(pattern, limit)| (pattern.to_owned(), limit));
-        let advice = "run `keelring limit --restore` if the file is right, and otherwise \
+        let advice = "set them with `keelring limit` if the file is right, and otherwise run \
                       `keelring limit --save`";
         if file.limits == limits.collect::<BTreeMap<_, _>>() {
             self.check(true, "the pool file has the same limits as the pool".into(), "");
-        } else if now.settings.limits_revision() <= Revision::FOUNDING {
-            // Nobody has changed a limit since the pool was founded, so this file is not just old.
-            self.fail(format!("the pool was formatted without this file's limits; {advice}"));
         } else {
-            self.check(false, "the pool file's limits differ from the pool's".into(), advice);
+            self.fail(format!("the pool was formatted without this file's limits; {advice}"));
         }
     }
 

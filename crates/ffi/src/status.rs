@@ -80,7 +80,7 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Failure {
         let status = match &error {
             Error::Empty => Status::KEELRING_EMPTY,
-            Error::Busy(Busy::Contention | Busy::Stalled(_) | Busy::TimedOut) => {
+            Error::Busy(Busy::Contention | Busy::Stalled(_) | Busy::TimedOut | Busy::Undecided) => {
                 Status::KEELRING_BUSY
             }
             Error::Busy(Busy::Unreachable(_)) | Error::NoAnswer { .. } => {

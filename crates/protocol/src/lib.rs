@@ -29,7 +29,7 @@
 //! | [`layout`] | what a server's memory holds, and how each word is packed |
 //! | `connection`  | one session with a formatted server |
 //! | [`council`] | how the wardens are found and called |
-//! | [`settings`] | what an operator can change while the pool runs |
+//! | [`map`] | the servers, limits and evictions, as the wardens decide them |
 //! | `ring`    | tickets, claims on slots, and the sweep for skipped batches |
 //! | `ledger`  | the log of what a seat holds |
 //! | `lease`    | the lease, moving batches between the ring and a ledger, and reclaiming dead clients |
@@ -46,8 +46,8 @@ pub mod council;
 pub mod layout;
 mod lease;
 mod ledger;
+pub mod map;
 mod ring;
-pub mod settings;
 
 pub use base::event::{Branch, Event, Grounds};
 pub use base::fault::{Fault, Unusable};

@@ -184,7 +184,7 @@ fn operators_that_race_each_other_and_joining_clients_break_no_promise() {
 fn reboots_are_mended_by_one_warden_and_nothing_else_is() {
     let report = passes("reboots");
     for fault in
-        ["server_revived", "warden_lost_a_race", "revival_refused", "replaced_region_refused"]
+        ["server_revived", "revival_interrupted", "revival_refused", "replaced_region_refused"]
     {
         assert!(report.faults.contains_key(fault), "no seed had {fault}");
     }

@@ -161,8 +161,10 @@ fn reclaims(pool: &Pool, server: usize) {
 fn a_warden_that_misses_the_replacement_of_its_last_server_follows_its_pool_file() {
     let mut cluster = cluster(&spec(1));
     let file = cluster.pool_file();
-    let mut warden = warden(&file);
+    let mut leader = warden(&file);
     doctor_says(&file, &["voters up: 1 of 1"]);
+    let mut warden = warden(&file);
+    doctor_says(&file, &["stands by"]);
     let spare = format!(
         "memnode --listen 127.0.0.1:0 --size 64MiB --region {}",
         cluster.region(1).display()
@@ -174,7 +176,9 @@ fn a_warden_that_misses_the_replacement_of_its_last_server_follows_its_pool_file
     succeeds(&file, "server drain 0");
     succeeds(&file, "server remove 0");
     cluster.kill(0);
+    leader.pause();
     warden.resume();
     reclaims(&Pool::load(&file).unwrap(), 1);
+    leader.resume();
     doctor_says(&file, &["voters up: 1 of 1"]);
 }

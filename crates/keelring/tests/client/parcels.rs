@@ -289,6 +289,7 @@ fn a_lost_server_gives_errors_and_a_group_that_had_no_other_is_joined_anew_after
 #[test]
 fn a_limit_binds_a_group_under_its_own_name() {
     let fixture = Fixture::new(2, small(1_000));
+    let _warden = keelring_harness::Warden::start(&fixture.pool);
     admin::set_limit(&fixture.pool, "job-*", Some(Limit::Pages(10))).unwrap();
     let client = fixture.client();
     let (group, six) = (client.join_group("job-1", HOUR).unwrap(), [0; 6 * PAGE_SIZE]);
@@ -311,6 +312,7 @@ fn a_draining_server_serves_its_parcels_and_is_removed_only_without_them() {
     pages[0].write(0, b"rows").unwrap();
     let reference = group.seal(b"", &mut pages, 4).unwrap();
     writer.close().unwrap();
+    let _warden = keelring_harness::Warden::start(&fixture.pool);
     admin::drain_server(&fixture.pool, 1).unwrap();
     let refusal = admin::remove_server(&fixture.pool, 1).unwrap_err();
     assert!(matches!(refusal, Error::Invalid(Invalid::ServerHasParcels { parts: 1 })));
@@ -341,9 +343,10 @@ fn a_parcel_with_a_part_on_a_removed_server_is_gone_and_counts_as_freed() {
     drop(pages);
     let open = client.open_parcel(&rooted_there).unwrap();
 
+    let _warden = keelring_harness::Warden::start(&fixture.pool);
+    admin::request_key_reload(&fixture.pool).expect("the warden leads");
     fixture.stop(1);
-    let drained = admin::drain_server(&fixture.pool, 1);
-    assert!(matches!(drained, Err(Error::Invalid(Invalid::NotSaved { server: 0 }))));
+    admin::drain_server(&fixture.pool, 1).unwrap();
     let newer_file = admin::remove_lost_server(&fixture.pool, 1).unwrap().pool;
     eventually(|| is_gone(open.read_at(0, &mut [0])).then_some(()));
     let newcomer = Client::connect(&newer_file, Options::default()).unwrap();

@@ -100,6 +100,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// The wardens' processes, to pause, resume or drop.
+    pub fn wardens(&mut self) -> &mut Vec<Process> {
+        &mut self.wardens
+    }
+
     /// A server's process, to pause or resume, unless it has been killed.
     pub fn node(&mut self, server: usize) -> Option<&mut Process> {
         self.nodes.node(server)

@@ -14,7 +14,7 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("ffi", &["keelring"]),
     ("outsider", &["keelring"]),
     ("conformance", &["verbs"]),
-    ("harness", &["verbs", "node", "keelring", "warden"]),
+    ("harness", &["verbs", "protocol", "node", "keelring", "warden"]),
     ("guide", &["keelring", "harness"]),
     ("check", &[]),
     ("executor", &["verbs"]),

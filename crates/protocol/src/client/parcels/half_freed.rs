@@ -16,8 +16,8 @@ use super::strays::find_strays;
 use super::{Failure, ParcelRef, Parcels};
 use crate::connection::{CasOp, steps};
 use crate::layout::{GROUP_SERVERS, Link, ServerState, SlotState};
+use crate::map::Map;
 use crate::ring::{SlotRef, closed_claims};
-use crate::settings::Settings;
 use crate::{Connection, Fault};
 
 impl Parcels {
@@ -72,7 +72,7 @@ pub(super) async fn read_parents(
 /// Says whether that is done. Like any free, it leaves the same signs if it is cut off.
 pub(super) async fn finish_frees(
     conn: &Connection,
-    (role, settings): (Role<'_>, &Settings),
+    (role, settings): (Role<'_>, &Map),
     table: &[SlotRef],
     parents: &[Parent],
 ) -> Result<bool, Fault> {
@@ -123,7 +123,7 @@ pub(super) async fn finish_frees(
 struct Trees<'a> {
     own: &'a Connection,
     role: Role<'a>,
-    settings: &'a Settings,
+    settings: &'a Map,
     nonces: BTreeSet<u64>,
 }
 

@@ -22,9 +22,9 @@ use crate::connection::steps;
 use crate::layout::{
     ClientId, GROUP_SERVERS, HolderWord, LeaseWord, SealedBy, SeatState, SequenceWord,
 };
+use crate::map::{self, Map, Revision};
 use crate::ring::SlotRef;
-use crate::settings::{self, Revision, Settings};
-use crate::{Connection, Fault};
+use crate::{Connection, Fault, Unusable};
 
 /// How often a searcher looks whether a client has left.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -64,7 +64,7 @@ struct Suspect {
 /// leaves at most a reclaimer's seat, and the next searcher begins again.
 pub(crate) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
     let (mut seats, mut seen, mut suspects) = (Seats::default(), BTreeMap::new(), Vec::new());
-    let (mut rest, mut known, mut copy_read) = (PERIOD, Settings::default(), None);
+    let (mut rest, mut known, mut copy_read) = (PERIOD, Map::default(), None);
     let (mut parents, mut is_unfinished) = (Vec::<Parent>::new(), false);
     let mut is_candidate = false;
     loop {
@@ -75,8 +75,8 @@ pub(crate) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<In
         let began = conn.now();
         let formats_before = formats(&known);
         if copy_read != Some(conn.settings_word().current) {
-            let stored = settings::load(conn).await?;
-            (copy_read, known) = (Some(stored.word.current), stored.settings);
+            let stored = map::load(conn).await?;
+            (copy_read, known) = (Some(stored.word.current), stored.map);
         }
         let has_new_format = formats(&known) != formats_before;
         if has_new_format {
@@ -120,7 +120,7 @@ pub(crate) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<In
         for (server, mut doubtful) in by_root {
             let orphans = match server == conn.server {
                 true => judge(conn, &mut doubtful).await?,
-                false => judge_from_afar(conn, (role, server), &mut doubtful).await,
+                false => judge_from_afar(&known, (role, server), &mut doubtful).await,
             };
             suspects.append(&mut free(conn, role, orphans).await?);
             suspects.append(&mut doubtful);
@@ -163,7 +163,7 @@ async fn is_searcher(
 }
 
 /// The revision of each server's latest format.
-fn formats(settings: &Settings) -> [Option<Revision>; GROUP_SERVERS] {
+fn formats(settings: &Map) -> [Option<Revision>; GROUP_SERVERS] {
     std::array::from_fn(|server| Some(settings.latest_format(server)?.revision))
 }
 
@@ -189,12 +189,12 @@ async fn free(
 
 /// The same as [`judge`], on another server. One that cannot be used leaves every doubt.
 async fn judge_from_afar(
-    own: &Connection,
+    known: &Map,
     (role, server): (Role<'_>, usize),
     doubtful: &mut Vec<Suspect>,
 ) -> Vec<Suspect> {
     let Some(conn) = role.reach(server).await else { return Vec::new() };
-    let orphans = if conn.standing.founding == own.standing.founding {
+    let orphans = if known.admit(&conn) != Err(Unusable::OtherFounding) {
         judge(&conn, doubtful).await
     } else {
         Ok(Vec::new())

@@ -17,7 +17,7 @@ use crate::client::cache::{Refiller, Refusal};
 use crate::client::servers::KnownPool;
 use crate::connection::steps;
 use crate::layout::{Layout, ServerState, short_format};
-use crate::settings::{self, Settings};
+use crate::map::{self, Map};
 use crate::{Connection, Fault, Instant, Runtime, SERVERS_MAX};
 
 /// For how long a call waits for a server that cannot be used. That outlasts a reconnect.
@@ -34,8 +34,8 @@ pub(super) struct Sessions {
 }
 
 impl Sessions {
-    pub fn settings(&self) -> Ref<'_, Settings> {
-        self.known.settings.borrow()
+    pub fn settings(&self) -> Ref<'_, Map> {
+        self.known.map.borrow()
     }
 
     /// The session of a server's driver, while it has one. A restarted node may have been removed or
@@ -109,12 +109,12 @@ impl Sessions {
     /// Asks another server about the format of `conn`, and says whether that server is a witness. Gives
     /// `None` if it is silent, and fails if it knows that the format is no longer the pool's.
     async fn ask_about(&self, conn: &Connection, other: usize) -> Result<Option<bool>, Failure> {
-        let read = async |peer: &Rc<Connection>| settings::load_testimony(peer).await;
+        let mut known = self.settings().clone();
+        let read = async |peer: &Rc<Connection>| map::load_testimony(peer, &known).await;
         let Ok((copy, is_witness)) = self.on_server(other, SILENCE_MAX, read).await else {
             return Ok(None);
         };
-        let mut known = self.settings().clone();
-        known.merge(&copy.settings);
+        known.advance(&copy.map);
         match known.admit(conn).is_ok() && known.server_state(conn.server) != ServerState::Removed {
             true => Ok((!copy.is_corrupt).then_some(is_witness)),
             false => Err(self.refusal(conn.server)),
@@ -187,13 +187,13 @@ impl Remote for Sessions {
         let copies = self.pool().map(|other| {
             self.on_server(other, SILENCE_MAX, async |conn| {
                 conn.read_counters().await?;
-                settings::load(conn).await
+                map::load(conn).await
             })
         });
         let copies = join_all(copies).await;
         let mut known = self.settings().clone();
         for copy in copies {
-            known.merge(&copy?.settings);
+            known.advance(&copy?.map);
         }
         // The pool may have been founded from a file that lacks a healthy server.
         self.expect_undisputed(server)?;

@@ -20,7 +20,7 @@ use crate::layout::{
     Deadline, EntryId, Facts, GROUP_NAME_LEN, GROUP_SERVERS, GroupRecord, GroupState, GroupWord,
     RECORD_LEN, checksum,
 };
-use crate::settings::Settings;
+use crate::map::Map;
 use crate::{Branch, Connection, Fault};
 
 /// The entries in a bucket, and in the first level.
@@ -202,7 +202,7 @@ pub(super) async fn look_up(conn: &Connection, name: &str) -> Result<Lookup, Fau
 /// none on `server`, which is `None` if it is new. The `blank` members have none, whatever the records say.
 pub(crate) async fn has_partial_group(
     conn: &Connection,
-    settings: &Settings,
+    settings: &Map,
     server: Option<usize>,
     (members, blank): (&[usize], &[usize]),
 ) -> Result<bool, Fault> {

@@ -23,7 +23,7 @@ use crate::connection::{BORROWED_SEATS_MAX, steps};
 use crate::layout::{EntryId, GroupState, GroupWord, Link, SeatState, SlotState};
 use crate::lease::Seat;
 use crate::ring::{SlotRef, closed_claims};
-use crate::{Branch, Connection, Fault, Unusable, settings};
+use crate::{Branch, Connection, Fault, Unusable, map};
 
 /// The first pause before another look at the work of others. It doubles up to a tick.
 const RETRY: Duration = Duration::from_millis(2);
@@ -178,7 +178,7 @@ async fn witnesses(conn: &Connection, entries: &[Entry]) -> Result<Vec<EntryId>,
     let mut found = read_records(conn, entries).await?;
     found.retain(|at| at.record.tokens().any(|(server, _)| server != conn.server));
     if !found.is_empty() {
-        let settings = settings::load(conn).await?.settings;
+        let settings = map::load(conn).await?.map;
         found.retain(|at| {
             at.facts().lost_on.is_some() || at.record.tokens().any(|it| is_given_up(&settings, it))
         });
