@@ -36,13 +36,19 @@ None of these was built.
 
 - The first version let verbs leave however old the last answer was, and held back only the replies. `with_the_keep_alive_nobody_gets_past_an_overdue_session` then saw a WRITE land on a stopped node. The test stayed, and the rule about unanswered pings was added.
 - Lowering the threshold of the fourth cause from 1 s to 0.9 s was a wrong guess. That is the version that failed in 29 of 400 seeds.
+- The next version counted the time since a prompt renewal from its reply, and not from its token. It failed in 4 of 2,000 fresh seeds, which are now the scene `leases/uneven-trains`.
+
+## With real processes
+
+A client on the stand-in wrote pages and had a group. Its verbs took 100 ms, and a standing queue on loopback delayed its pings by about as much. It ran for 60 ms between twelve pauses of 1.2 or 1.9 s, and kept its lease, in one run each.
+With the planted bug `paused-client-never-guesses`, it lost its lease and its group. No test of the project repeats that run.
 
 ## What no protocol can do
 
 Suppose that each pause lasts for *P*, that each run is shorter than a round trip, and that watchers are served promptly. A reply to anything that is sent in run *n* can then be used no earlier than in run *n* + 1.
 
-Let the renewal of run 0 land, and let the session then break without a sign, as when a firewall forgets it. Until run 2, the client sees exactly what it would see on a healthy session, so the renewal of run 1 is lost.
-From the watchers' side, this run is the same as one in which the client died after run 0. They must reclaim that dead client, and may begin after one lease *L*.
+Let the renewal of run 0 land. Let the network then drop what is sent in run 1, and forget every connection.
+From the watchers' side, that is the same as a client that died after run 0. We assume that they fence a dead client after one lease *L*, as ours do to leave the 5 s of promise 2 for the reclaim.
 
 | What the client needs before a verb can land | The first run in which it can send one | The lease is lost if |
 |---|---|---|
@@ -50,7 +56,8 @@ From the watchers' side, this run is the same as one in which the client died af
 | A new connection | 3 | 3*P* ≥ *L* |
 | That, and an answer to the node's challenge | 4 | 4*P* ≥ *L* |
 
-With *P* = 2 s and *L* = 4 s, even the first row holds. A spare session does not help, since the same fault can break it. So no protocol survives both a train of the promised pauses and a break, under the default lease.
+With *P* = 2 s and *L* = 4 s, even the first row holds. A spare session does not help, since the same fault can break it. So with such watchers, no protocol survives both a train of the promised pauses and a break under the default lease.
+Watchers that waited for nearly all of the 5 s could ride out that one fault. But a fault that lasts for *k* runs leaves a gap of (*k* + 1)*P*, which beats any watcher at *k* = 4.
 
 This does not prove that shorter pauses, or longer leases, are hopeless. Keelring needs about ten round trips to come back, and a session that has no seat yet makes no guess.
 So the limit that we state is simpler and wider than the proof: **once a session has broken, the whole train counts as one pause.** A session is back when its seat is resumed, and when its client has ended any change of the settings, such as a restarted node's catching up.
@@ -59,3 +66,9 @@ The scene `leases/break-in-a-train` shows that a lease which outlasts the train 
 ## The cost
 
 A forced format waits for 6.4 s on RDMA too. A train of over 3 s costs a client its channels, which it opens again. A client whose every round trip meets a pause of over about 0.35 s only renews.
+
+## What is still open
+
+One of 1,500 fresh seeds of `leases/any-train` fails, which is 2000560. Its client is 200 ms away. After a pause of 2 s it guesses, and a pause of 135 ms makes that renewal's reply slow.
+That pause ends just after a timer was due, so it passes for distance. The next renewal has no guess, and the session ends 25 ms too early for another pause of 2 s.
+A guess lags by 0.5 s, and a shorter lag would cover this seed. That has not been tried.

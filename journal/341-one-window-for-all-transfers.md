@@ -33,4 +33,4 @@ Two more were only thought through. A rate with a virtual clock is fair and forg
 ## The cost
 
 Each list makes three more atomic updates to a cache line of its session, and three to one of its client. After an idle second, a burst begins with 48 KiB and a page for each server.
-A stalled thread that has the whole window delays the others by 30 ms and a round trip. Writes that have all timed out can fill it until the next renewal.
+While large transfers fill a link, a small one must wait for room too. A stalled thread that has the whole window delays the others by 30 ms and a round trip. Writes that have all timed out can fill it until the next renewal.

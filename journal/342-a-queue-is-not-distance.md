@@ -16,7 +16,9 @@ A lost lease is the rare end of a common event, which is a broken session. So `l
 | A queue is not distance | 0 of 28 | 28 of 28 |
 | On such a link a commit takes or gives, but not both, and its checkpoint is not doubled. It had been 17 KiB. | 0 of 100 | 19 of 100 |
 | A sweep waits for its turn, as scans and transactions do | 0 of 100 | 2 of 100 |
-| An ack does not wait for the next request, once half of the keep-alive has passed | see below | see below |
+| An ack does not wait for the next request, once half of the keep-alive has passed | 0 of 1,000 | 4 of 1,000 |
+
+The last row has fresh seeds, and none of them lost a lease. In those four, a session broke in the client's first ten seconds, and came back.
 
 ## The options that lost
 

@@ -157,7 +157,8 @@ impl Lease {
     /// Whether a client has been held up, so that its session needs a [guess](Self::guess) to outlast another pause.
     /// A slow link has old acks too. But its guesses would never be confirmed, so it would commit nothing.
     fn wants_to_guess(&self, conn: &Connection) -> bool {
-        (self.was_paused || conn.now() > self.confirmed_at + VALIDITY_WINDOW)
+        let was_prompt = self.confirmed_at - self.renewed_at <= PROMPT_REPLY;
+        (self.was_paused || was_prompt || conn.now() > self.confirmed_at + VALIDITY_WINDOW)
             && conn.now() > self.acked_at + ACK_AGE_MAX
             && self.is_own(conn)
             && self.word.state == SeatState::Live
@@ -181,6 +182,7 @@ impl Lease {
         let guess = KeepAliveToken(self.token.0.saturating_add(passed.as_nanos() as u64));
         if planted!("guess-beside-a-write") {
             conn.session.ack(guess);
+            drop(conn.session.post(probe()));
         }
         conn.session.guess(guess);
         true

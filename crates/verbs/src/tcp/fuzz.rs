@@ -16,6 +16,9 @@ pub fn request(bytes: &[u8]) -> bool {
     if let Some(channel) = request.revoke {
         assert_eq!(wire::revoke_request(channel), bytes[..request.wire_len()]);
         return true;
+    } else if let Some(guess) = request.guess {
+        assert_eq!(wire::guess_request(guess), bytes[..request.wire_len()]);
+        return true;
     }
     let (mut work, mut payload) = (WorkList::new(), request.payload);
     for Verb { address, op, fenced } in request.verbs() {

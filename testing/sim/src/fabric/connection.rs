@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use keelring_protocol::layout::FORMAT_WORD;
 use keelring_verbs::{
     InDoubt, KeepAliveToken, Pending, Replies, SILENCE_MAX, ServerHello, Session,
     WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
@@ -150,7 +151,13 @@ impl Session for Handle {
     }
 
     fn guess(&self, guess: KeepAliveToken) {
-        self.0.ends.guess.set(guess);
+        // It travels alone, so it may arrive although nothing behind it does.
+        let (ends, mut work) = (&self.0.ends, WorkList::labelled("probe"));
+        let waiting = ends.ack.take();
+        work.read_word(FORMAT_WORD);
+        ends.guess.set(guess);
+        drop(self.post(work));
+        ends.ack.set(waiting);
     }
 
     fn end(&self) {

@@ -51,3 +51,15 @@ impl SendWindow {
         (self.limit, self.learned_at) = (limit.clamp(LIST_BYTES_MIN, LIST_BYTES_MAX), now);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_list_shortens_the_next() {
+        let (mut window, now) = (SendWindow::new(Instant(0)), Instant(0) + 2 * QUEUE_DELAY_MAX);
+        window.completed(LIST_BYTES_FIRST, Instant(0), now, Duration::ZERO);
+        assert_eq!(window.list_bytes(now), LIST_BYTES_FIRST / 2);
+    }
+}
