@@ -1,6 +1,6 @@
 # Dask's driver keeps the references to a shuffle's parcels
 
-**Status:** adopted, in `integrations/python/python/keelring/dask/`.
+**Status:** replaced by [a plug-in under Dask's own shuffle](320-a-plug-in-under-dasks-shuffle.md).
 
 ## The problem
 

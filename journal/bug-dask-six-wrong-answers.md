@@ -46,3 +46,8 @@ If the client has computed each delayed partition by itself and holds those futu
 
 A fallback is as lazy as Dask's own shuffle, so each `compute` is a new run of its input. If the key is random, partitions that are computed one by one come from different runs. Of 4,000 ids, 2,727 were left, and 2,733 with Dask's own shuffle.
 The fallback would have to persist its blocks on the workers, which has not been tried. `test_the_partitions_of_a_fallback_come_from_one_run` is expected to fail.
+
+## The outcome
+
+[A plug-in under Dask's own shuffle](320-a-plug-in-under-dasks-shuffle.md) has replaced the adapter and its tests. The persisted `Delayed` is no longer computed again.
+The other two cases are what Dask does by itself, as `dask_tests/test_plain_dask.py` shows.

@@ -66,8 +66,8 @@ def summarize(outcomes, expected):
     if seconds:
         notes.insert(0, f"median {statistics.median(seconds):.2f} s of {seconds}")
     notes.append(f"files read again {[outcome.repeated_scans for outcome in outcomes]}")
-    if size := outcomes[0].report.get("pool_bytes"):
-        notes.append(f"{size / 2**20:.0f} MiB in the pool")
+    if events := {event for outcome in outcomes for event in outcome.report.get("events", ())}:
+        notes.append(f"events {sorted(events)}")
     return "; ".join(notes)
 
 

@@ -110,7 +110,7 @@ def pool_of_processes(size, servers):
 
 
 def run_job(data, *options, between_stages=None):
-    """Runs the job to its end. `between_stages` is called when all the rows are in the pool."""
+    """Runs the job to its end. `between_stages` is called before the last file is shuffled."""
     with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryFile("w+") as log:
         scratch = Path(folder)
         command = [sys.executable, Path(__file__).with_name("job.py"), data, scratch, *options]

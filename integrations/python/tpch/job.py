@@ -6,6 +6,7 @@ shuffled. Money is in cents, which makes all sums exact. `check.py` starts this 
 
 import argparse
 import contextlib
+import fcntl
 import json
 import logging
 import os
@@ -21,9 +22,6 @@ import distributed
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
-
-import keelring
-from keelring.dask import Exchange
 
 COLUMNS = {
     "lineitem": (
@@ -53,16 +51,23 @@ class Scan:
     scratch: Path
     kill: str | None
     kill_after: int
-    is_patient: bool
+    pause_after: int | None
 
     def __call__(self, path):
         log = self.scratch / "scans"
         earlier = [line.split() for line in log.read_text().splitlines()]
-        has_worked = any(int(pid) == os.getpid() for pid, _ in earlier)
+        has_worked = sum(int(pid) == os.getpid() for pid, _ in earlier) >= 4
         if self.kill and len(earlier) >= self.kill_after and has_worked:
             self.kill_once()
         with log.open("a") as file:
             file.write(f"{os.getpid()} {path.name}\n")
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.flush()
+            is_held = len(log.read_text().splitlines()) == self.pause_after
+        if is_held:
+            (self.scratch / "paused").touch()
+            while (self.scratch / "paused").exists():
+                time.sleep(0.01)
         return read_file(path)
 
     def kill_once(self):
@@ -71,10 +76,6 @@ class Scan:
                 file.write(str(os.getpid()))
         except FileExistsError:
             return
-        # An output counts as finished once the driver has it, which takes a few milliseconds more.
-        until = time.monotonic() + (10 if self.is_patient else 0)
-        while distributed.get_worker().data and time.monotonic() < until:
-            time.sleep(0.01)
         # Zero means this whole process group: the driver, the scheduler and every worker.
         os.kill(0 if self.kill == "job" else os.getpid(), signal.SIGKILL)
 
@@ -91,28 +92,32 @@ def aggregate(joined):
     return joined.groupby(["l_shipmode", "o_orderpriority"])[sums.split()].sum()
 
 
-def run_query(args, report):
+def pause(client, scratch):
+    """Waits for a line of input, while all files but the last have been shuffled."""
+    while not (scratch / "paused").exists() or sum(map(len, client.processing().values())) > 1:
+        time.sleep(0.05)
+    print("shuffled", flush=True)
+    sys.stdin.readline()
+    (scratch / "paused").unlink()
+
+
+def run_query(client, args, report):
     files = {table: sorted((args.data / table).glob("*.parquet")) for table in COLUMNS}
     total = sum(map(len, files.values()))
-    scan = Scan(args.scratch, args.kill, int(total * args.kill_at), args.patient)
+    scan = Scan(args.scratch, args.kill, int(total * args.kill_at), total if args.pause else None)
     lineitem, orders = (
         dd.from_map(scan, paths, meta=read_file(paths[0]).iloc[:0], enforce_metadata=False)
         for paths in files.values()
     )
     began = time.monotonic()
-    with contextlib.ExitStack() as stack:
-        if args.method == "keelring":
-            exchange = Exchange(args.pool, keep=args.keep, fall_back=args.fall_back)
-            stack.enter_context(exchange)
-            joined = exchange.merge(lineitem, orders, **KEYS)
-            report["pool_bytes"] = exchange.nbytes
-        else:
-            joined = lineitem.merge(orders, **KEYS, shuffle_method=args.method, broadcast=False)
-        if args.pause:
-            print("shuffled", flush=True)
-            sys.stdin.readline()
-        totals = aggregate(joined).compute()
-        rows = joined.compute() if args.rows else None
+    method = "p2p" if args.method == "keelring" else args.method
+    joined = lineitem.merge(orders, **KEYS, shuffle_method=method, broadcast=False)
+    joined = joined.persist() if args.rows else joined
+    job = client.compute(aggregate(joined))
+    if args.pause:
+        pause(client, args.scratch)
+    totals = job.result()
+    rows = joined.compute() if args.rows else None
     report["seconds"] = round(time.monotonic() - began, 2)
     totals.sort_index().to_pickle(args.scratch / "totals")
     if rows is not None:
@@ -166,14 +171,12 @@ def main():
     add("--method", choices=["keelring", "p2p", "disk", "tasks"], default="keelring")
     add("--pool", help="the pool file")
     add("--keep", type=float, default=30.0)
-    add("--fall-back", action="store_true", help="use Dask's shuffle if the pool is full or absent")
     add("--workers", type=int, default=4)
-    add("--scheduler", help="use this running cluster, whose machines all have the files")
+    add("--scheduler", help="use this running cluster, with its own preload and all the files")
     add("--memory", default="0", help="each worker's memory limit, such as 1GiB")
     add("--kill", choices=["worker", "job"])
     add("--kill-at", type=float, default=0.75, help="the share of files that is read by then")
-    add("--patient", action="store_true", help="let the victim's last output be collected first")
-    add("--pause", action="store_true", help="wait for a line of input between the two stages")
+    add("--pause", action="store_true", help="wait for a line of input before the last file")
     add("--rows", action="store_true", help="also save every joined row")
     add("--limit", type=int, default=600, help="give up after this many seconds")
     args = parser.parse_args()
@@ -186,14 +189,18 @@ def main():
     signal.alarm(args.limit)
     prepare_scratch(args.scratch)
     dask.config.set({"temporary-directory": str(args.scratch)})
+    if args.method == "keelring":
+        settings = {"keelring.pool-file": args.pool, "keelring.keep": args.keep}
+        dask.config.set(settings | {"distributed.scheduler.preload": ["keelring.dask"]})
     report = {}
     with connect(args) as client:
         client.run(prepare_scratch, args.scratch)
         client.run(warm_up)
         try:
-            run_query(args, report)
-        except (keelring.KeelringError, distributed.KilledWorker) as error:
+            run_query(client, args, report)
+        except (RuntimeError, distributed.KilledWorker) as error:
             report.update(error=type(error).__name__, message=str(error))
+        report["events"] = sorted({event["action"] for _, event in client.get_events("keelring")})
         print(json.dumps(report), flush=True)
 
 

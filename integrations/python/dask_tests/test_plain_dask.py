@@ -1,0 +1,52 @@
+"""Wrong answers that Dask gives with no plug-in, as the guide warns, each with its cure."""
+
+from collections.abc import Iterator
+
+import dask
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+from distributed import Client
+from rig import ALL, cluster, drawn, mix
+
+import keelring
+
+
+@pytest.fixture(scope="module", params=["plain Dask", "with the pool"])
+def client(request: pytest.FixtureRequest) -> Iterator[Client]:
+    with keelring.LocalPool(2**25) as pool:
+        with cluster(pool.pool_file if request.param == "with the pool" else None) as client:
+            yield client
+
+
+def test_a_future_beside_its_lazy_siblings_mixes_two_runs(client: Client) -> None:
+    def deal(seed: int | None) -> list[pd.DataFrame]:
+        lots = np.random.default_rng(seed).integers(4, size=len(ALL))
+        return [pd.DataFrame({"id": np.flatnonzero(lots == at)}) for at in range(4)]
+
+    def found(seed: int | None) -> list[int]:
+        parts = list(dask.delayed(deal, nout=4)(seed))
+        (first := client.compute(parts[0])).result()
+        frame = dd.from_delayed([first, *parts[1:]], meta={"id": "int64"})
+        return sorted(mix(frame, "id").compute().id)
+
+    assert found(seed=None) != ALL
+    assert found(seed=1) == ALL
+
+
+def test_partitions_that_are_computed_apart_mix_two_runs(client: Client) -> None:
+    def found(frame: dd.DataFrame) -> list[int]:
+        halves = frame.partitions[:6], frame.partitions[6:]
+        return sorted(pd.concat([half.compute() for half in halves]).id)
+
+    assert found(mix(drawn())) != ALL
+    assert found(mix(drawn()).persist()) == ALL
+
+
+def test_a_join_of_unlike_dtypes_loses_rows(client: Client) -> None:
+    seconds = pd.DataFrame({"key": pd.date_range("2020", periods=4000, unit="s")})
+    left, right = dd.from_pandas(seconds, 4), dd.from_pandas(seconds.astype("M8[ns]"), 4)
+    assert len(seconds.merge(right.compute(), on="key")) == 4000
+    assert len(left.merge(right, on="key").compute()) < 2000
+    assert len(left.astype("M8[ns]").merge(right, on="key").compute()) == 4000

@@ -1,0 +1,238 @@
+"""A pool that is full, absent or lost fails no job, and no job leaves pages in it."""
+
+import signal
+import subprocess
+import sys
+import threading
+from pathlib import Path
+from typing import Any
+
+import dask
+import dask.array as da
+import dask.dataframe as dd
+import distributed
+import numpy as np
+import pytest
+import rig
+from distributed import Client
+from rig import ALL, META, PARTS, Gate, cluster, drawn, events, eventually, ids, mix, sealed
+
+import keelring
+from keelring import LocalPool
+from keelring.dask.pool import Pool
+
+SERVE = """
+import keelring, sys
+with keelring.LocalPool(2**25) as pool:
+    print(pool.pool_file, flush=True)
+    sys.stdin.read()
+"""
+
+
+def padded(mib: int, gate: Gate | None = None) -> dd.DataFrame:
+    return mix(drawn(gate).assign(padding="x" * (mib * 2**20 // len(ALL))))
+
+
+def test_a_parcel_lost_before_the_barrier_restarts_the_shuffle(
+    client: Client, pool: LocalPool
+) -> None:
+    job = client.compute(mix(drawn(gate := Gate(8))))
+    with gate.holding():
+        rig.await_copies(client, "transfer", 8)
+        rig.wipe(pool)
+    assert ids(job) == ALL
+    assert events(client).count("lost") == events(client).count("pooled") == 1
+
+
+def test_a_parcel_lost_after_some_outputs_drops_what_came_of_them(pool: LocalPool) -> None:
+    with cluster(pool.pool_file, threads_per_worker=1, n_workers=2) as client:
+        gate = Gate(2)
+        jobs = client.compute([*map(dask.delayed(gate), mix(drawn()).to_delayed())])
+        with gate.holding(4):
+            rig.wipe(pool)
+        eventually(lambda: "lost" in events(client))
+        assert ids(*jobs) == ALL
+
+
+def test_a_failed_output_does_not_keep_the_others_from_a_restart(pool: LocalPool) -> None:
+    def fail_first(rows: Any) -> Any:
+        if len(first(first).runs) == 1:
+            raise ZeroDivisionError
+        return gate(rows)
+
+    with cluster(pool.pool_file, threads_per_worker=1, n_workers=1) as client:
+        first, gate = Gate(), Gate(0)
+        jobs = client.futures_of(mix(drawn(), "id").map_partitions(fail_first, meta=META).persist())
+        with gate.holding(1):
+            rig.wipe(pool)
+        errors = [job.exception(rig.PATIENCE_S) for job in jobs]
+        assert [type(error) for error in errors if error] == [ZeroDivisionError]
+        assert "lost" in events(client)
+
+
+def test_scattered_inputs_are_kept_for_a_restart(client: Client, pool: LocalPool) -> None:
+    parts = client.scatter([*map(rig.draw, range(PARTS))])
+    job = client.compute(
+        mix(dd.from_delayed(parts, meta=META).map_partitions(gate := Gate(8), meta=META))
+    )
+    with gate.holding():
+        for part in parts:
+            part.release()
+        rig.await_copies(client, "transfer", 8)
+        client.run_on_scheduler(
+            lambda keys, who, dask_scheduler: dask_scheduler.client_releases_keys(keys, who),
+            [part.key for part in parts],
+            client.id,
+        )
+        rig.wipe(pool)
+    assert ids(job) == ALL
+    assert "lost" in events(client)
+    eventually(lambda: not rig.results(client, "DataFrame-"))
+
+
+@pytest.mark.parametrize("disk", [True, False])
+def test_a_full_pool_overflows_to_the_workers(pool: LocalPool, tmp_path: Path, disk: bool) -> None:
+    settings = {"distributed.p2p.storage.disk": disk, "temporary-directory": str(tmp_path)}
+    with cluster(pool.pool_file, settings) as client:
+        gate, values = Gate(PARTS - 1), np.arange(2400 * 2400).reshape(2400, 2400)
+        array = da.arange(values.size, chunks=values.size // PARTS).reshape(values.shape)
+        array = array.map_blocks(gate, meta=values[:0])
+        job = client.compute(array.rechunk((2400, 200), method="p2p"))
+        with gate.holding():
+            rig.await_copies(client, "transfer", PARTS - 1)
+            assert any(tmp_path.glob("*/worker-*/dask-*/*")) == disk
+        np.testing.assert_array_equal(job.result(rig.PATIENCE_S), values)
+        assert (set(events(client)), len(gate.runs)) == ({"pooled", "overflow"}, PARTS)
+        eventually(lambda: sealed(pool) == 0 and not any(tmp_path.glob("*/worker-*/dask-*")))
+
+
+def test_the_death_of_a_worker_with_overflow_restarts_the_shuffle(client: Client) -> None:
+    job = client.compute(padded(48, gate := Gate(PARTS - 1)))
+    with gate.holding():
+        rig.await_copies(client, "transfer", PARTS - 1)
+        workers = client.cluster.workers.values()
+        holder, *_ = (at for at in workers if any(Path(at.local_directory).glob("dask-*/*")))
+        rig.remove(client, holder.address)
+    assert ids(job) == ALL
+    assert events(client).count("pooled") == 2
+
+
+@pytest.mark.parametrize("state", ["no file", "no pool file", "stopped"])
+def test_an_absent_pool_leaves_the_shuffle_to_dask(
+    pool: LocalPool, tmp_path: Path, state: str
+) -> None:
+    for server in range(2):
+        pool.stop_server(server)
+    (tmp_path / "no pool file").write_bytes(b"\xff\x00")
+    file = pool.pool_file if state == "stopped" else tmp_path / state
+    with cluster(file, {"keelring.timeout": 1}) as client:
+        assert ids(client.compute(mix(drawn(gate := Gate())))) == ALL
+        assert (events(client), len(gate.runs)) == (["absent"], PARTS)
+
+
+@pytest.mark.parametrize("refused", ["scheduler", "workers"])
+def test_joins_that_give_busy_fail_no_job(
+    client: Client, monkeypatch: pytest.MonkeyPatch, refused: str
+) -> None:
+    def refuse(self: Pool, name: str, keep: float = 0.0) -> keelring.Group:
+        if bool(keep) == (refused == "scheduler"):
+            raise keelring.BusyError("try again")
+        return join(self, name, keep)
+
+    join = Pool.join
+    monkeypatch.setattr(Pool, "join", refuse)
+    assert (ids(client.compute(mix(drawn(gate := Gate())))), len(gate.runs)) == (ALL, PARTS)
+    assert events(client)[-1] == ("absent" if refused == "scheduler" else "overflow")
+    monkeypatch.undo()
+    eventually(lambda: ids(client.compute(mix(drawn()))) and events(client)[-1] == "pooled")
+
+
+def test_only_one_shuffle_waits_for_an_absent_pool(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def refuse(*_: Any) -> None:
+        answers.acquire()
+        raise keelring.UnreachableError("no server answers")
+
+    answers = threading.Semaphore(1)
+    monkeypatch.setattr(Pool, "join", refuse)
+    try:
+        assert [ids(client.compute(mix(drawn()))) for _ in range(3)] == [ALL] * 3
+    finally:
+        answers.release(3)
+
+
+@pytest.mark.parametrize("stored", [0, 8])
+def test_a_pool_that_falls_silent_fails_no_job(stored: int) -> None:
+    pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    with (
+        subprocess.Popen([sys.executable, "-c", SERVE], **pipes) as pool,
+        cluster(pool.stdout.readline().strip(), {"keelring.timeout": 3}) as client,
+    ):
+        try:
+            job = client.compute(mix(drawn(gate := Gate(stored))))
+            with gate.holding():
+                eventually(lambda: len(rig.results(client, "transfer")) == stored)
+                pool.send_signal(signal.SIGSTOP)
+            assert ids(job) == ALL
+        finally:
+            pool.send_signal(signal.SIGCONT)
+
+
+def test_a_job_frees_its_parcels_however_it_ends(client: Client, pool: LocalPool) -> None:
+    def fail_last(rows: Any, gate: Gate) -> Any:
+        gate(rows)
+        return 1 / 0 if gate.opened.is_set() else rows
+
+    assert sorted(mix(drawn()).compute().id) == ALL
+    eventually(lambda: sealed(pool) == 0)
+
+    job = client.compute(mix(drawn(gate := Gate(8))))
+    with gate.holding():
+        eventually(lambda: sealed(pool) > 0)
+        job.cancel()
+    eventually(lambda: sealed(pool) == 0)
+
+    job = client.compute(mix(drawn().map_partitions(fail_last, gate := Gate(8), meta=META)))
+    with gate.holding():
+        eventually(lambda: sealed(pool) > 0)
+    assert isinstance(job.exception(rig.PATIENCE_S), ZeroDivisionError)
+    eventually(lambda: sealed(pool) == 0)
+
+
+def test_a_finished_shuffle_makes_room_for_a_running_one(client: Client) -> None:
+    distributed.wait(first := client.compute(padded(18)))
+    assert ids(client.compute(padded(18))) == ids(first) == ALL
+    assert events(client) == ["pooled", "pooled"]
+
+
+def test_a_finished_shuffle_lingers_only_for_its_time(pool: LocalPool) -> None:
+    with cluster(pool.pool_file, {"keelring.linger": "100ms"}) as client:
+        distributed.wait(job := client.compute(mix(drawn())))
+        eventually(lambda: sealed(pool) == 0)
+        rig.remove(client, *client.who_has([job])[job.key])
+        assert (ids(job), events(client)) == (ALL, ["pooled", "pooled"])
+
+
+def test_only_so_many_finished_shuffles_linger(client: Client) -> None:
+    jobs = [client.compute(mix(drawn().partitions[:2])) for _ in range(34)]
+    distributed.wait(jobs)
+    eventually(lambda: len(rig.results(client, "barrier")) == 32)
+
+
+def test_a_large_manifest_is_in_the_pool(client: Client) -> None:
+    values = np.arange(130 * 130).reshape(130, 130)
+    job = client.compute(da.from_array(values, (1, 130)).rechunk((130, 1), method="p2p"))
+    np.testing.assert_array_equal(job.result(rig.PATIENCE_S), values)
+    (barrier,) = rig.results(client, "barrier")
+    assert len(barrier.dependencies) == 130 and barrier.nbytes < 8 * 130 * 130
+    assert events(client) == ["pooled"]
+
+
+@pytest.mark.parametrize(
+    "name, value", [("pool-file", None), ("timeout", "soon"), ("keep", -1), ("linger", [])]
+)
+def test_a_wrong_setting_is_named(name: str, value: Any) -> None:
+    with dask.config.set({"keelring.pool-file": "pool.toml", f"keelring.{name}": value}):
+        with pytest.raises(ValueError, match=f"keelring.{name}"):
+            Pool.from_settings()

@@ -1,0 +1,63 @@
+"""What the scheduler's graph says about where results have come from."""
+
+from collections.abc import Callable, Iterable
+
+from distributed import Scheduler
+from distributed.scheduler import TaskState
+from distributed.shuffle._core import id_from_key
+
+# The plug-in keeps a result as if a client of this name had a future for it.
+KEEPER = "keelring-shuffle"
+
+_PENDING = "waiting", "queued", "no-worker", "processing"
+
+
+def after(task: TaskState) -> set[TaskState]:
+    """The task, and all that is computed from it."""
+    return _reach([task], lambda each: each.dependents)
+
+
+def behind(tasks: Iterable[TaskState]) -> set[TaskState]:
+    """The tasks and their inputs, back to the results for which a user has a future."""
+    return _reach(tasks, lambda task: () if _is_persisted(task) else task.dependencies)
+
+
+def behind_shuffles(scheduler: Scheduler) -> set[TaskState]:
+    """The same for the barriers of all shuffles that have outputs yet to be read."""
+    return behind(at for key, at in scheduler.tasks.items() if id_from_key(key) and at.waiters)
+
+
+def outdated(scheduler: Scheduler) -> set[TaskState]:
+    """The results behind shuffles that came from an earlier run of a task which will run again.
+
+    A second run may give other rows, and a shuffle that took some of each would lose or repeat
+    rows. Dask itself keeps such results, as when a source is read again for one side of a join.
+    """
+    inputs = behind_shuffles(scheduler)
+    pending = [task for task in inputs if task.state in _PENDING]
+    later = _reach(pending, lambda task: filter(_may_drop, task.dependents & inputs))
+    return {task for task in later if task.state == "memory"}
+
+
+def may_repeat(task: TaskState) -> bool:
+    return not (task.state == "erred" or task.has_lost_dependencies or task.actor)
+
+
+def _may_drop(task: TaskState) -> bool:
+    return may_repeat(task) and not _is_persisted(task)
+
+
+def _is_persisted(task: TaskState) -> bool:
+    return task.state == "memory" and any(at.client_key != KEEPER for at in task.who_wants or ())
+
+
+def _reach(
+    tasks: Iterable[TaskState], step: Callable[[TaskState], Iterable[TaskState]]
+) -> set[TaskState]:
+    found = set(tasks)
+    stack = list(found)
+    while stack:
+        new = set(step(stack.pop())) - found
+        found |= new
+        stack += new
+    return found

@@ -1,0 +1,72 @@
+"""The settings, and each process's one connection to the pool."""
+
+import contextlib
+import dataclasses
+import functools
+import math
+import os
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import ParamSpec, Self, TypeVar
+
+import dask
+from dask.utils import parse_timedelta
+
+import keelring
+
+POOL_ERRORS = keelring.KeelringError, OSError
+
+_P = ParamSpec("_P")
+_T = TypeVar("_T")
+_connecting = threading.Lock()
+
+
+@dataclasses.dataclass(frozen=True)
+class Pool:
+    """The scheduler sends this to the workers. The pool's key never travels through Dask."""
+
+    file: str
+    timeout: float
+    keep: float
+    linger: float
+
+    @classmethod
+    def from_settings(cls) -> Self:
+        file = dask.config.get("keelring.pool-file", None)
+        if not file or not isinstance(file, str | os.PathLike):
+            raise ValueError("set keelring.pool-file to the path of the pool file on every machine")
+        return cls(
+            os.path.abspath(os.path.expanduser(file)),
+            timeout=_seconds("keelring.timeout", "15s"),
+            keep=_seconds("keelring.keep", "30s"),
+            linger=_seconds("keelring.linger", "5m"),
+        )
+
+    def client(self) -> keelring.Client:
+        # A pool that was made anew has another file, and so gets another client.
+        with _connecting:
+            return _connect(self, Path(self.file).read_bytes(), os.getpid())
+
+    def join(self, name: str, keep: float = 0.0) -> keelring.Group:
+        return past_losses(self.client().join_group, name, keep=keep)
+
+
+def past_losses(call: Callable[_P, _T], *args: _P.args, **options: _P.kwargs) -> _T:
+    """Calls again after a lost lease, which is reported once and costs no parcel."""
+    while True:
+        with contextlib.suppress(keelring.LeaseLostError):
+            return call(*args, **options)
+
+
+@functools.lru_cache(maxsize=4)
+def _connect(pool: Pool, contents: bytes, process: int) -> keelring.Client:
+    return keelring.Client(pool.file, timeout=pool.timeout)
+
+
+def _seconds(name: str, default: str) -> float:
+    value = dask.config.get(name, default)
+    with contextlib.suppress(LookupError, ValueError, AttributeError, TypeError):
+        if 0 < (seconds := float(parse_timedelta(value))) < math.inf:
+            return seconds
+    raise ValueError(f"{name} must be a positive time, such as {default}, and is {value!r}")

@@ -1,0 +1,289 @@
+"""The scheduler's part: it gives each run of a shuffle a group, and decides what a fault costs."""
+
+import asyncio
+import dataclasses
+import logging
+import time
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+from dask.typing import Key
+from distributed import Scheduler
+from distributed.protocol.pickle import dumps
+from distributed.scheduler import TaskState, WorkerState
+from distributed.shuffle import ShuffleSchedulerPlugin
+from distributed.shuffle._core import ShuffleRunSpec, ShuffleSpec, barrier_key, id_from_key
+from distributed.shuffle._rechunk import ArrayRechunkSpec
+from distributed.shuffle._shuffle import DataFrameShuffleSpec
+from tornado.ioloop import PeriodicCallback
+
+import keelring
+from keelring.dask import lineage
+from keelring.dask.copies import copy_result
+from keelring.dask.groups import Groups
+from keelring.dask.lineage import KEEPER
+from keelring.dask.pool import Pool
+from keelring.dask.worker import PoolSpec, PoolWorkerPlugin
+
+logger = logging.getLogger("distributed.keelring")
+
+# Each finished shuffle that lingers takes one of the pool's groups, which other programs need too.
+_LINGERING_MAX = 32
+_TIDY_PERIOD_MS = 500
+
+
+@dataclasses.dataclass
+class _Pooled:
+    """A run of a shuffle that uses the pool."""
+
+    group: keelring.Group
+    run_id: int
+    # The workers that keep blocks which the pool did not take.
+    holders: set[str] = dataclasses.field(default_factory=set)
+    needed_at: float = dataclasses.field(default_factory=time.monotonic)
+
+
+class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
+    """Takes the place of Dask's own plug-in, which still runs a shuffle that gets no group."""
+
+    def __init__(self, scheduler: Scheduler, pool: Pool) -> None:
+        super().__init__(scheduler)
+        scheduler.handlers.update(
+            shuffle_get_or_create=self._open_and_get,
+            keelring_barrier=self._check_attempts,
+            keelring_make_room=self._make_room,
+            keelring_overflow=self._overflow,
+            keelring_lost=self._lost,
+        )
+        self._pool, self._groups = pool, Groups(pool)
+        self._pooled: dict[str, _Pooled] = {}
+        self._plain: set[str] = set()  # Shuffles that have lost a parcel, and use P2P from then on.
+        self._scattered: set[Key] = set()
+        self._opening = asyncio.Lock()
+        self._opened: keelring.Group | None = None
+        self._due: list[str] | None = None
+        self._tidying = PeriodicCallback(self._tidy, _TIDY_PERIOD_MS)
+
+    async def start(self, scheduler: Scheduler) -> None:
+        plugin = dumps(PoolWorkerPlugin())
+        await scheduler.register_worker_plugin(None, plugin, name="shuffle", idempotent=False)
+        self._tidying.start()
+
+    def restart(self, scheduler: Scheduler) -> None:
+        super().restart(scheduler)
+        self._plain.clear()
+        self._close_groups()
+
+    async def close(self) -> None:
+        self._tidying.stop()
+        self._close_groups()
+        await self._groups.all_closed()
+
+    def names_parcels(self, task: TaskState) -> bool:
+        """Whether the task's result is a receipt or a manifest."""
+        return any(id_from_key(each.key) in self._pooled for each in (task, *task.dependents))
+
+    # The start of a run
+
+    def update_graph(self, scheduler: Scheduler, *, tasks: Iterable[Key], **_: Any) -> None:
+        """Keeps scattered inputs, without which a shuffle that loses a parcel could not restart."""
+        barriers = filter(None, map(scheduler.tasks.get, filter(id_from_key, tasks)))
+        if keys := {task.key for task in lineage.behind(barriers) if not task.run_spec}:
+            self._scattered |= keys
+            scheduler.client_desires_keys(keys, KEEPER)
+
+    async def _open_and_get(self, shuffle_id: str, key: Key, worker: str) -> Any:
+        def is_new() -> bool:
+            return shuffle_id not in self.active_shuffles and shuffle_id not in self._plain
+
+        if not is_new():
+            return self.get_or_create(shuffle_id, key, worker)
+        async with self._opening:
+            if is_new():
+                if isinstance(group := await self._groups.open(), str):
+                    self._report("absent", shuffle_id, group)
+                else:
+                    self._opened = group
+            try:
+                return self.get_or_create(shuffle_id, key, worker)
+            finally:
+                if self._opened:  # The task was cancelled meanwhile.
+                    self._groups.close(self._opened)
+                    self._opened = None
+
+    def _retrieve_spec(self, shuffle_id: str) -> ShuffleSpec:
+        spec = super()._retrieve_spec(shuffle_id)
+        if self._opened and type(spec) in (DataFrameShuffleSpec, ArrayRechunkSpec):
+            return PoolSpec(spec.id, spec.disk, spec, self._pool, self._opened.name)
+        return spec
+
+    def _create(self, shuffle_id: str, key: Key, worker: str) -> ShuffleRunSpec:
+        run = super()._create(shuffle_id, key, worker)
+        if self._opened and isinstance(run.spec, PoolSpec):
+            self._pooled[shuffle_id], self._opened = _Pooled(self._opened, run.run_id), None
+            self._report("pooled", shuffle_id)
+        return run
+
+    def _ensure_output_tasks_are_non_rootish(self, spec: ShuffleSpec) -> None:
+        if not isinstance(spec, PoolSpec):
+            super()._ensure_output_tasks_are_non_rootish(spec)
+
+    def transition(
+        self, key: Key, start: str, finish: str, *args: Any, stimulus_id: str, **kwargs: Any
+    ) -> None:
+        super().transition(key, start, finish, *args, stimulus_id=stimulus_id, **kwargs)
+        task = self.scheduler.tasks[key]
+        if finish == "memory" and self._pooled and self.names_parcels(task):
+            if id_from_key(key):
+                self.scheduler.client_desires_keys([key], KEEPER)
+            copy_result(self.scheduler, task, stimulus_id)
+        elif finish == "forgotten":
+            self._plain.discard(id_from_key(key))
+            for source in task.dependencies:
+                if not source.dependents and id_from_key(source.key) in self._pooled:
+                    # No transition may begin inside another.
+                    self.scheduler.loop.add_callback(self._let_go, [source.key])
+
+    # The end of a run. A finished shuffle lingers, so that a lost output can be read again.
+
+    def _tidy(self) -> None:
+        now = time.monotonic()
+        for id, pooled in list(self._pooled.items()):
+            if self._barrier(id).state == "erred":
+                self._end(id, f"keelring-failed-{time.time()}")
+            elif not self._lingers(id):
+                pooled.needed_at = now
+        lingering = [(id, each) for id, each in reversed(self._pooled.items()) if self._lingers(id)]
+        self._let_go(
+            barrier_key(id)
+            for newer, (id, each) in enumerate(lingering)
+            if newer >= _LINGERING_MAX or each.holders or now - each.needed_at > self._pool.linger
+        )
+        if self._scattered:
+            needed = {task.key for task in lineage.behind_shuffles(self.scheduler)}
+            self._let_go(self._scattered - needed)
+            self._scattered &= needed
+
+    async def _make_room(self, id: str, run_id: int) -> None:
+        self._let_go(map(barrier_key, filter(self._lingers, self._pooled)))
+        await self._groups.all_closed()
+
+    def _lingers(self, id: str) -> bool:
+        return self._barrier(id).state == "memory" and not self._barrier(id).waiters
+
+    def _let_go(self, keys: Iterable[Key]) -> None:
+        if (keys := list(keys)) and KEEPER in self.scheduler.clients:
+            self.scheduler.client_releases_keys(keys, KEEPER)
+
+    def _end(self, id: str, stimulus_id: str) -> None:
+        if shuffle := self.active_shuffles.get(id):
+            self._fail_on_workers(shuffle, f"{shuffle} has ended")
+            self._clean_on_scheduler(id, stimulus_id)
+
+    def _clean_on_scheduler(self, id: str, stimulus_id: str) -> None:
+        super()._clean_on_scheduler(id, stimulus_id)
+        if pooled := self._pooled.pop(id, None):
+            self.scheduler.loop.add_callback(self._let_go, [barrier_key(id)])
+            self._groups.close(pooled.group)
+
+    def _close_groups(self) -> None:
+        while self._pooled:
+            self._groups.close(self._pooled.popitem()[1].group)
+
+    # Faults
+
+    def remove_worker(
+        self, scheduler: Scheduler, worker: str, *, stimulus_id: str, **kwargs: Any
+    ) -> None:
+        for id, pooled in self._pooled.items():
+            if worker not in pooled.holders:
+                self.active_shuffles[id].participating_workers.discard(worker)
+        # A restart can archive other shuffles, so Dask must not be iterating over those meanwhile.
+        due: list[str] = []
+        self._due = due
+        try:
+            super().remove_worker(scheduler, worker, stimulus_id=stimulus_id, **kwargs)
+        finally:
+            self._due = None
+        self._recover(due, stimulus_id)
+        for barrier in map(self._barrier, self._pooled):
+            for task in barrier, *barrier.dependencies:
+                copy_result(scheduler, task, stimulus_id)
+
+    def valid_workers_downscaling(
+        self, scheduler: Scheduler, workers: list[WorkerState]
+    ) -> list[WorkerState]:
+        needed: set[str] = set()
+        for id, shuffle in self.active_shuffles.items():
+            pooled = self._pooled.get(id)
+            needed |= pooled.holders if pooled else shuffle.participating_workers
+        return [worker for worker in workers if worker.address not in needed]
+
+    def _overflow(self, id: str, run_id: int, worker: str, why: str) -> None:
+        if self._is_current(id, run_id):
+            self._pooled[id].holders.add(worker)
+            self._report("overflow", id, why)
+
+    def _lost(self, id: str, run_id: int, why: str) -> None:
+        if self._is_current(id, run_id):
+            self._plain.add(id)
+            self._report("lost", id, why)
+            self._recover([id], f"keelring-lost-{time.time()}")
+
+    def _check_attempts(self, id: str, run_id: int, attempts: Sequence[tuple[Key, int]]) -> bool:
+        """Dask takes a late copy of a dropped receipt for the result of the task's next run."""
+        tasks = self.scheduler.tasks
+        if self._is_current(id, run_id) and any(
+            key in tasks and tasks[key].run_id != number for key, number in attempts
+        ):
+            self._report("outdated", id, "a receipt is from an earlier run of its task")
+            self._recover([id], f"keelring-outdated-{time.time()}")
+        return self._is_current(id, run_id)
+
+    def _restart_shuffle(self, id: str, scheduler: Scheduler, *, stimulus_id: str) -> None:
+        if self._due is None:
+            self._recover([id], stimulus_id)
+        else:
+            self._due.append(id)
+
+    def _recover(self, broken: Iterable[str], stimulus_id: str) -> None:
+        """Restarts some shuffles. Then drops outdated results, which can outdate further ones."""
+        for id in broken:
+            self._start_again(id, stimulus_id)
+        dropped: set[TaskState] = set()
+        while outdated := lineage.outdated(self.scheduler) - dropped:
+            dropped |= outdated
+            for id in filter(None, (id_from_key(task.key) for task in outdated)):
+                self._report("outdated", id, "a task behind it must run again")
+                self._start_again(id, stimulus_id)
+            keys = [task.key for task in outdated if task.state == "memory"]
+            self.scheduler.transitions(dict.fromkeys(keys, "released"), stimulus_id)
+        self.scheduler.stimulus_queue_slots_maybe_opened(stimulus_id=stimulus_id)
+
+    def _start_again(self, id: str, stimulus_id: str) -> None:
+        self._end(id, stimulus_id)
+        self._let_go([barrier_key(id)])
+        barrier = self.scheduler.tasks.get(barrier_key(id))
+        if barrier and barrier.state != "released":
+            super()._restart_shuffle(id, self.scheduler, stimulus_id=stimulus_id)
+
+    def _restart_recommendations(self, id: str) -> dict[Key, str]:
+        """P2P keeps what was computed from the old run's outputs. This drops that too."""
+        own: dict[Key, str] = super()._restart_recommendations(id)
+        later = lineage.after(self._barrier(id))
+        if not all(map(lineage.may_repeat, later)):
+            # Dask gives up once one output has failed, but the pool must not fail the others.
+            is_done = self._barrier(id).state == "memory"
+            return own or ({barrier_key(id): "released"} if is_done else {})
+        return own | {task.key: "released" for task in sorted(later, key=lambda at: at.priority)}
+
+    def _barrier(self, id: str) -> TaskState:
+        return self.scheduler.tasks[barrier_key(id)]
+
+    def _is_current(self, id: str, run_id: int) -> bool:
+        return id in self._pooled and self._pooled[id].run_id == run_id
+
+    def _report(self, action: str, id: str, why: str | None = None) -> None:
+        self.scheduler.log_event("keelring", {"action": action, "shuffle": id, "why": why})
+        if why:
+            logger.warning("Shuffle %s: %s: %s", id, action, why)

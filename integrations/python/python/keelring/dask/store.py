@@ -1,0 +1,126 @@
+"""Where one worker puts the bytes of one run of a shuffle, and how it reads any worker's."""
+
+import asyncio
+import contextlib
+import errno
+import shutil
+import threading
+import uuid
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from distributed import Worker
+from distributed.shuffle._core import ShuffleRun
+from distributed.shuffle._exceptions import P2POutOfDiskError
+from distributed.utils import sync
+
+import keelring
+from keelring.dask.manifest import Block, Overflow, Place
+from keelring.dask.pool import POOL_ERRORS, Pool, past_losses
+
+
+class Store:
+    """What the pool does not take stays on this worker, so no input runs twice."""
+
+    def __init__(self, worker: Worker, run: ShuffleRun, pool: Pool, group: str, disk: bool) -> None:
+        self._worker, self._run, self._pool, self._name = worker, run, pool, group
+        self._joining = threading.Lock()
+        self._group: keelring.Group | None = None
+        self._overflows = False
+        # Dask's setting `distributed.p2p.storage.disk` chooses between these two.
+        self._folder = Path(worker.local_directory, group) if disk else None
+        self._memory: dict[str, bytes] = {}
+
+    def ask(self, question: str, **details: Any) -> Any:
+        """Calls one of the scheduler's handlers for this run."""
+        call = getattr(self._worker.scheduler, f"keelring_{question}")
+        return sync(self._worker.loop, call, id=self._run.id, run_id=self._run.run_id, **details)
+
+    def put(self, data: bytes) -> Place:
+        if not self._overflows:
+            try:
+                return self._put_in_pool(data)
+            except POOL_ERRORS as error:
+                self.ask("overflow", worker=self._worker.address, why=repr(error))
+                self._overflows = True
+        return self._keep(data)
+
+    def offer(self, data: np.ndarray) -> keelring.ParcelRef | None:
+        """Puts bytes in the pool that can do without it."""
+        with contextlib.suppress(*POOL_ERRORS):
+            return None if self._overflows else self._put_in_pool(data)
+        return None
+
+    def read(self, blocks: Sequence[Block]) -> list[memoryview]:
+        buffers = [np.empty(block.size, np.uint8).data for block in blocks]
+        parcels, kept = [], []
+        for block, buffer in zip(blocks, buffers, strict=True):
+            if isinstance(block.place, Overflow):
+                kept.append((block.place, buffer, block.start))
+            else:
+                parcels.append((block.place, buffer, block.start))
+        if parcels:
+            past_losses(self._pool.client().read_parcels_into, parcels)
+        if kept:
+            sync(self._worker.loop, self._fetch, kept)
+        return buffers
+
+    def read_kept(self, name: str, start: int, size: int) -> bytes:
+        if not self._folder:
+            return self._memory[name][start : start + size]
+        with open(self._folder / Path(name).name, "rb") as file:
+            file.seek(start)
+            return file.read(size)
+
+    def close(self) -> None:
+        with self._joining:
+            if self._group:
+                self._group.leave()
+        self._discard()
+
+    def _put_in_pool(self, data: bytes | np.ndarray) -> keelring.ParcelRef:
+        with self._joining:
+            self._run.raise_if_closed()
+            # A worker asks for no keep time, so a group that it makes too late soon expires.
+            group = self._group = self._group or self._pool.join(self._name)
+        try:
+            return past_losses(group.put, data, full_wait=0)
+        except keelring.PoolFullError:
+            self.ask("make_room")
+            return past_losses(group.put, data)
+
+    def _keep(self, data: bytes) -> Overflow:
+        name = uuid.uuid4().hex
+        try:
+            if self._folder:
+                self._folder.mkdir(exist_ok=True)
+                (self._folder / name).write_bytes(data)
+            else:
+                self._memory[name] = data
+        except OSError as error:
+            if error.errno == errno.ENOSPC:
+                raise P2POutOfDiskError from error
+            raise
+        finally:
+            if self._run.closed:
+                self._discard()
+        self._run.raise_if_closed()
+        return Overflow(self._worker.address, name)
+
+    def _discard(self) -> None:
+        self._memory.clear()
+        if self._folder:
+            shutil.rmtree(self._folder, ignore_errors=True)
+
+    async def _fetch(self, reads: list[tuple[Overflow, memoryview, int]]) -> None:
+        async def from_worker(address: str) -> None:
+            own = [read for read in reads if read[0].worker == address]
+            spans = [(place.name, start, len(buffer)) for place, buffer, start in own]
+            read = self._worker.rpc(address).keelring_read
+            reply = await read(id=self._run.id, run_id=self._run.run_id, spans=spans)
+            for (_, buffer, _), data in zip(own, reply, strict=True):
+                buffer[:] = data
+
+        await asyncio.gather(*map(from_worker, {place.worker for place, _, _ in reads}))

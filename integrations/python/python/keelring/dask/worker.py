@@ -1,0 +1,140 @@
+"""The workers' part: Dask's own run of a shuffle encodes and decodes, and the pool stores."""
+
+import asyncio
+import copy
+import dataclasses
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from dask.context import thread_state
+from distributed import Reschedule, Worker
+from distributed.protocol import Serialize
+from distributed.shuffle import ShuffleWorkerPlugin
+from distributed.shuffle._arrow import buffers_to_table
+from distributed.shuffle._core import ShuffleSpec
+from distributed.shuffle._exceptions import DataUnavailable
+from distributed.shuffle._pickle import pickle_bytelist, unpickle_bytestream
+from distributed.shuffle._shuffle import DataFrameShuffleSpec
+
+from keelring.dask.manifest import Manifest, Receipt
+from keelring.dask.pool import POOL_ERRORS, Pool
+from keelring.dask.store import Store
+
+# Every worker gets the manifest, so offsets of more bytes than this go into the pool.
+_INLINE_BYTES_MAX = 128 * 1024
+
+
+@dataclasses.dataclass(frozen=True)
+class PoolSpec(ShuffleSpec):
+    """Wraps Dask's description of a shuffle, and pins no output to a worker."""
+
+    id: str
+    disk: bool
+    inner: ShuffleSpec
+    pool: Pool
+    group: str
+
+    output_partitions = ()
+
+    def pick_worker(self, partition: Any, workers: Sequence[str]) -> str:
+        raise AssertionError("there is no output to pin")
+
+    def create_run_on_worker(
+        self, run_id: int, span_id: str | None, worker_for: Any, plugin: ShuffleWorkerPlugin
+    ) -> "PoolRun":
+        return PoolRun(self, run_id, span_id, plugin)
+
+
+class PoolRun:
+    """One worker's part in one run of a shuffle. It stands in for Dask's, which it wraps."""
+
+    def __init__(
+        self, spec: PoolSpec, run_id: int, span_id: str | None, plugin: ShuffleWorkerPlugin
+    ) -> None:
+        # Dask splits a partition by worker, so each output passes for a worker of its own.
+        outputs = dict.fromkeys(spec.inner.output_partitions)
+        self._slots = {output: slot for slot, output in enumerate(outputs)}
+        diskless = dataclasses.replace(spec.inner, disk=False)
+        self._run = diskless.create_run_on_worker(run_id, span_id, self._slots, plugin)
+        self._pool, self._worker = spec.pool, plugin.worker
+        self._is_frame = isinstance(spec.inner, DataFrameShuffleSpec)
+        self.store = Store(plugin.worker, self._run, spec.pool, spec.group, spec.disk)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._run, name)
+
+    def add_partition(self, data: Any, partition_id: Any) -> Receipt:
+        self._run.raise_if_closed()
+        self._run.validate_data(data)
+        attempt = thread_state.key, self._worker.state.tasks[thread_state.key].run_id
+        encoded, offsets = self._encode(data, partition_id)
+        return Receipt(self.run_id, attempt, partition_id, self.store.put(encoded), offsets)
+
+    def make_manifest(self, receipts: Sequence[Receipt]) -> Manifest:
+        if not self.store.ask("barrier", attempts=[each.attempt for each in receipts]):
+            raise Reschedule
+        inputs = tuple((each.partition, each.place) for each in receipts)
+        offsets = np.stack([each.offsets for each in receipts], axis=1)
+        parcel = self.store.offer(offsets) if offsets.nbytes > _INLINE_BYTES_MAX else None
+        return Manifest(self.run_id, inputs, parcel or offsets)
+
+    def read_output(self, manifest: Manifest, partition_id: Any) -> Any:
+        try:
+            blocks = manifest.blocks(self._slots[partition_id], self._pool)
+            buffers = self.store.read(blocks)
+        except POOL_ERRORS as error:
+            self.store.ask("lost", why=repr(error))
+            raise Reschedule from error
+        inputs = [block.partition for block in blocks]
+        reader = copy.copy(self._run)
+        reader._read_from_disk = lambda _: self._decode(inputs, buffers)
+        return reader._get_output_partition(partition_id, thread_state.key)
+
+    async def close(self) -> None:
+        await self._run.close()
+        await asyncio.to_thread(self.store.close)
+
+    def _encode(self, data: Any, partition_id: Any) -> tuple[bytes, np.ndarray]:
+        sizes: np.ndarray = np.zeros(len(self._slots) + 1, np.int64)
+        frames: list[bytes] = []
+        for slot, (_, shard) in sorted(self._run._shard_partition(data, partition_id).items()):
+            block = [shard] if self._is_frame else pickle_bytelist([piece for _, piece in shard])
+            sizes[slot + 1] = sum(map(len, block))
+            frames += block
+        return b"".join(frames), sizes.cumsum()
+
+    def _decode(self, inputs: list[Any], buffers: list[memoryview]) -> list[Any]:
+        if not buffers:
+            raise DataUnavailable
+        if not self._is_frame:
+            return [pieces for buffer in buffers for pieces in unpickle_bytestream(buffer)]
+        table = buffers_to_table(zip(inputs, buffers, strict=True))
+        return [table.drop([self._run.column]) if self._run.drop_column else table]
+
+
+class PoolWorkerPlugin(ShuffleWorkerPlugin):
+    """Where a P2P shuffle's tasks pass on the number of their run, ours pass on more."""
+
+    def setup(self, worker: Worker) -> None:
+        super().setup(worker)
+        worker.handlers["keelring_read"] = self._read_kept
+
+    def barrier(self, shuffle_id: str, run_ids: Sequence[Any]) -> Any:
+        numbers = [getattr(each, "run_id", each) for each in run_ids]
+        if isinstance(run_ids[0], Receipt) and len(set(numbers)) == 1:
+            return self.get_shuffle_run(shuffle_id, numbers[0]).make_manifest(run_ids)
+        return super().barrier(shuffle_id, numbers)  # This also restarts a mix of two runs.
+
+    def get_output_partition(
+        self, shuffle_id: str, run_id: Manifest | int, partition_id: Any, meta: Any = None
+    ) -> Any:
+        if not isinstance(run_id, Manifest):
+            return super().get_output_partition(shuffle_id, run_id, partition_id, meta)
+        return self.get_shuffle_run(shuffle_id, run_id.run_id).read_output(run_id, partition_id)
+
+    async def _read_kept(
+        self, id: str, run_id: int, spans: Sequence[tuple[str, int, int]]
+    ) -> list[Serialize]:
+        store = (await self._get_shuffle_run(id, run_id)).store
+        return await asyncio.to_thread(lambda: [Serialize(store.read_kept(*at)) for at in spans])
