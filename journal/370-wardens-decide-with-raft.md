@@ -29,3 +29,17 @@ With [a channel of our own](../crates/warden/src/raft/watch.rs), 200 of 200 were
 - **A call that waits for a second also looks for another leader.** A frozen leader breaks no connection. A fixed timeout for each attempt would have repeated slow requests, such as a format, for ever.
 - **A warden whose default directory cannot be written still starts,** and logs an error. Wardens run from read-only containers today, and refusing to start would have stopped their reclaiming.
 - **Raft and its disk each have a thread.** The prototype synced on Raft's thread, where a slow disk delays heartbeats. Entries that arrive during one sync now share the next.
+
+## What it costs
+
+The two columns are not a fair race. The prototype checked no key, read no rolls, and had its libraries at optimisation level 2 on three cores. The product ran at level 1 on two, while other tests used the disk. No release build was measured.
+
+| Three processes | Prototype | Product |
+|---|---|---|
+| Leader killed, 20 times | 1.2 to 1.6 s | 1.4 to 1.7 s |
+| Leader paused, 10 times | | 1.4 to 1.7 s |
+| All restarted | 323 to 523 ms | 73 to 100 ms |
+| The leader's core at 100 commits a second | 10% | 13.3%, 13.7%, 13.9% |
+| At 1,000 | 41% | 47.5%, 56.8%, 51.4% |
+
+The slowest commit took 26 ms at 100 a second, and 153 ms at 1,000. The target is 100 joins a second on under one core, so nothing was tuned.

@@ -32,7 +32,7 @@ With one of three wardens down, a second's restart stops decisions until the fir
 
 ## How it was checked
 
-[The simulation](../crates/warden/tests/simulated/main.rs) compares every answer with one list that only grows. Each of [19 planted bugs](../testing/planted/warden) is caught.
+[The simulation](../crates/warden/tests/simulated/main.rs) compares every answer with one list that only grows. Three kinds of storm passed 400 seeds each, before the rule against twins was added, and the tests run 16 of each. Each of [19 planted bugs](../testing/planted/warden) is caught.
 
 Two of them survived at first, and both times the scene was wrong.
 

@@ -1,6 +1,6 @@
 //! The figures of `docs/wardens.md`.
 //!
-//!     cargo test --release -p keelring-warden --test processes speed -- --ignored --nocapture --test-threads 1
+//!     cargo test -p keelring-warden --test processes speed -- --ignored --nocapture --test-threads 1
 
 use std::time::{Duration, Instant};
 
