@@ -1,6 +1,6 @@
 //! Requests to a warden, and its replies, over TCP.
 //!
-//! A connection begins with the [handshake](crate::handshake), up to the client's proof. The two
+//! A connection begins with the [handshake], up to the client's proof. The two
 //! ends then take turns to send a message. A message's length and its bytes are signed apart, so a
 //! stranger who passes a handshake on cannot even make an end set memory aside. Nothing is encrypted.
 

@@ -6,7 +6,7 @@ impl Layout {
     /// The address of the word by which the founders of a pool agree on its founding's id.
     pub const FOUNDING_WORD: u64 = Self::LEASE_WORDS / 2 - 16;
 
-    /// The address of the [`CaughtUpWord`], which names the last start of the node that is known
+    /// The address of the [`CaughtUpWord`](super::CaughtUpWord), which names the last start of the node that is known
     /// to have missed no removal.
     pub fn caught_up(&self) -> u64 {
         self.groups_used() + 8

@@ -23,7 +23,7 @@ impl Layout {
         Self::LEASE_WORDS - 8
     }
 
-    /// The address of the [`RelayWord`], which one READ fetches together with the absences.
+    /// The address of the [`RelayWord`](super::RelayWord), which one READ fetches together with the absences.
     pub fn relay(&self) -> u64 {
         self.absences() - 8
     }
@@ -43,7 +43,7 @@ impl Layout {
         self.sequence(seat) + 8 * u64::from(self.geometry.seats)
     }
 
-    /// The address of a seat's [`TallyWord`].
+    /// The address of a seat's [`TallyWord`](super::TallyWord).
     pub fn tally(&self, seat: u16) -> u64 {
         self.holder(seat) + 8 * u64::from(self.geometry.seats)
     }
