@@ -31,3 +31,16 @@ The last row has fresh seeds, and none of them lost a lease. In those four, a se
 ## The cost
 
 Below about 200 kbit/s, and for a transaction or two after a long stall, a refill waits for the returns that are under way. A sweep on a link that crawls waits for a turn.
+
+## The first version was right by accident
+
+It never took an answered list's bytes off the count that the sessions share. After the first KiB, every round trip seemed to wait behind another session, so a client's distance could never rise.
+That suited the narrow link, but a caller whose link had become longer took it for narrow, and starved in 27 of the seeds 330 to 409 of `turns`. Switching the new rules off one at a time, by their planted bugs, found the rule.
+
+| A round trip shows no distance if | `leases/one-narrow-queue` |
+|---|---|
+| other sessions have a KiB on their way, as was intended | a session broke in 15 of 300 seeds |
+| they have any bytes on their way | 0 of 628 |
+| **they have any, and all sessions together have a KiB** | 0 of 628 |
+
+The last rule discards the fewest measurements.

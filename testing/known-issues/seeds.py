@@ -97,9 +97,3 @@ def far_caller_that_gives_first():
     """A thousand pages come back every 2 s, and a near client wants them all. A caller that is 300 ms away must
     get each page within 5 s. This seed runs the script `far_caller_that_gives_first`."""
     require_seed("turns", 2000000002)
-
-@expected_to_fail(r"parcel_gone: Train")
-def brief_pause_between_two_long_ones() -> None:
-    """A client that is 200 ms away is paused for 2 s, for 135 ms, and for 2 s again. It must keep its lease and
-    its group."""
-    require_seed("leases/any-train", 2000560)

@@ -142,7 +142,8 @@ fn a_dropped_transfer_keeps_its_page_until_it_has_ended() {
     let page = eventually(|| client.grab().ok());
     // The write has landed, although the page's next holder cannot see that.
     let region = std::fs::read(fixture.region(0)).unwrap();
-    assert_eq!(region[region.len() - PAGE_SIZE..][..64], [2; 64]);
+    let (label, metadata) = (64 << 10, fixture.geometry.metadata_len() as usize);
+    assert_eq!(region[label + metadata..][..64], [2; 64]);
     assert_eq!(read(&client, &page, TIMEOUT).unwrap(), 0);
 }
 

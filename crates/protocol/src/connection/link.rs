@@ -200,10 +200,10 @@ impl Link {
         self.shared.get().inspect(|it| it.uncrossed.update(|bytes| bytes.saturating_sub(len)));
     }
 
-    /// Whether the client's other sessions have enough bytes on their way to delay a reply.
+    /// Whether the client's other sessions have bytes on their way, and all together are enough to delay a reply.
     fn is_shared_now(&self) -> bool {
         let ours = self.posted.get() - self.crossed.get();
-        self.shared.get().is_some_and(|it| it.uncrossed.get() >= ours + EMPTY)
+        self.shared.get().is_some_and(|it| it.uncrossed.get() >= EMPTY.max(ours + 1))
             && !planted!("queue-passes-for-distance")
     }
 }
@@ -263,7 +263,10 @@ impl Drop for Crossing<'_> {
                 let is_cleared = old.is_cleared || is_quick || is_old && old.crawls.0 == 0;
                 Allowance { is_cleared, ..old }
             });
-            link.crossed.update(|bytes| bytes.max(self.end));
+            if planted!("crossed-bytes-stay-on-the-link") {
+                link.crossed.update(|bytes| bytes.max(self.end));
+            }
+            link.cross(self.end);
             link.allowance.update(|old| Allowance { tried: old.tried.max(self.bytes), ..old });
         }
         if self.bytes < EMPTY && self.is_answered {

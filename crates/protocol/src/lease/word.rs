@@ -23,6 +23,9 @@ use crate::connection::probe;
 use crate::layout::{HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord};
 use crate::{Branch, Connection, Fault, Instant, planted};
 
+/// So many slow renewals in a row show a slow link. Fewer may be due to pauses too short to notice.
+const SLOW_RENEWALS: u8 = 3;
+
 /// After this many CASes by others, a lease word may have wrapped round to a value that we know.
 const WRAPS_AFTER: i64 = LeaseWord::HEARTBEATS as i64;
 
@@ -55,6 +58,8 @@ pub(super) struct Lease {
     token: KeepAliveToken,
     /// Whether that reply was late because this process was not running.
     was_paused: bool,
+    /// How many renewals in a row were slow, with no pause to explain that.
+    slow_renewals: u8,
     /// The node issued the token that we last acknowledged no earlier than this.
     acked_at: Instant,
 }
@@ -93,6 +98,7 @@ impl Lease {
             confirmed_at: conn.now(),
             token: conn.session.token(),
             was_paused: false,
+            slow_renewals: 0,
             acked_at: conn.now(),
         }
     }
@@ -157,8 +163,8 @@ impl Lease {
     /// Whether a client has been held up, so that its session needs a [guess](Self::guess) to outlast another pause.
     /// A slow link has old acks too. But its guesses would never be confirmed, so it would commit nothing.
     fn wants_to_guess(&self, conn: &Connection) -> bool {
-        let was_prompt = self.confirmed_at - self.renewed_at <= PROMPT_REPLY;
-        (self.was_paused || was_prompt || conn.now() > self.confirmed_at + VALIDITY_WINDOW)
+        let proof = if planted!("one-slow-renewal-is-distance") { 1 } else { SLOW_RENEWALS };
+        (self.slow_renewals < proof || conn.now() > self.confirmed_at + VALIDITY_WINDOW)
             && conn.now() > self.acked_at + ACK_AGE_MAX
             && self.is_own(conn)
             && self.word.state == SeatState::Live
@@ -295,6 +301,8 @@ impl Lease {
         let is_half_spent =
             now > self.acked_at + KEEP_ALIVE / 2 && !planted!("slow-ack-waits-for-a-request");
         self.was_paused = has_paused && !is_prompt || now - posted_at > SILENCE_MAX;
+        self.slow_renewals =
+            if is_prompt || self.was_paused { 0 } else { self.slow_renewals.saturating_add(1) };
         self.acked_at = if is_prompt { posted_at } else { self.renewed_at };
         (self.renewed_at, self.confirmed_at) = (posted_at, now);
         self.token = newer_token;
