@@ -27,7 +27,7 @@ A read is not shortened to the written bytes. It must reach the server anyway, t
 Each has a planted bug, in the simulator's `zeros` scenes.
 
 - A job that is cut short, because another server has failed, ends without an error of its own. It must not count as written.
-- A read that fails may already have put the last holder's bytes in its buffer.
+- A read that fails may already have put the last holder's bytes in its buffer. So may one that is cut short, which only [a review](runs/review-of-the-wardens-and-unwritten-bytes.md) found.
 - A worker may stall until its cell belongs to the next lease. So a cell has its lease's serial number.
 
 Without the keep-alive, a failed write's padding can land late, as its own bytes can.

@@ -32,6 +32,7 @@ scene!("zeros/storm", 0..200, |seed, traced| run(seed, traced, 3, scribble), rea
 scene!("zeros/stalled-write", 0..8, |seed, traced| run(seed, traced, 0, stalled_write));
 scene!("zeros/queued-appends", 0..8, |seed, traced| run(seed, traced, 0, queued_appends));
 scene!("zeros/cut-write", 0..8, |seed, traced| run(seed, traced, 0, cut_write));
+scene!("zeros/cut-read", 0..8, |seed, traced| run(seed, traced, 0, cut_read));
 scene!("zeros/stale-write", 0..8, |seed, traced| run(seed, traced, 0, stale_write));
 scene!("zeros/late-padding", 0..8, |seed, traced| run(seed, traced, 0, late_padding));
 scene!("zeros/failed-read", 0..8, |seed, traced| run(seed, traced, 0, failed_read));
@@ -167,6 +168,24 @@ async fn cut_write(client: &Rc<Client>) {
         thread.advance(&mut |_, _| {});
     }
     succeeds(&holder, holder.run(Read, &whole_pages(&holder), AMPLE).await);
+}
+
+/// A read is cut short after its first lists, at a moment when it waits for a new channel.
+async fn cut_read(client: &Rc<Client>) {
+    let (world, holder) = (client.world(), Holder::grab(client, 1).await);
+    succeeds(&holder, holder.run(Read, &whole_pages(&holder), AMPLE).await);
+    let mut thread = holder.thread();
+    let read = holder.submit(&mut thread, Read, &slivers(), AMPLE);
+    succeeds(&holder, holder.advance(&mut thread));
+    world.sleep(ms(20)).await;
+    succeeds(&holder, holder.advance(&mut thread));
+    world.inject(Injection { kind: Kind::Reset, span: ms(0) }, &client.process);
+    world.sleep(ms(1_500)).await;
+    succeeds(&holder, holder.advance(&mut thread));
+    require(world, thread.jobs() == 1, "the read has ended too early".into());
+    thread.cut_short();
+    require(world, thread.jobs() == 0, "the read has lists outstanding".into());
+    holder.conclude(read, false);
 }
 
 /// A worker stalls in a write until its cell has passed to the next lease, and another write has claimed it.

@@ -197,6 +197,9 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         self.queue.retain_mut(|queued| {
             queued.unwritten.cut_short();
             queued.job.extents.truncate(queued.posted);
+            if !queued.is_outstanding() && !planted!("cut-read-shows-old-bytes") {
+                std::mem::take(&mut queued.unwritten).end(self.host, false);
+            }
             queued.is_outstanding()
         });
     }

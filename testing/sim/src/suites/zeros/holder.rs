@@ -23,6 +23,7 @@ pub(super) type Span = (usize, Range<usize>);
 /// One thread's transfers.
 pub(super) type Thread<'a> = Pipeline<'a, Route, Transfer>;
 
+#[derive(Clone)]
 pub(super) struct Transfer {
     key: usize,
     direction: Direction,
@@ -76,7 +77,7 @@ impl Holder {
         direction: Direction,
         spans: &[Span],
         deadline: Duration,
-    ) {
+    ) -> Transfer {
         let stamp = |(page, history): (usize, &RefCell<History>)| {
             let ranges = spans.iter().filter(|span| span.0 == page).map(|span| span.1.clone());
             let mut history = history.borrow_mut();
@@ -91,7 +92,9 @@ impl Holder {
             Piece::new(self.pages[*page], range.start, local, range.len()).expect("it fits")
         };
         let job = self.job(direction, spans.iter().map(piece).collect(), deadline);
-        self.push(thread, job, bytes, Transfer { key, direction, spans: spans.to_vec(), stamps });
+        let transfer = Transfer { key, direction, spans: spans.to_vec(), stamps };
+        self.push(thread, job, bytes, transfer.clone());
+        transfer
     }
 
     /// Does what a seal of `len` bytes begins with, and checks what any client could then read.
@@ -164,7 +167,12 @@ impl Holder {
         outcome
     }
 
-    fn conclude(&self, Transfer { key, direction, spans, stamps }: Transfer, has_succeeded: bool) {
+    /// Checks a transfer that has ended.
+    pub fn conclude(
+        &self,
+        Transfer { key, direction, spans, stamps }: Transfer,
+        has_succeeded: bool,
+    ) {
         let buffer = self.client.route.memory.remove(key);
         if direction == Direction::Write {
             for (history, (_, byte)) in self.histories.iter().zip(stamps) {
