@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use futures_util::future::{join, join_all};
-use keelring_protocol::SERVERS_MAX;
 use keelring_protocol::base::timing::LEASE;
 
 use super::identity::KEEP;
@@ -90,7 +89,7 @@ async fn lose_the_date_to_an_earlier_one(pool: &[Rc<World>]) {
         world.failpoints.spring(at_the_date(Kind::Stall)).await;
         let (node, layout) = (&world.node, &world.node.layout);
         for entry in 0..layout.groups as u16 {
-            node.set_word(layout.group_record(entry) + 8 * (SERVERS_MAX as u64 + 1), 1);
+            node.set_word(layout.group_record(entry + 1) - 8, 1);
         }
     };
     let _joined = join(race, runner.join("job", KEEP)).await;
