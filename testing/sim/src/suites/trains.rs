@@ -51,7 +51,7 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
 scene!("leases/any-train", 0..48, run_any, reaches["channel_lapsed"]);
 // In these, a prompt renewal is followed by a short pause, and then by a long one.
 scene!("leases/uneven-trains", 0..5, |seed, traced| {
-    let found = [1_000_330, 1_000_348, 1_000_550, 1_001_630, 2_000_560];
+    let found = [1_000_330, 1_000_348, 1_000_550, 1_001_630, 3_001_229];
     run_any(found.get(seed as usize).copied().unwrap_or(seed), traced)
 });
 
