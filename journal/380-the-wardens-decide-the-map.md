@@ -62,3 +62,10 @@ The simulator runs the shipped leader and state machine over a stand-in for Raft
 The old scenes kept their faults. Where one demanded a refusal because too few servers could store a change, it now demands that the confirmed change reaches every server. The scenes `foundings/*` are new.
 
 The first run found that the leader sent its own adoption through the door that refuses everything until the pool is adopted. A test with real processes found that `keelring limit` showed a fixed map's limits in the moment before the wardens took that pool over.
+Rereading found a dead end. After a founding on other paths, the error advised `format --force`, which saw only fixed maps, and so never told the wardens. A forced format now looks for a leader.
+
+Of 67 planted bugs, four survived the ported scenes at first. One was planted too weakly, two needed a better scene, and one depended on an unfinished change to the leases.
+
+A later seed of `operators` found a loss. A forced addition that another had overtaken took the rival's stamp for a sign of an old region, and formatted a member. It now reads the region's own map first.
+
+An independent review, with real processes, found three more faults. The wardens refused a lending server that had been founded on a new path. Wardens on the disks of an earlier founding went on with its map. And nothing could end a reservation.

@@ -63,7 +63,9 @@ fn lends(file: &Path) -> bool {
     let client = Client::connect(&Pool::load(file).unwrap(), Options::default()).unwrap();
     (0..50).any(|_| {
         std::thread::sleep(Duration::from_millis(50));
-        client.grab().is_ok()
+        let outcome = client.grab();
+        assert!(!matches!(outcome, Err(Error::Empty)));
+        outcome.is_ok()
     })
 }
 
@@ -204,6 +206,31 @@ fn a_pool_from_a_copy_of_the_file_is_told_apart_by_its_founding() {
 }
 
 #[test]
+fn a_forced_format_gives_the_wardens_a_pool_that_was_founded_on_other_paths() {
+    let machines = Machines::new();
+    let file = machines.init("pool.toml", 2);
+    let nodes = |name| [0, 1].map(|at| machines.node(&file, at, &format!("{name}{at}")));
+    let old = nodes("old");
+    succeeds(&file, FORMAT);
+    let mut warden = warden(&file, "warden");
+    succeeds(&file, "limit 7");
+    warden.pause();
+    drop(old);
+    let new = nodes("new");
+    succeeds(&file, FORMAT);
+    // After a restart, these regions look like any strays.
+    drop(new);
+    let _new = nodes("new");
+    warden.resume();
+    let said = command(&file, "limit 8 --client later").output().unwrap().stderr;
+    assert!(String::from_utf8(said).unwrap().contains("keelring format --force"));
+    succeeds(&file, &format!("{FORMAT} --force"));
+    let pool = Pool::load(&file).unwrap();
+    await_adoption(&pool);
+    assert_eq!(keelring::admin::configuration(&pool).unwrap().settings.limit_of("any"), Some(7));
+}
+
+#[test]
 fn no_pool_is_founded_beside_a_server_that_refuses_the_key() {
     let machines = Machines::new();
     let (file, rekeyed) = (machines.init("pool.toml", 2), machines.init("rekeyed.toml", 2));
@@ -233,9 +260,7 @@ fn a_founding_from_an_older_file_does_not_hide_a_server_that_was_added() {
     succeeds(&older, FORMAT);
 
     fails(&file, "status", "another founding");
-    let dir = file.with_file_name("lost");
-    let _warden = start(command(&file, &format!("warden --dir {}", dir.display())));
-    succeeds(&file, &format!("{FORMAT} --server 0 --force"));
+    let _warden = warden(&file, "lost");
     assert_eq!(json(&older, "status")["servers"][1]["address"], *machines.addresses[1]);
     succeeds(&older, "status");
 }

@@ -3,7 +3,8 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use keelring_protocol::admin::{self, Census, ChangeError, Format, Operator, Surroundings};
-use keelring_protocol::council::Unanswered;
+use keelring_protocol::base::timing::RENEWAL;
+use keelring_protocol::council::{Report, Unanswered};
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::map::{Limit, Map as Settings, machine_at};
 use keelring_verbs::{Pending, shield_log};
@@ -66,7 +67,15 @@ impl Configuration {
 
 /// Reads the settings. A server that cannot be used is no error here.
 pub fn configuration(pool: &Pool) -> Result<Configuration> {
-    operate(pool, async |operator| Ok(operator.read().await))
+    let read = || operate(pool, async |operator| Ok(operator.read().await));
+    let now = read()?;
+    // Wardens take a new founding's servers over one by one, so we may have looked in between.
+    let is_foreign = |server| now.refusal(server) == Some(Unusable::OtherFounding);
+    if now.settings.is_fixed() || !now.pool.numbers().any(is_foreign) {
+        return Ok(now);
+    }
+    std::thread::sleep(2 * RENEWAL);
+    read()
 }
 
 /// The settings with every change that was confirmed before this call, which the servers that answer
@@ -211,11 +220,18 @@ pub fn surroundings(pool: &Pool) -> Surroundings {
         added,
         dial: Box::new(move |server, address| dial(&pool.with_server(server, address), server)),
         runtime: runtime::machine(0, 0, Default::default()),
+        on_map: Box::new(|_| {}),
         warn: Box::new(|text| shield_log(|| log::warn!("{text}"))),
     }
 }
 
 impl admin::Wardens for Wardens {
+    fn have_a_leader(&self) -> Pending<'_, bool> {
+        Box::pin(async {
+            self.reports().await.iter().any(|it| matches!(it.1, Ok(Report::Leads(_))))
+        })
+    }
+
     fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
         Box::pin((**self).call(request, PATIENCE))
     }

@@ -69,9 +69,10 @@ impl Census {
 
 impl Operator<'_> {
     /// Reads the map with which to format. That is the wardens', unless the pool has had none.
-    pub(super) async fn read_for_format(&self) -> Result<Census, ChangeError> {
+    pub(super) async fn read_for_format(&self, force: bool) -> Result<Census, ChangeError> {
         let known = self.read().await;
-        if known.map.is_fixed() {
+        // Wardens refuse a pool that was founded on other paths. A forced format gives it to them.
+        if known.map.is_fixed() && !(force && self.wardens.have_a_leader().await) {
             return Ok(known);
         }
         match self.decided().await {
@@ -91,16 +92,17 @@ impl Operator<'_> {
     pub(super) async fn read_or_found(
         &self,
         own: usize,
+        force: bool,
     ) -> Result<(Census, Option<Agreement>), ChangeError> {
         loop {
-            let known = self.read_for_format().await?;
+            let known = self.read_for_format(force).await?;
             if !known.is_lost() || !known.map.is_fixed() || !known.map.lists(own) {
                 return Ok((known, None));
             }
             known.expect_answers(own, true)?;
             let Some(agreement) = self.agree(&known, own).await? else { continue };
             // A word is cleared only once its server has the map, so we look again.
-            let mut known = self.read_for_format().await?;
+            let mut known = self.read_for_format(force).await?;
             if !known.is_lost() || !known.map.is_fixed() {
                 return Ok((known, None));
             }

@@ -19,7 +19,7 @@ impl Operator<'_> {
     ///
     /// Fails as `format` would.
     pub async fn check_format(&self, server: usize, format: &Format) -> Result<(), ChangeError> {
-        let known = self.read_for_format().await?;
+        let known = self.read_for_format(format.force).await?;
         let node = self.node_to_format(&known, server, format).await?;
         let check = async { RegionSurvey::of(&node).await?.check(&node, format, &known.map).await };
         check.await.map(drop).map_err(|fault| known.blame(server, fault))
@@ -40,7 +40,7 @@ impl Operator<'_> {
         format: &Format,
         limits: &BTreeMap<String, Limit>,
     ) -> Result<Census, ChangeError> {
-        let (mut known, agreement) = self.read_or_found(server).await?;
+        let (mut known, agreement) = self.read_or_found(server, format.force).await?;
         let node = self.node_to_format(&known, server, format).await?;
         if !known.is_founded {
             known.map.found_limits(limits).map_err(ChangeError::Refused)?;

@@ -165,7 +165,9 @@ async fn groups(conn: &Connection, table: &[SlotRef]) -> Result<Vec<GroupSnapsho
     entries.retain(|entry| entry.word.may_have_parts());
     // A free lowers a group's count before its commit, which may lose. So the pages of a group that is
     // ending are counted in its parts.
-    let ending = entries.iter().filter(|entry| entry.word.state == GroupState::Ending);
+    let ending = entries.iter().filter(|entry| {
+        entry.word.state == GroupState::Ending && !crate::planted!("ending-counts-as-free")
+    });
     let mut left: BTreeMap<u16, u64> = ending.map(|entry| (entry.number, 0)).collect();
     let ending = table.iter().filter(|at| left.contains_key(&at.word.stamp.group()));
     for slots in Vec::from_iter(ending.copied()).chunks(CHUNK / Part::LEN) {

@@ -11,6 +11,9 @@ pub trait Wardens {
     /// Gives the [`Leader`](super::Leader)'s answer. The request may arrive more than once, and even
     /// after this call has failed.
     fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>>;
+
+    /// Whether a warden leads just now. This does not wait for one.
+    fn have_a_leader(&self) -> Pending<'_, bool>;
 }
 
 /// What the leader is asked.

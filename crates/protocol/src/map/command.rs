@@ -21,7 +21,7 @@ pub struct Order {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are explained with their commands")]
 pub enum Command {
-    /// Makes the newest map that the servers have the wardens' own, unless theirs is newer. The
+    /// Makes the newest map that the servers have the wardens' own, unless they have a later one of that founding. The
     /// revision jumps past all that wardens before this `era` can have given out.
     Adopt { found: Map, era: u32 },
     /// Adds the servers of a pool that was founded while the wardens were away.
@@ -38,7 +38,7 @@ pub enum Command {
     Add { server: usize, address: String, format: FormatRecord, geometry: Geometry },
     /// Makes a server lend nothing more, or lend again.
     Drain { server: usize, added: Revision, is_draining: bool },
-    /// Takes a draining server out of the pool. If it `is_lost`, so is whatever it held.
+    /// Takes a draining server out of the pool. If it `is_lost`, so is whatever it held, or else its reservation.
     Remove { server: usize, drained: Revision, is_lost: bool },
     /// Gives a server's format up as lost, and records the one that takes its place.
     Formatted { server: usize, replaces: Option<u64>, format: FormatRecord, geometry: Geometry },

@@ -148,19 +148,22 @@ impl Map {
     }
 
     fn adopt(&mut self, found: &Map, era: u32) {
-        let is_newer = !self.is_foreign_to(found) && found.revision >= self.revision;
+        let is_newer = self.is_foreign_to(found) || found.revision >= self.revision;
+        let latest = self.revision.max(found.revision);
         if !self.is_founded() || is_newer && !planted!("wardens-ignore-a-newer-map") {
             self.clone_from(found);
         }
         // A silent server may have a map that we have forgotten, and ours must beat that one.
-        let adoptions = ((self.revision.0 >> COMMAND_BITS) + 1).max(era.into());
+        let adoptions = ((latest.0 >> COMMAND_BITS) + 1).max(era.into());
         if self.is_fixed() || !planted!("adoption-without-a-jump") {
             self.revision = Revision(adoptions.saturating_mul(1 << COMMAND_BITS));
         }
     }
 
     fn remove(&mut self, server: usize, drained: Revision, is_lost: bool) -> Result<(), String> {
-        if self.has_heard_of(server) && !self.lists(server) {
+        if is_lost && self.reserved.remove(&server).is_some()
+            || self.has_heard_of(server) && !self.lists(server)
+        {
             return Ok(());
         }
         let now = self.revision;

@@ -149,7 +149,9 @@ fn a_reserved_number_is_for_one_node_only() {
     for (server, address) in [(1, "c:1"), (2, "b:1"), (2, "a:1"), (0, "c:1")] {
         assert!(add(&mut state, server, address).is_err());
     }
-    add(&mut state, 1, "b:1").unwrap();
+    add(&mut state.clone(), 1, "b:1").unwrap();
+    apply(&mut state, Command::Remove { server: 1, drained: Revision(0), is_lost: true }).unwrap();
+    add(&mut state, 1, "c:1").unwrap();
 }
 
 #[test]

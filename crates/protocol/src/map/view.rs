@@ -103,7 +103,7 @@ impl Map {
     /// The pool file gives the route to each founding server, and all addresses until there is a list.
     #[doc(hidden)]
     pub fn addresses(&self, file: &[String]) -> Vec<String> {
-        let last = match self.is_founded() {
+        let last = match self.is_founded() && !planted!("file-makes-a-member") {
             true => self.members().last(),
             false => file.iter().rposition(|address| !address.is_empty()),
         };

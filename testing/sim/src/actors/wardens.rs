@@ -107,6 +107,7 @@ pub(crate) fn start(world: &World) {
         added: [].into(),
         dial: Box::new(dial),
         runtime: facets[0].clone(),
+        on_map: Box::new(|_| {}),
         warn: Box::new(move |text| trace!(first, "leader", "{text}")),
     };
     let (era, state) = (council.era.get(), council.state.clone());
@@ -210,6 +211,10 @@ impl Line {
 }
 
 impl Wardens for Line {
+    fn have_a_leader(&self) -> Pending<'_, bool> {
+        Box::pin(async { !self.0.council.leaders.borrow().is_empty() })
+    }
+
     fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
         Box::pin(async move {
             let (world, deadline) = (&self.0, self.0.now() + PATIENCE);
@@ -255,6 +260,10 @@ impl<'a> Tapped<'a> {
 }
 
 impl Wardens for Tapped<'_> {
+    fn have_a_leader(&self) -> Pending<'_, bool> {
+        self.wardens.have_a_leader()
+    }
+
     fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
         Box::pin(async {
             self.step().await;

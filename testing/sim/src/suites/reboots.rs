@@ -102,7 +102,10 @@ fn start_wardens(world: &Rc<World>) -> Rc<Cell<u32>> {
             let word = format_word(&world);
             if FormatWord::IDS.contains(&word.0) && std::mem::replace(&mut last, word) != word {
                 counted.update(|count| count + 1);
-            } else if word.is_claim() {
+            } else if word.is_claim() && wardens::leader(&world).time() > world.now() + ms(1_000) {
+                // The leader is frozen in mid-format. Its successor takes over, and then it wakes.
+                wardens::depose(&world, ms(0));
+                wardens::start(&world);
                 world.count_fault("revival_interrupted");
             }
             world.sleep(ms(100)).await;

@@ -36,6 +36,8 @@ pub struct Surroundings {
     pub dial: Box<dyn Fn(usize, &str) -> Server>,
     /// The clock and the randomness of the warden's machine.
     pub runtime: Rc<dyn Runtime>,
+    /// Hears each new map.
+    pub on_map: Box<dyn Fn(&Map)>,
     /// Hears what an operator should know.
     pub warn: Box<dyn Fn(&str)>,
 }
@@ -76,6 +78,7 @@ impl Leader {
         let (state, mut shared) = (self.leadership.state(), self.shared_map.borrow_mut());
         if shared.revision() != state.map().revision() {
             *shared = Rc::new(state.map().clone());
+            (self.around.on_map)(&shared);
         }
         shared.clone()
     }
@@ -95,8 +98,19 @@ impl Leader {
     /// Takes the map from the servers at the first start. After a cold start the wardens' disks may
     /// have gone back, so the servers are asked then too.
     async fn adopt(&self) {
-        let found = self.operator().read_beside((*self.map()).clone()).await;
-        let awaited = self.awaited(&found);
+        let mut found = self.operator().read_beside((*self.map()).clone()).await;
+        let mut awaited = self.awaited(&found, found.map.revision() > self.map().revision());
+        // Only wardens make a map that is not fixed. If every server has left our founding for such a
+        // map, our disks are those of an earlier pool.
+        if found.is_lost() && !planted!("dead-pool-governed") {
+            let other = self.operator().read().await;
+            if !other.map.is_fixed() && !other.is_lost() {
+                awaited = [self.awaited(&found, true), self.awaited(&other, true)].concat();
+                awaited.sort_unstable();
+                awaited.dedup();
+                found = other;
+            }
+        }
         if !awaited.is_empty() {
             let advice = "start their nodes, or put \"\" for them in this warden's pool file";
             self.warn(None, format!("servers {awaited:?} may have a newer map; {advice}"));
@@ -108,12 +122,11 @@ impl Leader {
     }
 
     /// The silent servers, if an adoption has to wait for them.
-    fn awaited(&self, found: &Census) -> Vec<usize> {
+    fn awaited(&self, found: &Census, has_forgotten: bool) -> Vec<usize> {
         let is_given_up =
             |server: &usize| self.around.file.get(*server).is_some_and(String::is_empty);
         let silent = Vec::from_iter(found.unheard().map(|it| it.0).filter(|it| !is_given_up(it)));
-        let has_forgotten = found.map.revision() > self.map().revision()
-            && !planted!("forgetful-wardens-skip-a-server");
+        let has_forgotten = has_forgotten && !planted!("forgetful-wardens-skip-a-server");
         let is_blind =
             2 * silent.len() > found.copies.len() && !planted!("adoption-from-a-minority");
         if has_forgotten || is_blind { silent } else { Vec::new() }
@@ -167,6 +180,10 @@ impl Office for Leader {
 }
 
 impl Wardens for Leader {
+    fn have_a_leader(&self) -> Pending<'_, bool> {
+        Box::pin(async { true })
+    }
+
     fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
         Box::pin(async { self.answer(request).await.map_err(|Deposed| Unanswered::Busy) })
     }

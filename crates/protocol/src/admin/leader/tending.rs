@@ -171,7 +171,12 @@ fn is_successor(conn: &Connection, map: &Map, stored: &Stored) -> bool {
             !planted!("format-left-unrecorded")
                 && if is_ours { format > *latest } else { is_wardenless }
         }
-        // It was made while the wardens adopted the pool, and lends already.
-        Some(latest) => is_ours && is_wardenless && format > *latest && conn.has_caught_up(),
+        // An operator made it on another path without finding the wardens, and it lends already.
+        Some(latest) => {
+            is_wardenless
+                && format > *latest
+                && conn.has_caught_up()
+                && !planted!("moved-server-not-taken-over")
+        }
     }
 }

@@ -29,6 +29,12 @@ scene!("foundings/no-majority", 0..8, |seed, traced| play(seed, traced, lose_the
 scene!("foundings/wiped-witnesses", 0..4, |seed, traced| play(seed, traced, wipe_a_removal));
 scene!("foundings/half-an-addition", 0..4, |seed, traced| play(seed, traced, miss_a_reservation));
 scene!("foundings/stamped-witness", 0..4, |seed, traced| play(seed, traced, stamp_a_witness));
+scene!("foundings/second-addition", 0..4, |seed, traced| play(seed, traced, overtake_an_addition));
+scene!("foundings/earlier-pool", 0..4, |seed, traced| play(
+    seed,
+    traced,
+    start_from_an_earlier_pool
+));
 
 /// Runs a script on three servers that the wardens have adopted.
 fn play(seed: u64, traced: bool, script: impl AsyncFn(&[Rc<World>], u64) + 'static) -> Outcome {
@@ -164,11 +170,12 @@ async fn hold_a_format_up(pool: &[Rc<World>], seed: u64) {
             }
         }
         _ => {
+            pause(&pool[1]);
             silence(world);
             remove(pool, 2).await;
             wardens::kill(world, FOR_GOOD);
             world.executor.sleep_until(world.node.away.until()).await;
-            pool[..2].iter().for_each(|world| pause(world));
+            pause(&pool[0]);
             resume.raise();
             _ = late.outcome().await;
             expect_no_seat(pool, 2).await;
@@ -216,6 +223,7 @@ async fn outlive_a_power_cycle(pool: &[Rc<World>], seed: u64) {
         world.rng.up_to(absence),
     );
     power_cycle(listed);
+    listed.iter().for_each(|world| world.node.place.set(world.rng.pick(&[1, 1, 2])));
     let servers = listed.len();
     join_all(listed.iter().map(|world| {
         let format = format(world, false);
@@ -288,4 +296,29 @@ async fn stamp_a_witness(pool: &[Rc<World>], _: u64) {
     if read(pool).await.map.server_state(2) != ServerState::Removed {
         pool[1].fail("guessed", "a node counts as caught up, and lacks a removal".into());
     }
+}
+
+/// A forced addition has seen another's format, and is held up while that one makes the node a member.
+async fn overtake_an_addition(pool: &[Rc<World>], _: u64) {
+    remove(pool, 2).await;
+    restart_blank(&pool[2], ms(0));
+    let (address, shape) = (address(&pool[2]), lifecycle::shape(&pool[2]));
+    let add = async move |it: &Operator| it.add(&address, &shape).await;
+    let (first, resume_first) = start_held(pool, 6, add.clone()).await;
+    let (_second, resume_second) = start_held(pool, 4, add).await;
+    resume_first.raise();
+    first.outcome().await.expect("every server answers");
+    expect_leases_kept(&start_client(pool).await, async { resume_second.raise() }).await;
+}
+
+/// Other wardens have adopted a later founding. The first ones then start again on their old disks.
+async fn start_from_an_earlier_pool(pool: &[Rc<World>], _: u64) {
+    let (world, earlier) = (&pool[0], pool[0].council.state.clone().into_inner());
+    power_cycle(pool);
+    wardens::restart_with(world, State::default(), NOTICE);
+    format_all(pool, false).await;
+    set_limit(pool, "a").await;
+    wardens::restart_with(world, earlier, ms(0));
+    set_limit(pool, "later").await;
+    expect_limits(pool, &["a", "later"]).await;
 }

@@ -15,6 +15,7 @@ use super::replacements::{self, dismiss};
 use super::{HOUR, Runner, lifecycle};
 use crate::Outcome;
 use crate::actors::operator;
+use crate::actors::wardens::Tapped;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::suites::operations;
@@ -26,23 +27,41 @@ pub(super) const SEEDS: Range<u64> = replacements::SEEDS.end..replacements::SEED
 pub(super) const RACES: Range<u64> =
     replacements::BESIDE_SILENCE + 1..replacements::BESIDE_SILENCE + 401;
 
+scene!("groups/early-additions", 0..4, |seed, traced| play(seed, None, traced));
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let case = if RACES.contains(&seed) {
         8 * (5 + seed % 5) + 3 + seed / 5 % 5
     } else {
         seed - SEEDS.start
     };
+    play(seed, Some(case), traced)
+}
+
+/// Without a `case`, both additions have formatted their nodes before there was any group.
+fn play(seed: u64, case: Option<u64>, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
     World::run_pool(vec![scenario; 3], traced, async move |pool| {
         for server in [1, 2] {
             dismiss(pool, server).await;
         }
+        for world in pool[1..].iter().filter(|_| case.is_none()) {
+            world.executor.sleep_until(world.node.closed_until()).await;
+            let (address, format) = (operator::address(world), lifecycle::shape(world));
+            let adding = operator::start(pool, async move |it: &Operator| {
+                let wardens = &Tapped::new(it.wardens, 6, std::future::pending());
+                Operator { wardens, ..*it }.add(&address, &format).await
+            });
+            world.sleep(ms(10_000)).await;
+            assert!(adding.kill().is_none() && world.node.header().is_ok());
+        }
         let (world, first) = (&pool[0], Runner::start(pool, ms(0)).await);
         let parcel = first.seal(&*first.join("job", HOUR).await, 0, 1).await;
         first.client().close();
         world.sleep(ms(6_000)).await;
         // None, one or both of the additions have been begun before.
+        let case = case.unwrap_or(0);
         let (dials, variant) = (case / 8 + 1, case % 8);
         if variant > 0 {
             begin_to_add(pool, &pool[1], dials).await;
