@@ -113,7 +113,9 @@ fn enrol_later(warden: &Weak<Warden>) {
 /// nothing that a new warden would not.
 fn is_stranded(warden: &Warden, first: &Pool, file: &PoolFile) -> bool {
     !warden.stats().servers.iter().any(|server| server.reachable)
-        && file.load().is_ok_and(|now| now.servers != first.servers)
+        && file
+            .load()
+            .is_ok_and(|now| now.servers != first.servers && now.servers != warden.pool().servers)
 }
 
 /// A warden waits for servers that are down or blank. But if every server that answers refuses the
