@@ -25,6 +25,9 @@ const LEVELS: usize = 19;
 /// The cells grow when less than one in so many is vacant.
 const VACANT_SHARE: usize = 4;
 
+/// More cache misses than a core can have outstanding.
+const LOADED_TOGETHER: usize = 64;
+
 // A cell has the lease's serial number in bits 63..44, the page's index in 43..15, and then these.
 /// A write has found the cell claimed.
 const CONTENDED: u64 = 1 << 14;
@@ -176,13 +179,26 @@ impl Vacancies {
         }
     }
 
-    /// Vacates the cell of a page of the current lease, and gives that page's index.
-    #[inline]
-    pub fn vacate(&mut self, cells: &Cells, position: u32) -> u32 {
-        let (bits, bit) = (&mut self.groups[position as usize / 64], 1 << (position % 64));
-        self.vacant += usize::from(*bits & bit == 0);
-        *bits |= bit;
-        (cells.word(position).load(Relaxed) >> INDEX_SHIFT) as u32 % Geometry::PAGES_MAX
+    /// Vacates the cells of pages of the current lease, and replaces each position with its page's index.
+    ///
+    /// Each cell is a cache miss. Those overlap only in a loop that does nothing but load.
+    pub fn vacate(&mut self, cells: &Cells, positions: &mut [u32]) {
+        let mut vacated = 0;
+        for positions in positions.chunks_mut(LOADED_TOGETHER) {
+            let mut words = [cells.word(positions[0]); LOADED_TOGETHER];
+            for (word, &position) in words.iter_mut().zip(&*positions) {
+                *word = cells.word(position);
+            }
+            for &position in &*positions {
+                let (bits, bit) = (&mut self.groups[position as usize / 64], 1 << (position % 64));
+                vacated += usize::from(*bits & bit == 0);
+                *bits |= bit;
+            }
+            for (position, word) in positions.iter_mut().zip(&words) {
+                *position = (word.load(Relaxed) >> INDEX_SHIFT) as u32 % Geometry::PAGES_MAX;
+            }
+        }
+        self.vacant += vacated;
     }
 }
 
@@ -226,7 +242,9 @@ mod tests {
                 assert_eq!(cells.of(page).claim(1), Claim::Lost);
                 cells.of(page).release(PAGE_SIZE);
                 assert_eq!(cells.of(page).claim(PAGE_SIZE), Claim::Needless);
-                assert_eq!(vacancies.vacate(&cells, page.position()), page.index());
+                let mut found = [page.position()];
+                vacancies.vacate(&cells, &mut found);
+                assert_eq!(found, [page.index()]);
                 taken.remove(&page.position());
             }
         }
