@@ -50,6 +50,21 @@ In a profile, two thirds of a C return is the wait for its word and the CAS on i
 
 Cells and words keep the size of the client's largest burst, as its other buffers do. The old table gave memory back.
 
+## The background's cache miss
+
+We guessed that reading a returned page's index from its cell would cost a few nanoseconds. But with millions of pages held,
+[the background's time doubled](runs/cells-on-32-cores.md). So cells are now vacated 64 at a time, and their loads have a loop of their own.
+These are nanoseconds a page for that step alone, with random positions on four servers. The fleet has not been run again.
+
+| Cells of each server | One by one | 64 at a time |
+|---|---|---|
+| 115,000 | 10.2, 10.8, 12.7 | 6.8, 7.7, 8.9 |
+| 3,400,000 | 38, 36, 38 | 24, 22, 24 |
+| The same on huge pages, which the client does not ask for | 35, 36, 35 | 18, 18, 17 |
+
+Only a return that carries its index would remove the miss. Lease, index and position do not fit one atomic word.
+A second word beside it is unsafe, because a worker that has stalled could store to that word much later.
+
 ## What failed
 
 - We guessed that a batch waits for the reserve's cache lines, which are now twice as many. Loading them all first gave 17.9 ns.
