@@ -539,3 +539,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [attack-on-the-last-four-fixes.md](runs/attack-on-the-last-four-fixes.md) | An attack on the last four fixes, and the history check of 4c6ee385 |
 | [attack-on-three-late-fixes.md](runs/attack-on-three-late-fixes.md) | An attack on the fixes for Dask's futures, overlapping additions and a sleeping member |
 | [seeds-of-6f40454.md](runs/seeds-of-6f40454.md) | Fresh seeds at commit 6f40454 |
+| [cells-on-32-cores.md](runs/cells-on-32-cores.md) | What the cells cost on 32 cores |

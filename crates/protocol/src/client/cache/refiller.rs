@@ -288,12 +288,12 @@ impl Refiller {
             let (_, asked, before) = self.servers[server].before_gather.get();
             let mut outbox = self.servers[server].outbox.borrow_mut();
             let count = outbox.pages.len() - before;
-            // The new entries are positions so far. In a loop of their own, the cells' cache misses overlap.
+            // The new entries are positions so far.
             let mut vacancies = self.servers[server].vacancies.borrow_mut();
-            outbox
-                .pages
-                .range_mut(before..)
-                .for_each(|at| *at = vacancies.vacate(&entry.cells, *at));
+            let (front, back) = outbox.pages.as_mut_slices();
+            let old_in_front = before.min(front.len());
+            vacancies.vacate(&entry.cells, &mut front[old_in_front..]);
+            vacancies.vacate(&entry.cells, &mut back[before - old_in_front..]);
             drop(vacancies);
             entry.released.add(count);
             outbox.date(count, since);
@@ -426,8 +426,9 @@ impl Refiller {
         let mut vacancies = self.servers[server].vacancies.borrow_mut();
         while let Some(popped) = entry.reserve.pop(&mut pages[..count.min(1024)], || Some(())) {
             for (index, page) in indices.iter_mut().zip(&pages[..popped.count]) {
-                *index = vacancies.vacate(&entry.cells, page.position());
+                *index = page.position();
             }
+            vacancies.vacate(&entry.cells, &mut indices[..popped.count]);
             entry.trimmed.add(popped.count);
             receive(&indices[..popped.count]);
             count -= popped.count;
@@ -652,7 +653,7 @@ impl Refiller {
     pub(crate) fn handed_in(&self, page: Handle) {
         if self.cache.holds(page.lease()) {
             let mut vacancies = self.servers[page.server()].vacancies.borrow_mut();
-            vacancies.vacate(self.cache.cells(page.server()), page.position());
+            vacancies.vacate(self.cache.cells(page.server()), &mut [page.position()]);
         }
     }
 
