@@ -38,7 +38,7 @@ fn run(scene: &Scene, seeds: Range<u64>) -> Report {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let report = scene.run_all(seeds, threads, true);
     if let Some((seed, how)) = report.failures.first_key_value() {
-        let command = format!("keelring-lab sim --suite {} --trace {seed}", scene.name);
+        let command = format!("keelring-lab sim --suite {} --trace {seed}", scene.name_at(*seed));
         panic!("a promise was broken: {how}\nsee `{command}`");
     }
     report
@@ -80,11 +80,11 @@ fn chosen() {
         run(&scene, seed..seed + 1);
         return;
     }
-    let is_chosen = |known: &&str| *known == name || known.starts_with(&format!("{name}/"));
-    let scenes: Vec<_> = Scene::names().filter(is_chosen).map(named).collect();
+    let mut scenes = Scene::declared();
+    scenes.retain(|scene| scene.name.starts_with(&format!("{name}/")));
+    scenes.extend(Scene::named(&name));
     assert!(!scenes.is_empty(), "no scene is called {name}");
-    // The declared scenes are the shorter ones.
-    for scene in scenes.iter().rev() {
+    for scene in &scenes {
         run(scene, scene.seeds.clone());
     }
 }

@@ -1,5 +1,5 @@
 //! No two folders of a crate depend on each other, directly or through the files beside them.
-//! Files may refer to each other, and so may a module and its own child.
+//! Nor do the files of one folder, except those in `circles.txt`. A module and its own child may.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -19,6 +19,34 @@ fn no_folders_depend_on_each_other_in_a_circle() {
         let circles = circles(&modules);
         assert!(circles.is_empty(), "in {}:\n{}", directory.display(), circles.join("\n"));
     }
+}
+
+#[test]
+fn only_the_listed_files_depend_on_each_other_in_a_circle() {
+    let list = include_str!("circles.txt").lines().filter(|line| !line.starts_with('#'));
+    let listed: BTreeSet<_> = list
+        .filter_map(|line| line.split_once(' '))
+        .flat_map(|(folder, files)| files.split(' ').map(move |file| format!("{folder}{file}")))
+        .collect();
+    let mut found = BTreeMap::new();
+    for directory in crate::crates() {
+        let (name, mut modules) = (directory.file_name().unwrap().display(), Modules::new());
+        read(&directory.join("src"), &[], &mut modules);
+        for (file, way) in encircled(&modules) {
+            found.insert(format!("{name}/{file}"), way);
+        }
+    }
+    let freed: Vec<_> = listed.iter().filter(|file| found.remove(*file).is_none()).collect();
+    assert!(found.is_empty(), "these files lie on a circle: {found:#?}");
+    assert!(freed.is_empty(), "take these out of circles.txt, as they are free now: {freed:#?}");
+}
+
+#[test]
+fn a_circle_of_files_is_found_without_the_files_that_only_use_it() {
+    let files = [("a", "use super::b::B;"), ("b", "use crate::a::A;"), ("c", "use crate::a::A;")];
+    let modules = files.map(|(file, text)| (vec![file.into()], mentions(text, &[file.into()])));
+    let found: Vec<_> = encircled(&modules.into()).into_values().collect();
+    assert_eq!(found, ["a -> b -> a", "b -> a -> b"]);
 }
 
 #[test]
@@ -110,34 +138,54 @@ fn home(modules: &Modules, name: &[String], hops: u8) -> Name {
     }
 }
 
-/// One line for each two folders that reach each other, with the way there and back.
-fn circles(modules: &Modules) -> Vec<String> {
-    // A mention joins the two children of the innermost module that holds both of its ends.
-    let mut uses = BTreeMap::<&[String], BTreeSet<Name>>::new();
-    for (from, names) in modules {
-        for to in names.iter().map(|name| home(modules, name, 0)) {
-            if let Some(fork) = from.iter().zip(&to).position(|(ours, theirs)| ours != theirs) {
-                uses.entry(&from[..=fork]).or_default().insert(to[..=fork].into());
+/// The files and folders that each one uses among those beside it.
+struct Uses(BTreeMap<Name, BTreeSet<Name>>);
+
+impl Uses {
+    /// A mention joins the two children of the innermost module that holds both of its ends.
+    fn new(modules: &Modules) -> Uses {
+        let mut uses = BTreeMap::<Name, BTreeSet<Name>>::new();
+        for (from, names) in modules {
+            for to in names.iter().map(|name| home(modules, name, 0)) {
+                if let Some(fork) = from.iter().zip(&to).position(|(ours, theirs)| ours != theirs) {
+                    uses.entry(from[..=fork].into()).or_default().insert(to[..=fork].into());
+                }
             }
         }
+        Uses(uses)
     }
-    let way = |from: &[String], to: &[String]| {
+
+    /// A shortest way of at least one step.
+    fn way(&self, from: &[String], to: &[String]) -> Option<String> {
         let mut ways = vec![(from, from.join("/"))];
         for index in 0.. {
             let (end, way) = ways.get(index)?.clone();
-            if end == to {
-                return Some(way);
-            }
-            for next in uses.get(end).into_iter().flatten() {
-                if ways.iter().all(|(seen, _)| seen != next) {
-                    ways.push((next, format!("{way} -> {}", next.join("/"))));
+            for next in self.0.get(end).into_iter().flatten() {
+                let way = format!("{way} -> {}", next.join("/"));
+                if next == to {
+                    return Some(way);
+                } else if ways.iter().all(|(seen, _)| seen != next) {
+                    ways.push((next, way));
                 }
             }
         }
         None
-    };
+    }
+}
+
+/// One line for each two folders that reach each other, with the way there and back.
+fn circles(modules: &Modules) -> Vec<String> {
+    let uses = Uses::new(modules);
     let folders: BTreeSet<_> = modules.keys().filter_map(|it| Some(it.split_last()?.1)).collect();
     let pairs =
         folders.iter().flat_map(|a| folders.iter().filter(move |b| a < b).map(move |b| (a, b)));
-    pairs.filter_map(|(a, b)| Some(format!("{}, and {}", way(a, b)?, way(b, a)?))).collect()
+    pairs
+        .filter_map(|(a, b)| Some(format!("{}, and {}", uses.way(a, b)?, uses.way(b, a)?)))
+        .collect()
+}
+
+/// Each file or folder that lies on a circle, with the way around it.
+fn encircled(modules: &Modules) -> BTreeMap<String, String> {
+    let uses = Uses::new(modules);
+    uses.0.keys().filter_map(|name| Some((name.join("/"), uses.way(name, name)?))).collect()
 }

@@ -13,12 +13,19 @@ use crate::{Outcome, Report, Suite};
 ///
 /// The tests run the given seeds, and a campaign runs any others. Some seed of the tests must meet
 /// each fault and each rare path that follows `reaches`.
-#[allow(unused_macros)]
 macro_rules! scene {
     ($name:literal, $seeds:expr, $run:expr $(, reaches $reaches:expr)? $(,)?) => {
         inventory::submit! {
             $crate::Scene::new($name, $seeds, $run)$(.reaching(&$reaches))?
         }
+    };
+}
+
+/// Names the scenes that a suite chooses by ranges of its own seeds. They keep those numbers, by which
+/// known failures are replayed, so a new scene is declared with `scene!` and gets no such range.
+macro_rules! numbered_scenes {
+    ($suite:ident: $($name:literal => $seeds:expr,)+) => {
+        $(inventory::submit! { $crate::Scene::numbered($name, $seeds, $crate::Suite::$suite) })+
     };
 }
 
@@ -48,6 +55,10 @@ impl Scene {
         Scene { name, seeds, reaches: &[], script: Script::Own(run) }
     }
 
+    pub(crate) const fn numbered(name: &'static str, seeds: Range<u64>, suite: Suite) -> Self {
+        Scene { name, seeds, reaches: &[], script: Script::Of(suite) }
+    }
+
     /// The same scene, whose seeds must meet these faults and rare paths.
     pub const fn reaching(self, reaches: &'static [&'static str]) -> Self {
         Scene { reaches, ..self }
@@ -55,7 +66,8 @@ impl Scene {
 
     /// Those that `scene!` has declared, by name.
     pub fn declared() -> Vec<Scene> {
-        let mut scenes: Vec<_> = inventory::iter::<Scene>().cloned().collect();
+        let is_declared = |scene: &&Scene| matches!(scene.script, Script::Own(_));
+        let mut scenes: Vec<_> = inventory::iter::<Scene>().filter(is_declared).cloned().collect();
         scenes.sort_by_key(|scene| scene.name);
         scenes
     }
@@ -66,12 +78,27 @@ impl Scene {
         suites.chain(Scene::declared().into_iter().map(|scene| scene.name))
     }
 
+    /// The names of the scenes that are ranges of a suite's seeds.
+    pub fn numbered_names() -> impl Iterator<Item = &'static str> {
+        let is_numbered = |scene: &&Scene| matches!(scene.script, Script::Of(_));
+        inventory::iter::<Scene>().filter(is_numbered).map(|scene| scene.name)
+    }
+
     /// The suite or the scene of this name.
     pub fn named(name: &str) -> Option<Scene> {
         let Some((name, suite)) = Suite::ALL.into_iter().find(|(known, _)| *known == name) else {
             return inventory::iter::<Scene>().find(|scene| scene.name == name).cloned();
         };
-        Some(Scene { name, seeds: 0..suite.usual_seeds(), reaches: &[], script: Script::Of(suite) })
+        Some(Scene::numbered(name, 0..suite.usual_seeds(), suite))
+    }
+
+    /// The name of the narrowest scene that makes this seed's run.
+    pub fn name_at(&self, seed: u64) -> &'static str {
+        let has_it = |other: &&Scene| match (self.script, other.script) {
+            (Script::Of(ours), Script::Of(theirs)) => ours == theirs && other.seeds.contains(&seed),
+            _ => false,
+        };
+        inventory::iter::<Scene>().find(has_it).map_or(self.name, |scene| scene.name)
     }
 
     /// Runs one seed. The same seed always gives the same run, with or without its trace.

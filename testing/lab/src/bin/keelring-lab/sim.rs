@@ -4,7 +4,7 @@ use std::io::Write;
 use std::num::NonZero;
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::builder::PossibleValuesParser;
+use clap::builder::{PossibleValue, PossibleValuesParser};
 use keelring_sim::{Model, Report, Scene};
 
 use crate::model;
@@ -17,14 +17,14 @@ pub struct Args {
     /// Random faults on tiny pools; every fault between every two verbs of one script; long and
     /// large runs; a crowd that fights for too few pages; several servers; or corrupted memory
     #[arg(long, default_value = "storms")]
-    #[arg(value_parser = PossibleValuesParser::new(Scene::names()))]
+    #[arg(value_parser = suites())]
     suite: String,
     /// How many seeds to run [default: as many as the tests do]
     #[arg(long)]
     seeds: Option<u64>,
-    /// The first of them
-    #[arg(long, default_value_t = 0)]
-    first_seed: u64,
+    /// The first of them [default: the first that the tests run]
+    #[arg(long)]
+    first_seed: Option<u64>,
     /// How many to run at once [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -52,13 +52,19 @@ pub struct Args {
     scale: u32,
 }
 
+/// The help leaves out the scenes that are only some of a suite's seeds.
+fn suites() -> PossibleValuesParser {
+    let hidden = Scene::numbered_names().map(|name| PossibleValue::new(name).hide(true));
+    PossibleValuesParser::new(Scene::names().map(PossibleValue::new).chain(hidden))
+}
+
 pub fn run(args: Args) -> Result<()> {
     let threads = args.threads.or(std::thread::available_parallelism().ok());
     let threads = threads.map_or(1, NonZero::get);
     if args.cold_grabs {
         return model::cold_grabs(args.json);
     } else if let Some(names) = &args.model {
-        return model::run(names, args.scale, args.first_seed, threads, args.json);
+        return model::run(names, args.scale, args.first_seed.unwrap_or(0), threads, args.json);
     }
     let (name, suite) = (&args.suite, Scene::named(&args.suite).expect("only names are parsed"));
     if let Some(seed) = args.trace {
@@ -69,9 +75,10 @@ pub fn run(args: Args) -> Result<()> {
         return Ok(());
     }
 
-    let seeds = args.seeds.unwrap_or(suite.seeds.end);
-    let end = args.first_seed.checked_add(seeds).context("choose a lower --first-seed")?;
-    let report = suite.run_all(args.first_seed..end, threads, args.fail_fast);
+    let seeds = args.seeds.unwrap_or(suite.seeds.end - suite.seeds.start);
+    let first = args.first_seed.unwrap_or(suite.seeds.start);
+    let end = first.checked_add(seeds).context("choose a lower --first-seed")?;
+    let report = suite.run_all(first..end, threads, args.fail_fast);
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
     } else {
