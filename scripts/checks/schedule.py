@@ -2,7 +2,7 @@
 
 A job with deadlines in real time gets cores of its own. All other jobs share the remaining cores, and
 are moved off a core before it is given away. The longer the chain of jobs that waits for a job, the
-earlier it starts, and the lower is its nice value.
+earlier it starts. Jobs for which nothing waits run at a lower priority, and fill the gaps.
 """
 
 import os
@@ -16,6 +16,11 @@ from typing import NamedTuple
 
 from . import ROOT
 from .affinity import confine
+
+# A job that takes this long could end last, so it does not yield to all others.
+LONG_S = 200
+# A job that hangs is ended when it could have used this much of the whole machine: 25 minutes of 32 cores.
+CORE_SECONDS_MAX = 48_000
 
 
 @dataclass(frozen=True)
@@ -57,7 +62,6 @@ class Schedule:
         self.running: dict[int, Running] = {}
         self.results: dict[str, Result] = {}
         self.began = time.monotonic()
-        self.chain_max = max(map(self.chain, jobs))
 
     def run(self) -> list[Result]:
         try:
@@ -113,9 +117,10 @@ class Schedule:
         if own:
             confine(self.sharers(), self.shared_cores() - own)
         cores = ",".join(map(str, sorted(own or self.shared_cores())))
-        nice = 0 if job.cores else round(19 * (1 - self.chain(job) / self.chain_max))
+        nice = 0 if job.cores or self.followers(job) else 5 if job.seconds >= LONG_S else 19
         script = f'({job.parts}) > "{self.log(job)}.parts"' if job.parts else job.command
         command = ["taskset", "-c", cores, "nice", f"-n{nice}", "bash", "-euo", "pipefail", "-c", script]
+        command[:0] = ["timeout", "--verbose", "--kill-after=30", str(CORE_SECONDS_MAX // min(len(self.cores), 32))]
         with self.log(job).open("w") as log:
             process = subprocess.Popen(
                 command, cwd=ROOT, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0
@@ -132,7 +137,8 @@ class Schedule:
             return self.split(job, words)
         verdict, seconds = "FAILED" if status or job.parts else "passed", self.now() - began
         self.results[job.name] = Result(began, job.name, verdict, seconds, usage.ru_utime + usage.ru_stime, len(own))
-        print(f"{self.log(job).read_text(errors='replace')}== {job.name} {verdict} in {seconds:.0f} s", flush=True)
+        cost = f"{seconds:.0f} s, with {self.results[job.name].processor_s:.0f} s of processor time"
+        print(f"{self.log(job).read_text(errors='replace')}== {job.name} {verdict} in {cost}", flush=True)
         if verdict != "passed":
             self.skip_followers(job)
 

@@ -23,7 +23,13 @@ BUILDS = [
     Job("build/tools", "scripts/apt-install jq gcc tmux redis-server; scripts/promtool --version", 30),
     Job("build/tests", "scripts/apt-install gcc; PYTHONPATH=scripts python3 -m checks.programs", 300),
     Job("build/release", "cargo build --quiet --release --locked -p keelring-cli -p keelring-ffi", 200),
-    Job("build/package", "scripts/package; scripts/apt-install g++ systemd man-db pkg-config curl", 30, RELEASE),
+    # Compressing the package well would take minutes.
+    Job(
+        "build/package",
+        "DPKG_DEB_COMPRESSOR_LEVEL=0 scripts/package; scripts/apt-install g++ systemd man-db pkg-config curl",
+        30,
+        RELEASE,
+    ),
     Job("build/rdma", "scripts/soft-roce --build; scripts/stand-in --no-build true", 250),
     Job("build/python", "rm -rf target/python/venv; scripts/python --install-only", 200),
     Job("build/spark", f"{RELEASED} scripts/spark check --list", 200),
@@ -74,7 +80,7 @@ SLOW = [
     Job("rdma/lint", "scripts/lint --features", 60, ("build/rdma",)),
     Job("systemd-test", 'scripts/systemd-test "$TARGET"/package/keelring_*.deb', 300, ("build/package",)),
     Job("restore-test", f"scripts/restore-test {COMMAND_AND_LIBRARY}", 60, TIMED, 4),
-    Job("known-issues", f"testing/known-issues/run {COMMAND_AND_LIBRARY}", 200, TIMED, 4),
+    Job("known-issues", f"testing/known-issues/run {COMMAND_AND_LIBRARY}", 200, TIMED, 2),
     Job("sanitize", "scripts/sanitize", 150, ("build/sanitize",), 4),
     # The same tests as on Soft-RoCE, under each way of addressing, and those that need a NIC's manners.
     Job(
