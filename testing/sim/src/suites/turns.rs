@@ -48,6 +48,16 @@ const KNOWN_ISSUE: u64 = 2_000_000_000;
 /// quicker rules, which that last resort would hide.
 pub(super) const BEFORE_OVERDUE: Duration = ms(400);
 
+numbered_scenes! {
+    Turns:
+    "turns/first" => 0..FURTHER.start,
+    "turns/further" => FURTHER,
+    "turns/distant" => DISTANT,
+    "turns/passers-by" => PASSERS_BY,
+    "turns/latecomers" => LATECOMERS,
+    "turns/shortages" => SHORTAGES,
+}
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
     let pool = |pages, batch| Scenario {
