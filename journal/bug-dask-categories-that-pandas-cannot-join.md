@@ -7,7 +7,7 @@ Large ids were rounded in an outer join of unknown categories of `int64` and `UI
 
 **The cause.** pandas turns unlike categories into plain values before a join, and goes through floats or fails if a value is missing.
 
-**The fix.** [`aligning.py`](../integrations/python/python/keelring/dask/aligning.py) does that step itself wherever a value may be missing, with nullable integers. If Dask knows neither side's categories, both sides get all of them, and pandas joins the codes.
+**The fix.** `aligning.py` does that step itself wherever a value may be missing, with nullable integers. If Dask knows neither side's categories, both sides get all of them, and pandas joins the codes.
 Unknown categories beside known ones are taken to be of the same kind, as they already were beside plain keys.
 
 **The tests.** `test_an_outer_join_takes_keys_on_which_pandas_fails` and the two tests after it. In 1,400 random joins of unlike keys, errors fell from 313 to none. Results with rounded ids fell from 21 to 7. Those seven have plain integers in a column that gets missing values, which pandas makes floats too.

@@ -6,7 +6,7 @@
 
 **The cause.** [The earlier fix](bug-dask-change-in-place.md) copied only bare data frames and series.
 
-**The fix.** [`isolating.py`](../integrations/python/python/keelring/dask/isolating.py) also copies plain tuples, lists and dictionaries, and the data frames in them. Any other object, such as an array, an instance of the user's own class or a container that contains itself, is shared as in Dask's own join.
+**The fix.** `isolating.py` also copies plain tuples, lists and dictionaries, and the data frames in them. Any other object, such as an array, an instance of the user's own class or a container that contains itself, is shared as in Dask's own join.
 
 **The test.** `test_a_change_in_place_does_not_reach_the_other_side_through_a_container`.
 

@@ -6,7 +6,7 @@
 
 **The cause.** The shared source [runs once](bug-dask-join-ran-a-shared-source-twice.md), and tasks on one worker get the same object from it.
 
-**The fix.** In [`isolating.py`](../integrations/python/python/keelring/dask/isolating.py), each side copies the data frames that it takes from tasks of both sides. Objects in the cells, such as lists, are copied too. The fallback now uses the same graph as the pool.
+**The fix.** In `isolating.py`, each side copies the data frames that it takes from tasks of both sides. Objects in the cells, such as lists, are copied too. The fallback now uses the same graph as the pool.
 
 **The test.** `test_a_change_in_place_on_one_side_of_a_join_does_not_reach_the_other` fails both ways without the fix.
 

@@ -19,7 +19,7 @@ The tester wrote the fixes. An independent tester of the clients then found that
 
 **The cause.** `optimize` fuses steps into one. When Dask plans such a step again, it rewrites the step's inputs, but not the steps inside that name them.
 
-**The fix.** [`reruns.py`](../integrations/python/python/keelring/dask/reruns.py) takes fused steps apart before it plans the sides together. Their common source then [runs once](bug-dask-join-ran-a-shared-source-twice.md), too.
+**The fix.** `reruns.py` takes fused steps apart before it plans the sides together. Their common source then [runs once](bug-dask-join-ran-a-shared-source-twice.md), too.
 
 **The tests.** `test_an_optimised_frame_can_be_joined_with_its_source` and `test_an_optimised_frame_and_its_source_see_one_run` fail without the fix.
 

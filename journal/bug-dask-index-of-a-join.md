@@ -9,7 +9,7 @@ gave a sum of 7 where pandas gives 4,510.
 of the other side. So Dask believed that the result was indexed by the key already, and skipped the `set_index`. The same rule struck at run time:
 a partition that had no rows of that side got the other side's index. A key's dtype, unit and time zone depended on the partition's rows too.
 
-**The fix.** [`joining.py`](../integrations/python/python/keelring/dask/joining.py) derives the schema from sample rows, and holds every partition to it, with and without a pool.
+**The fix.** `joining.py` derives the schema from sample rows, and holds every partition to it, with and without a pool.
 Where pandas would choose the index by the rows, the index goes through the join as columns. Keys are widened to their declared dtype.
 
 **The test.** `test_dask_joins.py` compares 19 kinds of keys and indexes, and ten pairs of key dtypes, with pandas in all four ways of joining. It checks the rows, the index, the dtypes, each partition's schema and later steps.

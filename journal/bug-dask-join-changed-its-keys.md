@@ -9,7 +9,7 @@ Unequal ids above 2^53 matched if one key was `uint64` and the other signed. An 
 **The cause.** The adapter cast the real categories to a dtype that it had chosen from the schemas. Dask declares unknown categories as text, and the common dtype of `int64` and `uint64` is a float.
 pandas also compares or blends such keys as floats.
 
-**The fix.** The common dtype is now `object` wherever another might change a value. [`aligning.py`](../integrations/python/python/keelring/dask/aligning.py) also converts each pair of keys before pandas sees it, in the schemas and in every partition.
+**The fix.** The common dtype is now `object` wherever another might change a value. `aligning.py` also converts each pair of keys before pandas sees it, in the schemas and in every partition.
 A `uint64` key becomes signed, and unknown categories get the dtype of the plain key beside them. A value that does not fit raises a `TypeError`.
 
 **The test.** Six tests in `test_dask_joins.py` cover these, from `test_unknown_categories_of_an_index_keep_their_labels` on. Over 50 of their cases fail without the fixes.

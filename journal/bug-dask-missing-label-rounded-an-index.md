@@ -6,7 +6,7 @@
 
 **The cause.** pandas compares such indexes as floats. The adapter [made the categories plain](bug-dask-categories-that-pandas-cannot-join.md) first, but for two indexes only in an outer join.
 
-**The fix.** [`aligning.py`](../integrations/python/python/keelring/dask/aligning.py) does so in every join of two indexes in which a label is missing and an id could be rounded.
+**The fix.** `aligning.py` does so in every join of two indexes in which a label is missing and an id could be rounded.
 
 **The test.** `test_an_index_of_categories_with_a_missing_label_is_not_rounded`.
 

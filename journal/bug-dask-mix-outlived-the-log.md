@@ -6,7 +6,7 @@
 
 **The cause.** [The check of persisted inputs](bug-dask-persisted-input-of-two-runs.md) learned of a loss from the scheduler's log, which has only the last 1,000 events.
 
-**The fix.** [`persisted.py`](../integrations/python/python/keelring/dask/persisted.py) compares the departures in the log with the scheduler's count of them. One that the log has forgotten counts as a loss.
+**The fix.** `persisted.py` compares the departures in the log with the scheduler's count of them. One that the log has forgotten counts as a loss.
 
 **The test.** `test_a_mix_is_refused_after_the_loss_has_left_the_log`, which had been expected to fail.
 

@@ -5,7 +5,7 @@ About a quarter of the rows were lost and as many came twice, with no error.
 
 **The cause.** The driver kept the finished map tasks. Dask computed the earlier shuffle again for the others, and that run placed the rows differently.
 
-**The fix.** [`reruns.py`](../integrations/python/python/keelring/dask/reruns.py) looks at the task graph. If no two map tasks depend on one task, each can be repeated alone, as before.
+**The fix.** `reruns.py` looks at the task graph. If no two map tasks depend on one task, each can be repeated alone, as before.
 Otherwise a plugin in the scheduler counts the workers that leave and take work along. If one does so during the map stage, the driver frees the stage's parcels and runs it again. The fourth such attempt raises a `RuntimeError`.
 Persisted data counts as shared, because the graph does not show where it came from.
 Dask's own shuffle, which takes over from a full or absent pool, is lazy and cannot be started again. If its input has shared work, its last tasks raise once the count has risen.

@@ -6,7 +6,7 @@
 
 **The cause.** Dask made that partition from a second run of the shuffle, and kept the others. The loss can come before the adapter is first called, so no plugin sees it.
 
-**The fix.** Dask's scheduler keeps the tasks behind persisted data, and numbers every run in order. [`persisted.py`](../integrations/python/python/keelring/dask/persisted.py) asks it whether one of those tasks ran again between two uses of its result. If so, the call computes the data once more under new keys, and raises a `RuntimeError` unless every partition has the same rows in both.
+**The fix.** Dask's scheduler keeps the tasks behind persisted data, and numbers every run in order. `persisted.py` asks it whether one of those tasks ran again between two uses of its result. If so, the call computes the data once more under new keys, and raises a `RuntimeError` unless every partition has the same rows in both.
 Only a task's latest run has a number. So if the scheduler's log says that one of these tasks was lost, any two uses of which one came before the latest run count, across all the call's inputs. That log is short, so [a plugin remembers its losses](bug-dask-mix-outlived-the-log.md). A worker that was forgotten before that counts as such a loss. Without a loss, each data frame is judged alone.
 
 **The options that lost.** The first version raised without comparing, and an independent tester showed that it [failed repeatable jobs](bug-dask-refused-repeatable-inputs.md), such as a persisted `set_index`. Dropping the surviving partitions would destroy data whose source may be gone too. Computing a private run would silently give other random rows than the user's data frames have.

@@ -6,7 +6,7 @@
 
 **The cause.** [The fix for mixed persisted inputs](bug-dask-persisted-input-of-two-runs.md) refused any input whose shared source had run twice.
 
-**The fix.** `check_persisted`, in [`reruns.py`](../integrations/python/python/keelring/dask/reruns.py), computes such an input once more under new keys. It accepts the input if each partition has the same digest in both runs.
+**The fix.** `check_persisted`, in `reruns.py`, computes such an input once more under new keys. It accepts the input if each partition has the same digest in both runs.
 
 **The test.** `test_a_repeatable_persisted_frame_is_taken_after_a_loss`, behind both kinds of shuffle.
 

@@ -8,4 +8,4 @@
 | Changes in place added up among the tasks of one side of a join. | Those tasks shared one copy of their source. | Each task gets its own copy of a data frame or a series. | More copies. Containers stay shared within a side, as in Dask itself. |
 | A lost frame that was persisted anew was accepted beside its older sibling. | The scheduler's plugin forgot the loss with the frame. | It keeps the lost keys. | Those keys stay in the scheduler's memory. |
 
-**The tests.** Each has a test in [`test_dask_reruns.py`](../integrations/python/tests/test_dask_reruns.py) that fails without its fix.
+**The tests.** Each has a test in `test_dask_reruns.py` that fails without its fix.
