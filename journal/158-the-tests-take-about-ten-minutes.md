@@ -1,6 +1,6 @@
 # Build first, then give each timed step cores of its own
 
-**Status:** stands. The code is `scripts/test`.
+**Status:** replaced by [entry 360](360-each-check-starts-when-its-build-ends.md).
 
 ## The problem
 
