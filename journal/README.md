@@ -198,7 +198,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 155 | [Check for starvation, at the size of the real fleet](155-check-for-starvation.md) | stands |
 | 156 | [The confirmed return is checked strictly again](156-the-confirmed-return-is-checked-strictly.md) | stands |
 | 157 | [One launcher and one relay, and a test against circles between folders](157-one-launcher-and-one-relay.md) | stands |
-| 158 | [Build first, then give each timed step cores of its own](158-the-tests-take-about-ten-minutes.md) | stands |
+| 158 | [Build first, then give each timed step cores of its own](158-the-tests-take-about-ten-minutes.md) | replaced by 360 |
+| 360 | [Each check starts when its own build ends](360-each-check-starts-when-its-build-ends.md) | stands |
+| 361 | [Planted bugs run from the ordinary build, at a pinned seed](361-one-build-for-the-planted-bugs.md) | stands |
 | 200 | [An attack on groups, parcels and operations](200-an-attack-on-groups-and-operations.md) | seven fixed, and two more by 225; the rest is listed as open |
 | 261 | [An attack on the bindings](261-an-attack-on-the-bindings.md) | one fixed |
 | 262 | [A second attack on groups and operations](262-a-second-attack-on-groups.md) | three defects are fixed |
