@@ -8,7 +8,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use keelring::admin::{self, Format};
-use keelring::{Client, Group, Options, PAGE_SIZE, ParcelRef, Pool, Transport};
+use keelring::{Busy, Client, Error, Group, Options, PAGE_SIZE, ParcelRef, Pool, Transport};
 use keelring_conformance::{load, run};
 use keelring_harness::{Launcher, Process, Relay, Site};
 use keelring_protocol::layout::Layout;
@@ -114,6 +114,12 @@ impl Guests {
     }
 }
 
+/// Old memory often gives some error too, such as that a group is partly lost.
+#[track_caller]
+fn assert_unanswered<T: std::fmt::Debug>(outcome: Result<T, Error>) {
+    assert!(matches!(outcome, Err(Error::Busy(Busy::Unreachable(_)))), "{outcome:?}");
+}
+
 fn seal_on_the_second_server(client: &Client, group: &Group) -> ParcelRef {
     let mut pages = Vec::new();
     client.grab_exact(PAGES as usize + 1, TIMEOUT, &mut pages).unwrap();
@@ -178,7 +184,7 @@ fn a_running_member_gets_no_list_that_lacks_what_another_has_sealed() {
     guests.job(seal_on_the_second_server);
     assert_eq!(eventually(|| group.list().ok()).len(), 1);
     guests.restore_but_for_the_seats(snapshot);
-    group.list().unwrap_err();
+    assert_unanswered(group.list());
     guests.assert_stopped_for_good();
 }
 
@@ -190,7 +196,7 @@ fn a_running_reader_gets_no_parcel_that_another_has_freed() {
     let snapshot = guests.snapshot();
     guests.job(|client, _| client.free_parcels(&[parcel]).unwrap());
     guests.restore_but_for_the_seats(snapshot);
-    reader.read_parcel(&parcel, 0, &mut [0; 8]).unwrap_err();
+    assert_unanswered(reader.read_parcel(&parcel, 0, &mut [0; 8]));
     guests.assert_stopped_for_good();
 }
 
@@ -202,7 +208,7 @@ fn undo_a_change_to_a_group(change: impl FnOnce(&Guests, ParcelRef)) {
     change(&guests, old);
     guests.restore(&snapshot);
     let next = Client::connect(&guests.0.pool, Options::default()).unwrap();
-    next.join_group("job", KEEP).and_then(|job| job.list()).unwrap_err();
+    assert_unanswered(next.join_group("job", KEEP).and_then(|job| job.list()));
     guests.assert_stopped_for_good();
 }
 

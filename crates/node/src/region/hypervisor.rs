@@ -20,7 +20,7 @@ const FIRMWARES: [&str; 14] = [
     "oVirt",
 ];
 
-/// Looks under `root`. A machine that shows nothing of itself counts as a guest.
+/// Looks under `root`. A machine counts as a guest unless something shows that it is none.
 pub(super) fn is_guest(root: &Path) -> bool {
     let read = |path| std::fs::read_to_string(root.join::<&str>(path)).unwrap_or_default();
     let processors = read("proc/cpuinfo");
@@ -28,12 +28,14 @@ pub(super) fn is_guest(root: &Path) -> bool {
     let flags = processors.lines().find(|line| line.starts_with("flags"));
     let firmware = read("sys/class/dmi/id/sys_vendor") + &read("sys/class/dmi/id/product_name");
     let board = read("proc/device-tree/compatible");
+    // No list of firmwares is complete. On ARM, only a kernel that could be a hypervisor itself offers KVM.
+    let may_be_host = firmware.contains(".metal") || root.join("sys/class/misc/kvm").exists();
     flags.is_some_and(|flags| flags.split_whitespace().any(|flag| flag == "hypervisor"))
         || FIRMWARES.iter().any(|name| firmware.contains(name)) && !firmware.contains(".metal")
         || board.contains("virt")
         || root.join("proc/device-tree/hypervisor").exists()
         || root.join("sys/hypervisor/type").exists()
-        || flags.is_none() && firmware.is_empty() && board.is_empty()
+        || flags.is_none() && !may_be_host
 }
 
 #[cfg(test)]
@@ -58,6 +60,8 @@ mod tests {
         assert!(has(&[plain, vendor("QEMU\n")]));
         assert!(has(&[vendor("Amazon EC2\n"), product("m7g.large\n")]));
         assert!(has(&[("proc/device-tree/compatible", "linux,dummy-virt\0")]));
+        assert!(has(&[vendor("A Small Cloud\n"), product("Server\n")]));
+        assert!(!has(&[vendor("GIGABYTE\n"), ("sys/class/misc/kvm/dev", "10:232\n")]));
         assert!(!has(&[plain]));
         assert!(!has(&[plain, vendor("Dell Inc.\n"), product("PowerEdge R760\n")]));
         assert!(!has(&[vendor("Amazon EC2\n"), product("m7g.metal\n")]));

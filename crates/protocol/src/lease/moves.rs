@@ -25,6 +25,9 @@ use crate::ledger::{Draft, Ledger};
 use crate::ring::{Claims, SlotRef, WantedSlots};
 use crate::{Branch, Connection, Fault, planted};
 
+/// The most CASes of step 4 that go along with a transaction or a renewal.
+const CARRIED_MAX: usize = 4 * MOVES_MAX;
+
 /// The most pages that a client moves each way while the ledger space is tight. Their record takes about
 /// three segments.
 const PAGES_WHEN_TIGHT: usize = 4096;
@@ -269,13 +272,20 @@ impl Seat {
     /// Step 4: removes the owner tags that are due. A crash here leaves the rest to our reclaimer.
     pub async fn finish(&mut self, conn: &Connection) -> Result<(), Fault> {
         self.note_what_is_due(conn);
+        // A client that has just woken may get only this one round trip before its next pause.
+        if (1..=CARRIED_MAX).contains(&self.transaction.due.len())
+            && self.must_renew_first(conn)
+            && !planted!("finish-wastes-a-run")
+        {
+            return self.renew(conn).await;
+        }
         self.transaction.finish(conn).await
     }
 
     /// Leaves step 4 to the next transaction or renewal, unless there is too much to carry along.
     pub async fn finish_later(&mut self, conn: &Connection) -> Result<(), Fault> {
         self.note_what_is_due(conn);
-        if self.transaction.due.len() > 4 * MOVES_MAX {
+        if self.transaction.due.len() > CARRIED_MAX {
             return self.finish(conn).await;
         }
         conn.took(Branch::FinishPostponed);

@@ -261,7 +261,7 @@ impl Lease {
         let addend = 1 + known.map_or(0, |word| word.correction(distance));
         let sequence = work.faa(conn.layout.sequence(self.seat), addend);
         self.proposals.push(to);
-        let (replies, has_paused) = notice_pauses(conn, conn.post_and_read_counters(work)).await;
+        let (replies, has_paused) = conn.notice_pauses(conn.post_and_read_counters(work)).await;
         let replies = replies?;
         let found = match refuted.is_some_and(|cas| replies.word(cas) == marked.word()) {
             true => self.word,
@@ -407,19 +407,5 @@ impl Lease {
             return Ok(Fault::Fenced);
         }
         conn.poison().await
-    }
-}
-
-/// Runs `work`, and says whether this process was paused meanwhile. That shows as a timer which is late.
-async fn notice_pauses<T>(conn: &Connection, work: impl Future<Output = T>) -> (T, bool) {
-    let (mut work, mut has_paused) = (pin!(work), false);
-    loop {
-        let due_at = conn.now() + TICK;
-        let first = select(&mut work, conn.runtime.sleep_until(due_at)).await;
-        has_paused |=
-            conn.now() > due_at + RENEWAL_GAP_MIN && !planted!("short-pauses-pass-for-distance");
-        if let Either::Left((outcome, _)) = first {
-            return (outcome, has_paused);
-        }
     }
 }

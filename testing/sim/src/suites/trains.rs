@@ -1,5 +1,7 @@
 //! Trains of pauses, between which a client runs for less than a round trip.
 
+mod members;
+
 use std::rc::Rc;
 use std::time::Duration;
 

@@ -25,7 +25,7 @@ use super::ahead::{date_renewals, mark};
 use super::directory::{Namesake, Wanted, choose, find_or_create, look_up, note, read_records};
 use super::ending::{closed, end, forget};
 use super::entries::{Entry, still_in, update};
-use super::member::{Member, Pace, find_unplaced, renew, was_held_up};
+use super::member::{GROUPS_IN_A_TRAIN, Member, Pace, find_unplaced, renew, was_held_up};
 use super::removals::{heed_removals, outlast_removal};
 use super::survey::{Fate, Found, Survey, on_each};
 use super::tombstones::clear_away;
@@ -326,7 +326,9 @@ impl Groups {
                     jobs.push(Box::pin(find()));
                 }
                 let began = conn.now();
-                let marked = alongside(&mut jobs, renew(conn, self.members(), pace)).await?;
+                let round = alongside(&mut jobs, renew(conn, self.members(), pace));
+                let (marked, has_paused) = conn.notice_pauses(Box::pin(round)).await;
+                let marked = marked?;
                 if !marked.is_empty() && jobs.len() < JOBS_MAX {
                     jobs.push(Box::pin(
                         async move { date_renewals(conn, &marked).await.map(drop) },
@@ -334,7 +336,8 @@ impl Groups {
                 }
                 // After one pause, the next may come before the next scan does. Many renewals may have been
                 // slow only because they fill the link.
-                if !was_held_up(conn, began, 2) || self.members.borrow().len() > FEW_GROUPS {
+                let few = if has_paused { GROUPS_IN_A_TRAIN } else { FEW_GROUPS };
+                if !was_held_up(conn, began, 2) || self.members.borrow().len() > few {
                     alongside(&mut jobs, next_scan().map(Ok)).await?;
                 }
             }
