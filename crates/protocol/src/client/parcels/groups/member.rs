@@ -31,6 +31,9 @@ const ALL_GUESSES_MAX: usize = 512;
 /// The same for renewals that are no repeats, but may have waited out a pause.
 const FIRST_GUESSES_MAX: usize = 2 * GUESSES_MAX;
 
+/// So many groups can each try every age, and so outlast pauses that leave no time for a repeat.
+pub(super) const GROUPS_IN_A_TRAIN: usize = ALL_GUESSES_MAX / GUESSES_MAX;
+
 /// A turn of renewals should occupy the link for this long. It has at least so many groups.
 const TURN_TIME: Duration = Duration::from_millis(400);
 const TURN_LEN_MIN: usize = 64;
@@ -304,6 +307,8 @@ pub(super) struct Pace {
     costs: Cell<[Duration; 2]>,
     /// How long a whole round would have taken at that pace.
     rounds: Cell<[Duration; 2]>,
+    /// Whether the link was narrow at the last READ that met no pause. A pause makes any link seem narrow.
+    is_narrow: Cell<bool>,
 }
 
 impl Pace {
@@ -332,7 +337,8 @@ async fn renew_together(
     let placed: Vec<_> = placed.collect();
     let ids: Vec<_> = placed.iter().map(|(_, place)| place.id).collect();
     let (mut renewers, mut renewals, read_at) = (Vec::new(), Vec::new(), conn.now());
-    for ((member, place), entry) in placed.into_iter().zip(read_each(conn, &ids).await?) {
+    let (entries, has_paused) = conn.notice_pauses(read_each(conn, &ids)).await;
+    for ((member, place), entry) in placed.into_iter().zip(entries?) {
         let (word, time) = (entry.word, member.time(conn));
         if !word.is(place.id, GroupState::Live) {
             if member.entry_on(conn) == Some(place.id) {
@@ -359,8 +365,16 @@ async fn renew_together(
     // repeat of a distant member, so a repeat has a CAS for each word that they may make of it. At most one
     // of those wins. After any other loss, the next scan finds out what has happened.
     // A word that was read before a pause has probably been aged, so its first CAS is such a repeat.
-    // But a slow link can pass for a pause, so those first guesses must be few.
+    // But a slow link can pass for a pause, so those first guesses must be few, unless a timer was late too.
     let mut room = if was_held_up(conn, read_at, 1) { FIRST_GUESSES_MAX } else { 0 };
+    let is_narrow = || conn.link.allowance.get().is_narrow();
+    let most =
+        |is_narrow| if is_narrow { TURN_LEN_MIN } else { ALL_GUESSES_MAX }.min(pace.turn_len());
+    if !has_paused {
+        pace.is_narrow.set(is_narrow());
+    } else if room > 0 && renewals.len() <= GROUPS_IN_A_TRAIN {
+        room = most(pace.is_narrow.get() || crate::planted!("train-spares-two-groups"));
+    }
     while !renewals.is_empty() {
         let guesses = (room / renewals.len()).clamp(1, GUESSES_MAX);
         let guess = |&renewal: &Change| {
@@ -384,8 +398,7 @@ async fn renew_together(
                 renewals.push(member.renewal(conn, Entry { word, ..entry }));
             }
         }
-        let is_narrow = conn.link.allowance.get().is_narrow();
-        room = if is_narrow { TURN_LEN_MIN } else { ALL_GUESSES_MAX }.min(pace.turn_len());
+        room = most(is_narrow());
     }
     Ok(marked)
 }
