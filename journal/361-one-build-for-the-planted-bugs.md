@@ -11,7 +11,7 @@ Scenes were chained ranges of seeds, so inserting one renumbered the others.
 ## The decision
 
 - A bug lies beside its code, and runs from the build of all tests, with no call of cargo. Bugs that are still edits of the source share one more build.
-  Eight of the ten builds came from a pattern that missed functions with braces or semicolons among their parameters. The other two bugs were planted anew.
+  Eight bugs still had a build each. Six of those came from a pattern that misread functions with braces or semicolons in their signatures. The other two were rewritten.
 - The suites do not run again without bugs. Only the seed that caught a bug does. That soon mattered: three bugs were "caught" by seeds that failed anyway.
 - `scene!` declares a scene with a name and seeds of its own. Renumbering the old scenes would have lost the replay of known failures,
   so they keep their numbers. The ranges of `groups`, `leases` and `turns` have names, so that a stale pin searches one range before its suite.
