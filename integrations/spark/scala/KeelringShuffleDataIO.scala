@@ -10,7 +10,6 @@ import org.apache.spark.{MapOutputTrackerMaster, SparkConf, SparkContext, SparkE
 import org.apache.spark.internal.Logging
 import org.apache.spark.rpc.{RpcCallContext, RpcEndpoint, RpcEnv}
 import org.apache.spark.scheduler.KeelringTasks
-import org.apache.spark.shuffle.ShuffleDataIOUtils
 import org.apache.spark.shuffle.api.ShuffleDriverComponents
 import org.apache.spark.shuffle.sort.io.{LocalDiskShuffleDataIO, LocalDiskShuffleDriverComponents}
 import org.apache.spark.storage.BlockManagerId
@@ -25,8 +24,12 @@ class KeelringShuffleDataIO(conf: SparkConf) extends LocalDiskShuffleDataIO(conf
 private object Driver {
   val Name = "keelring"
 
-  /** Spark passes what [[Driver.initializeApplication]] returns to the executors under this prefix. */
-  def group(conf: SparkConf): String = conf.get(ShuffleDataIOUtils.SHUFFLE_SPARK_CONF_PREFIX + Name)
+  private val GroupKey = "spark.keelring.internal.group"
+
+  /** Executors copy the driver's settings, and may do so before the [[Driver]] has been made. */
+  def nameGroup(conf: SparkConf): Unit = conf.set(GroupKey, s"spark-${UUID.randomUUID}")
+
+  def group(conf: SparkConf): String = conf.get(GroupKey)
 
   // These tag the executors' messages, which are tuples. The driver's network threads load only Spark's own classes.
   val MayUsePool = "may use pool"
@@ -42,8 +45,7 @@ private object Driver {
 private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents with Logging {
   private val env = SparkEnv.get
   private val tracker = env.mapOutputTracker.asInstanceOf[MapOutputTrackerMaster]
-  private val group = s"spark-${UUID.randomUUID}"
-  private val pool = new Pool(conf, group)
+  private val pool = new Pool(conf, Driver.group(conf))
 
   /**
    * For each dropped shuffle that is yet to be swept, the id of the first task after the drop.
@@ -65,10 +67,9 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
   override def supportsReliableStorage() = true
 
   override def initializeApplication(): java.util.Map[String, String] = {
-    super.initializeApplication()
     env.rpcEnv.setupEndpoint(Driver.Name, new Endpoint(env.rpcEnv))
     pool.regularly(if (dropped.nonEmpty) sweep())
-    java.util.Map.of(Driver.Name, group)
+    super.initializeApplication()
   }
 
   override def registerShuffle(shuffle: Int): Unit = { tasks; localFiles }
@@ -119,6 +120,12 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
     }(ExecutionContext.parasitic)
   }
 
+  /** What an executor's [[Pool.answeringDespiteFailure]] gave. */
+  private type Reached = Option[Set[Int]]
+
+  /** The servers that answer the driver, and not that executor. */
+  private def missedBy(reached: Reached): Set[Int] = reached.fold(Set.empty[Int])(pool.answering -- _)
+
   private class Endpoint(val rpcEnv: RpcEnv) extends RpcEndpoint {
     override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
       // Any executor may get any reduce task, so one that is cut off keeps all outputs in files.
@@ -128,8 +135,8 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
         context.reply(true)
       // A reader names a parcel of each server that failed it. Spark allows a stage only four attempts,
       // so all servers that the reader cannot use are given up at once. A replaced parcel is old news.
-      case (Driver.ReadFailed, shuffle: Int, parcels: Array[BlockManagerId], executor: String, silent: Int) =>
-        val missed = Location.executors(silent & pool.answering)
+      case (Driver.ReadFailed, shuffle: Int, parcels: Array[BlockManagerId], executor: String, reached: Reached @unchecked) =>
+        val missed = Location.executors(missedBy(reached))
         if (missed.nonEmpty && cutOff.put(executor, ()).isEmpty) {
           logWarning(s"Executor $executor cannot reach ${missed.mkString(", ")}. Until it can, all outputs stay in files.")
         }
@@ -142,8 +149,8 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
             all.distinct.foreach(tracker.removeOutputsOnExecutor)
           }.onComplete(_ => context.reply(true))(ExecutionContext.parasitic)
         }(ExecutionContext.parasitic)
-      case (Driver.Silent, executor: String, silent: Int) =>
-        if ((silent & pool.answering) == 0) cutOff -= executor
+      case (Driver.Silent, executor: String, reached: Reached @unchecked) =>
+        if (missedBy(reached).isEmpty) cutOff -= executor
         context.reply(true)
     }
   }

@@ -17,6 +17,7 @@ import org.apache.spark.util.{RpcUtils, ThreadUtils}
  */
 class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShuffleManager(conf) {
   Pool.checkSettings(conf)
+  if (isDriver) Driver.nameGroup(conf)
 
   // An executor connects while it starts. The driver needs this connection only if it runs tasks.
   private var connection = Option.unless(isDriver)(connect())
@@ -36,12 +37,12 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
   private val telling = new Object
   @volatile private var hasFailed = false
 
-  /** Tells the driver which servers do not answer. The lock keeps such messages in order. */
-  private def tellSilent(message: Int => Any): Unit = telling.synchronized {
-    val silent = pool.silentSinceFailure
+  /** Tells the driver which servers still answer. The lock keeps such messages in order. */
+  private def tellSilent(message: Option[Set[Int]] => Any): Unit = telling.synchronized {
+    val reached = pool.answeringDespiteFailure
     hasFailed = true
-    driver.askSync[Boolean](message(silent))
-    hasFailed = silent != 0
+    driver.askSync[Boolean](message(reached))
+    hasFailed = reached.nonEmpty
   }
 
   /** The blocks of the reader that this thread is starting. Spark takes them for local ones. */
@@ -108,7 +109,9 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
     def giveUp(parcels: Array[BlockManagerId]) =
       tellSilent((Driver.ReadFailed, handle.shuffleId, parcels, env.executorId, _))
     () => {
-      starting.set(Option.when(outputs.nonEmpty)(new PoolBlocks(pool, shuffle, outputs, metrics, giveUp)))
+      val blocks = Option.when(outputs.nonEmpty)(new PoolBlocks(pool, shuffle, outputs, metrics, giveUp))
+      for (them <- blocks) context.addTaskFailureListener((failed: TaskContext, _: Throwable) => them.takeBlame(failed))
+      starting.set(blocks)
       try reader.read() finally starting.remove()
     }
   }

@@ -24,8 +24,8 @@ private class Native {
   @native def read(id: Long, parcels: Array[Byte], ranges: Array[Long], errors: Array[String]): Array[Byte]
   @native def free(id: Long, parcels: Array[Byte]): Unit
   @native def sweep(id: Long, dropped: Array[Long]): Unit
-  @native def answering(id: Long): Int
-  @native def silentSinceFailure(id: Long): Int
+  @native def answering(id: Long): Array[Int]
+  @native def answeringDespiteFailure(id: Long): Array[Int]
   @native def closeGroup(id: Long): Unit
   @native def close(id: Long): Unit
 }
@@ -54,8 +54,7 @@ private object Location {
   def apply(server: Int, parcel: Array[Byte]): BlockManagerId =
     BlockManagerId(Prefix + server, Prefix + server, 1, Some(Base64.getEncoder.encodeToString(parcel)))
 
-  /** The invented executors of the servers whose bits are set. */
-  def executors(servers: Int): Seq[String] = (0 until 32).filter(at => (servers >> at & 1) == 1).map(Prefix + _)
+  def executors(servers: Set[Int]): Seq[String] = servers.toSeq.sorted.map(Prefix + _)
 
   def isInPool(at: BlockManagerId): Boolean = at.executorId.startsWith(Prefix)
 
@@ -100,7 +99,7 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
     firstJoin.get()
     attempt("take a map output, which stays on local disk") {
       Native.put(id, shuffle, task, file.getPath, index.array)
-    }.map(reply => Location(reply.last, reply.init))
+    }.map(reply => Location(ByteBuffer.wrap(reply.takeRight(4)).getInt, reply.dropRight(4)))
   }
 
   /** Reads the extents into one array, end to end, or fails with [[Lost]]. */
@@ -123,11 +122,11 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
     attempt("free a shuffle yet")(Native.sweep(id, pairs)).nonEmpty
   }
 
-  /** A bit for each server that answers. */
-  def answering: Int = Native.answering(id)
+  /** The servers that answer. */
+  def answering: Set[Int] = Native.answering(id).toSet
 
-  /** A bit for each server that does not answer, while one of those has failed a read. Otherwise zero. */
-  def silentSinceFailure: Int = Native.silentSinceFailure(id)
+  /** The servers that answer, as long as one that has failed a read does not. */
+  def answeringDespiteFailure: Option[Set[Int]] = Option(Native.answeringDespiteFailure(id)).map(_.toSet)
 
   def closeGroup(): Unit = attempt("free all pages before the keep time")(Native.closeGroup(id))
 

@@ -8,6 +8,7 @@ import scala.concurrent.{Await, Future}
 import scala.concurrent.duration.Duration
 import scala.jdk.CollectionConverters._
 
+import org.apache.spark.{FetchFailed, TaskContext}
 import org.apache.spark.network.buffer.{ManagedBuffer, NioManagedBuffer}
 import org.apache.spark.shuffle._
 import org.apache.spark.storage.{BlockId, BlockManagerId, ShuffleBlockBatchId, ShuffleBlockId}
@@ -38,6 +39,7 @@ private class PoolBlocks(
     val entries = some.map(map => Extent(map.at, 8L * map.first - indexLength, 8L * map.offsets.length))
     val offsets = ByteBuffer.wrap(await(pool.read(entries))).asLongBuffer
     some.foreach(map => offsets.get(map.offsets))
+    for (map <- some.find(!_.isPlausible)) throw report(Seq(map.at -> "an output's offsets are damaged"))
   }
 
   /** Where each window begins in the run, and the extents that fill the window. */
@@ -70,6 +72,16 @@ private class PoolBlocks(
       override def size(): Long = map.position(end) - map.position(first)
       override def createInputStream(): InputStream = stream(map.position(first), map.position(end))
     }
+  }
+
+  /**
+   * If Spark's reader could not decode one of these blocks, it has blamed this executor, and would read the
+   * same bytes again. This blames the block's server instead, whose outputs are given up as an executor's would be.
+   */
+  def takeBlame(context: TaskContext): Unit = context.fetchFailed.map(_.toTaskFailedReason).foreach {
+    case FetchFailed(_, shuffle.shuffleId, id, _, _, why) if byId.contains(id) =>
+      context.setFetchFailed(report(Seq(byId(id).at -> why)))
+    case _ =>
   }
 
   private def stream(from: Long, until: Long): InputStream = {
@@ -120,12 +132,18 @@ private object PoolBlocks {
   private val WindowsAhead = 3
   private val WindowExtents = 4096
 
+  /** No server has room for a larger output. */
+  private val OutputBytesMax = 1L << 42
+
   /** The partitions from `first` until `end` of one map task's output. */
   private class MapOutput(val at: BlockManagerId, val id: Long, val first: Int, end: Int) {
     val offsets = new Array[Long](end - first + 1)
 
     /** What turns an offset in the parcel into a position in the run. */
     var shift = 0L
+
+    def isPlausible: Boolean =
+      offsets.head >= 0 && offsets.last <= OutputBytesMax && (1 until offsets.length).forall(at => offsets(at - 1) <= offsets(at))
 
     def position(partition: Int): Long = offsets(partition - first) + shift
   }

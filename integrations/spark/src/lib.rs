@@ -2,7 +2,7 @@
 
 mod session;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use jni::errors::ThrowRuntimeExAndDefault;
-use jni::objects::{JByteArray, JLongArray, JObject, JObjectArray, JString};
+use jni::objects::{JByteArray, JIntArray, JLongArray, JObject, JObjectArray, JString};
 use jni::{Env, EnvUnowned};
 use keelring::ParcelRef;
 use session::{Range, Session, Settings};
@@ -38,6 +38,13 @@ fn numbers(env: &Env, array: &JLongArray) -> Result<Vec<i64>> {
     let mut numbers = vec![0; array.len(env)?];
     array.get_region(env, 0, &mut numbers)?;
     Ok(numbers)
+}
+
+fn server_array<'a>(env: &mut Env<'a>, servers: HashSet<usize>) -> Result<JIntArray<'a>> {
+    let servers = servers.into_iter().map(i32::try_from).collect::<Result<Vec<_>, _>>()?;
+    let array = env.new_int_array(servers.len())?;
+    array.set_region(env, 0, &servers)?;
+    Ok(array)
 }
 
 #[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_open")]
@@ -70,7 +77,7 @@ extern "system" fn join(env: EnvUnowned, _: JObject, id: i64) {
     run(env, |_| session(id)?.join())
 }
 
-/// Gives the parcel's reference, followed by one byte for its server.
+/// Gives the parcel's reference, followed by its server as a big-endian `int`.
 #[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_put")]
 extern "system" fn put<'a>(
     env: EnvUnowned<'a>,
@@ -84,8 +91,8 @@ extern "system" fn put<'a>(
     run(env, |env| {
         let (path, index) = (path.try_to_string(env)?, env.convert_byte_array(index)?);
         let parcel = session(id)?.put(shuffle.into(), task, &path, &index)?;
-        Ok(env
-            .byte_array_from_slice(&[&parcel.to_bytes()[..], &[parcel.server() as u8]].concat())?)
+        let server = i32::try_from(parcel.server())?.to_be_bytes();
+        Ok(env.byte_array_from_slice(&[&parcel.to_bytes()[..], &server].concat())?)
     })
 }
 
@@ -132,13 +139,17 @@ extern "system" fn sweep(env: EnvUnowned, _: JObject, id: i64, dropped: JLongArr
 }
 
 #[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_answering")]
-extern "system" fn answering(env: EnvUnowned, _: JObject, id: i64) -> i32 {
-    run(env, |_| Ok(session(id)?.answering().cast_signed()))
+extern "system" fn answering<'a>(env: EnvUnowned<'a>, _: JObject, id: i64) -> JIntArray<'a> {
+    run(env, |env| server_array(env, session(id)?.answering()))
 }
 
-#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_silentSinceFailure")]
-extern "system" fn silent_since_failure(env: EnvUnowned, _: JObject, id: i64) -> i32 {
-    run(env, |_| Ok(session(id)?.silent_since_failure().cast_signed()))
+/// The result is null if every server that has failed a read answers again.
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_answeringDespiteFailure")]
+extern "system" fn despite_failure<'a>(env: EnvUnowned<'a>, _: JObject, id: i64) -> JIntArray<'a> {
+    run(env, |env| match session(id)?.answering_despite_failure() {
+        Some(servers) => server_array(env, servers),
+        None => Ok(JIntArray::default()),
+    })
 }
 
 #[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_closeGroup")]

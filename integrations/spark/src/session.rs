@@ -1,9 +1,9 @@
 //! What one JVM of a Spark application does in the pool.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
@@ -61,8 +61,8 @@ pub struct Session {
     refused_len: AtomicUsize,
     /// When each server was last seen to answer.
     answered_at: Mutex<HashMap<usize, Instant>>,
-    /// A bit for each server that has failed a read, for another reason than that the parcel is gone.
-    failed: AtomicU32,
+    /// The servers that have failed a read, for another reason than that the parcel is gone.
+    failed: Mutex<HashSet<usize>>,
     open: Cache<ParcelRef, Parcel, ListOfPages>,
 }
 
@@ -85,7 +85,7 @@ impl Session {
             leases_lost: AtomicU64::new(0),
             refused_len: AtomicUsize::new(0),
             answered_at: Mutex::default(),
-            failed: AtomicU32::new(0),
+            failed: Mutex::default(),
             open: Cache::with_weighter(1024, OPEN_BYTES_MAX, ListOfPages),
         }
     }
@@ -146,7 +146,7 @@ impl Session {
         // One call is told of each lease that was lost, however long ago, and can then begin again.
         // If the parcel's server has stayed silent, one of the others gets the parcel.
         let mut outcome = past_losses(store);
-        let has_other = self.answered_within(Duration::ZERO) != 0;
+        let has_other = !self.answered_within(Duration::ZERO).is_empty();
         if has_other && matches!(outcome, Err(Error::Busy(Busy::Unreachable(_) | Busy::TimedOut))) {
             outcome = past_losses(store);
         }
@@ -180,7 +180,7 @@ impl Session {
         let fail = |failures: &mut Failures, at: usize, why: &anyhow::Error| {
             let server = ranges[at].parcel.server();
             if !matches!(why.downcast_ref(), Some(Error::Parcel(_))) {
-                self.failed.fetch_or(1 << server, Relaxed);
+                self.failed.lock().unwrap().insert(server);
             }
             failures.insert(server, (at, format!("{why:#}")));
         };
@@ -254,29 +254,31 @@ impl Session {
         Ok(groups.iter().map(|group| past_losses(|| group.close())).fold(Ok(()), Result::and)?)
     }
 
-    /// A bit for each server that has answered so lately that no read can have waited for it in vain.
-    pub fn answering(&self) -> u32 {
+    /// The servers that have answered so lately that no read can have waited for them in vain.
+    pub fn answering(&self) -> HashSet<usize> {
         self.answered_within(self.settings.read_timeout / 2)
     }
 
-    /// A bit for each server that does not answer, while one of those has failed a read. Otherwise zero.
-    pub fn silent_since_failure(&self) -> u32 {
-        let silent = !self.answered_within(Duration::ZERO);
-        if self.failed.fetch_and(silent, Relaxed) & silent == 0 { 0 } else { silent }
+    /// The servers that answer, as long as one that has failed a read does not.
+    pub fn answering_despite_failure(&self) -> Option<HashSet<usize>> {
+        let answering = self.answered_within(Duration::ZERO);
+        let mut failed = self.failed.lock().unwrap();
+        failed.retain(|server| !answering.contains(server));
+        (!failed.is_empty()).then_some(answering)
     }
 
     /// Whether a server has answered within the write timeout. A shorter silence is waited out.
     fn is_present(&self) -> bool {
-        self.answered_within(self.settings.write_timeout) != 0
+        !self.answered_within(self.settings.write_timeout).is_empty()
     }
 
-    /// A bit for each server that answers now, or did at a look within this time. Each `join` looks.
-    fn answered_within(&self, time: Duration) -> u32 {
+    /// The servers that answer now, or did at a look within this time. Each `join` looks.
+    fn answered_within(&self, time: Duration) -> HashSet<usize> {
         let servers = self.client.get().map(|client| client.stats().servers).unwrap_or_default();
         let (mut answered_at, now) = (self.answered_at.lock().unwrap(), Instant::now());
         answered_at
             .extend((0..servers.len()).filter(|&at| servers[at].reachable).map(|at| (at, now)));
-        answered_at.iter().filter(|(_, at)| now - **at <= time).map(|(server, _)| 1 << server).sum()
+        answered_at.iter().filter(|(_, at)| now - **at <= time).map(|(server, _)| *server).collect()
     }
 
     fn client(&self) -> Result<&Client> {

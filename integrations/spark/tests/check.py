@@ -4,7 +4,9 @@ import contextlib
 import doctest
 import gc
 import hashlib
+import mmap
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -455,6 +457,74 @@ def pause():
     say("a driver that was paused until its group ended keeps a new one")
 
 
+def damage():
+    """Only Spark's reader can notice a flipped bit, since a task reads just a part of a parcel."""
+
+    def flip(server, pattern, offset):
+        with open(Path(pool.folder.name, str(server)), "r+b") as file:
+            with mmap.mmap(file.fileno(), 0) as region:
+                found = [match.start() for match in re.finditer(re.escape(pattern), region)]
+                for at in found:
+                    region[at + offset] ^= 0x40
+        assert found, "the server has no such bytes"
+
+    with Pool(16) as pool:
+        pool.start()
+        ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
+        with application("local[2]", ours | BRIEF) as app:
+            for part in "blocks", "offsets":
+                shuffle = Shuffle(app, 1)
+                first = next(end for end in shuffle.run() if finished_maps([end]) == [0])
+                places = app.servers()
+                if part == "blocks":
+                    flip(places[0], b"LZ4Block", 40)
+                else:
+                    flip(places[0], bytes_written([first]).to_bytes(8), 0)
+                repeated = finished_maps(shuffle.run())
+                assert repeated == [at for at in EVERY_MAP if places[at] == places[0]], repeated
+    say("damaged blocks, and damaged offsets, cost only the map tasks of their server")
+
+
+def early():
+    """Spark starts executors before the plug-in's driver, and here one gets ahead."""
+
+    def make_context_slowly(sc, conf):
+        starter, as_text = (
+            sc._jvm.Thread.currentThread(),
+            sc._jvm.scala.runtime.ScalaRunTime.stringOf,
+        )
+
+        def hold():
+            while "keelring.Driver." not in as_text(starter.getStackTrace()):
+                assert not started.is_set(), "the driver was never held"
+            starter.suspend()
+            try:
+                # An executor makes such a folder once it has copied the driver's settings.
+                local = Path(os.environ["SPARK_LOCAL_DIRS"])
+                eventually(lambda: any(local.rglob("executor-*/blockmgr-*")), "an executor begins")
+            finally:
+                starter.resume()
+
+        with ThreadPoolExecutor() as threads:
+            started = threading.Event()
+            held = threads.submit(hold)
+            try:
+                return make_context(sc, conf)
+            finally:
+                started.set()
+                held.result()
+
+    make_context = pyspark.SparkContext._initialize_context
+    pyspark.SparkContext._initialize_context = make_context_slowly
+    with Pool(16) as pool:
+        pool.start()
+        with on(pool, {}) as app:
+            eventually(lambda: is_used(app), "the pool is used")
+            eventually(lambda: len(app.executors()) == 2, "both executors run")
+            assert sorted(app.executors()) == ["0", "1"], "an executor has been replaced"
+    say("an executor that starts before the driver is ready uses the pool")
+
+
 def settings():
     ours = keelring_settings(BUILT / "keelring-spark.jar", "absent.toml")
     with application("local[1]", ours | BRIEF) as app:
@@ -497,8 +567,10 @@ def run_apart(name):
 
 def main(names):
     every = [queries, examples, servers, executors, fallback]
-    every += [room, stall, wide, order, pause, settings]
+    every += [room, stall, wide, order, pause, damage, early, settings]
     scenarios = {each.__name__: each for each in every}
+    if names == ["--list"]:
+        return print(*scenarios, sep="\n")
     if names[:1] == ["--here"]:
         return scenarios[names[1]]()
     if not set(names) <= set(scenarios):
