@@ -147,6 +147,38 @@ def test_joins_that_give_busy_fail_no_job(
     eventually(lambda: ids(client.compute(mix(drawn()))) and events(client)[-1] == "pooled")
 
 
+def test_a_lost_lease_costs_a_shuffle_nothing(client: Client, pool: LocalPool) -> None:
+    """Each server's loss is reported to one later call, whichever that is."""
+    shared = Pool.from_settings().client()
+    with shared.grab(5000):  # No one server has so many, so there is a lease on each.
+        rig.wipe(pool)
+        eventually(lambda: shared.stats()["leases_lost"] >= 2)
+    assert (ids(client.compute(padded(18))), events(client)) == (ALL, ["pooled"])
+
+
+def test_a_put_that_outlasts_its_shuffle_leaks_nothing(
+    client: Client, pool: LocalPool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def join_late(self: Pool, name: str, keep: float = 0.0) -> keelring.Group:
+        if name in names:
+            waiting.set()
+            assert ended.wait(rig.PATIENCE_S)
+        names.add(name)
+        return join(self, name, keep)
+
+    join, names, waiting, ended = Pool.join, set(), threading.Event(), threading.Event()
+    monkeypatch.setattr(Pool, "join", join_late)
+    plugin = client.cluster.scheduler.plugins["shuffle"]
+    with Client(client.scheduler.address, set_as_default=False) as leaving:
+        job = leaving.compute(mix(drawn()))
+        assert waiting.wait(rig.PATIENCE_S) and not job.done()
+    eventually(lambda: not plugin.active_shuffles)
+    client.sync(plugin._groups.all_closed)
+    ended.set()
+    eventually(lambda: sealed(pool) > 0)
+    eventually(lambda: sealed(pool) == 0)
+
+
 def test_only_one_shuffle_waits_for_an_absent_pool(
     client: Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -78,7 +78,7 @@ class Checks:
             finished = sum(outcome.killed in readers for readers in outcome.scans.values())
             # Its last files were read, but their rows may not have reached the pool.
             again = outcome.repeated_scans
-            check(again < finished, f"files were read again: {outcome.scans}", outcome)
+            check(again <= 3 < finished, f"files were read again: {outcome.scans}", outcome)
             back = check_all_back(pool, LEASE_S + RECLAIM_S)
         return f"only {again} of its {finished} files were read again, and {back}"
 
