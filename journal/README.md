@@ -340,6 +340,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
 - [A restore brought back the parcels of an ended group](bug-restore-raised-an-ended-group.md)
 - [A restored server answered from its old state](bug-restored-server-answered.md)
+- [A link that has become longer slows transfers](bug-longer-link-slows-transfers.md)
 - [A retired key opened a session, and kept a channel](bug-retired-key-opened-a-session.md)
 - [A retired key's session lived on under another client's name](bug-borrowed-keyring-name.md)
 - [A return ahead of the check wiped out the evidence of a restore](bug-early-return-wiped-the-evidence.md)
