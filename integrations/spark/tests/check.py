@@ -489,36 +489,29 @@ def early():
     """Spark starts executors before the plug-in's driver, and here one gets ahead."""
 
     def make_context_slowly(sc, conf):
-        starter, as_text = (
-            sc._jvm.Thread.currentThread(),
-            sc._jvm.scala.runtime.ScalaRunTime.stringOf,
-        )
+        gate = sc._jvm.Gate()
 
         def hold():
-            while "keelring.Driver." not in as_text(starter.getStackTrace()):
-                assert not started.is_set(), "the driver was never held"
-            starter.suspend()
             try:
+                eventually(gate.isReached, "the driver is held")
                 # An executor makes such a folder once it has copied the driver's settings.
                 local = Path(os.environ["SPARK_LOCAL_DIRS"])
                 eventually(lambda: any(local.rglob("executor-*/blockmgr-*")), "an executor begins")
             finally:
-                starter.resume()
+                gate.open()
 
         with ThreadPoolExecutor() as threads:
-            started = threading.Event()
             held = threads.submit(hold)
-            try:
-                return make_context(sc, conf)
-            finally:
-                started.set()
-                held.result()
+            context = make_context(sc, conf)
+            held.result()
+            return context
 
     make_context = pyspark.SparkContext._initialize_context
     pyspark.SparkContext._initialize_context = make_context_slowly
-    with Pool(16) as pool:
+    with Pool(16) as pool, tempfile.TemporaryDirectory() as classes:
         pool.start()
-        with on(pool, {}) as app:
+        subprocess.run(["javac", "-d", classes, Path(__file__).with_name("Gate.java")], check=True)
+        with on(pool, {"spark.driver.extraClassPath": classes}) as app:
             eventually(lambda: is_used(app), "the pool is used")
             eventually(lambda: len(app.executors()) == 2, "both executors run")
             assert sorted(app.executors()) == ["0", "1"], "an executor has been replaced"
