@@ -7,3 +7,4 @@
 **The fix.** The driver's shuffle manager, which is made before the scheduler starts, names the group.
 
 **The test.** `scripts/spark check early` holds that thread until an executor has its settings, and fails without the fix.
+Its first version suspended the thread from outside, and failed by chance: no executor was launched until the thread went on, probably because it held a lock. A class loader now holds it at a fixed place.
