@@ -73,3 +73,5 @@ One of 1,500 fresh seeds of `leases/any-train` still failed, which is 2000560. I
 That pause ends just after a timer was due, so it passes for distance. The next renewal has no guess, and the session ends 25 ms too early for another pause of 2 s.
 A guess lags by 0.5 s, and a shorter lag would cover this seed. That was not tried, since the cause lay elsewhere: one slow renewal was taken as proof of a slow link.
 A client now goes on guessing until three renewals in a row were slow with no pause to explain them. Two were enough for this seed, and the third is slack. Of 2,400 further seeds, one failed before that change and none after it. That seed is now part of `leases/uneven-trains`.
+
+Those further guesses hide a late acknowledgement from the scenes. The planted bugs `ack-waits-for-a-request` and `slow-ack-waits-for-a-request` survived 600 and 1,000 more seeds, so a unit test now guards that rule. The rule stays as slack, since a slow link stops guessing.

@@ -174,7 +174,7 @@ fn operations_that_are_killed_and_repeated_break_no_promise() {
 fn operators_that_race_each_other_and_joining_clients_break_no_promise() {
     let report = passes("operators");
     assert!(report.branches[BY_OPERATOR[1]] > 0, "no client joined while a format looked for one");
-    let formats = ["format_done", "format_refused", "format_taken_over", "add_repeated"];
+    let formats = ["format_done", "format_refused", "format_taken_over"];
     for fault in formats.into_iter().chain(["server_listed_early", "eviction_forgotten"]) {
         assert!(report.faults.contains_key(fault), "no seed had {fault}");
     }

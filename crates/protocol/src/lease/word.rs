@@ -409,3 +409,6 @@ impl Lease {
         conn.poison().await
     }
 }
+
+#[cfg(test)]
+mod tests;

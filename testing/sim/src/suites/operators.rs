@@ -36,7 +36,20 @@ const SECOND_ADDS: std::ops::Range<u64> = 1_540..1_548;
 /// Those in which a verb is held up behind a client's guess at the node's clock.
 pub(super) const GUESSES: std::ops::Range<u64> = SECOND_ADDS.end..SECOND_ADDS.end + 16;
 
+// An addition gets over a reset by itself, so it takes a cut to make the operator repeat one.
+scene!(
+    "operators/repeated-addition",
+    0..20,
+    |seed, traced| play(SCRIPTED.start + seed % 20, traced, Kind::CutBoth),
+    reaches["add_repeated"]
+);
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    play(seed, traced, Kind::Reset)
+}
+
+/// `breach` is how the link to a new server breaks.
+fn play(seed: u64, traced: bool, breach: Kind) -> Outcome {
     let rng = Rng::new(seed);
     let scenario = Scenario {
         keep_alive: rng.percent(75),
@@ -67,7 +80,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             _ if GUESSES.contains(&seed) => store_settings_behind_a_guess(pool).await,
             _ if SECOND_ADDS.contains(&seed) => add_a_server_that_has_become_a_member(pool).await,
             _ if (1_520..SCRIPTED.end).contains(&seed) => format_under_a_holder(pool).await,
-            _ if SCRIPTED.contains(&seed) => add_a_server_that_misses_the_news(pool).await,
+            _ if SCRIPTED.contains(&seed) => add_a_server_that_misses_the_news(pool, breach).await,
             0..4 => format_together(pool, false).await,
             4 => format_together(pool, true).await,
             5..8 => add_together(pool).await,
@@ -221,14 +234,13 @@ async fn found_without_the_last(pool: &[Rc<World>]) -> &Rc<World> {
 
 /// The operator's link to a new server breaks after the format, and no warden runs. The operator
 /// repeats the command only if it has failed.
-async fn add_a_server_that_misses_the_news(pool: &[Rc<World>]) {
+async fn add_a_server_that_misses_the_news(pool: &[Rc<World>], kind: Kind) {
     let world = found_without_the_last(pool).await;
     let (address, format) = (address(world), Format { force: false, ..lifecycle::shape(world) });
     let add = async move |it: &Operator| it.add(&address, &format).await;
     world.is_removed.set(false);
     let adding = operator::start(pool, add.clone());
-    let reset = Injection { kind: Kind::Reset, span: ms(3_000) };
-    let failpoint = Failpoint::at_step("settings.claim", 0, reset);
+    let failpoint = Failpoint::at_step("settings.claim", 0, Injection { kind, span: ms(3_000) });
     world.failpoints.arm(failpoint.only_for(&adding.facets[world.index]));
     if adding.outcome().await.is_err() {
         world.count_fault("add_repeated");

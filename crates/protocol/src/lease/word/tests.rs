@@ -1,0 +1,116 @@
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+
+use futures_util::FutureExt;
+use keelring_verbs::{InDoubt, Op, Pending, ServerHello, Session};
+
+use super::*;
+use crate::layout::{FORMAT_WORD, Geometry, Header};
+use crate::{Event, Runtime};
+
+const FORMAT_ID: u64 = 1 << 40;
+
+/// A session on which every CAS wins after a round trip, and a clock that moves while a reply is awaited.
+#[derive(Default)]
+struct Distant {
+    round_trip: Duration,
+    now: Cell<Instant>,
+    reply_at: Cell<Instant>,
+    /// Whether an acknowledgement waits for a request to carry it.
+    has_unsent_ack: Cell<bool>,
+}
+
+impl Session for Distant {
+    fn server_hello(&self) -> ServerHello {
+        let (incarnation, boot, place, uptime, started_at) = Default::default();
+        let (region_len, keep_alive) = (u64::MAX, true);
+        ServerHello { region_len, incarnation, boot, place, uptime, started_at, keep_alive }
+    }
+
+    fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+        let mut bytes = Vec::new();
+        for verb in work.verbs() {
+            let end = bytes.len() + verb.op.reply_len();
+            match verb.op {
+                Op::Cas { expect, .. } => bytes.extend(expect.to_le_bytes()),
+                _ if verb.address == FORMAT_WORD => bytes.extend(FORMAT_ID.to_le_bytes()),
+                _ => {}
+            }
+            bytes.resize(end, 0);
+        }
+        self.has_unsent_ack.set(false);
+        self.reply_at.set(self.now.get() + self.round_trip);
+        Box::pin(poll_fn(move |_| match self.now < self.reply_at {
+            true => Poll::Pending,
+            false => Poll::Ready(Ok(Replies(std::mem::take(&mut bytes)))),
+        }))
+    }
+
+    fn token(&self) -> KeepAliveToken {
+        KeepAliveToken(self.now.get().0)
+    }
+
+    fn ack(&self, _: KeepAliveToken) {
+        self.has_unsent_ack.set(true);
+    }
+
+    fn end(&self) {}
+}
+
+impl Runtime for Distant {
+    fn now(&self) -> Instant {
+        self.now.get()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> Pending<'_, ()> {
+        Box::pin(async move { self.now.set(deadline.min(self.reply_at.get())) })
+    }
+
+    fn yield_now(&self) -> Pending<'_, ()> {
+        Box::pin(async {})
+    }
+
+    fn random(&self, _: u64) -> u64 {
+        0
+    }
+
+    fn phase(&self) -> u64 {
+        0
+    }
+
+    fn report(&self, _: Event) {}
+}
+
+/// Renews five times in a row, and says after which renewals the acknowledgement waits.
+fn unsent_acks(round_trip: Duration) -> [bool; 5] {
+    let (pool, pool_id, founding, server, revision, earlier_formats) = Default::default();
+    let header = Header {
+        pool,
+        pool_id,
+        founding,
+        server,
+        revision,
+        earlier_formats,
+        format_id: FORMAT_ID,
+        geometry: Geometry::new(1024),
+        may_hide_groups: false,
+    };
+    let link = Rc::new(Distant { round_trip, ..Distant::default() });
+    let conn = Connection::new(link.clone(), link.clone(), &header).unwrap();
+    conn.own.seat.set(Some(0));
+    let word = LeaseWord { state: SeatState::Live, ..LeaseWord::from_word(0) };
+    let mut lease = Lease::seen(&conn, 0, word);
+    std::array::from_fn(|_| {
+        let renewal = lease.cas(&conn, WorkList::labelled("renew"), lease.word().renewed());
+        assert!(matches!(renewal.now_or_never(), Some(Ok(Ok(_)))));
+        link.has_unsent_ack.get()
+    })
+}
+
+#[test]
+fn an_acknowledgement_waits_for_a_request_only_while_the_session_has_time() {
+    assert_eq!(unsent_acks(Duration::from_millis(10)), [true; 5]);
+    assert_eq!(unsent_acks(Duration::from_millis(850)), [true, false, false, false, false]);
+}
