@@ -18,6 +18,7 @@ struct Distant {
     round_trip: Duration,
     now: Cell<Instant>,
     reply_at: Cell<Instant>,
+    sequence: Cell<u64>,
     /// Whether an acknowledgement waits for a request to carry it.
     has_unsent_ack: Cell<bool>,
 }
@@ -35,6 +36,9 @@ impl Session for Distant {
             let end = bytes.len() + verb.op.reply_len();
             match verb.op {
                 Op::Cas { expect, .. } => bytes.extend(expect.to_le_bytes()),
+                Op::Faa { add } => bytes.extend(
+                    self.sequence.replace(self.sequence.get().wrapping_add(add)).to_le_bytes(),
+                ),
                 _ if verb.address == FORMAT_WORD => bytes.extend(FORMAT_ID.to_le_bytes()),
                 _ => {}
             }
