@@ -534,6 +534,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [later-test-of-clients-and-connectors.md](runs/later-test-of-clients-and-connectors.md) | A later test of the client libraries and the connectors |
 | [history-check-of-8cd8b78.md](runs/history-check-of-8cd8b78.md) | A check of commit 8cd8b78 by its history |
 | [history-check-of-6f40454.md](runs/history-check-of-6f40454.md) | A check of commit 6f40454 by its history |
+| [full-shape-without-witnesses.md](runs/full-shape-without-witnesses.md) | A run at full size that still refuses grabs |
 | [history-check-with-wardens.md](runs/history-check-with-wardens.md) | A check of commit 76758b37 by its history, with three wardens |
 | [attack-on-the-fix-for-kept-pages.md](runs/attack-on-the-fix-for-kept-pages.md) | An attack on the fix for pages that were kept for a busy worker |
 | [last-test-of-clients-and-connectors.md](runs/last-test-of-clients-and-connectors.md) | A last test of the client libraries and the connectors |

@@ -8,3 +8,6 @@
 Dropping only the one output would be cheaper, but four damaged outputs on one bad server would then use up a stage's four attempts. Offsets that cannot be right are treated in the same way.
 
 **The test.** `scripts/spark check damage` fails without the fix.
+
+**One run is not explained.** Two checks read corrupt blocks although no damage was injected. The client was of commit 82097943, and the nodes and the format were of an earlier build.
+Later clients passed on those same nodes and on their own, and 27,136 parcels of random sizes read back right from twelve threads on crowded cores.

@@ -37,3 +37,9 @@ A renewal *before* the finish raised the losses to 17 of 400, since the finish t
 
 512 CASes are enough for 19 groups, and a narrow link gets 64, which is enough for two. A client with more loses them in a train whose runs are shorter than a round trip.
 A renewal that need not know the word's age would end that. The test is in [`seeds.py`](../../testing/known-issues/seeds.py).
+
+A later reader raised three doubts, none of which has been run.
+
+- The room for guesses is also capped by the length of a turn. After two slow turns, fewer than 19 groups may fit.
+- At a round trip of 0.3 to 0.5 s, a commit now needs four undisturbed renewals after a pause, where it needed two. Short pauses every 2 s could then put commits off for as long as they last.
+- The unit test of urgent acknowledgements has a slow link, but no pause.
