@@ -547,4 +547,5 @@ These are records of runs, and the throwaway programs that made some of them.
 | [attack-on-three-late-fixes.md](runs/attack-on-three-late-fixes.md) | An attack on the fixes for Dask's futures, overlapping additions and a sleeping member |
 | [seeds-of-6f40454.md](runs/seeds-of-6f40454.md) | Fresh seeds at commit 6f40454 |
 | [cells-on-32-cores.md](runs/cells-on-32-cores.md) | What the cells cost on 32 cores |
+| [in-turn-with-325c1a76.md](runs/in-turn-with-325c1a76.md) | Grabs and transfers of 3089b597, in turn with 325c1a76 |
 | [review-of-the-restore-and-lease-changes.md](runs/review-of-the-restore-and-lease-changes.md) | A review of the changes to restores, leases, the map and Dask |
