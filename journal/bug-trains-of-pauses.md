@@ -53,3 +53,10 @@ The tests are the seeds `GUESSES` of the suite `operators`, with the planted bug
 
 That left three cases: RDMA, an outstanding page WRITE, and a session that breaks during a train.
 [A guess now extends no channel](340-a-guess-extends-no-channel.md), which ends the first two and deletes the write gate. The third is a stated limit, and that entry has the reason.
+
+## Any number of groups
+
+Guessing a word's age needs 26 CASes for each group, so it saved only 19 groups. A member that wakes from a pause now also posts one FAA, on one word of the server.
+That needs no READ before it. A watcher that sees the word move counts no time against any group for as long as the next pause can last.
+With 40, 100 and 300 groups, `leases/train-with-many-groups` fails without that FAA and passes with it. The price is that such a train puts off the end of every group on that server.
+This was a stop-gap, until members were present by their seats.

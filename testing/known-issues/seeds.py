@@ -14,12 +14,6 @@ def require_seed(suite, seed):
     verdict = [line for line in done.stdout.splitlines() if " checker " in line][-1:]
     require(not done.returncode, " ".join(verdict))
 
-@expected_to_fail(r"parcel_gone: a train has cost one of 40 groups")
-def many_groups_in_a_train_of_pauses() -> None:
-    """A member of 40 groups is paused again and again, and runs for less than a round trip in between. It must
-    keep its groups."""
-    require_seed("leases/train-with-groups", 2000000000)
-
 @expected_to_fail(r"late_reclaim: \d+ expired groups are left")
 def many_groups_expire_under_a_narrow_warden():
     """The only watcher has 1 Mbit/s, and the member of 2,000 groups dies. They must be gone 5 s after their keep

@@ -25,6 +25,11 @@ impl Layout {
         self.head(self.geometry.lanes)
     }
 
+    /// The address of a count of the pauses from which members of many groups have woken.
+    pub fn member_pauses(&self) -> u64 {
+        self.relay() - 8
+    }
+
     /// The address of a group entry's word.
     pub fn group_word(&self, entry: u16) -> u64 {
         self.group_words + group_word::WORDS_LEN as u64 * u64::from(entry)

@@ -17,11 +17,11 @@ use crate::run::faults::slow_link;
 use crate::world::World;
 use crate::world::injection::Kind;
 
-/// This seed has more groups than can outlast a train, which is a known issue.
-const OPEN: u64 = 2_000_000_000;
-
 scene!("leases/train-with-groups", 0..18, |seed, traced| {
-    run(seed, traced, if seed == OPEN { 40 } else { [3, 9, 19][seed as usize % 3] }, false)
+    run(seed, traced, [3, 9, 19][seed as usize % 3], false)
+});
+scene!("leases/train-with-many-groups", 2_000_000_000..2_000_000_012, |seed, traced| {
+    run(seed, traced, [40, 100, 300][(seed - 2_000_000_000) as usize % 3], false)
 });
 scene!("leases/train-with-seals", 0..64, |seed, traced| run(seed, traced, 1, true));
 

@@ -348,7 +348,34 @@ impl Groups {
                 self.extend_to(conn).await;
             }
         };
-        try_join(renewing, extending).await.map(|(never, _): (_, Infallible)| never)
+        let attending = try_join(renewing, extending);
+        try_join(attending, self.report_pauses(conn))
+            .await
+            .map(|(_, never): ((Infallible, Infallible), _)| never)
+    }
+
+    /// A run between two pauses may be too short to renew many groups. So each begins with one FAA, which
+    /// needs no READ before it, and makes the watchers wait for as long as the next pause can last.
+    async fn report_pauses(&self, conn: &Connection) -> Result<Infallible, Fault> {
+        let mut has_paused = false;
+        loop {
+            let step = async {
+                if !has_paused || self.members.borrow().len() <= 2 {
+                    conn.sleep(SCAN_PERIOD).await;
+                    return Ok(());
+                }
+                let mut work =
+                    keelring_verbs::WorkList::labelled(crate::connection::steps::GROUP_READ);
+                work.faa(
+                    conn.layout.member_pauses(),
+                    u64::from(!crate::planted!("train-spares-two-groups")),
+                );
+                conn.post(work).await.map(drop)
+            };
+            let (outcome, was_paused) = conn.notice_pauses(step).await;
+            outcome?;
+            has_paused = was_paused;
+        }
     }
 
     /// Gives each group an entry on a server that was silent or full until now, or has been formatted.

@@ -373,7 +373,7 @@ async fn renew_together(
     if !has_paused {
         pace.is_narrow.set(is_narrow());
     } else if room > 0 && renewals.len() <= GROUPS_IN_A_TRAIN {
-        room = most(pace.is_narrow.get() || crate::planted!("train-spares-two-groups"));
+        room = most(pace.is_narrow.get());
     }
     while !renewals.is_empty() {
         let guesses = (room / renewals.len()).clamp(1, GUESSES_MAX);

@@ -106,6 +106,8 @@ pub(crate) struct GroupWatcher {
     /// have ended just before our session began. What we count against live entries meanwhile stands only if
     /// our session outlasts that time.
     awaits_members: bool,
+    /// The count of members' pauses, and until when its last change keeps time from counting against live entries.
+    pauses: Option<(u64, Instant)>,
 }
 
 impl GroupWatcher {
@@ -246,9 +248,16 @@ impl GroupWatcher {
         let (posted_at, lease) = (conn.now(), conn.layout.geometry.lease);
         let can_join = conn.has_caught_up();
         let [first, wrapped] = share(conn).map(|range| read_range(conn, range));
-        let absences = conn.read_words(steps::GROUP_READ, conn.layout.absences(), 1);
+        let absences = conn.read_words(steps::GROUP_READ, conn.layout.member_pauses(), 3);
         let (mut entries, wrapped, absences) = try_join3(first, wrapped, absences).await?;
-        let scan = Scan::answered(conn, posted_at, absences[0]);
+        let scan = Scan::answered(conn, posted_at, absences[2]);
+        let excused_until = match self.pauses {
+            Some((count, until)) if count == absences[0] => until,
+            None if absences[0] == 0 => Instant::default(),
+            _ => conn.now() + PAUSE + 2 * SCAN_PERIOD,
+        };
+        self.pauses = Some((absences[0], excused_until));
+        let can_join = can_join && conn.now() >= excused_until;
         let evidence = self.history.record_scan(scan, conn.now(), lease);
         let comeback = COMEBACK_ROUND_TRIPS * conn.peers.farthest.get().unwrap_or(FARTHEST_ASSUMED);
         evidence.has_stalled().then(|| self.meet_outage());
