@@ -1,5 +1,6 @@
 //! Interrupts of this process, and what the kernel knows about other processes.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -45,4 +46,13 @@ pub(crate) fn private_bytes(process: u32) -> u64 {
 /// How many files and sockets a process has open, or zero if it is gone.
 pub(crate) fn open_files(process: u32) -> u32 {
     std::fs::read_dir(format!("/proc/{process}/fd")).map_or(0, |files| files.count() as u32)
+}
+
+/// How many network connections this process has open. Its standard input is a socket, but not one of those.
+pub(crate) fn connections() -> u32 {
+    let input = std::fs::read_link("/proc/self/fd/0").unwrap_or_default();
+    let files = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let targets = files.filter_map(|file| std::fs::read_link(file.path()).ok());
+    let sockets = targets.filter(|it| *it != input && it.to_string_lossy().starts_with("socket:"));
+    BTreeSet::from_iter(sockets).len() as u32
 }

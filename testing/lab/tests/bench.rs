@@ -124,6 +124,27 @@ fn a_run_reports_its_load_and_says_what_it_could_not_check() {
 }
 
 #[test]
+fn a_rack_falls_silent_beside_full_servers_and_brief_clients() {
+    let fault = "--set fault=[{kind='pause',target='server',rack=1,at_s=1,for_s=1}]";
+    let pool = "--set pool.servers=6 --set pool.racks=3 --set pool.full_servers=1";
+    let clients = "--set pool.held_share=0.3 --set clients.brief={per_s=4,life_s=0.3}";
+    let (report, passed) = Fixture::new("").report(&format!("small.toml {pool} {clients} {fault}"));
+    assert!(passed, "{}", report["findings"]);
+    assert_checked(&report, "double_hold lost");
+    assert_eq!(report["faults"], json!({ "server_pause": 2 }));
+    assert_eq!(report["server_loads"][0], 0.0);
+    for figure in [
+        &report["connect_us"]["max"],
+        &report["close_us"]["max"],
+        &report["connections_per_client"],
+        &report["round_trips_per_client_s"],
+        &report["server_load_max"],
+    ] {
+        assert!(figure.as_f64().unwrap() >= 1.0);
+    }
+}
+
+#[test]
 fn samples_show_every_process_and_the_ledgers() {
     let (report, _) = Fixture::new("").report("small.toml --set sample_every_s=1");
     let sample = &report["samples"][0];

@@ -30,7 +30,7 @@ pub(super) fn intercept(agent: &Arc<Agent>) -> Result<Option<Intercept>> {
     let me = match agent.assignment.role {
         Role::Load(number) => Some((Target::Client, number)),
         Role::Warden(number) => Some((Target::Warden, number)),
-        Role::Probe | Role::Drain => None,
+        Role::Brief | Role::Hoard | Role::Probe | Role::Drain => None,
     };
     let concerns_me = |injection: &Injection| match injection.victim {
         Victim::At(_) => me.is_some_and(|(target, _)| target == injection.target),

@@ -47,6 +47,7 @@ use self::table::Table;
 use crate::allocators::redis;
 use crate::allocators::{Allocator, Counters};
 use crate::clock::Clock;
+use crate::record::service::Timed;
 use crate::workload::Interface;
 use crate::{Record, Workload};
 
@@ -59,6 +60,10 @@ pub(crate) enum Role {
     Load(u32),
     /// The workload's warden with this number.
     Warden(u32),
+    /// A client that starts and ends while the load runs.
+    Brief,
+    /// Holds every page of the pool's full servers.
+    Hoard,
     /// Grabs everything during the workload's probes.
     Probe,
     /// Grabs everything from the moment that it starts.
@@ -135,7 +140,7 @@ fn play(agent: &Arc<Agent>) -> Result<()> {
         load::confine(&workload.clients, number)?;
     }
     if workload.clients.interface == Interface::Nothing {
-        return serve(agent, Nothing::new(&workload.pool));
+        return serve(agent, || Ok(Nothing::new(&workload.pool)));
     }
     let pool = Pool::load(&agent.assignment.pool_file)?;
     if workload.pool.redis {
@@ -144,15 +149,21 @@ fn play(agent: &Arc<Agent>) -> Result<()> {
     let name = client_name(*client);
     let options =
         workload.clients.options().with_name(name).with_intercept(injector::intercept(agent)?);
-    if let Role::Warden(_) = role {
-        let warden = Warden::start(&pool, options)?;
+    if let Role::Warden(number) = role {
+        let warden = Arc::new(Warden::start(&pool, options)?);
+        let place = keelring_warden::Place {
+            dir: Some(agent.assignment.dir.join(format!("warden-{number}"))),
+            ..Default::default()
+        };
+        let enrol = || keelring_warden::enrol(warden.clone(), &place);
+        let _decider = workload.pool.has_deciding_wardens().then(enrol).transpose()?;
         return watch(agent, &|| warden.stats().into());
     }
     if workload.clients.interface == Interface::C {
         let (library, pool_file) = (workload.clients.library()?, &agent.assignment.pool_file);
-        return serve(agent, CLibrary::connect(&library, pool_file, &options)?);
+        return serve(agent, || Ok(CLibrary::connect(&library, pool_file, &options)?));
     }
-    serve(agent, Client::connect(&pool, options)?)
+    serve(agent, || Ok(Client::connect(&pool, options)?))
 }
 
 fn play_redis(agent: &Arc<Agent>, pool: Pool) -> Result<()> {
@@ -164,11 +175,14 @@ fn play_redis(agent: &Arc<Agent>, pool: Pool) -> Result<()> {
         return watch(agent, &Counters::default);
     }
     let policy = workload.clients.options().policy;
-    serve(agent, redis::Client::connect(&pool, &workload.pool, policy, fail)?)
+    serve(agent, || Ok(redis::Client::connect(&pool, &workload.pool, policy, fail)?))
 }
 
 /// Plays any role that holds pages.
-fn serve(agent: &Agent, allocator: impl Allocator) -> Result<()> {
+fn serve<A: Allocator>(agent: &Agent, connect: impl FnOnce() -> Result<A>) -> Result<()> {
+    let began = agent.clock().nanos();
+    let allocator = connect()?;
+    let connect_ns = agent.clock().nanos() - began;
     let table = Table::open(&agent.assignment.table, &agent.assignment.workload.pool)?;
     let counters = || allocator.counters();
     let recorder = Recorder::new(agent, &counters);
@@ -176,10 +190,13 @@ fn serve(agent: &Agent, allocator: impl Allocator) -> Result<()> {
     let site = Site { agent, allocator: &allocator, recorder: &recorder, registry: &registry };
     match agent.assignment.role {
         Role::Load(number) => load::work(site, number)?,
+        Role::Brief => load::work_briefly(site)?,
+        Role::Hoard => load::hoard(site)?,
         Role::Probe => probe::probe(site)?,
         Role::Drain | Role::Warden(_) => probe::drain(site)?,
     }
     recorder.flush();
+    let began = agent.clock().nanos();
     if let Err(error) = allocator.close() {
         // What it could not give back must be reclaimed, as after a crash.
         let client = agent.assignment.client;
@@ -189,6 +206,16 @@ fn serve(agent: &Agent, allocator: impl Allocator) -> Result<()> {
             .history
             .faults
             .push(Fault::suspected(FaultKind::Crash(client), Span::at(agent.clock().now())));
+        agent.send(&Message::Seen(Box::new(record)));
+    }
+    if agent.assignment.role == Role::Brief {
+        let mut record = Record::default();
+        let close_ns = agent.clock().nanos() - began;
+        for (kind, nanos) in [(Timed::Connect, connect_ns), (Timed::Close, close_ns)] {
+            let mut times = histogram::histogram();
+            times.saturating_record(nanos as u64);
+            record.service.times.insert(kind, histogram::empty(&mut times));
+        }
         agent.send(&Message::Seen(Box::new(record)));
     }
     agent.send(&Message::Done);

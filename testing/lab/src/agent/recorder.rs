@@ -15,7 +15,7 @@ use super::meter::Meter;
 use super::notes::{Notes, STALL_S};
 use super::service_log::ServiceLog;
 use super::{Agent, Counters, Message};
-use crate::process::private_bytes;
+use crate::process::{connections, private_bytes};
 use crate::record::calls::Calls;
 use crate::record::service::SLICE_S;
 use crate::record::{Record, Tick};
@@ -150,6 +150,7 @@ impl<'a> Recorder<'a> {
                 held,
                 reserved: counters.reserved,
                 rss_bytes: private_bytes(std::process::id()),
+                connections: (second + client).is_multiple_of(4).then(connections),
             };
             state.unsent = Record {
                 ticks: vec![tick],

@@ -94,7 +94,21 @@ impl<'a, A: Allocator> Worker<'a, A> {
 
     /// Grabs the pages that this thread holds when the load begins.
     pub(super) fn fill(&mut self) -> Result<()> {
-        let wanted = self.pace.holding(-self.workload.warm_up_s);
+        self.fill_to(self.pace.holding(-self.workload.warm_up_s))
+    }
+
+    /// Grabs the whole pool, and returns the pages of the servers that are not to be full.
+    pub(super) fn hoard(&mut self) -> Result<()> {
+        let pool = &self.workload.pool;
+        self.fill_to(pool.pages() as usize)?;
+        let is_spare = |page: &mut A::Page| A::id(page).server as usize >= pool.full_servers;
+        self.moving.extend(self.held.extract_if(.., is_spare));
+        self.give_back(false);
+        self.site.recorder.add(&mut self.notes);
+        Ok(self.site.allocator.flush(Duration::from_secs_f64(STUCK_S))?)
+    }
+
+    fn fill_to(&mut self, wanted: usize) -> Result<()> {
         let mut progressed = self.clock.now();
         while self.held.len() < wanted {
             let count = (wanted - self.held.len()).min(self.workload.load.run.max(256) as usize);
@@ -154,6 +168,18 @@ impl<'a, A: Allocator> Worker<'a, A> {
         // Threads that all end at once must not disturb the last second.
         self.sleep_until(end + 0.01);
         self.site.recorder.add(&mut self.notes);
+    }
+
+    /// Makes a run at once, and then ten a second.
+    pub(super) fn work_briefly(&mut self, life_s: f64) {
+        let (start, began) = (*self.site.agent.start.wait(), self.clock.now());
+        let dues = (0..(life_s * 10.0).ceil() as u32).map(|run| began + f64::from(run) / 10.0);
+        for due in dues.take_while(|&due| due < self.site.agent.end()) {
+            let (calls, pages) = self.next_run();
+            self.notes.due_second = (due >= start).then_some((due - start) as u32);
+            self.run(calls, pages, due);
+            self.site.recorder.add(&mut self.notes);
+        }
     }
 
     /// Leaves the record true to what this thread still holds.

@@ -6,6 +6,7 @@ use std::thread;
 use anyhow::Context;
 
 use super::Site;
+use crate::Workload;
 
 /// Thirty thousand threads must fit in memory, and a worker calls nothing deep.
 const STACK_BYTES: usize = 256 << 10;
@@ -18,6 +19,12 @@ pub(super) struct WorkerPool<P> {
     pub(super) deck: Vec<u16>,
     /// Pages that one worker has left for another to return.
     pub(super) handed_over: Mutex<Vec<P>>,
+}
+
+impl<P> WorkerPool<P> {
+    pub(super) fn new(workload: &Workload, number: u32) -> Self {
+        Self { number, deck: workload.load.deck(workload.seed), handed_over: Mutex::default() }
+    }
 }
 
 /// Starts a worker's thread, or ends the process.

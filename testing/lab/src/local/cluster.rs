@@ -100,6 +100,15 @@ impl Cluster {
         Ok(())
     }
 
+    /// Declares the racks, if the pool has any. That needs a warden.
+    pub(crate) fn declare_racks(&self) -> Result<()> {
+        for server in (0..self.spec.servers).filter(|_| self.spec.racks > 0) {
+            let rack = format!("rack-{}", server % self.spec.racks as usize);
+            admin::set_rack(self.pool(), server, &rack).context("cannot declare the racks")?;
+        }
+        Ok(())
+    }
+
     /// The wardens' processes, to pause, resume or drop.
     pub fn wardens(&mut self) -> &mut Vec<Process> {
         &mut self.wardens

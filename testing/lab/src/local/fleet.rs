@@ -118,6 +118,9 @@ impl Fleet {
         command.arg(SUBCOMMAND).stdin(line).stdout(Stdio::null());
         // Hundreds of clients that warn of faults which we caused would bury the report.
         command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or("error".into()));
+        if let (Role::Load(number), Some(jobs)) = (role, self.next.workload.clients.jobs) {
+            command.env("KEELRING_JOB", format!("job-{}", number % jobs));
+        }
         let process = Process::spawn(command)?;
         let start = self.start.filter(|_| role != Role::Drain);
         let born = self.clock.now();
@@ -131,7 +134,7 @@ impl Fleet {
             role,
             born,
             process,
-            owes: 1 + u32::from(start.is_some()),
+            owes: 1 + u32::from(start.is_some() && role != Role::Brief),
             is_leaving: false,
             may_abort: false,
         };
@@ -212,7 +215,7 @@ impl Fleet {
         // An agent says why it ends before it does.
         self.listen()?;
         for (client, status) in ended {
-            let member = &self.members[&client];
+            let Some(member) = self.members.get(&client) else { continue };
             if self.hits.iter().any(|hit| hit.client == client)
                 || (member.is_leaving && member.owes == 0)
             {
@@ -234,6 +237,11 @@ impl Fleet {
     fn listen(&mut self) -> Result<()> {
         for (client, message) in self.lines.read().context("cannot hear the agents")? {
             match message {
+                Message::Done
+                    if self.members.get(&client).is_some_and(|it| it.role == Role::Brief) =>
+                {
+                    self.dying.extend(self.members.remove(&client).map(|member| member.process));
+                }
                 Message::Done => {
                     self.members.get_mut(&client).into_iter().for_each(|member| member.owes -= 1)
                 }

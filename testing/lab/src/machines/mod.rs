@@ -56,7 +56,7 @@ impl Share {
                 Role::Load(number) if self.spread => number % self.machines,
                 Role::Load(number) => number * self.machines / workload.clients.count,
                 Role::Warden(number) => number % self.machines,
-                Role::Probe | Role::Drain => 0,
+                Role::Brief | Role::Hoard | Role::Probe | Role::Drain => 0,
             }
     }
 }

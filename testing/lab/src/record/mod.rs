@@ -84,6 +84,8 @@ pub(crate) struct Tick {
     pub(crate) held: u64,
     pub(crate) reserved: u64,
     pub(crate) rss_bytes: u64,
+    /// Its connections. They are counted in only some seconds, since that takes time.
+    pub(crate) connections: Option<u32>,
 }
 
 /// What the library and the kernel counted.

@@ -1,6 +1,7 @@
 //! What a run measured, and what it proves. docs/workloads.md describes every key.
 
 pub mod plot;
+mod spread;
 mod summary;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -8,6 +9,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use keelring_check::{ClientId, FaultKind, History, Span, Verdict, check};
 use serde::{Deserialize, Serialize};
 
+pub use self::spread::Spread;
 use crate::Workload;
 use crate::local::samples::Sample;
 use crate::record::calls::Calls;
@@ -86,6 +88,13 @@ pub struct Report {
     pub atomics_per_page: f64,
     /// Their round trips, but for those that read or write pages.
     pub round_trips_per_s: f64,
+    /// What the load costs each client and each server.
+    #[serde(flatten)]
+    pub spread: Spread,
+    /// The time of the brief clients' `connect`, if there were any.
+    pub connect_us: Option<Percentiles>,
+    /// The time of their `close`.
+    pub close_us: Option<Percentiles>,
     /// Pages that were written whole and read back.
     pub bulk_pages_per_s: f64,
     /// Cores used by the memory nodes, if they were ours and could be read in time.
@@ -260,6 +269,9 @@ impl Report {
             cold_grabs: used.cold_grabs,
             atomics_per_page: used.atomics as f64 / all.pages.max(1) as f64,
             round_trips_per_s: used.round_trips as f64 / seconds,
+            spread: Spread::new(workload, &record),
+            connect_us: times(Timed::Connect),
+            close_us: times(Timed::Close),
             bulk_pages_per_s: all.bulk_pages as f64 / seconds,
             cores_servers,
             cores_background: used.background_cpu_us as f64 / 1e6 / seconds,

@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use crate::workload::Interface;
 use keelring_check::Excused;
 
+use super::Spread;
 use crate::{Percentiles, Report};
 
 impl Display for Report {
@@ -67,6 +68,8 @@ impl Report {
             ("first grab", self.first_grab_us),
             ("refusal time", self.refusal_us),
             ("read, write", self.transfer_us),
+            ("connect", self.connect_us),
+            ("close", self.close_us),
         ] {
             times.map_or(Ok(()), |times| row(f, name, times))?;
         }
@@ -105,6 +108,18 @@ impl Report {
         if let Some(time_s) = self.silent_handout_s_max {
             row(f, "outage", format_args!("its pages were handed out for {time_s:.2} s more"))?;
         }
+        let Spread {
+            connections_per_client: open,
+            round_trips_per_client_s: trips,
+            server_load_max: most,
+            ..
+        } = self.spread;
+        row(
+            f,
+            "each client",
+            format_args!("{open:.1} connections, {trips:.1} round trips a second"),
+        )?;
+        row(f, "servers", format_args!("the busiest had {most:.2} times the mean load"))?;
         row(f, "atomics", format_args!("{:.4} a page", self.atomics_per_page))?;
         if self.bulk_pages_per_s > 0.0 {
             row(f, "data", format_args!("{:.0} MiB/s each way", self.bulk_pages_per_s / 256.0))?;

@@ -60,7 +60,9 @@ pub fn run(
     }
     // The workload's own wardens only reclaim, and an operator's commands need one that decides.
     let has_operator = workload.faults.iter().any(|fault| fault.kind.operation_target().is_some());
-    let undecided = cluster.as_ref().filter(|_| has_operator && spec.program.is_none());
+    let undecided = cluster
+        .as_ref()
+        .filter(|_| has_operator && spec.program.is_none() && !spec.has_deciding_wardens());
     let pool = undecided.map(|it| keelring::Pool::load(it.pool_file())).transpose()?;
     let _warden = pool.as_ref().map(keelring_harness::Warden::only_deciding);
     let formatted = clock.now();
@@ -70,7 +72,16 @@ pub fn run(
     let relays = relays.transpose()?.unwrap_or_default();
     fleet.pool_files = relays.pool_files.clone();
     let freezes = FreezeDetector::start(fleet.clock);
-    for role in roles(workload) {
+    let is_early = |role: &Role| matches!(role, Role::Warden(_)) && spec.has_deciding_wardens();
+    for role in roles(workload).filter(is_early) {
+        fleet.spawn(role)?;
+    }
+    cluster.iter().try_for_each(Cluster::declare_racks)?;
+    if spec.full_servers > 0 {
+        fleet.spawn(Role::Hoard)?;
+    }
+    await_agents(&mut fleet, "filling", progress)?;
+    for role in roles(workload).filter(|role| !is_early(role)) {
         fleet.spawn(role)?;
     }
     await_agents(&mut fleet, "filling", progress)?;
@@ -87,8 +98,12 @@ pub fn run(
     let mut nemesis = Nemesis::new(workload, start, relays)?;
     let mut timer = keelring.map(|cluster| RecoveryTimer::start(cluster.pool(), fleet.clock));
     let mut sampler = Sampler::start(workload, start, keelring.map(|it| it.pool().clone()));
+    let mut brief_starts = brief_starts(workload, start).peekable();
     while fleet.clock.now() < end || !nemesis.is_done(fleet.clock.now()) {
         fleet.poll()?;
+        while brief_starts.next_if(|&at| at <= fleet.clock.now()).is_some() {
+            fleet.spawn(Role::Brief)?;
+        }
         nemesis.act(&mut fleet, cluster.as_mut())?;
         timer.iter_mut().for_each(|timer| timer.follow(&fleet.record.history.faults));
         sampler.iter_mut().for_each(|sampler| sampler.poll(&mut fleet, cluster.as_mut()));
@@ -121,6 +136,13 @@ pub fn run(
         wall_s: wall_s.map(|(phase, seconds)| (phase.into(), seconds)).into(),
         ..Report::new(workload, std::mem::take(&mut fleet.record), cores_servers)
     })
+}
+
+/// When the brief clients are due to start.
+fn brief_starts(workload: &Workload, start: f64) -> impl Iterator<Item = f64> {
+    let per_s = workload.clients.brief.map_or(0.0, |brief| brief.per_s);
+    let count = (per_s * f64::from(workload.seconds)) as u32;
+    (0..count).map(move |number| start + f64::from(number) / per_s)
 }
 
 /// Drains the pool after the load, and then times single returns.

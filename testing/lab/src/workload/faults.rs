@@ -37,6 +37,8 @@ pub struct FaultSpec {
     pub every_s: Option<f64>,
     /// Which server is struck, or which one's link is cut. By default they take turns.
     pub server: Option<u32>,
+    /// Strike every server of this rack at once.
+    pub rack: Option<u32>,
     /// Whether a cut link still carries verbs, and loses only their replies.
     #[serde(default)]
     pub one_way: bool,
@@ -230,8 +232,7 @@ impl Workload {
                     rng.shuffle(&mut queue);
                     queue
                 });
-            let named = fault.server.filter(|_| target == Target::Server);
-            for _ in 0..fault.count {
+            for named in fault.named_victims(self) {
                 let victim = match &fault.step {
                     Some(step) => Victim::At(step.clone()),
                     None => {
@@ -288,6 +289,17 @@ impl Workload {
 }
 
 impl FaultSpec {
+    /// For each victim of one strike, the server that it must be, if the fault says so.
+    fn named_victims(&self, workload: &Workload) -> Vec<Option<u32>> {
+        let (servers, racks) = (workload.pool.servers as u32, workload.pool.racks as usize);
+        match self.rack {
+            Some(rack) => (rack..servers).step_by(racks).map(Some).collect(),
+            None => {
+                vec![self.server.filter(|_| self.target == Target::Server); self.count as usize]
+            }
+        }
+    }
+
     fn validate(&self, workload: &Workload) -> Result<()> {
         within("at_s", self.at_s, 0.0, 1e6)?;
         within("for_s", self.for_s.unwrap_or(1.0), 0.05, 1e6)?;
@@ -297,6 +309,13 @@ impl FaultSpec {
         ensure!(self.among.is_none() || self.step.is_none(), "give among or step, but not both");
         within("times", self.times, 1.0, 10_000.0)?;
         within("server", self.server.unwrap_or(0), 0.0, workload.pool.servers as f64 - 1.0)?;
+        if let Some(rack) = self.rack {
+            ensure!(rack < workload.pool.racks, "rack must be below pool.racks");
+            ensure!(
+                self.target == Target::Server && self.server.is_none() && self.count == 1,
+                "a fault with a rack needs target = \"server\", and has no server or count"
+            );
+        }
         let may_last = self.kind == Kind::Kill && self.target != Target::Server;
         ensure!(self.for_s.is_some() || may_last, "say how long it lasts, with for_s");
         ensure!(

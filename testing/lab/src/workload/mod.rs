@@ -15,7 +15,7 @@ use toml::{Table, Value};
 pub use faults::{FaultSpec, Kind, Probe, Target};
 pub(crate) use faults::{Injection, Victim};
 pub use load::{Bursts, Data, Hot, Load, Phase, Wave, Zipf};
-pub use setup::{BusyClients, Clients, Interface, PoolSpec};
+pub use setup::{BriefClients, BusyClients, Clients, Interface, PoolSpec};
 
 /// A pool, its clients, their load, and the faults that strike them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -118,6 +118,7 @@ impl Workload {
             Interface::Rust => {}
             Interface::Nothing => {
                 (workload.pool.wardens, workload.drain) = (0, false);
+                (workload.pool.racks, workload.pool.full_servers) = (0, 0);
                 workload.probes.clear();
                 workload.faults.retain(|fault| {
                     let needs_pool =

@@ -17,6 +17,10 @@ use super::within;
 pub struct PoolSpec {
     /// How many there are.
     pub servers: usize,
+    /// How many racks they are declared to be in. Server `n` is in rack `n % racks`.
+    pub racks: u32,
+    /// One more client holds every page of the first so many servers, beside `held_share`.
+    pub full_servers: usize,
     /// How many pages each has.
     pub pages_per_server: u32,
     /// The share of all pages that clients hold while the load runs.
@@ -57,6 +61,8 @@ impl Default for PoolSpec {
     fn default() -> Self {
         Self {
             servers: 4,
+            racks: 0,
+            full_servers: 0,
             pages_per_server: 1 << 20,
             held_share: 0.82,
             aged: true,
@@ -81,6 +87,11 @@ impl PoolSpec {
     /// The pages of all servers.
     pub fn pages(&self) -> u64 {
         self.servers as u64 * u64::from(self.pages_per_server)
+    }
+
+    /// Whether the workload's wardens decide too, as the clients of a large pool expect.
+    pub(crate) fn has_deciding_wardens(&self) -> bool {
+        (self.servers > 4 || self.racks > 0) && self.wardens > 0 && !self.redis
     }
 
     /// How each server is laid out.
@@ -118,6 +129,12 @@ impl PoolSpec {
 
     pub(super) fn validate(&self) -> Result<()> {
         within("pool.servers", self.servers as f64, 1.0, Pool::SERVERS_MAX as f64)?;
+        within("pool.racks", self.racks, 0.0, self.servers as f64)?;
+        within("pool.full_servers", self.full_servers as f64, 0.0, self.servers as f64 - 1.0)?;
+        ensure!(
+            self.racks == 0 || self.has_deciding_wardens(),
+            "pool.racks needs a warden of Keelring's"
+        );
         within("pool.pages_per_server", self.pages_per_server, 1.0, u32::MAX.into())?;
         within("pool.held_share", self.held_share, 0.0, 1.0)?;
         within("pool.wardens", self.wardens, 0.0, 64.0)?;
@@ -146,6 +163,10 @@ pub struct Clients {
     pub library: Option<PathBuf>,
     /// Clients whose threads compute and never sleep.
     pub busy: Option<BusyClients>,
+    /// How many jobs they belong to, in turn. By default each is a job of its own.
+    pub jobs: Option<u32>,
+    /// Further clients, which start and end while the load runs.
+    pub brief: Option<BriefClients>,
     /// Whether to start from the plain policy, in which every grab and return goes to the ring.
     pub plain: bool,
     /// How much recent demand the reserve covers.
@@ -183,6 +204,16 @@ pub struct BusyClients {
     pub cores: u32,
 }
 
+/// Each such client connects, makes a run of grabs at once and then ten a second, and closes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BriefClients {
+    /// How many start each second.
+    pub per_s: f64,
+    /// For how long each grabs.
+    pub life_s: f64,
+}
+
 impl Default for Clients {
     fn default() -> Self {
         Self {
@@ -191,6 +222,8 @@ impl Default for Clients {
             interface: Interface::Rust,
             library: None,
             busy: None,
+            jobs: None,
+            brief: None,
             plain: false,
             reserve_ms: None,
             linger_ms: None,
@@ -228,6 +261,11 @@ impl Clients {
         within("clients.count", self.count, 1.0, 16_000.0)?;
         within("clients.threads", self.threads, 1.0, 1024.0)?;
         within("clients.nice", self.nice, 0.0, 19.0)?;
+        within("clients.jobs", self.jobs.unwrap_or(1), 1.0, 16_000.0)?;
+        if let Some(brief) = self.brief {
+            within("clients.brief.per_s", brief.per_s, 0.01, 1000.0)?;
+            within("clients.brief.life_s", brief.life_s, 0.01, 60.0)?;
+        }
         if let Some(busy) = self.busy {
             within("clients.busy.clients", busy.clients, 0.0, self.count.into())?;
             within("clients.busy.cores", busy.cores, 1.0, 1024.0)?;

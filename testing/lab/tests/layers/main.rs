@@ -19,7 +19,7 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("check", &[]),
     ("executor", &["verbs"]),
     ("sim", &["verbs", "protocol", "check", "executor"]),
-    ("lab", &["verbs", "protocol", "keelring", "check", "sim", "cli", "ffi", "harness"]),
+    ("lab", &["verbs", "protocol", "keelring", "check", "sim", "cli", "ffi", "harness", "warden"]),
     ("warden", &["verbs", "node", "protocol", "keelring"]),
     ("cli", &["node", "keelring", "warden"]),
 ];
