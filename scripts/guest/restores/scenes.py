@@ -127,7 +127,11 @@ def play(scene: Callable[[Guest], None], has_vmclock: bool, command: Path, backp
         pack(backports, command, Path("pool.toml"))
         with closing(Guest(backports, port, has_vmclock)) as guest:
             guest.until_booted()
-            scene(guest)
+            warden = harness.serve("warden", "--dir", "warden")
+            try:
+                scene(guest)
+            finally:
+                warden.kill()
     print(f"ok  {scene.__name__} ({time.monotonic() - began:.0f} s)", flush=True)
 
 

@@ -6,7 +6,7 @@ use keelring::admin::{self, Audit, Format, Geometry};
 use keelring::{Client, Error, Intercept, Options, Page, Pool, Transport};
 use keelring_node::{Config, Node};
 
-use crate::{Launcher, Relay, Site};
+use crate::{Launcher, Relay, Site, Warden};
 
 /// Longer than anything should take, even on a busy machine.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
@@ -18,6 +18,8 @@ pub struct Fixture {
     pub pool: Pool,
     /// The shape of each server.
     pub geometry: Geometry,
+    /// The warden that [`governed`](Self::governed) has started.
+    pub warden: Option<Warden>,
     nodes: Launcher<Node>,
 }
 
@@ -33,7 +35,7 @@ impl Fixture {
             Ok(Node::start(Config { threads: 1, listen, never_restored: true, ..config })?)
         });
         let nodes = nodes.unwrap();
-        Fixture { pool: nodes.pool.clone(), geometry, nodes }
+        Fixture { pool: nodes.pool.clone(), geometry, warden: None, nodes }
     }
 
     /// A pool that is formatted.
@@ -41,6 +43,13 @@ impl Fixture {
         let fixture = Fixture::blank(servers, geometry);
         (0..servers).for_each(|server| fixture.format(server, false).unwrap());
         fixture
+    }
+
+    /// The same pool with a warden that has adopted it, as groups and commands need.
+    pub fn governed(mut self) -> Fixture {
+        self.warden = Some(Warden::start(&self.pool));
+        await_adoption(&self.pool);
+        self
     }
 
     /// The file that has a server's memory.
@@ -96,6 +105,14 @@ impl Fixture {
             assert_eq!(audit.free, audit.pages);
         }
     }
+}
+
+/// Waits until every server has the wardens' map.
+pub fn await_adoption(pool: &Pool) {
+    eventually(|| {
+        let now = admin::configuration(pool).unwrap();
+        (!now.settings.is_fixed() && now.behind.is_empty() && now.missed.is_empty()).then_some(())
+    });
 }
 
 /// Grabs until the pool is empty.

@@ -359,7 +359,7 @@ fn a_limit_takes_its_file_from_a_pipe() {
 
 #[test]
 fn an_operator_ends_one_group_under_its_member_and_its_pages_come_back() {
-    let cluster = cluster(&spec(2));
+    let cluster = governed(&spec(2));
     let (file, week) = (cluster.pool_file(), Duration::from_secs(7 * 86_400));
     let client = connect(&file, "engine");
     let [job, other] = ["job", "other"].map(|name| client.join_group(name, week).unwrap());
@@ -381,7 +381,7 @@ fn an_operator_ends_one_group_under_its_member_and_its_pages_come_back() {
 /// The job begins its next run as soon as the near servers have ended its group.
 #[test]
 fn ending_a_group_from_afar_spares_the_next_run() {
-    let cluster = cluster(&spec(3));
+    let cluster = governed(&spec(3));
     let (file, week) = (cluster.pool_file(), Duration::from_secs(7 * 86_400));
     let (mut pool, far_file) = (Pool::load(&file).unwrap(), copy_of(&file, "far"));
     let relay = Relay::start(&pool.servers[2]);

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use keelring::{Client, Options, Page, Policy, Pool};
 use keelring_conformance::{run, work_list_of};
 use keelring_harness::Process;
+pub use keelring_harness::fixture::await_adoption;
 use keelring_lab::Cluster;
 use keelring_lab::workload::PoolSpec;
 use keelring_verbs::WorkList;
@@ -35,14 +36,6 @@ pub fn governed(spec: &PoolSpec) -> Cluster {
     cluster.start_warden().unwrap();
     await_adoption(cluster.pool());
     cluster
-}
-
-/// Waits until every server has the wardens' map.
-pub fn await_adoption(pool: &Pool) {
-    eventually(|| {
-        let now = keelring::admin::configuration(pool).unwrap();
-        (!now.settings.is_fixed() && now.behind.is_empty() && now.missed.is_empty()).then_some(())
-    });
 }
 
 pub fn command(pool_file: &Path, line: &str) -> Command {

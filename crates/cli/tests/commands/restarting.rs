@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelring::{Client, Pool, Result};
 
-use crate::fixture::{cluster, eventually, spec};
+use crate::fixture::{eventually, governed, spec};
 
 /// Writes parcels, reads and lists those of earlier rounds, and frees them.
 fn work(pool: &Pool, number: u8, rounds: &AtomicUsize, is_over: &AtomicBool) -> Result<()> {
@@ -34,7 +34,7 @@ fn work(pool: &Pool, number: u8, rounds: &AtomicUsize, is_over: &AtomicBool) -> 
 
 #[test]
 fn a_rolling_restart_gives_readers_and_writers_of_parcels_no_error() {
-    let mut cluster = cluster(&spec(3));
+    let mut cluster = governed(&spec(3));
     let (pool, rounds, is_over) =
         (cluster.pool().clone(), AtomicUsize::new(0), AtomicBool::new(false));
     std::thread::scope(|scope| {

@@ -10,11 +10,12 @@ use std::time::Duration;
 use keelring::admin::{self, Format};
 use keelring::{Busy, Client, Error, Group, Options, PAGE_SIZE, ParcelRef, Pool, Transport};
 use keelring_conformance::{load, run};
-use keelring_harness::{Launcher, Process, Relay, Site};
+use keelring_harness::{Launcher, Process, Relay, Site, Warden};
 use keelring_protocol::layout::Layout;
 
 use crate::fixture::{
-    Holder, KEELRING, PAGES, TIMEOUT, command, eventually, fails, spec, start, succeeds,
+    Holder, KEELRING, PAGES, TIMEOUT, await_adoption, command, eventually, fails, spec, start,
+    succeeds,
 };
 
 const KEEP: Duration = Duration::from_secs(600);
@@ -43,7 +44,7 @@ fn format(pool: &Pool) {
 }
 
 /// Two servers, of which the second gets restored.
-struct Guests(Launcher<Process>);
+struct Guests(Launcher<Process>, #[expect(dead_code, reason = "groups need it to run")] Warden);
 
 impl Guests {
     fn start(has_counter: bool) -> Self {
@@ -52,7 +53,9 @@ impl Guests {
         let node = |site: &Site, at| Ok(start(command(&site.pool_file(), &Self::node(site, at))).0);
         let nodes = Launcher::start(site, node).unwrap();
         format(&nodes.pool);
-        Self(nodes)
+        let warden = Warden::start(&nodes.pool);
+        await_adoption(&nodes.pool);
+        Self(nodes, warden)
     }
 
     fn vmclock(site: &Site, server: usize) -> PathBuf {

@@ -146,10 +146,10 @@ fn nor_is_a_region_that_was_removed_by_force_and_whose_address_was_added_again()
 fn a_region_that_was_replaced_does_not_answer_for_a_removal() {
     let machines = Machines::new();
     let (file, [new, _other]) = machines.replace_a_region();
+    let _warden = warden(&file, "warden");
     let client = Client::connect(&Pool::load(&file).unwrap(), Options::default()).unwrap();
     drop(eventually(|| client.join_group("job", Duration::from_secs(600)).ok()));
     drop(client);
-    let _warden = warden(&file, "warden");
     succeeds(&file, "server drain 1");
     drop(new);
     let _old = machines.node(&file, 0, "old");

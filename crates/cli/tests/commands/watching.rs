@@ -47,7 +47,7 @@ fn status_shows_who_holds_what_and_which_server_is_down() {
 
 #[test]
 fn status_audit_and_format_know_of_a_group_that_has_no_client() {
-    let cluster = cluster(&spec(2));
+    let cluster = crate::fixture::governed(&spec(2));
     let (file, client) =
         (cluster.pool_file(), keelring::Client::open(cluster.pool_file()).unwrap());
     let group = client.join_group("query-17", std::time::Duration::from_secs(3_600)).unwrap();

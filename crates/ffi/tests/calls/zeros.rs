@@ -124,7 +124,7 @@ fn a_failed_first_write_exposes_nothing_and_its_padding_never_lands() {
 
 #[test]
 fn a_seal_zeroes_what_is_unwritten() {
-    let fixture = used_pool(2);
+    let fixture = used_pool(2).governed();
     let client = C::connect(&fixture);
     let (pages, mut group, mut parcel) = (client.grab(2), null_mut(), ParcelRef::default());
     let mut bytes = [1; 6_000];

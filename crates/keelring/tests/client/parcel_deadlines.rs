@@ -12,7 +12,7 @@ const HOUR: Duration = Duration::from_secs(3_600);
 
 #[test]
 fn an_empty_put_waits_for_a_restart() {
-    let mut fixture = Fixture::new(1, small(100));
+    let mut fixture = Fixture::new(1, small(100)).governed();
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     fixture.stop(0);
@@ -30,14 +30,14 @@ fn an_empty_put_waits_for_a_restart() {
 #[test]
 fn no_call_outlasts_its_deadline_for_a_silent_server() {
     const DEADLINE: Duration = Duration::from_millis(500);
-    let mut fixture = Fixture::new(1, small(100));
+    let mut fixture = Fixture::new(1, small(100)).governed();
     let options = Options::default().with_transfer_deadline(DEADLINE);
     let client = Client::connect(&fixture.pool, options).unwrap();
     let group = eventually(|| client.join_group("job", HOUR).ok());
     let reference = eventually(|| group.put(b"", b"rows").ok());
     // A reference to a server that the client does not know makes it ask the servers that it knows.
     let stranger = {
-        let other = Fixture::new(2, small(100));
+        let other = Fixture::new(2, small(100)).governed();
         let client = other.client();
         let group = client.join_group("job", HOUR).unwrap();
         eventually(|| group.put(b"", b"").ok().filter(|at| at.server() == 1))

@@ -21,12 +21,12 @@ fn put_on(group: &Group, server: usize) -> ParcelRef {
 
 /// A reference to a server that a pool of two does not have.
 fn stranger() -> ParcelRef {
-    put_on(&Fixture::new(3, small(100)).client().join_group("job", HOUR).unwrap(), 2)
+    put_on(&Fixture::new(3, small(100)).governed().client().join_group("job", HOUR).unwrap(), 2)
 }
 
 #[test]
 fn a_batch_has_one_deadline_and_fails_only_the_reads_that_need_a_silent_server() {
-    let (mut fixture, stranger) = (Fixture::new(2, small(100)), stranger());
+    let (mut fixture, stranger) = (Fixture::new(2, small(100)).governed(), stranger());
     let client = impatient_client(&fixture);
     let group = eventually(|| client.join_group("job", HOUR).ok());
     let [silent, healthy] = [0, 1].map(|server| put_on(&group, server));
@@ -50,11 +50,10 @@ fn a_batch_has_one_deadline_and_fails_only_the_reads_that_need_a_silent_server()
 
 #[test]
 fn an_evicted_client_does_not_wait_to_hear_of_an_unknown_server() {
-    let (fixture, stranger) = (Fixture::new(1, small(100)), stranger());
+    let (fixture, stranger) = (Fixture::new(1, small(100)).governed(), stranger());
     let client = impatient_client(&fixture);
     eventually(|| client.grab().ok());
     let snapshot = admin::Observer::connect(&fixture.pool, 0).unwrap().snapshot().unwrap();
-    let _warden = keelring_harness::Warden::start(&fixture.pool);
     admin::evict(&fixture.pool, snapshot.seats[0].id).unwrap();
     let took = eventually(|| {
         let began = Instant::now();
@@ -66,7 +65,7 @@ fn an_evicted_client_does_not_wait_to_hear_of_an_unknown_server() {
 
 #[test]
 fn the_surviving_parcels_lack_those_that_had_any_part_on_a_lost_server() {
-    let fixture = Fixture::new(2, small(100));
+    let fixture = Fixture::new(2, small(100)).governed();
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     let mut pages = drain(&client);

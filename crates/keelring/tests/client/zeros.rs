@@ -139,7 +139,7 @@ fn a_failed_first_write_exposes_nothing_and_its_padding_never_lands() {
 
 #[test]
 fn a_seal_zeroes_what_is_unwritten() {
-    let fixture = used_pool(2, 300);
+    let fixture = used_pool(2, 300).governed();
     let (writer, len) = (fixture.client(), 600 * PAGE_SIZE - 1_000);
     let (group, mut pages) = (writer.join_group("job", TIMEOUT).unwrap(), drain(&writer));
     let writes: [(usize, &[u8]); 3] =

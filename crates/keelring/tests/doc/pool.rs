@@ -12,5 +12,5 @@
     admin::format(&pool, 0, &Format { geometry, shuffle: None, force: false }).unwrap();
     let pool_file = folder.path().join("pool.toml");
     pool.save(&pool_file).unwrap();
-    ((node, folder), pool, pool_file)
+    ((keelring_harness::Warden::start(&pool), node, folder), pool, pool_file)
 }

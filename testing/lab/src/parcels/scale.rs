@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use keelring::admin::{self, Observer};
-use keelring::{Client, Group, Options, PAGE_SIZE, ParcelRead, ParcelRef, Warden};
+use keelring::{Client, Group, PAGE_SIZE, ParcelRead, ParcelRef};
+use keelring_harness::fixture::await_adoption;
 use serde::Serialize;
 
 use super::bench::{distribution, timed};
@@ -72,8 +73,9 @@ pub struct Report {
 pub fn run(program: &Path, plan: &Plan) -> Result<Report> {
     let has_jobs = plan.jobs_per_s > 0.0 && plan.seconds > 0.0;
     ensure!(plan.clients > 0 && has_jobs, "give at least one client, some rate and some seconds");
-    let cluster = Cluster::start(program, &plan.pool, 1)?;
-    let _warden = Warden::start(cluster.pool(), Options::default())?;
+    let mut cluster = Cluster::start(program, &plan.pool, 1)?;
+    cluster.start_warden()?;
+    await_adoption(cluster.pool());
     let clients = in_threads(plan.clients, |_| Ok(Client::open(cluster.pool_file())?))?;
     let standing = in_threads(plan.clients, |at| {
         let jobs = (at..plan.groups).step_by(plan.clients);

@@ -1,5 +1,5 @@
 //! Clients pass parcels to each other, while they, the whole fleet and the servers are killed and
-//! paused. No warden runs.
+//! paused.
 
 use keelring_check::parcels::Violations;
 use keelring_lab::parcels::faults::{Plan, run};
