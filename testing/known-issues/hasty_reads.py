@@ -5,7 +5,7 @@ from ctypes import byref, c_size_t, c_uint64, c_void_p
 from threading import Timer
 
 from harness import PRECIOUS, Client, Group, Pool, Reference
-from harness import call, expected_to_fail, must, require, status_name, ticks
+from harness import call, expected_to_fail, must, require, serve, status_name, ticks
 
 SERVERS, TRIALS, DEADLINE_US = 3, 20, 800_000
 
@@ -28,6 +28,7 @@ def read_all(reader, references):
 def a_silent_server_fails_other_parcels():
     """Each parcel is wholly on one server. The last server is paused while the reader is at work."""
     pool = Pool("--pages", 1024, "--seats", 16, servers=SERVERS, size="16MiB")
+    serve("warden")
     group = Group(Client(), "job", 600)
     references = [group.put_on(server) for server in range(SERVERS)]
     options, reader, last = Options(size=ctypes.sizeof(Options)), c_void_p(), pool.nodes[SERVERS - 1]
