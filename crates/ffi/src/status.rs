@@ -80,9 +80,13 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Failure {
         let status = match &error {
             Error::Empty => Status::KEELRING_EMPTY,
-            Error::Busy(Busy::Contention | Busy::Stalled(_) | Busy::TimedOut | Busy::Undecided) => {
-                Status::KEELRING_BUSY
-            }
+            Error::Busy(
+                Busy::Contention
+                | Busy::Stalled(_)
+                | Busy::TimedOut
+                | Busy::Undecided
+                | Busy::NoWarden,
+            ) => Status::KEELRING_BUSY,
             Error::Busy(Busy::Unreachable(_)) | Error::NoAnswer { .. } => {
                 Status::KEELRING_UNREACHABLE
             }
@@ -93,11 +97,9 @@ impl From<Error> for Failure {
                 Status::KEELRING_GONE
             }
             Error::Parcel(ParcelError::GroupEnded { .. }) => Status::KEELRING_GROUP_ENDED,
-            Error::Parcel(
-                ParcelError::TableFull { .. }
-                | ParcelError::TooManyGroups { .. }
-                | ParcelError::TooManyServers { .. },
-            ) => Status::KEELRING_TABLE_FULL,
+            Error::Parcel(ParcelError::TableFull { .. } | ParcelError::TooManyGroups { .. }) => {
+                Status::KEELRING_TABLE_FULL
+            }
             Error::Parcel(ParcelError::Corrupt { .. }) | Error::Corrupt { .. } => {
                 Status::KEELRING_CORRUPT
             }

@@ -43,7 +43,6 @@
 
 pub mod admin;
 mod client;
-mod council;
 mod data;
 mod error;
 mod io;
@@ -84,7 +83,7 @@ pub use stats::{ServerStats, Stats};
 /// The benchmark puts the same cache in front of Redis, so that the comparison is fair.
 #[doc(hidden)]
 pub mod parts {
-    pub use crate::council::{PoolReach, run_event_loop};
+    pub use crate::runtime::council::{PoolReach, run_event_loop};
     #[cfg(feature = "testing")]
     pub use crate::{
         os::clock::{CycleCounter, now},

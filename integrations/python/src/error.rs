@@ -87,7 +87,6 @@ fn exception(error: &Error) -> PyErr {
             ParcelError::GroupEnded { .. } => GroupEndedError::new_err(message),
             ParcelError::TableFull { .. } => PoolFullError::new_err(message),
             ParcelError::TooManyGroups { .. } => PoolFullError::new_err(message),
-            ParcelError::TooManyServers { .. } => PoolFullError::new_err(message),
             ParcelError::OverLimit => LimitError::new_err(message),
             ParcelError::Corrupt { .. } => CorruptError::new_err(message),
             _ => KeelringError::new_err(message),

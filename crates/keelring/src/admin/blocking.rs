@@ -41,7 +41,7 @@ pub(super) fn on_session<T: Send>(
     on_server(pool, index, async |server| task(&server.open().await?).await)
 }
 
-fn check(pool: &Pool, server: usize) -> Result<()> {
+pub(super) fn check(pool: &Pool, server: usize) -> Result<()> {
     pool.check()?;
     let unknown = || Invalid::NoSuchServer { server, servers: pool.numbers().collect() }.into();
     pool.address(server).map(drop).ok_or_else(unknown)

@@ -1,20 +1,17 @@
 //! Reading and changing the settings of a running pool.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use keelring_protocol::admin::{self, Census, ChangeError, Format, Operator, Surroundings};
+use keelring_protocol::admin::{Census, ChangeError, Format, Operator, Surroundings};
 use keelring_protocol::base::timing::RENEWAL;
-use keelring_protocol::council::{Report, Unanswered};
+use keelring_protocol::council::Unanswered;
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::map::{Limit, Map as Settings, machine_at};
-use keelring_verbs::{Pending, shield_log};
+use keelring_verbs::shield_log;
 
 use super::blocking::{dial, on_event_loop};
-use crate::council::Wardens;
+use crate::runtime::council::Wardens;
 use crate::{Busy, Error, Invalid, Pool, Result, Unusable, runtime};
-
-/// How long a call waits for an election, or for a warden that is starting.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 /// A pool's settings, as its servers have them.
 ///
@@ -225,18 +222,6 @@ pub fn surroundings(pool: &Pool) -> Surroundings {
     }
 }
 
-impl admin::Wardens for Wardens {
-    fn have_a_leader(&self) -> Pending<'_, bool> {
-        Box::pin(async {
-            self.reports().await.iter().any(|it| matches!(it.1, Ok(Report::Leads(_))))
-        })
-    }
-
-    fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
-        Box::pin((**self).call(request, PATIENCE))
-    }
-}
-
 /// Runs a task with an operator of this pool. It must be called inside an event loop.
 async fn as_operator<T>(pool: &Pool, task: impl AsyncFnOnce(&Operator) -> T) -> T {
     let Surroundings { file, added, dial, runtime, .. } = &surroundings(pool);
@@ -245,7 +230,7 @@ async fn as_operator<T>(pool: &Pool, task: impl AsyncFnOnce(&Operator) -> T) -> 
     task(&Operator { file, added, dial, wardens, runtime, clock }).await
 }
 
-fn run<T: Send>(
+pub(super) fn run<T: Send>(
     pool: &Pool,
     task: impl AsyncFnOnce(&Operator) -> Result<T, ChangeError> + Send,
 ) -> Result<T> {

@@ -32,7 +32,10 @@ mod wardens;
 
 use keelring_protocol::admin as protocol;
 pub use keelring_protocol::admin::{Audit, Format, GroupSnapshot, SeatSnapshot, Snapshot, Speed};
-pub use keelring_protocol::layout::{ClientId, Geometry, GroupState, SeatState, ServerState};
+pub use keelring_protocol::layout::{
+    ClientId, Geometry, GroupId, GroupState, SeatState, ServerState,
+};
+pub use keelring_protocol::map::groups::GroupRecord;
 pub use keelring_protocol::map::{Limit, Map as Settings, Revision};
 use keelring_verbs::Dialer;
 #[cfg(feature = "rdma")]
@@ -40,13 +43,12 @@ pub use keelring_verbs::ibverbs::Preflight;
 pub use keelring_verbs::{NodeReport, ServerHello};
 
 pub use blocking::Observer;
-use blocking::{on_server, on_session};
+use blocking::{check, on_server, on_session};
 pub use configuration::{
     Configuration, add_server, check_format, configuration, decided_settings, drain_server, evict,
     format, remove_lost_server, remove_server, request_key_reload, set_limit, set_rack,
     surroundings,
 };
-use keelring_protocol::client::parcels;
 #[doc(hidden)]
 pub use {
     keelring_protocol::council::{Report as WardenReport, Standing as WardenStanding},
@@ -58,7 +60,7 @@ use crate::Error;
 #[cfg(any(doc, feature = "rdma"))]
 use crate::Invalid;
 #[doc(hidden)]
-pub use crate::council::Wardens;
+pub use crate::runtime::council::Wardens;
 use crate::{Pool, Result};
 
 /// How often an audit starts again because pages moved under it.
@@ -126,32 +128,33 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
     })
 }
 
-/// Ends every group of this name on one server, and waits until its pages are back. Says whether
-/// there was such a group. A job may begin its next group as soon as one server has ended this one.
-/// So for several servers, take a [`Snapshot`] of each first, and use [`end_groups`].
-///
-/// The group's parcels are gone, and its running members are told that it has ended.
-///
-/// # Errors
-///
-/// Fails with the [errors of all these calls](self#errors). It is harmless to repeat.
-pub fn end_group(pool: &Pool, server: usize, name: &str) -> Result<bool> {
-    on_session(pool, server, async |conn| parcels::end_group(conn, name).await)
+/// The groups that live, as the wardens have them.
+pub fn groups(pool: &Pool) -> Result<Vec<GroupRecord>> {
+    configuration::run(pool, async |operator| operator.groups().await)
 }
 
-/// Ends the groups that a [`Snapshot`] of this server has shown, and waits until their pages are back.
-/// A later group of the same name is left alone.
+/// Ends a group on all its servers, and waits until its pages are back. A later group of the same name is
+/// left alone. The group's parcels are gone, and its running members are told that it has ended.
 ///
 /// # Errors
 ///
-/// Fails as [`end_group`] does.
+/// Fails with the [errors of all these calls](self#errors). It is harmless to repeat. If one of the group's
+/// servers is silent, the group has ended all the same.
+pub fn end_group_by_id(pool: &Pool, group: GroupId) -> Result<()> {
+    configuration::run(pool, async |operator| operator.end_group(group).await)
+}
+
+/// The same for the group of this name. Says whether there was one. `server` is any of the pool's.
+pub fn end_group(pool: &Pool, server: usize, name: &str) -> Result<bool> {
+    check(pool, server)?;
+    let named = Vec::from_iter(groups(pool)?.into_iter().filter(|it| it.label.name == name));
+    named.iter().try_for_each(|it| end_group_by_id(pool, it.id)).map(|()| !named.is_empty())
+}
+
+/// The same for the groups that a [`Snapshot`] of this server has shown.
 pub fn end_groups(pool: &Pool, server: usize, groups: &[GroupSnapshot]) -> Result<()> {
-    on_session(pool, server, async |conn| {
-        for group in groups {
-            group.end(conn).await?;
-        }
-        Ok(())
-    })
+    check(pool, server)?;
+    groups.iter().try_for_each(|it| end_group_by_id(pool, it.id))
 }
 
 /// Frees the slots and ledger segments that a frozen client claimed after its seat had been freed,

@@ -3,7 +3,7 @@
 use keelring_protocol::council::{self, NotRemoved, Report};
 
 use super::blocking::on_event_loop;
-use crate::council::{PoolReach, Wardens};
+use crate::runtime::council::{PoolReach, Wardens};
 use crate::{ConnectError, Pool, Result};
 
 /// The address of each warden that the servers list, and what that warden says of itself.

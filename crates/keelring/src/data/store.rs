@@ -7,6 +7,7 @@ use futures_util::FutureExt;
 use keelring_protocol::client::cache::{Cache, Grab, Handle, Refusal};
 use keelring_protocol::client::store::{self, StoreError, StoreHost};
 use keelring_protocol::client::transfer::JobError;
+use keelring_protocol::council::Unanswered;
 use keelring_protocol::{Instant, ServerId, ServerSet};
 use keelring_verbs::channel::Direction;
 
@@ -68,6 +69,8 @@ pub(crate) fn explain(shared: &Shared, error: impl Into<StoreError<Error>>) -> E
     match error.into() {
         StoreError::Refused(refusal) => shared.explain(refusal),
         StoreError::TimedOut => Busy::TimedOut.into(),
+        StoreError::Wardens(Unanswered::Busy) => Busy::Undecided.into(),
+        StoreError::Wardens(Unanswered::NoWarden) => Busy::NoWarden.into(),
         StoreError::Final(error) => error,
     }
 }

@@ -124,6 +124,9 @@ pub enum Busy {
     /// The wardens have no majority, or are still starting. A change may have been made or not.
     #[error("{}", keelring_protocol::council::Unanswered::Busy)]
     Undecided,
+    /// A call on a group needs a warden, and none answers.
+    #[error("{}", keelring_protocol::council::Unanswered::NoWarden)]
+    NoWarden,
 }
 
 fn describe_io(action: &str, source: &io::Error, out: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -7,9 +7,9 @@ use keelring_verbs::WorkList;
 use serde::Serialize;
 
 use crate::base::timing::TICK;
-use crate::client::parcels::read_entries;
+use crate::client::parcels::read_places;
 use crate::connection::CHUNK;
-use crate::layout::{LeaseWord, Part, SeatState, Slot, SlotState};
+use crate::layout::{GroupState, LeaseWord, Part, SeatState, Slot, SlotState};
 use crate::ledger::{Recovered, segments_by_seat};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault};
@@ -24,7 +24,7 @@ pub enum Holder {
     Moving,
     /// The page is in this seat's committed ledger.
     Seat(u16),
-    /// The page is in a part of the group with this entry, whether or not the part is moving.
+    /// The page is in a part of the share with this place, whether or not the part is moving.
     Group(u16),
 }
 
@@ -234,18 +234,21 @@ impl Count<'_> {
         slot_refs: &[SlotRef],
         renew_or_yield: &mut impl AsyncFnMut() -> Result<(), Fault>,
     ) -> Result<(), Fault> {
-        let groups = read_entries(conn).await?;
+        let groups = read_places(conn).await?;
         for slot_refs in slot_refs.chunks(CHUNK / Part::LEN) {
             for (at, part) in slot_refs.iter().zip(conn.read_parts("audit", slot_refs).await?) {
                 let Some(part) = part else {
                     self.audit.corrupt_slots.push(at.slot);
                     continue;
                 };
-                let entry = at.word.stamp.group();
-                if !groups.get(usize::from(entry)).is_some_and(|at| at.word.may_have_parts()) {
+                let place = at.word.stamp.group();
+                if !groups
+                    .get(usize::from(place))
+                    .is_some_and(|at| at.word.state != GroupState::Free)
+                {
                     self.audit.orphaned_slots.push(at.slot);
                 }
-                self.add(Holder::Group(entry), &part.pages);
+                self.add(Holder::Group(place), &part.pages);
             }
             renew_or_yield().await?;
         }

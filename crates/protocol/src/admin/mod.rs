@@ -8,7 +8,7 @@ mod error;
 mod evict;
 mod format;
 mod found;
-mod hidden_groups;
+mod groups;
 mod leader;
 mod member;
 mod operator;
@@ -17,7 +17,6 @@ mod repair;
 mod revive;
 mod snapshot;
 mod speed;
-mod wardens;
 
 pub use audit::{Audit, Holder, Whereabouts, audit};
 pub use census::Census;
@@ -28,6 +27,6 @@ pub use operator::Operator;
 pub use repair::repair;
 pub use snapshot::{GroupSnapshot, SeatSnapshot, Snapshot, snapshot};
 pub use speed::{Speed, measure};
-pub use wardens::Wardens;
 
+pub use crate::council::Wardens;
 pub use crate::lease::free_stray_claims;

@@ -10,7 +10,7 @@ use super::error::ChangeError;
 use super::format::{Format, RegionSurvey};
 use super::operator::Operator;
 use crate::base::timing::{MISPLACED_LEASES, with_drift};
-use crate::layout::{GROUP_SERVERS, Geometry};
+use crate::layout::Geometry;
 use crate::map::{Command, FormatRecord, Revision};
 use crate::{Server, Unusable, planted};
 
@@ -70,12 +70,10 @@ impl Operator<'_> {
         if !map.lists(server) || map.latest_format_id(server) != replaces {
             return Ok(None);
         }
-        let may_hide_groups = server < GROUP_SERVERS
-            && self.may_hide_groups(&self.read_beside(map.clone()).await, Some(server)).await;
         let roll = self.roll(&map).await?;
         let formatting = async {
-            // The first session may have lapsed while a silent server was asked.
-            let survey = RegionSurvey { may_hide_groups, roll, ..first.again(node).await? };
+            // The first session may have lapsed while we waited for the wardens.
+            let survey = RegionSurvey { roll, ..first.again(node).await? };
             let format = Format { geometry, shuffle: None, force: false };
             survey.format(node, &format, &map, Revision::default(), false).await
         };

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use crate::client::parcels::{Entry, end, read_entries, read_names};
+use crate::client::parcels::{Place, read_labels, read_places};
 use crate::connection::CHUNK;
 use crate::layout::{
-    ClientId, ClientInfo, EntryId, Geometry, GroupState, OwnerTag, Part, SeatState, ServerState,
-    Slot, SlotState,
+    ClientId, ClientInfo, Geometry, GroupId, GroupState, Label, OwnerTag, Part, SeatState,
+    ServerState, Slot, SlotState,
 };
 use crate::ring::SlotRef;
 use crate::{Connection, Fault};
@@ -55,20 +55,13 @@ pub struct GroupSnapshot {
     pub parts: u32,
     /// The pages in those parts. A client that dies while it seals or frees can leave this too low.
     pub pages: u64,
-    /// For about how many more seconds the group lasts if no member renews it.
+    /// The group's keep time, in seconds. Only the wardens know how much of that has run.
     pub seconds_left: u64,
-    /// The region's format and the group's entry, which tell it from later groups of its name.
+    /// The name of the client that made the group.
+    pub owner: String,
+    /// Tells the group from others of its name.
     #[serde(skip)]
-    identity: (u64, EntryId),
-}
-
-impl GroupSnapshot {
-    /// Ends this very group, if the server still has it, and waits until its pages are back.
-    #[doc(hidden)]
-    pub async fn end(&self, conn: &Connection) -> Result<(), Fault> {
-        let (format_id, entry) = self.identity;
-        if format_id == conn.layout.format_id { end(conn, entry).await } else { Ok(()) }
-    }
+    pub id: GroupId,
 }
 
 /// The state of one seat.
@@ -161,14 +154,14 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
 async fn groups(conn: &Connection, table: &[SlotRef]) -> Result<Vec<GroupSnapshot>, Fault> {
     let mut parts = BTreeMap::<u16, u32>::new();
     table.iter().for_each(|slot| *parts.entry(slot.word.stamp.group()).or_default() += 1);
-    let mut entries = read_entries(conn).await?;
-    entries.retain(|entry| entry.word.may_have_parts());
+    let mut places = read_places(conn).await?;
+    places.retain(|place| place.word.state != GroupState::Free);
     // A free lowers a group's count before its commit, which may lose. So the pages of a group that is
     // ending are counted in its parts.
-    let ending = entries.iter().filter(|entry| {
-        entry.word.state == GroupState::Ending && !crate::planted!("ending-counts-as-free")
+    let ending = places.iter().filter(|place| {
+        place.word.state == GroupState::Ending && !crate::planted!("ending-counts-as-free")
     });
-    let mut left: BTreeMap<u16, u64> = ending.map(|entry| (entry.number, 0)).collect();
+    let mut left: BTreeMap<u16, u64> = ending.map(|place| (place.number, 0)).collect();
     let ending = table.iter().filter(|at| left.contains_key(&at.word.stamp.group()));
     for slots in Vec::from_iter(ending.copied()).chunks(CHUNK / Part::LEN) {
         for (at, part) in slots.iter().zip(conn.read_parts("survey", slots).await?) {
@@ -176,17 +169,18 @@ async fn groups(conn: &Connection, table: &[SlotRef]) -> Result<Vec<GroupSnapsho
             *left.entry(at.word.stamp.group()).or_default() += pages;
         }
     }
-    let group = |(entry, name): (&Entry, Option<String>)| GroupSnapshot {
-        name: name.unwrap_or_default(),
-        state: entry.word.state,
-        parts: parts.get(&entry.number).copied().unwrap_or(0),
+    let group = |(place, label): (&Place, Option<Label>)| GroupSnapshot {
+        name: label.as_ref().map(|it| it.name.clone()).unwrap_or_default(),
+        state: place.word.state,
+        parts: parts.get(&place.number).copied().unwrap_or(0),
         pages: left
-            .get(&entry.number)
+            .get(&place.number)
             .copied()
-            .unwrap_or(entry.pages())
+            .unwrap_or(place.pages())
             .min(conn.layout.geometry.pages.into()),
-        seconds_left: entry.word.time_left().as_secs(),
-        identity: (conn.layout.format_id, entry.id()),
+        seconds_left: label.as_ref().map_or(0, |it| it.keep.as_secs()),
+        owner: label.map(|it| it.owner).unwrap_or_default(),
+        id: place.word.group,
     };
-    Ok(entries.iter().zip(read_names(conn, &entries).await?).map(group).collect())
+    Ok(places.iter().zip(read_labels(conn, &places).await?).map(group).collect())
 }

@@ -2,10 +2,8 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
 
 use super::Connection;
-use crate::Instant;
 use crate::base::notify::Notify;
 use crate::base::turns::Turns;
 
@@ -13,21 +11,12 @@ use crate::base::turns::Turns;
 /// flight, behind which a renewal may have to wait.
 pub(crate) const BORROWED_SEATS_MAX: usize = 4;
 
-/// The most groups that a session creates at once. A creator must finish within a lease, and its
-/// lookups wait behind those of the others.
-const CREATORS_MAX: usize = 64;
-
 pub(crate) struct SeenGroups {
     used: Cell<u32>,
-    /// Is notified when a READ finds that the server's first group has been created.
+    /// Is notified when a READ finds that the server's first share has been opened.
     pub changed: Notify,
-    replied_at: Cell<Option<Instant>>,
-    /// The longest wait between two replies since the watcher of groups last took this.
-    pub longest_silence: Cell<Duration>,
     /// A turn of these lets a task borrow a seat.
     pub borrowers: Rc<Turns>,
-    /// A turn of these lets a task create a group.
-    pub creators: Rc<Turns>,
     /// The one turn of these lets a task list a large group. Lists that took their steps together
     /// would all end, or all be dropped, at once, and that would hold up the thread for seconds.
     pub listers: Rc<Turns>,
@@ -38,30 +27,22 @@ impl SeenGroups {
         SeenGroups {
             used: Cell::new(0),
             changed: Notify::default(),
-            replied_at: Cell::default(),
-            longest_silence: Cell::default(),
             borrowers: Turns::new(BORROWED_SEATS_MAX),
-            creators: Turns::new(CREATORS_MAX),
             listers: Turns::new(1),
         }
     }
 
-    /// Hears of a READ of the number of entries in use.
+    /// Hears of a READ of the number of places in use.
     pub(super) fn see_used(&self, used: u32) {
         // Replies may be seen out of order, and the number only rises.
         if used > self.used.get() && self.used.replace(used) == 0 {
             self.changed.notify();
         }
     }
-
-    pub(super) fn see_reply(&self, posted_at: Instant, now: Instant) {
-        let silence = now - self.replied_at.replace(Some(now)).unwrap_or(posted_at);
-        self.longest_silence.update(|longest| longest.max(silence));
-    }
 }
 
 impl Connection {
-    /// How many group entries have ever been used, as last read.
+    /// How many places for shares have ever been used, as last read.
     pub(crate) fn groups_used(&self) -> u32 {
         self.groups.used.get()
     }

@@ -6,6 +6,7 @@ pub(crate) const PROBE: Step = Step("probe", Priority::Immediate);
 pub(crate) const ADOPT_READ: Step = Step("adopt.read", Priority::Recovery);
 pub(crate) const CLEAN: Step = Step("clean", Priority::Recovery);
 pub(crate) const WATCH: Step = Step("watch", Priority::Scan);
+pub(crate) const PRESENCE: Step = Step("presence", Priority::Scan);
 pub(crate) const GROUP_READ: Step = Step("group.read", Priority::Upkeep);
 pub(crate) const ORPHANS: Step = Step("orphans", Priority::Search);
 pub(crate) const PARCEL_READ: Step = Step("parcel.read", Priority::Call);

@@ -1,6 +1,6 @@
 //! Finds the wardens' leader through the servers, and repeats a request until that leader answers.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
@@ -27,7 +27,7 @@ const ROLLS_AT_ONCE: usize = 3;
 const ATTEMPTS_PER_DRAW: u32 = 10;
 
 /// Why no leader answered before the deadline. The request may still have had its effect.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unanswered {
     /// The servers list no warden, or none that answers.
     #[error(
@@ -64,15 +64,32 @@ impl Caller {
     /// Gives the answer of the leader's [`Office`](super::Office). The request may arrive more than
     /// once. It must have at most [`REQUEST_LEN_MAX`] bytes.
     pub async fn call(&self, request: &[u8], patience: Duration) -> Result<Vec<u8>, Unanswered> {
+        self.call_noting(request, patience, &Cell::default()).await
+    }
+
+    /// The same, and keeps in `noted` what stands in the way.
+    pub async fn call_noting(
+        &self,
+        request: &[u8],
+        patience: Duration,
+        noted: &Cell<Option<Unanswered>>,
+    ) -> Result<Vec<u8>, Unanswered> {
         debug_assert!(request.len() <= REQUEST_LEN_MAX);
-        let (request, why) = (encode(&Request::Call(request)), RefCell::new(None));
+        let (request, why) = (encode(&Request::Call(request)), Cell::new(None));
+        // A warden that answers outweighs a roll that has shown none.
+        let note = |found| {
+            if why.get() != Some(Unanswered::Busy) {
+                why.set(Some(found));
+                noted.set(Some(found));
+            }
+        };
         let calling = async {
             let mut pause = PAUSE_MIN;
             loop {
                 let cached = self.leader.borrow().clone();
                 let leader = match cached {
                     Some(leader) => leader,
-                    None => self.search(&why).await,
+                    None => self.search(&note).await,
                 };
                 let (sent, replaced) = (self.reach.send(&leader, &request), self.outlast(&leader));
                 if let Either::Left((reply, _)) = select(sent, pin!(replaced)).await {
@@ -100,14 +117,14 @@ impl Caller {
         let runtime = self.reach.runtime();
         loop {
             runtime.sleep_until(runtime.now() + PATIENCE).await;
-            if self.search(&RefCell::default()).await != leader {
+            if self.search(&|_| {}).await != leader {
                 return;
             }
         }
     }
 
     /// Looks until it finds a leader. No silent server or warden holds up the questions to the others.
-    async fn search(&self, why: &RefCell<Option<Unanswered>>) -> String {
+    async fn search(&self, note: &dyn Fn(Unanswered)) -> String {
         let mut pending = FuturesUnordered::<Pending<News>>::new();
         let (mut asked, mut pause) = (BTreeSet::new(), PAUSE_MIN);
         let (mut answered, mut reading) = (Vec::new(), BTreeSet::new());
@@ -136,7 +153,7 @@ impl Caller {
                     reading.remove(&server);
                     boards.retain(|&other, _| other != server || roll.is_ok());
                     if matches!(roll, Ok(_) | Err(Fault::Unusable(Unusable::Blank))) {
-                        why.borrow_mut().get_or_insert(Unanswered::NoWarden);
+                        note(Unanswered::NoWarden);
                     }
                     let cards = roll.iter().flat_map(Roll::cards);
                     let voters = cards.filter(|(_, role)| *role == Role::Voter);
@@ -144,7 +161,7 @@ impl Caller {
                 }
                 News::Report(address, report) => {
                     if report.is_ok() {
-                        why.replace(Some(Unanswered::Busy));
+                        note(Unanswered::Busy);
                     }
                     if let Ok(Report::Leads(wardens)) = report {
                         self.known.replace(wardens.into_iter().map(|it| it.address).collect());

@@ -6,7 +6,7 @@ mod caller;
 mod removal;
 pub mod roll;
 
-use std::cell::Ref;
+use std::cell::{Cell, Ref};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -76,6 +76,25 @@ pub trait Office {
 
     /// Answers a [`Caller`], which repeats its request after [`Deposed`]. Many run at once.
     fn answer<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Deposed>>;
+}
+
+/// The way to whichever warden leads.
+pub trait Wardens {
+    /// Gives the answer of the leader's [`Office`]. The request may arrive more than once, and even after
+    /// this call has failed.
+    fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>>;
+
+    /// The same, and keeps in `why` what stands in the way, for a caller that may give up sooner.
+    fn call_noting<'a>(
+        &'a self,
+        request: &'a [u8],
+        _why: &'a Cell<Option<Unanswered>>,
+    ) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
+        self.call(request)
+    }
+
+    /// Whether a warden leads just now. This does not wait for one.
+    fn have_a_leader(&self) -> Pending<'_, bool>;
 }
 
 /// A process's ways to the servers and to the wardens.

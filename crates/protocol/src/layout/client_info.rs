@@ -33,6 +33,11 @@ impl HolderWord {
         HolderWord(id.0 << 16 | u64::from(generation))
     }
 
+    /// As much of the client's id as the word has.
+    pub fn client(self) -> u64 {
+        self.0 >> 16
+    }
+
     /// Whether this client wrote the word.
     pub fn names(self, id: ClientId) -> bool {
         self == HolderWord::new(id, self.0 as u16)

@@ -2,24 +2,27 @@
 //!
 //! ```text
 //! checksum u32, nonce u64, the parcel's length u64
-//! is the root u8, key length u8, runs u16, links u16, pages u16
+//! flags u8, key length u8, runs u16, links u16, pages u16
 //! the key of a root, or else the part's origin: sealer u64, format u64, revision u64, server u8
 //! runs     (position u32, count u16) each: where the next pages lie in the parcel
 //! links    (server u8, slot u32, stamp u32) each: further parts
 //! pages    a page id u32 each
 //! ```
+//!
+//! The flags say whether this is the root, and whether each server takes two bytes. A part has that
+//! *wide* form only if it names a server above 255.
 
 use super::{ByteReader, ClientId, Layout, PAGE_SIZE, Slot, SlotState, Stamp, checksum, put_ids};
 
 const HEADER_LEN: usize = 28;
-const ORIGIN_LEN: usize = 25;
+const ORIGIN_LEN: usize = 26;
 const RUN_LEN: usize = 6;
-const LINK_LEN: usize = 9;
+const LINK_LEN: usize = 10;
 
-// A part names other servers in one byte.
-const _: () = assert!(super::GROUP_SERVERS <= 256);
+const ROOT: u8 = 1;
+const WIDE: u8 = 2;
 
-/// The low bits of a table slot's stamp name the group's entry, and the others count the slot's
+/// The low bits of a table slot's stamp name the place of the group's share, and the others count the slot's
 /// uses. So the slots' words alone say which parts are a group's, even while they are being sealed.
 const ENTRY_BITS: u32 = 14;
 
@@ -35,8 +38,8 @@ impl Stamp {
     pub(super) const GROUPS_MAX: u32 = 1 << ENTRY_BITS;
 
     /// The stamp under which a table slot that has this stamp takes a part of a group.
-    pub(crate) fn next_for_group(self, entry: u16) -> Stamp {
-        Stamp(((self.0 >> ENTRY_BITS) + 1) << ENTRY_BITS | u32::from(entry))
+    pub(crate) fn next_for_group(self, place: u16) -> Stamp {
+        Stamp(((self.0 >> ENTRY_BITS) + 1) << ENTRY_BITS | u32::from(place))
     }
 
     /// The stamp with which a repair leaves a table slot empty. A free keeps the stamp.
@@ -50,7 +53,7 @@ impl Stamp {
         uses(now).wrapping_sub(uses(self)) >> ENTRY_BITS >= DISCARD_USES
     }
 
-    /// The entry of the group that a table slot with this stamp was last claimed for.
+    /// The place of the share that a table slot with this stamp was last claimed for.
     pub fn group(self) -> u16 {
         (self.0 % Stamp::GROUPS_MAX) as u16
     }
@@ -73,14 +76,18 @@ impl Link {
         Slot { state: SlotState::Full, stamp: Stamp(self.stamp) }
     }
 
-    fn encode(self, out: &mut Vec<u8>) {
-        out.push(self.server as u8);
+    fn encode(self, out: &mut Vec<u8>, is_wide: bool) {
+        out.extend(&self.server.to_le_bytes()[..1 + usize::from(is_wide)]);
         put_ids(out, &[self.slot, self.stamp]);
     }
 
-    pub(crate) fn decode(reader: &mut ByteReader) -> Option<Link> {
-        Some(Link { server: reader.bytes(1)?[0].into(), slot: reader.u32()?, stamp: reader.u32()? })
+    pub(crate) fn decode(reader: &mut ByteReader, is_wide: bool) -> Option<Link> {
+        Some(Link { server: server(reader, is_wide)?, slot: reader.u32()?, stamp: reader.u32()? })
     }
+}
+
+fn server(reader: &mut ByteReader, is_wide: bool) -> Option<u16> {
+    if is_wide { reader.u16() } else { Some(reader.bytes(1)?[0].into()) }
 }
 
 /// Who sealed a part that is not a root, and where that client meant to seal the root.
@@ -97,15 +104,15 @@ pub struct SealedBy {
 }
 
 impl SealedBy {
-    fn encode(self) -> Vec<u8> {
+    fn encode(self, is_wide: bool) -> Vec<u8> {
         let words = [self.sealer.0, self.format_id, self.revision].map(u64::to_le_bytes);
-        [words.as_flattened(), &[self.server as u8]].concat()
+        [words.as_flattened(), &self.server.to_le_bytes()[..1 + usize::from(is_wide)]].concat()
     }
 
-    fn decode(bytes: &[u8]) -> Option<SealedBy> {
+    fn decode(bytes: &[u8], is_wide: bool) -> Option<SealedBy> {
         let mut reader = ByteReader(bytes);
         let (sealer, format_id, revision) = (ClientId(reader.u64()?), reader.u64()?, reader.u64()?);
-        Some(SealedBy { sealer, format_id, revision, server: reader.bytes(1)?[0].into() })
+        Some(SealedBy { sealer, format_id, revision, server: server(&mut reader, is_wide)? })
     }
 }
 
@@ -125,11 +132,13 @@ impl Head {
         let decode = || {
             let mut reader = ByteReader(body);
             let (_sum, nonce, _len) = (reader.u32()?, reader.u64()?, reader.u64()?);
-            let &[is_root, key_len] = reader.bytes(2)? else { return None };
+            let &[flags, key_len] = reader.bytes(2)? else { return None };
             let (_runs, links) = (reader.u16()?, reader.u16()?);
             let key = body.get(HEADER_LEN..HEADER_LEN + usize::from(key_len));
-            let origin = key.filter(|_| is_root == 0).and_then(SealedBy::decode);
-            Some(Head { nonce, is_root: is_root == 1, has_links: links > 0, origin })
+            let origin = key
+                .filter(|_| flags & ROOT == 0)
+                .and_then(|key| SealedBy::decode(key, flags & WIDE != 0));
+            Some(Head { nonce, is_root: flags & ROOT != 0, has_links: links > 0, origin })
         };
         decode().unwrap_or_default()
     }
@@ -208,17 +217,23 @@ impl Part {
 impl Layout {
     /// The body that holds a part in one slot under one stamp.
     pub(crate) fn encode_part(&self, slot: u32, stamp: Stamp, part: &Part) -> Vec<u8> {
-        let key = part.key.clone().or(part.origin.map(SealedBy::encode)).unwrap_or_default();
+        let mut servers =
+            part.links.iter().map(|it| it.server).chain(part.origin.map(|it| it.server));
+        let is_wide = servers.any(|server| server > 255);
+        let key = part.key.clone().or(part.origin.map(|it| it.encode(is_wide))).unwrap_or_default();
         let mut body = vec![0; 4];
         body.extend([part.nonce, part.len].map(u64::to_le_bytes).as_flattened());
-        body.extend([u8::from(part.key.is_some()), key.len() as u8]);
+        body.extend([
+            (ROOT * u8::from(part.key.is_some())) | (WIDE * u8::from(is_wide)),
+            key.len() as u8,
+        ]);
         let counts = [part.runs.len(), part.links.len(), part.pages.len()];
         body.extend(counts.map(|count| (count as u16).to_le_bytes()).as_flattened());
         body.extend(key);
         for (first, count) in &part.runs {
             body.extend(first.to_le_bytes().into_iter().chain(count.to_le_bytes()));
         }
-        part.links.iter().for_each(|link| link.encode(&mut body));
+        part.links.iter().for_each(|link| link.encode(&mut body, is_wide));
         put_ids(&mut body, &part.pages);
         assert!(body.len() <= Part::LEN, "a part must fit its slot");
         let sum = checksum([self.format_id, slot.into(), stamp.0.into()], &body[4..]);
@@ -231,17 +246,19 @@ impl Layout {
     pub fn decode_part(&self, slot: u32, stamp: Stamp, body: &[u8]) -> Option<Part> {
         let mut reader = ByteReader(body);
         let (sum, nonce, len) = (reader.u32()?, reader.u64()?, reader.u64()?);
-        let &[is_root, key_len] = reader.bytes(2)? else { return None };
+        let &[flags, key_len] = reader.bytes(2)? else { return None };
         let (runs, links, pages) = (reader.u16()?, reader.u16()?, reader.u16()?);
         let key = reader.bytes(key_len.into())?;
         let mut part = Part {
             nonce,
             len,
-            key: (is_root == 1).then(|| key.to_vec()),
+            key: (flags & ROOT != 0).then(|| key.to_vec()),
             origin: Head::decode(body).origin,
             is_abandoned: false,
             runs: (0..runs).map(|_| reader.u32().zip(reader.u16())).collect::<Option<_>>()?,
-            links: (0..links).map(|_| Link::decode(&mut reader)).collect::<Option<_>>()?,
+            links: (0..links)
+                .map(|_| Link::decode(&mut reader, flags & WIDE != 0))
+                .collect::<Option<_>>()?,
             pages: reader.ids(pages.into(), self.geometry.pages)?,
         };
         let covered = &body[4..body.len() - reader.0.len()];
@@ -259,8 +276,9 @@ mod tests {
     #[test]
     fn the_fullest_parts_fit_and_are_valid_only_whole_and_in_their_own_place() {
         let layout = Layout::new(Geometry::new(4096), 7);
-        let links = [Link { server: 31, slot: 5, stamp: 6 }; Part::LINKS_MAX];
-        for (links, stride) in [(&links[..], 1), (&[], 1), (&[], 2)] {
+        let [links, far] =
+            [31, 1023].map(|server| [Link { server, slot: 5, stamp: 6 }; Part::LINKS_MAX]);
+        for (links, stride) in [(&links[..], 1), (&far, 1), (&[], 1), (&[], 2)] {
             let key = Some(vec![7; Part::KEY_LEN_MAX]);
             let mut part = Part { key, ..Part::new(1, 2, links) };
             let count = (0..).take_while(|&at| part.push(at * stride, 4095 - at)).count();

@@ -56,15 +56,19 @@ impl Seat {
     }
 
     /// Step 4, behind the verbs in `work`. A renewal goes along, so that the sequence number covers the step.
+    /// Gives the word that is at `address` after that step.
     pub async fn finish_behind(
         &mut self,
         conn: &Connection,
         mut work: WorkList,
-    ) -> Result<(), Fault> {
+        address: u64,
+    ) -> Result<u64, Fault> {
         self.transaction.due.iter().for_each(|cas_op| cas_op.add_to(&mut work));
-        self.cas_lease_word(conn, work, self.lease.word().renewed()).await?;
+        work.fence();
+        let word = work.read_word(address);
+        let replies = self.cas_lease_word(conn, work, self.lease.word().renewed()).await?;
         self.transaction.due.clear();
-        Ok(())
+        Ok(replies.word(word))
     }
 
     /// How many commits have won. After a broken session, only the resume knows that.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::groups::Change;
 use super::rules::Limit;
 use super::servers::{FormatRecord, Revision};
 use super::view::Map;
@@ -44,4 +45,6 @@ pub enum Command {
     Formatted { server: usize, replaces: Option<u64>, format: FormatRecord, geometry: Geometry },
     /// Declares a server's rack. An empty name means none.
     Rack { server: usize, added: Revision, rack: String },
+    /// Changes the groups, and not the map. This needs no nonce.
+    Groups(Change),
 }

@@ -9,6 +9,8 @@
 
 mod codec;
 mod command;
+pub mod groups;
+mod request;
 mod rules;
 mod servers;
 mod state;
@@ -16,6 +18,7 @@ mod store;
 mod view;
 
 pub use command::{Command, Order};
+pub(crate) use request::{Reply, Request};
 pub use rules::{EVICTIONS_MAX, LIMITS_MAX, Limit, check_limits};
 pub use servers::{ADDRESS_LEN_MAX, FormatRecord, RACK_LEN_MAX, Revision, machine_at};
 pub use state::State;

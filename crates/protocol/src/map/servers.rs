@@ -4,7 +4,7 @@ use keelring_verbs::ServerHello;
 use serde::{Deserialize, Serialize};
 
 use crate::Connection;
-use crate::layout::{GROUP_SERVERS, Header, ServerState};
+use crate::layout::{Header, ServerState};
 
 /// The longest `host:port` of a server, in bytes.
 pub const ADDRESS_LEN_MAX: usize = 255;
@@ -12,8 +12,9 @@ pub const ADDRESS_LEN_MAX: usize = 255;
 /// The longest name of a rack, in bytes.
 pub const RACK_LEN_MAX: usize = 32;
 
-/// How many orderly removals of one server number the map remembers.
-pub(super) const RETIRED_FORMATS_MAX: usize = 16;
+/// The map remembers all of a header's earlier formats for so many servers, and has room for one on each
+/// of the others. A read of a parcel from before that asks the other servers before it says that it is gone.
+pub(super) const SERVERS_WITH_HISTORY: usize = 32;
 
 /// How many of a server number's earlier machines the map remembers.
 pub(super) const EARLIER_MACHINES_MAX: usize = 16;
@@ -34,8 +35,6 @@ pub(super) struct Entry {
     pub revised: Revision,
     pub state: ServerState,
     pub format: Option<FormatRecord>,
-    /// The formats of the last servers of this number that were removed in good order, newest first.
-    pub retired_formats: Vec<u64>,
     /// The last other machines that have had this number, newest first.
     pub earlier_machines: Vec<u32>,
 }
@@ -61,7 +60,7 @@ impl Entry {
         self.format.as_ref().map(|format| format.id)
     }
 
-    /// The bytes that the entry can come to need, apart from those that only groups need.
+    /// The bytes that the entry can come to need, apart from its earlier formats.
     pub fn room(&self) -> usize {
         Self::FIXED_LEN + self.address.len() + self.rack.len() + 5 * self.earlier_machines.len()
     }
@@ -71,7 +70,6 @@ impl Entry {
         let others = self.machines().filter(|&machine| machine != machine_at(address));
         *self = Entry {
             earlier_machines: others.take(EARLIER_MACHINES_MAX).collect(),
-            retired_formats: std::mem::take(&mut self.retired_formats),
             address: address.into(),
             rack: String::new(),
             added: at,
@@ -93,7 +91,7 @@ pub struct FormatRecord {
     pub place: u64,
     /// How many pages the server has.
     pub pages: u32,
-    /// The [`Header::earlier_formats`], on a server that can have parcels.
+    /// The [`Header::earlier_formats`], or the latest of them.
     pub earlier: Vec<u16>,
 }
 
@@ -122,5 +120,6 @@ impl FormatRecord {
 }
 
 fn earlier_on(server: usize, hashes: &[u16]) -> Vec<u16> {
-    hashes.iter().copied().filter(|&hash| hash != 0 && server < GROUP_SERVERS).collect()
+    let count = if server < SERVERS_WITH_HISTORY { hashes.len() } else { 1 };
+    hashes.iter().copied().filter(|&hash| hash != 0).take(count).collect()
 }

@@ -5,22 +5,21 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use super::command::{Command, Order};
-use super::servers::{Entry, RACK_LEN_MAX, RETIRED_FORMATS_MAX, Revision};
-use super::view::Map;
+use super::groups::Groups;
+use super::servers::{Entry, RACK_LEN_MAX, Revision};
+use super::view::{COMMAND_BITS, Map};
 use crate::council::Replicated;
-use crate::layout::{ClientId, GROUP_SERVERS, Geometry, ServerState};
+use crate::layout::{ClientId, Geometry, ServerState};
 use crate::planted;
 
 /// How many commands are remembered, so that a repeat of one undoes no later one.
 const NONCES_MAX: usize = 4096;
 
-/// So many low bits of a revision count the commands since the last adoption.
-const COMMAND_BITS: u32 = 32;
-
 /// All that the wardens know. The servers store only its [`Map`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     map: Map,
+    groups: Groups,
     /// The shape of each server's latest format, with which the leader repeats that format.
     geometries: BTreeMap<usize, Geometry>,
     /// The last era in which the map was compared with the servers' copies.
@@ -35,6 +34,10 @@ impl Replicated for State {
 
     /// A command that is refused changes nothing, and says why.
     fn apply(&mut self, Order { nonce, command }: Order) -> Result<(), String> {
+        if let Command::Groups(change) = command {
+            self.groups.apply(change, &self.map);
+            return Ok(());
+        }
         if let Some((_, outcome)) = self.done.iter().find(|(earlier, _)| *earlier == nonce)
             && !planted!("repeated-command-applied")
         {
@@ -62,6 +65,13 @@ impl State {
             }
             _ => {}
         }
+        let is_orderly = matches!(command, Command::Remove { is_lost: false, .. });
+        self.groups.follow(&self.map, &next, is_orderly);
+        if let Command::Adopt { found, .. } = &command
+            && !(self.map.is_fixed() && found.is_fixed())
+        {
+            self.groups.start_cold(&next, found.revision > self.map.revision);
+        }
         self.map = next;
         Ok(())
     }
@@ -69,6 +79,11 @@ impl State {
     /// The pool's map.
     pub fn map(&self) -> &Map {
         &self.map
+    }
+
+    /// The pool's groups.
+    pub fn groups(&self) -> &Groups {
+        &self.groups
     }
 
     /// Whether the map has been compared with the servers' copies since the cold start of this era.
@@ -143,6 +158,7 @@ impl Map {
                 }
                 self.machine(server, added)?.rack.clone_from(rack);
             }
+            Command::Groups(_) => {}
         }
         Ok(())
     }
@@ -174,14 +190,6 @@ impl Map {
             return Err(format!("server {server} has lent pages again; see `keelring status`"));
         }
         (entry.state, entry.revised) = (ServerState::Removed, now);
-        // No group has lost a part with this format.
-        if let Some(id) = entry.format_id().filter(|_| !is_lost && server < GROUP_SERVERS)
-            && !planted!("retired-is-lost")
-        {
-            let kept = if planted!("one-retired-format") { 0 } else { RETIRED_FORMATS_MAX - 1 };
-            entry.retired_formats.truncate(kept);
-            entry.retired_formats.insert(0, id);
-        }
         Ok(())
     }
 

@@ -1,9 +1,9 @@
 use super::codec::Index;
-use super::servers::{EARLIER_MACHINES_MAX, RETIRED_FORMATS_MAX};
+use super::servers::{EARLIER_MACHINES_MAX, SERVERS_WITH_HISTORY};
 use super::*;
 use crate::SERVERS_MAX;
 use crate::council::{Replicated, decode, encode};
-use crate::layout::{ClientId, GROUP_SERVERS, Geometry, NAME_LEN_MAX, SettingsWord};
+use crate::layout::{ClientId, Geometry, NAME_LEN_MAX, SettingsWord};
 
 fn apply(state: &mut State, command: Command) -> Result<(), String> {
     state.apply(Order { nonce: fastrand::u64(..), command })
@@ -20,7 +20,7 @@ fn adopted(file: &[&str]) -> State {
 fn add(state: &mut State, server: usize, address: &str) -> Result<(), String> {
     apply(state, Command::Reserve { server, address: address.into() })?;
     let revision = Revision((1 << 52) + state.map().revision().0);
-    let earlier = vec![u16::MAX; if server < GROUP_SERVERS { 32 } else { 0 }];
+    let earlier = vec![u16::MAX; if server < SERVERS_WITH_HISTORY { 32 } else { 1 }];
     let (id, place, pages) = (fastrand::u64(1 << 62..1 << 63), u64::MAX, u32::MAX);
     let format = FormatRecord { revision, id, place, pages, earlier };
     apply(
@@ -81,10 +81,6 @@ fn the_largest_map_fits_its_buffer_and_a_reader_of_one_change_fetches_little_of_
     let address = |server: usize| format!("{server:037}:7400");
     let mut state = adopted(&[&address(0)]);
     for server in 1..SERVERS_MAX {
-        for _ in 0..if server < GROUP_SERVERS { RETIRED_FORMATS_MAX } else { 0 } {
-            add(&mut state, server, &address(server)).unwrap();
-            remove(&mut state, server);
-        }
         add(&mut state, server, &address(server)).unwrap();
     }
     assert!(add(&mut state, SERVERS_MAX, "more:1").is_err());

@@ -5,16 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::rules::{EVICTIONS_MAX, Evictions, Limit, Limits};
-use super::servers::{ADDRESS_LEN_MAX, Entry, FormatRecord, RETIRED_FORMATS_MAX, Revision};
-use crate::layout::{ClientId, GROUP_SERVERS, ServerState, SettingsWord};
+use super::servers::{ADDRESS_LEN_MAX, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY};
+use crate::layout::{ClientId, ServerState, SettingsWord};
 use crate::{Connection, SERVERS_MAX, Unusable, planted};
 
 /// The bytes of a copy that servers and limits may take. The rest is kept for the index, the
-/// evictions, and the earlier formats of the servers that can have groups.
+/// evictions, and the servers' earlier formats.
 const ROOM: usize = SettingsWord::BUFFER_LEN
     - 1024
     - 8 * EVICTIONS_MAX
-    - GROUP_SERVERS * (9 * RETIRED_FORMATS_MAX + 3 * 32);
+    - 3 * (32 * SERVERS_WITH_HISTORY + SERVERS_MAX);
+
+/// So many low bits of a revision count the commands since the last adoption.
+pub(super) const COMMAND_BITS: u32 = 32;
 
 /// A pool's servers, limits and evictions. The default has no limits and no list of servers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -299,20 +302,9 @@ impl Map {
         self.servers.get(&server)?.format.as_ref()
     }
 
-    /// The formats of the last servers of this number that were removed in good order.
-    pub(crate) fn retired_formats(&self, server: usize) -> &[u64] {
-        self.servers.get(&server).map_or(&[], |entry| &entry.retired_formats)
-    }
-
-    /// The retired format that the next removal of this server number makes the map forget.
-    pub(crate) fn format_to_forget(&self, server: usize) -> Option<u64> {
-        self.retired_formats(server).get(RETIRED_FORMATS_MAX - 1).copied()
-    }
-
-    /// Whether the last server of this number was removed in good order.
-    pub(crate) fn is_latest_format_retired(&self, server: usize) -> bool {
-        let latest = self.latest_format_id(server);
-        self.retired_formats(server).first().is_some_and(|id| latest.is_none_or(|it| it == *id))
+    /// A number that rises whenever the wardens adopt the pool, as they do after each cold start.
+    pub(crate) fn adoptions(&self) -> u64 {
+        self.revision.0 >> COMMAND_BITS
     }
 
     /// The address of the node for which an unfinished addition has reserved this number.

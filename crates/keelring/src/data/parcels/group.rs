@@ -36,14 +36,14 @@ const OPENED_AT_ONCE: usize = 512;
 /// last has been dropped or has died. Then its pages go back to the pool. Dropping a `Group`
 /// therefore frees nothing at once; [`close`](Self::close) does.
 ///
-/// A group loses its pages on a server that loses its memory, or that no member reaches for the keep time
-/// while other clients do, and goes on without them. It ends by a close, or when no server has it. Joining
-/// the name after that makes another group, which the old group's members cannot touch.
+/// The pool's wardens decide about groups. Joining, listing, closing and the group's first seal on each
+/// server need them. A group loses its pages on a server that loses its memory, and goes on without them.
+/// Joining the name after a group's end makes another group, which the old group's members cannot touch.
 ///
 /// Clones are the same membership. Every call fails with [`Error::Closed`](crate::Error::Closed) once
 /// the client has closed, and with [`Error::Forked`](crate::Error::Forked) in a forked child. A call
 /// waits for up to [`Options::transfer_deadline`](crate::Options::transfer_deadline), and so outlasts
-/// the restart of a server. Only joining and closing give up on a silent server after a few seconds.
+/// the restart of a server, or an election. Only closing gives up on a silent server after a few seconds.
 ///
 /// After a lease is lost, the next call fails with [`Error::LeaseLost`](crate::Error::LeaseLost), and
 /// can be repeated. The membership does not depend on that lease.
@@ -81,7 +81,7 @@ struct GroupInner {
 /// What becomes of a call whose caller has stopped waiting.
 enum Late {
     Stop,
-    /// A seal must return its pages, and a close is giving its group's pages back.
+    /// A seal must return its pages.
     Finish,
 }
 
@@ -97,9 +97,10 @@ pub(crate) fn join_group(client: &Client, name: &str, keep: Duration) -> Result<
         (ClientRef(client.shared_unchecked().clone()), NEXT_NUMBER.fetch_add(1, Relaxed));
     let group = Group(Arc::new(GroupInner { client, name: name.into(), number }));
     let (name, wanted) = (name.to_owned(), Arc::downgrade(&group.0));
+    let until = clock::now() + shared.io.deadline;
     let join = || {
-        shared.calls.run(async move |context| {
-            let member = context.parcels.join(&name, keep).await?;
+        shared.calls.run_until(until, async move |context| {
+            let member = context.parcels.join(&name, keep, until).await?;
             // The caller may have stopped waiting, and has then left the group already.
             if wanted.strong_count() > 0 {
                 context.members.borrow_mut().insert(number, member);
@@ -219,7 +220,7 @@ impl Group {
     }
 
     /// Lists the group's parcels in the order of their keys, so that a process which has restarted
-    /// finds them again. It reads each server's whole parcel table, so do not call it for each parcel.
+    /// finds them again. It reads the whole parcel table of each of the group's servers, so do not call it for each parcel.
     ///
     /// A parcel that has lost a part, with a server or to an unfinished free, may still be listed.
     ///
@@ -252,8 +253,9 @@ impl Group {
     ) -> Result<T> {
         let shared = self.client().get()?;
         let list = async |channels: &ChannelReader<'_>| {
+            let until = channels.until;
             let mut roots =
-                self.call(channels.until, Late::Stop, async |at, member| at.list(member).await)?;
+                self.call(until, Late::Stop, async move |at, member| at.list(member, until).await)?;
             roots.parcels.sort_unstable();
             sift(channels, roots).await
         };
@@ -265,17 +267,16 @@ impl Group {
     ///
     /// # Errors
     ///
-    /// [`Error::Busy`](crate::Error::Busy) if a server is silent. The group has then ended on the
-    /// others. On that server it ends when this is called again, when a member or
-    /// a joiner sees the close, or else after its keep time.
-    ///
-    /// [`PartlyLost`](crate::ParcelError::PartlyLost) if this call has ended the group, but what is left
-    /// of an earlier group still has its name. The next join gets that group, and can close it too.
+    /// [`Error::Busy`](crate::Error::Busy) if the wardens do not answer, or if one of the group's servers is
+    /// silent. In the second case the group has ended, and its pages there come back with the server.
     pub fn close(&self) -> Result<()> {
         let shared = self.client().get()?;
         let until = clock::now() + shared.io.deadline;
-        let close =
-            || self.call(until, Late::Finish, async |parcels, member| parcels.close(member).await);
+        let close = || {
+            self.call(until, Late::Stop, async move |parcels, member| {
+                parcels.close(member, until).await
+            })
+        };
         reporting_loss(shared, || close().map_err(|failure| explain(shared, failure)))
     }
 

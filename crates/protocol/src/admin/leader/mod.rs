@@ -1,26 +1,32 @@
-//! The work of the warden that leads: it adopts the pool, answers commands, and tends each server.
+//! The work of the warden that leads: it adopts the pool, answers commands and members, and tends each server.
 //!
 //! A leader that has been deposed may not know it yet. So it acts only on committed facts that stay
 //! true, by commands that name what it saw, and it asks its majority before each stamp and format.
 
+mod groups;
+mod presence;
+mod shares;
 mod tending;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::rc::Rc;
 
 use futures_util::StreamExt;
+use futures_util::future::select;
 use futures_util::stream::FuturesUnordered;
 use keelring_verbs::Pending;
 
 use super::census::Census;
 use super::operator::Operator;
-use super::wardens::{Reply, Request, Wardens};
 use crate::base::timing::{RENEWAL, TICK};
 use crate::base::turns::Turns;
-use crate::council::{Deposed, Leadership, Office, Unanswered, decode, encode, within};
-use crate::map::{Command, Map, Order, Revision, State};
-use crate::{Runtime, Server, planted};
+use crate::council::{Deposed, Leadership, Office, Unanswered, Wardens, decode, encode, within};
+use crate::map::{Command, Map, Order, Reply, Request, Revision, State};
+use crate::{Instant, Runtime, Server, planted};
+use presence::Presence;
+use shares::Post;
 
 /// How many servers the leader formats at once. Each format takes four bytes of memory for a page.
 const FORMATS_AT_ONCE: usize = 4;
@@ -53,13 +59,20 @@ pub struct Leader {
     /// The last warning about each server, and about the whole pool.
     warnings: RefCell<BTreeMap<Option<usize>, String>>,
     formats: Rc<Turns>,
+    /// When this leader found the pool adopted.
+    adopted_at: Cell<Instant>,
+    posts: RefCell<BTreeMap<usize, Rc<Post>>>,
+    presence: RefCell<Presence>,
 }
 
 impl Leader {
     /// A leader that does nothing until it is [run](Office::run).
     pub fn new(leadership: Rc<dyn Leadership<State>>, around: Surroundings) -> Leader {
-        let (shared_map, told, warnings) = Default::default();
+        let (shared_map, told, warnings, posts, presence) = Default::default();
         Leader {
+            adopted_at: Cell::new(around.runtime.now()),
+            posts,
+            presence,
             leadership,
             around,
             shared_map,
@@ -132,6 +145,26 @@ impl Leader {
         if has_forgotten || is_blind { silent } else { Vec::new() }
     }
 
+    fn now(&self) -> Instant {
+        self.around.runtime.now()
+    }
+
+    async fn tend_all(&self) -> Deposed {
+        let (mut duties, mut tended) = (FuturesUnordered::new(), BTreeMap::new());
+        loop {
+            let map = self.map();
+            for server in map.numbers() {
+                let added = map.added_at(server);
+                if tended.insert(server, added) != Some(added) {
+                    duties.push(self.tend(server, added));
+                }
+            }
+            if within(&*self.around.runtime, TICK, duties.next()).await == Some(None) {
+                self.sleep(TICK).await;
+            }
+        }
+    }
+
     async fn sleep(&self, span: std::time::Duration) {
         let runtime = &self.around.runtime;
         runtime.sleep_until(runtime.next_tick(runtime.now(), span)).await;
@@ -147,19 +180,8 @@ impl Office for Leader {
                     self.sleep(RENEWAL).await;
                 }
             }
-            let (mut duties, mut tended) = (FuturesUnordered::new(), BTreeMap::new());
-            loop {
-                let map = self.map();
-                for server in map.numbers() {
-                    let added = map.added_at(server);
-                    if tended.insert(server, added) != Some(added) {
-                        duties.push(self.tend(server, added));
-                    }
-                }
-                if within(&*self.around.runtime, TICK, duties.next()).await == Some(None) {
-                    self.sleep(TICK).await;
-                }
-            }
+            self.adopted_at.set(self.now());
+            select(pin!(self.tend_all()), pin!(self.keep_time())).await.factor_first().0
         })
     }
 
@@ -171,6 +193,12 @@ impl Office for Leader {
                 Some(Request::Read) => self.leadership.confirm().await.map(Ok)?,
                 Some(Request::Commit(order)) => self.leadership.commit(*order).await?,
                 Some(Request::Roll) => return Ok(self.leadership.roll()),
+                Some(Request::Attend(it)) => return Ok(encode(&self.attend_to(it).await?)),
+                Some(Request::Enter(group, at)) => {
+                    return Ok(encode(&self.enter(group, at).await?));
+                }
+                Some(Request::Describe(group)) => return Ok(encode(&self.describe(group).await?)),
+                Some(Request::Close(group)) => return Ok(encode(&self.close(group).await?)),
                 None => Err("the wardens are of another release; upgrade them".into()),
             };
             let reply: Reply = outcome.map(|()| (*self.map()).clone());

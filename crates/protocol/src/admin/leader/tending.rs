@@ -2,7 +2,10 @@
 //! formats a region that has come up blank, and finishes the commands that died half way.
 
 use std::convert::Infallible;
+use std::rc::Rc;
 use std::time::Duration;
+
+use futures_util::future::try_join;
 
 use super::Leader;
 use crate::admin::census::{is_majority_beside, is_silence};
@@ -26,9 +29,9 @@ impl Leader {
         let mut unusable_since = None;
         while self.map().added_at(server) == added {
             let attending = async {
-                let conn = node.open().await?;
+                let conn = Rc::new(node.open().await?);
                 unusable_since = None;
-                self.attend(&conn, added).await
+                try_join(self.attend(&conn, added), self.serve_groups(&conn)).await
             };
             let Err(fault) = attending.await;
             if is_silence(&fault) {

@@ -2,6 +2,7 @@
 
 use crate::ServerSet;
 use crate::client::cache::Refusal;
+use crate::council::Unanswered;
 
 /// What is wrong with a group or a parcel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -15,17 +16,14 @@ pub enum ParcelError {
          make it again"
     )]
     Gone,
-    /// The group was closed, or it has expired or been lost on every server.
-    #[error("the group has ended on server {server}, and its parcels with it; join it anew")]
+    /// The group was closed, or it has expired.
+    #[error("the group has ended, and its parcels with it; join it anew")]
     GroupEnded {
         /// The server's place in the pool file.
         server: usize,
     },
-    /// The group lives, but a list could lack parcels. A server has lost its memory, was removed by force
-    /// or was repaired, or no member reached it for the keep time. Or an earlier group of this name had
-    /// parcels on a server that was silent when this group was made.
-    ///
-    /// From a close, this means that the group has ended, but such an earlier group still has the name.
+    /// The group lives, but a list could lack parcels. A server on which it had sealed has lost its memory,
+    /// was removed by force or was repaired. Or the wardens have lost their disks.
     #[error(
         "server {server} has lost its share of the group, so a list could lack parcels; list the \
          surviving ones, or close the group and start again"
@@ -43,19 +41,11 @@ pub enum ParcelError {
         /// The server's place in the pool file.
         server: usize,
     },
-    /// No group entry is free for the name. A join gets this only if that keeps a new group from a majority.
+    /// A server has no room for the share of another group, which a group's first seal there needs.
     #[error(
         "server {server} has no room for another group; close some, or format with more --parcel-slots"
     )]
     TooManyGroups {
-        /// The server's place in the pool file.
-        server: usize,
-    },
-    /// The pool has a server with a number of 32 or more, which groups cannot use.
-    #[error(
-        "groups work only on servers 0 to 31, but this pool has server {server}; use a smaller pool"
-    )]
-    TooManyServers {
         /// The server's place in the pool file.
         server: usize,
     },
@@ -81,6 +71,8 @@ pub enum Failure {
     Refused(Refusal),
     /// The deadline has passed, although the servers answer.
     TimedOut,
+    /// The wardens have not answered by the deadline.
+    Wardens(Unanswered),
 }
 
 impl Failure {

@@ -9,16 +9,17 @@ use std::rc::Rc;
 
 use futures_util::future::join_all;
 
-use super::groups::{Role, free_from_any_seat, read_range, read_records};
+use super::freeing::{Role, free_from_any_seat};
 use super::manifest::{LEVELS_MAX, read_parts};
 use super::sessions::{READS_MAX, SILENCE_MAX};
+use super::shares::read_place;
 use super::strays::find_strays;
 use super::{Failure, ParcelRef, Parcels};
 use crate::connection::{CasOp, steps};
-use crate::layout::{GROUP_SERVERS, Link, ServerState, SlotState};
+use crate::layout::{GroupState, Link, ServerState, SlotState};
 use crate::map::Map;
 use crate::ring::{SlotRef, closed_claims};
-use crate::{Connection, Fault};
+use crate::{Connection, Fault, SERVERS_MAX};
 
 impl Parcels {
     /// Marks some roots as abandoned. A crash after that leaves the rest of their frees to a searcher.
@@ -78,10 +79,7 @@ pub(super) async fn finish_frees(
 ) -> Result<bool, Fault> {
     let claims = Vec::from_iter(table.iter().filter(|at| at.word.owner_tag().is_some()).copied());
     let mut claimed = closed_claims(conn, &claims).await?;
-    match free_from_any_seat(conn, role, &mut claimed).await {
-        Ok(()) | Err(Fault::Fenced) => {}
-        Err(fault) => return Err(fault),
-    }
+    free_from_any_seat(conn, role, &mut claimed).await?;
 
     // A link is written after its part's commit, and these words are read after the links.
     let firsts = Vec::from_iter(parents.iter().map(|it| it.first));
@@ -102,12 +100,8 @@ pub(super) async fn finish_frees(
             let root = conn.read_parts(steps::ORPHANS, &[*at]).await?.pop().flatten();
             freed.extend(root.filter(|it| it.is_abandoned).map(|it| it.nonce));
         }
-        let number = u32::from(at.word.stamp.group());
-        let entry = read_range(conn, number..number + 1).await?;
-        let group = read_records(conn, &entry).await?.pop();
-        if group.is_some_and(|it| {
-            it.is_live() && (it.facts().lost_on.is_none() || freed.contains(nonce))
-        }) {
+        let share = read_place(conn, at.word.stamp.group()).await?.word;
+        if share.state == GroupState::Live && (!share.is_damaged || freed.contains(nonce)) {
             roots.insert(Link {
                 server: conn.server as u16,
                 slot: at.slot,
@@ -164,7 +158,7 @@ impl Trees<'_> {
 
     /// Frees the parts of some parcels to which no link leads any more.
     async fn free_strays(&self, nonces: &BTreeSet<u64>) -> Option<()> {
-        let pool = (0..GROUP_SERVERS).filter(|&at| self.settings.lists(at) || self.role.knows(at));
+        let pool = (0..SERVERS_MAX).filter(|&at| self.settings.lists(at) || self.role.knows(at));
         let frees = pool.map(|server| {
             self.on_server(server, async |conn| {
                 self.free_all(conn, find_strays(conn, nonces).await.ok()?).await
@@ -189,10 +183,7 @@ impl Trees<'_> {
         } else if self.settings.server_state(server) == ServerState::Removed {
             return Some(());
         }
-        let conn = self.role.reach(server).await?;
-        let outcome = work(&conn).await;
-        self.role.release(&conn);
-        outcome
+        work(&self.role.visit(server).await?.conn).await
     }
 }
 

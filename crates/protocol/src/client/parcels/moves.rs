@@ -6,15 +6,15 @@
 //! | step      | seal                                             | free |
 //! |-----------|--------------------------------------------------|------|
 //! | 1. find   | READ some slots' words                           | the reference says where |
-//! | 2. claim  | EMPTY to FILLING; then READ the group's word     | FULL to TAKING; READ the body |
+//! | 2. claim  | EMPTY to FILLING; then READ the share's word     | FULL to TAKING; READ the body |
 //! | 3. commit | WRITE the body and a record; CAS the lease word  | WRITE a record; CAS the lease word |
-//! | 4. finish | FILLING to FULL                                  | TAKING to EMPTY |
+//! | 4. finish | FILLING to FULL; then READ the share's word      | TAKING to EMPTY |
 
 use keelring_verbs::WorkList;
 
 use super::ParcelError;
 use crate::connection::CasOp;
-use crate::layout::{EntryId, GroupState, GroupWord, MOVES_MAX, Part, Slot, SlotState};
+use crate::layout::{GroupId, GroupState, MOVES_MAX, Part, ShareWord, Slot, SlotState};
 use crate::lease::Seat;
 use crate::ring::{SlotRef, closed_claims};
 use crate::{Branch, Connection, Fault};
@@ -36,7 +36,7 @@ pub(super) fn parts_per_commit(conn: &Connection) -> usize {
 pub(super) async fn claim_for_parts(
     seat: &mut Seat,
     conn: &Connection,
-    group: EntryId,
+    (group, place): (GroupId, u16),
     count: usize,
 ) -> Result<Result<Vec<SlotRef>, ParcelError>, Fault> {
     let server = conn.server;
@@ -49,20 +49,20 @@ pub(super) async fn claim_for_parts(
     let (layout, mut work) = (&conn.layout, WorkList::labelled("seal.claim"));
     let state = SlotState::Filling(tag);
     let claim = |at: &SlotRef| {
-        let word = Slot { state, stamp: at.word.stamp.next_for_group(group.entry) };
+        let word = Slot { state, stamp: at.word.stamp.next_for_group(place) };
         (work.cas(layout.slot(at.slot), at.word.word(), word.word()), SlotRef { word, ..*at })
     };
     let (found, claims): (Vec<_>, Vec<_>) = empty.iter().map(claim).unzip();
     // The group is read after the claims have landed. So if we find it live, whoever ends it
     // finds our claims, and waits for them. No part can outlive its group.
     work.fence();
-    let group_word = work.read_word(layout.group_word(group.entry));
+    let group_word = work.read_word(layout.group_word(place));
     let (replies, ours) = seat.claim(conn, work, &claims).await?;
 
     let has_won = found.iter().zip(&empty).map(|(&at, was)| replies.word(at) == was.word.word());
     let won: Vec<_> = has_won.zip(claims).filter_map(|(won, at)| won.then_some(at)).collect();
     ours.filling.clone_from(&won);
-    if !GroupWord::from_word(replies.word(group_word)).is(group, GroupState::Live) {
+    if !ShareWord::from_word(replies.word(group_word)).is(group, GroupState::Live) {
         conn.took(Branch::SealedTooLate);
         return seat.unclaim(conn).await.map(|()| Err(ParcelError::GroupEnded { server }));
     }
@@ -70,28 +70,30 @@ pub(super) async fn claim_for_parts(
 }
 
 /// Seal 3 and 4, with each claimed slot and its part. [`Seat::commits`] then says
-/// whether the commit won. If the session breaks, it says so after the resume.
+/// whether the commit won. If the session breaks, it says so after the resume. This gives whether the share
+/// was seen live after step 4.
 ///
 /// A crash before the commit leaves the pages in our ledger, and they go back to the ring. A
 /// crash after it leaves committed moves, which our reclaimer finishes.
 pub(super) async fn seal(
     seat: &mut Seat,
     conn: &Connection,
-    group: EntryId,
+    (group, place): (GroupId, u16),
     parts: &[(SlotRef, &Part)],
-) -> Result<(), Fault> {
+) -> Result<bool, Fault> {
     let (layout, mut work) = (&conn.layout, WorkList::labelled("seal.commit"));
     for (at, part) in parts {
         work.write(layout.part(at.slot), &layout.encode_part(at.slot, at.word.stamp, part));
     }
     let pages: Vec<u32> = parts.iter().flat_map(|(_, part)| &part.pages).copied().collect();
     if !seat.commit_claims(conn, work, &pages).await? {
-        return seat.finish(conn).await;
+        return seat.finish(conn).await.map(|()| false);
     }
     // The group's count only informs. A crash here leaves it too low.
     let mut work = WorkList::labelled("seal.finish");
-    work.faa(layout.group_pages(group.entry), pages.len() as u64);
-    seat.finish_behind(conn, work).await
+    work.faa(layout.group_pages(place), pages.len() as u64);
+    let word = seat.finish_behind(conn, work, layout.group_word(place)).await?;
+    Ok(ShareWord::from_word(word).is(group, GroupState::Live))
 }
 
 /// Frees the parts in these FULL slots, whose pages are then in `arrived`. Says of each part whether it

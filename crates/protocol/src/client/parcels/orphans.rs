@@ -15,19 +15,19 @@ use std::time::Duration;
 
 use futures_util::future::try_join;
 
-use super::groups::{Role, free_from_any_seat};
+use super::ending::lend_seat;
+use super::freeing::{Role, free_from_any_seat};
 use super::half_freed::{Parent, finish_frees, read_parents};
 use super::strays::{heads, read_table};
+use crate::base::timing::RENEWAL;
 use crate::connection::steps;
-use crate::layout::{
-    ClientId, GROUP_SERVERS, HolderWord, LeaseWord, SealedBy, SeatState, SequenceWord,
-};
+use crate::layout::{ClientId, HolderWord, LeaseWord, SealedBy, SeatState, SequenceWord};
 use crate::map::{self, Map, Revision};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault, Unusable};
 
-/// How often a searcher looks whether a client has left.
-const PERIOD: Duration = Duration::from_secs(1);
+/// How often a searcher looks whether a client has left. That shares the wake-ups of its renewals.
+const PERIOD: Duration = RENEWAL.saturating_mul(2);
 
 /// About how many clients with lower seats look, in each period, whether they should search.
 const PICKED: usize = 16;
@@ -62,14 +62,14 @@ struct Suspect {
 
 /// Frees one server's orphans, and finishes the frees of the dead, until the session fails. A crash
 /// leaves at most a reclaimer's seat, and the next searcher begins again.
-pub(crate) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
+pub(super) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
     let (mut seats, mut seen, mut suspects) = (Seats::default(), BTreeMap::new(), Vec::new());
     let (mut rest, mut known, mut copy_read) = (PERIOD, Map::default(), None);
     let (mut parents, mut is_unfinished) = (Vec::<Parent>::new(), false);
     let mut is_candidate = false;
     loop {
         conn.runtime.sleep_until(conn.runtime.next_tick(conn.now() + rest, PERIOD)).await;
-        if conn.groups_used() == 0 || !is_searcher(conn, role, &mut is_candidate).await? {
+        if !is_searcher(conn, role, &mut is_candidate).await? {
             continue;
         }
         let began = conn.now();
@@ -86,6 +86,11 @@ pub(crate) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<In
         }
         // Only a lost seat or a new format can leave an orphan, so the table is read only after those.
         let before = std::mem::replace(&mut seats, Seats::read(conn).await?);
+        if let Role::Client(parcels) = role
+            && seats.0.iter().all(|(_, is_open)| *is_open)
+        {
+            lend_seat(conn, parcels).await?;
+        }
         if before != seats || has_new_format || is_unfinished {
             let table = read_table(conn).await?;
             let mut parts = table.clone();
@@ -163,8 +168,8 @@ async fn is_searcher(
 }
 
 /// The revision of each server's latest format.
-fn formats(settings: &Map) -> [Option<Revision>; GROUP_SERVERS] {
-    std::array::from_fn(|server| Some(settings.latest_format(server)?.revision))
+fn formats(map: &Map) -> Vec<Option<Revision>> {
+    map.numbers().map(|server| Some(map.latest_format(server)?.revision)).collect()
 }
 
 /// Frees orphans, and gives those that may remain.
@@ -178,10 +183,7 @@ async fn free(
     let mut now = heads(conn, &slots).await?.into_iter();
     orphans.retain(|it| now.next().is_some_and(|head| head.nonce == it.nonce));
     let mut left: Vec<_> = orphans.iter().map(|it| it.at.as_full()).collect();
-    match free_from_any_seat(conn, role, &mut left).await {
-        Ok(()) | Err(Fault::Fenced) => {}
-        Err(fault) => return Err(fault),
-    }
+    free_from_any_seat(conn, role, &mut left).await?;
     let left = BTreeSet::from_iter(left.iter().map(|at| at.slot));
     orphans.retain(|it| left.contains(&it.at.slot));
     Ok(orphans)
@@ -193,14 +195,12 @@ async fn judge_from_afar(
     (role, server): (Role<'_>, usize),
     doubtful: &mut Vec<Suspect>,
 ) -> Vec<Suspect> {
-    let Some(conn) = role.reach(server).await else { return Vec::new() };
-    let orphans = if known.admit(&conn) != Err(Unusable::OtherFounding) {
-        judge(&conn, doubtful).await
-    } else {
-        Ok(Vec::new())
-    };
-    role.release(&conn);
-    orphans.unwrap_or_default()
+    match role.visit(server).await {
+        Some(visit) if known.admit(&visit.conn) != Err(Unusable::OtherFounding) => {
+            judge(&visit.conn, doubtful).await.unwrap_or_default()
+        }
+        _ => Vec::new(),
+    }
 }
 
 /// Asks the server of some parts' roots. Gives the orphans, and leaves in `doubtful` the parts whose

@@ -15,7 +15,8 @@ use super::sessions::Sessions;
 use crate::base::notify::Notify;
 use crate::base::timing::TICK;
 use crate::client::cache::{Refiller, Refusal};
-use crate::layout::{EntryId, Link, Part};
+use crate::client::servers::Need;
+use crate::layout::{GroupId, Link, Part};
 use crate::lease::Seat;
 use crate::ring::SlotRef;
 use crate::{Branch, Connection, Fault, Instant, LeaseId, ServerId};
@@ -31,7 +32,7 @@ pub(super) enum PartMove {
     /// The part's pages are held under `lease`. They end up sealed, returned, or lost with that lease.
     Seal {
         lease: LeaseId,
-        group: EntryId,
+        share: (GroupId, u16),
         part: Part,
     },
     Free(Placed),
@@ -43,6 +44,8 @@ pub(super) struct PartRequest {
     claim: Cell<Option<(Placed, u64)>>,
     /// If an attempt ends without an outcome, nothing has changed, and the work may succeed later.
     outcome: Cell<Option<Result<Placed, Failure>>>,
+    /// Whether a seal has seen its share live after its slot was FULL.
+    pub was_live: Cell<bool>,
     /// Wakes the caller.
     done: Notify,
     /// Whether the caller has stopped waiting.
@@ -51,8 +54,8 @@ pub(super) struct PartRequest {
 
 impl PartRequest {
     pub fn new(work: PartMove) -> Rc<PartRequest> {
-        let (claim, outcome, done, is_abandoned) = Default::default();
-        Rc::new(PartRequest { work, claim, outcome, done, is_abandoned })
+        let (claim, outcome, was_live, done, is_abandoned) = Default::default();
+        Rc::new(PartRequest { work, claim, outcome, was_live, done, is_abandoned })
     }
 
     /// Where the part of a seal that the driver has ended may be. Without a place, no commit has won.
@@ -76,10 +79,10 @@ impl PartRequest {
         self.end(Some(Err(Failure::Refused(refusal))));
     }
 
-    /// The group to seal into, or `None` for a free.
-    fn group(&self) -> Option<EntryId> {
+    /// The share to seal into, or `None` for a free.
+    fn share(&self) -> Option<(GroupId, u16)> {
         match self.work {
-            PartMove::Seal { group, .. } => Some(group),
+            PartMove::Seal { share, .. } => Some(share),
             PartMove::Free(_) => None,
         }
     }
@@ -102,10 +105,11 @@ impl PartQueue {
     /// Has the server's driver do some work, in as many attempts as that takes.
     pub(super) async fn run(
         &self,
-        Sessions { refiller, runtime, .. }: &Sessions,
+        Sessions { refiller, runtime, known }: &Sessions,
         (server, request): (usize, &Rc<PartRequest>),
         until: Instant,
     ) -> Result<Placed, Failure> {
+        let _seat = known.want(server, Need::Seat);
         let push = || {
             self.waiting.borrow_mut().push(request.clone());
             self.work.notify();
@@ -184,9 +188,9 @@ impl PartQueue {
     ) -> Result<(), Fault> {
         self.begin(conn, refiller);
         let begun = self.begun.borrow().clone();
-        match begun.first().map(|first| first.group()) {
+        match begun.first().map(|first| first.share()) {
             None => {}
-            Some(Some(group)) => seal(conn, seat, group, &begun).await?,
+            Some(Some(share)) => seal(conn, seat, share, &begun).await?,
             Some(None) => free(conn, seat, &begun).await?,
         }
         self.settle(conn, seat, refiller);
@@ -212,7 +216,7 @@ impl PartQueue {
     fn doubt_counts(&self) {
         for request in self.begun.borrow().iter() {
             self.recounts.add(match request.work {
-                PartMove::Seal { group, .. } => group.entry,
+                PartMove::Seal { share, .. } => share.1,
                 PartMove::Free((_, link)) => link.sealed().stamp.group(),
             });
         }
@@ -221,9 +225,9 @@ impl PartQueue {
     /// Chooses the oldest request, and others of its kind.
     fn begin(&self, conn: &Connection, refiller: &Refiller) {
         let (mut waiting, mut begun) = (self.waiting.borrow_mut(), self.begun.borrow_mut());
-        let (kind, most) = (waiting.first().map(|first| first.group()), parts_per_commit(conn));
+        let (kind, most) = (waiting.first().map(|first| first.share()), parts_per_commit(conn));
         waiting.retain(|request| {
-            if begun.len() == most || Some(request.group()) != kind {
+            if begun.len() == most || Some(request.share()) != kind {
                 return true;
             }
             match request.work {
@@ -261,11 +265,11 @@ impl PartQueue {
 async fn seal(
     conn: &Connection,
     seat: &mut Seat,
-    group: EntryId,
+    share: (GroupId, u16),
     begun: &[Rc<PartRequest>],
 ) -> Result<(), Fault> {
     let mut parts = Vec::new();
-    match moves::claim_for_parts(seat, conn, group, begun.len()).await? {
+    match moves::claim_for_parts(seat, conn, share, begun.len()).await? {
         Err(error) => begun.iter().for_each(|at| at.outcome.set(Some(Err(error.into())))),
         Ok(claims) => {
             for (request, claim) in begun.iter().zip(claims) {
@@ -280,7 +284,10 @@ async fn seal(
             }
         }
     }
-    if parts.is_empty() { Ok(()) } else { moves::seal(seat, conn, group, &parts).await }
+    if !parts.is_empty() && moves::seal(seat, conn, share, &parts).await? {
+        begun[..parts.len()].iter().for_each(|request| request.was_live.set(true));
+    }
+    Ok(())
 }
 
 async fn free(conn: &Connection, seat: &mut Seat, begun: &[Rc<PartRequest>]) -> Result<(), Fault> {

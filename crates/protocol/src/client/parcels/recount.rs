@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use super::groups::{Entry, read_range};
 use super::sessions::READS_MAX;
+use super::shares::read_place;
 use crate::base::notify::Notify;
 use crate::base::timing::PAUSE;
 use crate::connection::{CasOp, steps};
@@ -19,16 +19,16 @@ use crate::{Connection, Fault};
 /// The longest pause before a group that was busy is counted again.
 const RETRY_MAX: Duration = Duration::from_secs(60);
 
-/// The entries of one server whose counts are in doubt.
+/// The places of one server whose counts are in doubt.
 #[derive(Default)]
 pub(super) struct Recounts {
-    entries: RefCell<BTreeSet<u16>>,
+    places: RefCell<BTreeSet<u16>>,
     work: Notify,
 }
 
 impl Recounts {
-    pub fn add(&self, entry: u16) {
-        self.entries.borrow_mut().insert(entry);
+    pub fn add(&self, place: u16) {
+        self.places.borrow_mut().insert(place);
         self.work.notify();
     }
 
@@ -36,16 +36,16 @@ impl Recounts {
     pub async fn run(&self, conn: &Connection) -> Result<Infallible, Fault> {
         let mut pause = PAUSE;
         loop {
-            while self.entries.borrow().is_empty() {
+            while self.places.borrow().is_empty() {
                 pause = PAUSE;
                 self.work.notified().await;
             }
             conn.sleep(pause).await;
             pause = RETRY_MAX.min(2 * pause);
-            let entries = self.entries.borrow().clone();
-            for entry in entries {
-                if u32::from(entry) >= conn.layout.groups || recount(conn, entry).await? {
-                    self.entries.borrow_mut().remove(&entry);
+            let places = self.places.borrow().clone();
+            for place in places {
+                if u32::from(place) >= conn.layout.groups || recount(conn, place).await? {
+                    self.places.borrow_mut().remove(&place);
                 }
             }
         }
@@ -54,9 +54,7 @@ impl Recounts {
 
 /// Says whether the count needs no more work. It can be set only while no part of the group moves.
 async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
-    let read_entry = async || -> Result<Entry, Fault> {
-        Ok(read_range(conn, number.into()..u32::from(number) + 1).await?[0])
-    };
+    let read_share = async || read_place(conn, number).await;
     let read_slots = async || {
         // An empty slot keeps its stamp, and so shows a part that has come and gone.
         let mut slots = conn.read_slots(steps::GROUP_READ, conn.layout.table()).await?;
@@ -64,14 +62,14 @@ async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
         Ok::<_, Fault>(slots)
     };
     // The count is read between two equal tables, so it belongs to the parts that they show.
-    let (earlier, slots) = (read_entry().await?, read_slots().await?);
-    let entry = read_entry().await?;
-    if entry.word.state != GroupState::Live {
+    let (earlier, slots) = (read_share().await?, read_slots().await?);
+    let place = read_share().await?;
+    if place.word.state != GroupState::Live {
         return Ok(true);
     }
     let (mut used, mut pages) = (slots.clone(), 0);
     used.retain(|at| at.word.state != SlotState::Empty);
-    if entry.count != earlier.count || used.iter().any(|at| at.word.state != SlotState::Full) {
+    if place.count != earlier.count || used.iter().any(|at| at.word.state != SlotState::Full) {
         return Ok(false);
     }
     let _turn = conn.groups.listers.take().await;
@@ -79,10 +77,10 @@ async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
         let parts = conn.read_parts(steps::GROUP_READ, slots).await?;
         pages += parts.iter().flatten().map(|part| part.pages.len() as u64).sum::<u64>();
     }
-    if read_slots().await? != slots || read_entry().await?.id() != entry.id() {
+    if read_slots().await? != slots || read_share().await?.word != place.word {
         return Ok(false);
     }
     // The CAS loses if later moves have changed the count. Those that cancel out do no harm.
-    let (address, from) = (conn.layout.group_pages(number), entry.count as u64);
+    let (address, from) = (conn.layout.group_pages(number), place.count as u64);
     Ok(conn.cas_all(&[CasOp { step: "group.count", address, from, to: pages }]).await? == 1)
 }

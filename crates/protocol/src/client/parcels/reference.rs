@@ -100,7 +100,7 @@ impl ParcelRef {
             let mut reader = ByteReader(fields);
             let root = if fields.starts_with(MAGIC_OF_FORMAT_7) {
                 reader.bytes(MAGIC_OF_FORMAT_7.len())?;
-                Link::decode(&mut reader)?
+                Link::decode(&mut reader, false)?
             } else {
                 reader.bytes(MAGIC.len()).filter(|&magic| magic == MAGIC)?;
                 Link { server: reader.u16()?, slot: reader.u32()?, stamp: reader.u32()? }

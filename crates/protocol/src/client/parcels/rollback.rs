@@ -16,6 +16,7 @@ use super::sessions::{READS_MAX, SILENCE_MAX};
 use super::{Failure, ParcelError, ParcelRef, Parcels, Source};
 use crate::base::notify::Notify;
 use crate::base::timing::TICK;
+use crate::client::servers::{Need, Use};
 use crate::connection::steps;
 use crate::layout::Link;
 use crate::ring::{SlotRef, closed_claims};
@@ -35,6 +36,8 @@ pub(super) struct Doubt {
 pub(super) struct Leftovers {
     doubts: RefCell<Vec<Rc<Doubt>>>,
     parts: RefCell<Vec<ParcelRef>>,
+    /// Keeps our seat there while there is any item.
+    seat: RefCell<Option<Use>>,
     work: Notify,
 }
 
@@ -42,16 +45,21 @@ impl Parcels {
     /// Has some parts of a parcel freed in the background.
     pub(super) fn free_later(&self, parts: &[Placed], (nonce, len): (u64, u64)) {
         for &(_, root) in parts {
-            let left = &self.leftovers[usize::from(root.server)];
+            let left = self.wake_leftovers(root.server.into());
             left.parts.borrow_mut().push(ParcelRef { root, nonce, len, source: Source::Own });
-            left.work.notify();
         }
     }
 
     /// Has a doubt resolved in the background.
     pub(super) fn resolve_later(&self, server: usize, doubt: Doubt) {
-        self.leftovers[server].doubts.borrow_mut().push(Rc::new(doubt));
-        self.leftovers[server].work.notify();
+        self.wake_leftovers(server).doubts.borrow_mut().push(Rc::new(doubt));
+    }
+
+    fn wake_leftovers(&self, server: usize) -> &Leftovers {
+        let left = &self.leftovers[server];
+        left.seat.replace(Some(self.sessions.known.want(server, Need::Seat)));
+        left.work.notify();
+        left
     }
 
     /// Frees what failed seals have left on one server, and sets counts right, until the session fails.
@@ -64,6 +72,7 @@ impl Parcels {
         let left = &self.leftovers[conn.server];
         loop {
             while left.doubts.borrow().is_empty() && left.parts.borrow().is_empty() {
+                left.seat.take();
                 left.work.notified().await;
             }
             let doubts = left.doubts.borrow().clone();

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select};
 use futures_util::stream::FuturesUnordered;
 use keelring_verbs::{Silence, WorkList};
 
@@ -14,7 +14,7 @@ use super::manifest::{Denial, Remote, Span};
 use super::{Failure, Source};
 use crate::base::timing::{PAUSE, RECONNECT};
 use crate::client::cache::{Refiller, Refusal};
-use crate::client::servers::KnownPool;
+use crate::client::servers::{KnownPool, Need};
 use crate::connection::steps;
 use crate::layout::{Layout, ServerState, short_format};
 use crate::map::{self, Map};
@@ -73,7 +73,7 @@ impl Sessions {
         patience: Duration,
         work: impl AsyncFn(&Rc<Connection>) -> Result<T, Fault>,
     ) -> Result<T, Failure> {
-        let mut waited = self.silence();
+        let (mut waited, _session) = (self.silence(), self.known.want(server, Need::Session));
         loop {
             if let Some(conn) = self.conn(server)
                 && let Ok(outcome) = work(&conn).await
@@ -84,7 +84,7 @@ impl Sessions {
         }
     }
 
-    /// Begins to count the time for [`pause`](Self::pause).
+    /// Begins to count the time for which a server is silent.
     pub fn silence(&self) -> Silence<Instant> {
         Silence::new(self.runtime.now(), RECONNECT)
     }
@@ -145,7 +145,7 @@ impl Sessions {
     }
 
     /// Waits before another attempt on a server, unless the call has `waited` for long enough.
-    pub async fn pause(
+    async fn pause(
         &self,
         server: usize,
         waited: &mut Silence<Instant>,
@@ -156,7 +156,11 @@ impl Sessions {
         } else if waited.counted() >= patience || self.refiller.cache().is_evicted() {
             return Err(self.refusal(server));
         }
-        self.runtime.sleep_until(self.runtime.now() + RECONNECT).await;
+        select(
+            self.known.next_session(server),
+            self.runtime.sleep_until(self.runtime.now() + RECONNECT),
+        )
+        .await;
         waited.look(self.runtime.now());
         Ok(())
     }

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use futures_util::future::join_all;
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
-use super::groups::placed;
+use super::freeing::placed;
 use super::sessions::SILENCE_MAX;
 use super::{Failure, Parcels};
 use crate::connection::steps;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::Instant;
 use crate::client::cache::{Cache, Grab, Handle, Platform, Refusal};
 use crate::client::parcels::{Failure, ParcelError};
+use crate::council::Unanswered;
 
 /// Why an attempt, or a whole call, has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +14,8 @@ pub enum StoreError<E> {
     Refused(Refusal),
     /// The deadline has passed, although the servers answer.
     TimedOut,
+    /// The wardens have not answered by the deadline.
+    Wardens(Unanswered),
     /// Waiting cannot help.
     Final(E),
 }
@@ -29,6 +32,7 @@ impl<E: From<ParcelError>> From<Failure> for StoreError<E> {
             Failure::Parcel(error) => error.into(),
             Failure::Refused(refusal) => StoreError::Refused(refusal),
             Failure::TimedOut => StoreError::TimedOut,
+            Failure::Wardens(why) => StoreError::Wardens(why),
         }
     }
 }

@@ -1,38 +1,114 @@
-//! Groups: the named leases that hold parcels. The rest of the client sees only what this file exports.
+//! A client's groups. The wardens decide all about them, and the client only asks.
 //!
-//! | module      | idea |
-//! |-------------|------|
-//! | `entries`   | the words of one server's group entries |
-//! | `directory` | finding and creating the entries of one name on one server |
-//! | `survey`    | telling apart the groups that have one name |
-//! | `member`    | one membership, and the renewal of its entries |
-//! | `ahead`     | an entry that has missed a join |
-//! | `removals`  | the tokens of servers that were removed in good order |
-//! | `tombstones` | clearing away the tombstones of groups that expired with parcels |
-//! | `calls`     | joining, listing and closing a group across all servers |
-//! | `ending`    | giving back the pages of a group that has ended |
-//! | `watcher`   | finding the groups whose time is up |
+//! | module     | idea |
+//! |------------|------|
+//! | `member`   | one membership, and the shares that it knows |
+//! | `clerk`    | joining and leaving, and showing the wardens that the client runs |
+//! | `entering` | finding a group's share of a server, or having that opened |
+//! | `listing`  | listing and closing a group |
 
-mod ahead;
-mod calls;
-mod directory;
-mod ending;
-mod entries;
+mod clerk;
+mod entering;
+mod listing;
 mod member;
-mod removals;
-mod survey;
-mod tombstones;
-mod watcher;
 
-pub(super) use calls::Groups;
-pub use calls::{ListedParcel, Listing};
-pub(super) use directory::read_records;
-pub(crate) use directory::{has_partial_group, note};
-pub(crate) use ending::end;
-pub use ending::end_group;
-pub(super) use ending::{free_from_any_seat, placed};
-pub(crate) use entries::{Entry, read_entries, read_names};
-pub(super) use entries::{read_each, read_range};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use serde::de::DeserializeOwned;
+
+use super::Failure;
+use super::sessions::Sessions;
+use crate::Instant;
+use crate::base::timing::{RECONNECT, TICK};
+use crate::base::turns::Turns;
+use crate::client::cache::Refusal;
+use crate::council::{Unanswered, Wardens, decode, encode, within};
+use crate::layout::ClientId;
+use crate::map::Request;
+use clerk::Clerk;
+pub use listing::{ListedParcel, Listing};
 pub use member::Member;
-pub(crate) use removals::{Obstacle, erase_tokens, keep_losses};
-pub(crate) use watcher::{GroupWatcher, Role};
+
+/// The most requests that a client has under way beside its clerk's. Each takes a connection.
+const REQUESTS_MAX: usize = 8;
+
+/// All of a client's memberships.
+pub(super) struct Groups {
+    sessions: Rc<Sessions>,
+    wardens: Rc<dyn Wardens>,
+    clerk: Clerk,
+    requests: Rc<Turns>,
+}
+
+impl Groups {
+    pub fn new(
+        (id, name): (ClientId, &str),
+        sessions: Rc<Sessions>,
+        wardens: Rc<dyn Wardens>,
+    ) -> Groups {
+        let (clerk, requests) = (Clerk::new(id, name), Turns::new(REQUESTS_MAX));
+        Groups { sessions, wardens, clerk, requests }
+    }
+
+    fn now(&self) -> Instant {
+        self.sessions.runtime.now()
+    }
+
+    /// Gets the leader's reply, or else says in `why` what stands in the way.
+    async fn ask_once<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        why: &Cell<Option<Unanswered>>,
+    ) -> Option<T> {
+        let reply = self.wardens.call_noting(&encode(request), why).await;
+        decode(&reply.inspect_err(|&error| why.set(Some(error))).ok()?)
+    }
+
+    /// Repeats a request until the leader replies.
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        until: Instant,
+    ) -> Result<T, Failure> {
+        let why = Cell::new(None);
+        let asking = async {
+            let _turn = self.requests.take().await;
+            loop {
+                if let Some(reply) = self.ask_once(request, &why).await {
+                    return reply;
+                }
+                self.sessions.runtime.sleep_until(self.now() + RECONNECT).await;
+            }
+        };
+        self.await_wardens(asking, &why, until).await
+    }
+
+    /// Waits for something that needs the wardens, unless the client closes or is evicted.
+    async fn await_wardens<T>(
+        &self,
+        work: impl Future<Output = T>,
+        why: &Cell<Option<Unanswered>>,
+        until: Instant,
+    ) -> Result<T, Failure> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            self.expect_standing()?;
+            let patience = TICK.min(until - self.now());
+            if let Some(outcome) = within(&*self.sessions.runtime, patience, &mut work).await {
+                return Ok(outcome);
+            } else if self.now() >= until {
+                return Err(Failure::Wardens(why.get().unwrap_or(Unanswered::Busy)));
+            }
+        }
+    }
+
+    fn expect_standing(&self) -> Result<(), Failure> {
+        let cache = self.sessions.refiller.cache();
+        match (cache.is_closing(), cache.is_evicted()) {
+            (true, _) => Err(Failure::Refused(Refusal::Closed)),
+            (_, true) => Err(Failure::Refused(Refusal::Evicted)),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,19 +1,23 @@
 //! The real ways to a pool's wardens.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Deref;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use keelring_protocol::Runtime;
 use keelring_protocol::council::roll::WARDENS_MAX;
-use keelring_protocol::council::{Board, Caller, Reach, ServerBoard};
+use keelring_protocol::council::{self, Board, Caller, Reach, Report, ServerBoard, Unanswered};
 use keelring_verbs::rpc::Line;
 use keelring_verbs::{ConnectError, Pending};
 
-use crate::runtime::{self, OsRuntime};
+use super::event_loop::{OsRuntime, machine, server};
 use crate::{Options, Pool, Result};
+
+/// How long a call waits for an election, or for a warden that is starting.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Runs a task on a new event loop, on this thread, which must not be inside another.
 ///
@@ -31,7 +35,32 @@ impl Wardens {
     /// Finds the wardens through the servers that `pool` lists.
     pub fn new(pool: &Pool) -> Wardens {
         let pool = pool.clone();
-        Wardens(Caller::new(Rc::new(PoolReach::new(move || pool.clone()))))
+        Wardens::following(move || pool.clone())
+    }
+
+    /// `pool` gives the pool, with its servers as they are at the time.
+    pub(super) fn following(pool: impl Fn() -> Pool + 'static) -> Wardens {
+        Wardens(Caller::new(Rc::new(PoolReach::new(pool))))
+    }
+}
+
+impl council::Wardens for Wardens {
+    fn have_a_leader(&self) -> Pending<'_, bool> {
+        Box::pin(async {
+            self.reports().await.iter().any(|it| matches!(it.1, Ok(Report::Leads(_))))
+        })
+    }
+
+    fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
+        Box::pin(self.0.call(request, PATIENCE))
+    }
+
+    fn call_noting<'a>(
+        &'a self,
+        request: &'a [u8],
+        why: &'a Cell<Option<Unanswered>>,
+    ) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
+        Box::pin(self.0.call_noting(request, PATIENCE, why))
     }
 }
 
@@ -56,7 +85,7 @@ impl PoolReach {
     /// `pool` gives the pool, with its servers as they are at the time.
     pub fn new(pool: impl Fn() -> Pool + 'static) -> PoolReach {
         let (boards, lines) = Default::default();
-        let runtime = runtime::machine(0, 0, Default::default());
+        let runtime = machine(0, 0, Default::default());
         PoolReach { pool: Box::new(pool), runtime, boards, lines }
     }
 
@@ -82,7 +111,7 @@ impl Reach for PoolReach {
             let kept = boards.entry((number, pool.servers[number].clone())).or_default();
             let board = kept.upgrade().unwrap_or_else(|| {
                 let (options, counters) = (Options::default(), Default::default());
-                ServerBoard::new(runtime::server(&pool, number, &options, 0, counters)).into()
+                ServerBoard::new(server(&pool, number, &options, 0, counters)).into()
             });
             *kept = Rc::downgrade(&board);
             board

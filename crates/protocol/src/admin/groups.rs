@@ -1,0 +1,44 @@
+//! An operator's view of the groups, and the end of one by command.
+
+use super::error::ChangeError;
+use super::operator::Operator;
+use crate::Fault;
+use crate::base::timing::{PAUSE, RECONNECT};
+use crate::layout::GroupId;
+use crate::map::Request;
+use crate::map::groups::{Closed, GroupRecord, Records};
+
+impl Operator<'_> {
+    /// The groups that live.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the wardens do not answer.
+    pub async fn groups(&self) -> Result<Vec<GroupRecord>, ChangeError> {
+        Ok(self.call::<Records>(&Request::Describe(None)).await?.groups)
+    }
+
+    /// Ends a group as a close does, and waits until its pages are back. It is harmless to repeat.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the wardens do not answer. If their leader cannot use one of the group's servers, the
+    /// group has ended all the same, and its pages there come back with that server.
+    pub async fn end_group(&self, group: GroupId) -> Result<(), ChangeError> {
+        let until = self.runtime.now() + PAUSE;
+        loop {
+            let Closed { working, silent } = self.call(&Request::Close(group)).await?;
+            match silent.first() {
+                _ if !working.is_empty() => {}
+                None => return Ok(()),
+                Some(&server) if self.runtime.now() >= until => {
+                    let address =
+                        self.decided().await?.route(server, self.file).unwrap_or_default().into();
+                    let fault = Fault::Unreachable("the wardens' leader cannot use it".into());
+                    return Err(ChangeError::Server { server, address, fault });
+                }
+                Some(_) => self.runtime.sleep_until(self.runtime.now() + RECONNECT).await,
+            }
+        }
+    }
+}

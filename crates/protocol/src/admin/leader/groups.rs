@@ -1,0 +1,235 @@
+//! The leader's answers about groups, and its count of their keep times.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_verbs::WorkList;
+
+use super::Leader;
+use super::presence::PERIOD;
+use super::shares::Post;
+use crate::base::timing::{PAUSE, RECONNECT, TICK};
+use crate::client::parcels::{read_place, write_label};
+use crate::council::Deposed;
+use crate::layout::{GroupId, GroupState};
+use crate::map::groups::{
+    Attendance, Attended, Change, Closed, Entered, GROUPS_MAX, Group, GroupRecord, Groups, Records,
+    Share, Stay, digest,
+};
+use crate::map::{Command, Order};
+use crate::{Branch, Connection, Event, Fault, SERVERS_MAX, planted};
+
+/// For how long one answer waits for a server's work. Its caller then asks again.
+const PATIENCE: Duration = TICK.saturating_mul(2);
+
+impl Leader {
+    pub(super) fn has_groups(&self) -> bool {
+        self.read_groups(|groups| groups.living().len() > 0)
+    }
+
+    fn read_groups<T>(&self, read: impl FnOnce(&Groups) -> T) -> T {
+        read(self.leadership.state().groups())
+    }
+
+    pub(super) async fn change_groups(&self, change: Change) -> Result<(), Deposed> {
+        self.leadership.commit(Order { nonce: 0, command: Command::Groups(change) }).await.map(drop)
+    }
+
+    fn post(&self, server: usize) -> Option<Rc<Post>> {
+        self.posts.borrow().get(&server).filter(|it| self.expect_current(&it.conn).is_ok()).cloned()
+    }
+
+    /// Waits until `is_done`, or for as long as `patience`.
+    async fn wait(&self, patience: Duration, is_done: impl Fn() -> bool) {
+        let (until, mut pause) = (self.now() + patience, Duration::from_micros(200));
+        while !is_done() && self.now() < until {
+            self.around.runtime.sleep_until(self.now() + pause).await;
+            pause = (RECONNECT / 5).min(pause * 3 / 2);
+        }
+    }
+
+    /// Gives the servers that answer the time to show what the wardens have forgotten.
+    async fn await_surveys(&self) {
+        let patience = self.adopted_at.get() + PAUSE - self.now();
+        self.wait(patience, || self.read_groups(|groups| groups.unsurveyed().is_empty())).await;
+    }
+
+    /// Commits who is present and how much time has passed, until the warden is deposed.
+    pub(super) async fn keep_time(&self) -> Deposed {
+        let since = self.now();
+        loop {
+            // The scans leave at the start of each period.
+            self.sleep(PERIOD).await;
+            self.around.runtime.sleep_until(self.now() + PERIOD / 4).await;
+            let (pool, now) = (self.map().members().collect(), self.now());
+            let tick = self
+                .read_groups(|groups| self.presence.borrow_mut().tick(groups, pool, since, now));
+            let (Some(tick), before) = (tick, self.read_groups(|it| it.living().len())) else {
+                continue;
+            };
+            if let Err(deposed) = self.change_groups(Change::Tick(tick)).await {
+                return deposed;
+            }
+            if self.read_groups(|it| it.living().len()) < before {
+                self.around.runtime.report(Event::Took(Branch::GroupExpired));
+                self.posts.borrow().values().for_each(|post| post.work.notify());
+            }
+        }
+    }
+
+    pub(super) async fn attend_to(&self, attendance: Attendance) -> Result<Attended, Deposed> {
+        let (id, homes) = (attendance.client, attendance.homes.iter().copied());
+        let homes = homes.filter(|&server| server < SERVERS_MAX).collect();
+        let seen_on = self.presence.borrow_mut().hear(id, homes, self.now());
+        self.await_surveys().await;
+        if self
+            .read_groups(|it| it.clients().get(&id).is_none_or(|it| it.ticket < attendance.ticket))
+        {
+            let (attendance, random) = (attendance.clone(), self.around.runtime.random(u64::MAX));
+            self.change_groups(Change::Attend { attendance, random }).await?;
+        } else {
+            self.leadership.confirm().await?;
+        }
+        self.read_groups(|groups| {
+            let own = &groups.clients().get(&id).ok_or(Deposed)?.groups;
+            let joined = |(name, _): &(String, _)| groups.named(name).filter(|id| own.contains(id));
+            let mut ended = match attendance.stay {
+                Stay::Only(held) if groups.unsurveyed().is_empty() => held,
+                _ => Vec::new(),
+            };
+            ended.retain(|id| groups.get(*id).is_none());
+            let (joined, digest) = (attendance.joins.iter().map(joined).collect(), digest(own));
+            Ok(Attended {
+                joined,
+                is_full: groups.living().len() >= GROUPS_MAX,
+                ended,
+                digest,
+                seen_on,
+            })
+        })
+    }
+
+    pub(super) async fn enter(&self, group: GroupId, server: usize) -> Result<Entered, Deposed> {
+        let is_surveyed = || self.read_groups(|it| !it.unsurveyed().contains(&server));
+        let place =
+            || self.read_groups(|it| it.get(group).map(|it| it.shares.get(&server).copied()));
+        self.wait(PATIENCE, || self.post(server).is_some() && is_surveyed()).await;
+        let post = self.post(server).filter(|_| is_surveyed());
+        match (&post, place()) {
+            // Enter 1. A crash after this leaves a place that the next request opens, or that the end frees.
+            (Some(post), Some(None)) => {
+                let (format_id, places) = (post.conn.layout.format_id, post.conn.layout.groups);
+                self.change_groups(Change::Enter { group, server, format_id, places }).await?;
+            }
+            (Some(_), Some(Some(_))) => {}
+            _ => self.leadership.confirm().await?,
+        }
+        let has_ended_shares = || self.read_groups(|it| it.ended_on(server).next().is_some());
+        match (post, place()) {
+            (Some(post), Some(Some(place))) => match self.open(&post.conn, group, place).await {
+                Ok(true) => {
+                    let format_id = post.conn.layout.format_id;
+                    return Ok(Entered::Open(Share { server, format_id, place }));
+                }
+                // A deposed leader must not keep its caller from the next.
+                Ok(false) | Err(_) => self.leadership.confirm().await?,
+            },
+            (_, None) => {
+                let unsurveyed = self.read_groups(|it| it.unsurveyed().first().copied());
+                let Some(server) = unsurveyed else { return Ok(Entered::Ended) };
+                self.wait(PATIENCE, || false).await;
+                return Ok(Entered::Waits(server));
+            }
+            (Some(_), Some(None)) if !has_ended_shares() && self.post(server).is_some() => {
+                return Ok(Entered::Full);
+            }
+            (Some(_), Some(None)) => self.wait(PATIENCE, || !has_ended_shares()).await,
+            (None, Some(_)) => {}
+        }
+        Ok(Entered::Waits(server))
+    }
+
+    /// Enter 2. Says whether the share is live.
+    ///
+    /// The word is read before our majority says that the group lives. Its end comes after that, and changes
+    /// the word before it is confirmed. So however late our CAS lands, it opens no share of a closed group.
+    async fn open(&self, conn: &Connection, group: GroupId, place: u16) -> Result<bool, Fault> {
+        self.expect_current(conn)?;
+        let (layout, seen) = (&conn.layout, read_place(conn, place).await?);
+        if seen.word.is(group, GroupState::Live) {
+            return Ok(true);
+        } else if !planted!("deposed-leader-opens") {
+            self.leadership.confirm().await?;
+        }
+        let label = self.read_groups(|it| it.get(group).map(|it| it.label.clone()));
+        let Some(label) = label.filter(|_| seen.word.state == GroupState::Free) else {
+            conn.sleep(RECONNECT).await;
+            return Ok(false);
+        };
+        while conn.groups_used() <= place.into() {
+            let mut work = WorkList::labelled("share.open");
+            work.cas(layout.groups_used(), conn.groups_used().into(), u64::from(place) + 1);
+            work.fence();
+            conn.post_and_read_counters(work).await?;
+        }
+        let mut work = WorkList::labelled("share.open");
+        write_label(conn, &mut work, (group, place), &label);
+        if seen.count != 0 {
+            work.cas(layout.group_pages(place), seen.count as u64, 0);
+            work.fence();
+        }
+        let (from, to) = (seen.word.word(), seen.word.becoming(group, GroupState::Live).word());
+        let found = work.cas(layout.group_word(place), from, to);
+        Ok([from, to].contains(&conn.post_and_read_counters(work).await?.word(found)))
+    }
+
+    pub(super) async fn describe(&self, id: Option<GroupId>) -> Result<Records, Deposed> {
+        self.await_surveys().await;
+        self.leadership.confirm().await?;
+        let (map, posts) = (self.map(), self.posts.borrow());
+        let share = |(&server, &place): (&usize, &u16)| {
+            let seen = posts
+                .get(&server)
+                .and_then(|it| it.places.borrow().get(usize::from(place)).copied());
+            let format_id = map.latest_format_id(server).unwrap_or_default();
+            (Share { server, format_id, place }, seen.map_or(0, |at| at.pages()))
+        };
+        Ok(self.read_groups(|groups| {
+            let record = |(id, group): (GroupId, &Group)| GroupRecord {
+                id,
+                label: group.label.clone(),
+                members: groups.present(group),
+                time_left: groups.time_left(group).unwrap_or(group.label.keep),
+                shares: group.shares.iter().map(share).collect(),
+                lost_on: group.lost_on,
+            };
+            let records = match id {
+                Some(id) => Vec::from_iter(groups.get(id).map(|group| record((id, group)))),
+                None => groups.living().map(record).collect(),
+            };
+            Records { groups: records, unsurveyed: groups.unsurveyed().iter().copied().collect() }
+        }))
+    }
+
+    pub(super) async fn close(&self, group: GroupId) -> Result<Closed, Deposed> {
+        self.await_surveys().await;
+        // A crash after this leaves the shares to the next leader.
+        match self.read_groups(|it| it.get(group).is_some()) {
+            true => self.change_groups(Change::End(group)).await?,
+            false => self.leadership.confirm().await?,
+        }
+        let look = || {
+            let mut remains = self.read_groups(|it| Vec::from_iter(it.remains_of(group)));
+            remains
+                .retain(|&at| self.post(at).is_none_or(|it| !it.emptied.borrow().contains(&group)));
+            remains.retain(|_| !planted!("close-confirmed-at-its-commit"));
+            let (working, mut silent): (Vec<_>, Vec<_>) =
+                remains.into_iter().partition(|&at| self.post(at).is_some());
+            self.read_groups(|it| silent.extend(it.unsurveyed()));
+            Closed { working, silent }
+        };
+        look().working.iter().filter_map(|&at| self.post(at)).for_each(|post| post.work.notify());
+        self.wait(PATIENCE, || look().working.is_empty()).await;
+        Ok(look())
+    }
+}

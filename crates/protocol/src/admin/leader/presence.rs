@@ -1,0 +1,168 @@
+//! Which members are present, and how much time counts against the groups that have none.
+//!
+//! A member is present while it has a seat that nobody has fenced, or has called lately. So the failure
+//! detector stays the only judge of who is dead. A member that may have a seat on a silent server counts as
+//! present too, unless it was seen to lose a seat after its last renewal.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::base::timing::{LEASE, RENEWAL};
+use crate::layout::{HolderWord, LeaseWord, SeatState};
+use crate::map::groups::{Groups, Tick};
+use crate::{Instant, ServerSet, planted};
+
+/// How often the leader reads the seats, and counts time.
+pub(super) const PERIOD: Duration = RENEWAL;
+
+/// A server is silent once its last scan is so old.
+const SCAN_AGE_MAX: Duration = Duration::from_millis(1_500);
+
+/// A call shows its client to be present for so long. A member that the leader cannot see calls more often.
+const CALL_AGE_MAX: Duration = Duration::from_millis(2_500);
+
+/// A member's last renewal may be so much older than its end.
+const RENEWAL_AGE_MAX: Duration = RENEWAL.saturating_mul(2);
+
+/// While any keep time runs, the leader commits the time so often. A change of leader loses the rest.
+const COMMIT_PERIOD: Duration = PERIOD.saturating_mul(2);
+
+/// What one leader has seen.
+#[derive(Default)]
+pub(super) struct Presence {
+    scans: BTreeMap<usize, Scan>,
+    sightings: BTreeMap<u64, Sighting>,
+    /// When the last round was, and the time that has counted since the last tick.
+    counted: (Option<Instant>, Duration),
+}
+
+/// The seats of one server.
+struct Scan {
+    at: Instant,
+    words: Vec<(LeaseWord, HolderWord)>,
+}
+
+/// What is known of one client.
+#[derive(Default)]
+struct Sighting {
+    /// The servers whose last scan has shown its seat.
+    seats: ServerSet,
+    /// When it last called, and the servers on which it then had seats.
+    call: Option<(Instant, ServerSet)>,
+    /// By when it last renewed any seat.
+    renewed_at: Instant,
+    /// Whether it has lost a seat since then.
+    has_lapsed: bool,
+}
+
+impl Presence {
+    /// Hears a client's call. Gives the servers on which it can rely on its seats.
+    pub fn hear(&mut self, client: u64, homes: ServerSet, now: Instant) -> Vec<usize> {
+        let sighting = self.sightings.entry(client).or_default();
+        (sighting.call, sighting.has_lapsed) = (Some((now, homes)), false);
+        let answers =
+            |server: &usize| self.scans.get(server).is_some_and(|it| now < it.at + SCAN_AGE_MAX);
+        sighting.seats.iter().filter(answers).collect()
+    }
+
+    /// Hears the words of a server's seats.
+    pub fn see(
+        &mut self,
+        server: usize,
+        words: Vec<(LeaseWord, HolderWord)>,
+        groups: &Groups,
+        now: Instant,
+    ) {
+        let before = self.scans.remove(&server).map(|it| it.words).unwrap_or_default();
+        let here = ServerSet::only(server);
+        for (_, holder) in before.iter().filter(|(word, _)| word.state.is_clients()) {
+            self.sightings
+                .entry(holder.client())
+                .and_modify(|it| it.seats = it.seats.without(here));
+        }
+        for (seat, (word, holder)) in
+            words.iter().enumerate().filter(|it| it.1.0.state != SeatState::Free)
+        {
+            if !groups.clients().contains_key(&holder.client()) {
+                continue;
+            }
+            let sighting = self.sightings.entry(holder.client()).or_default();
+            let earlier = before.get(seat).filter(|(_, was)| was == holder).map(|(word, _)| word);
+            let beat = |word: &LeaseWord| (word.generation, word.heartbeat);
+            if word.state.is_clients() {
+                sighting.seats |= here;
+                if earlier.map(beat) != Some(beat(word))
+                    || sighting.renewed_at == Instant::default()
+                {
+                    (sighting.renewed_at, sighting.has_lapsed) = (now, false);
+                }
+            } else if earlier.is_none_or(|word| word.state.is_clients()) {
+                sighting.has_lapsed = true;
+                // We have not seen when this seat was last renewed.
+                if earlier.is_none() {
+                    sighting.renewed_at = now;
+                }
+            }
+        }
+        self.scans.insert(server, Scan { at: now, words });
+    }
+
+    /// Counts one round of a leader that began at `since`, and gives the tick to commit, if one is due.
+    pub fn tick(
+        &mut self,
+        groups: &Groups,
+        pool: ServerSet,
+        since: Instant,
+        now: Instant,
+    ) -> Option<Tick> {
+        self.sightings.retain(|client, it| {
+            groups.clients().contains_key(client) || it.call.is_some_and(|(at, _)| now < at + LEASE)
+        });
+        let is_fresh = |at: &usize| self.scans.get(at).is_some_and(|it| now < it.at + SCAN_AGE_MAX);
+        let answering = ServerSet::from_iter(pool.iter().filter(is_fresh));
+        let silent = pool.without(answering);
+        // Members may be on the other side of a cut, and no job can find the wardens without the servers.
+        let counts = answering.len() >= silent.len() || planted!("time-runs-in-an-outage");
+        let last = self.counted.0.replace(now).unwrap_or(now);
+        if !counts {
+            return None;
+        }
+        self.counted.1 += (now - last).min(2 * PERIOD) / 101 * 100;
+
+        let (mut tick, unseen) =
+            (Tick { seen: groups.serial(), ..Tick::default() }, Sighting::default());
+        for (&id, client) in groups.clients() {
+            let seen = self.sightings.get(&id).unwrap_or(&unseen);
+            let called_at = seen.call.map(|(at, _)| at);
+            if !seen.seats.and(answering).is_empty()
+                || called_at.is_some_and(|at| now < at + CALL_AGE_MAX)
+            {
+                tick.back
+                    .extend((client.is_absent() && !planted!("absent-for-good")).then_some(id));
+                continue;
+            }
+            let may_sit_on = |server: usize| match (self.scans.get(&server), seen.call) {
+                _ if seen.seats.contains(server) => true,
+                (Some(scan), Some((at, _))) if scan.at > at + PERIOD => false,
+                (_, Some((_, homes))) => homes.contains(server),
+                (scan, None) => scan.is_none(),
+            };
+            let is_dead = seen.has_lapsed && answering.len() > silent.len();
+            let is_in_doubt =
+                !is_dead && silent.iter().any(may_sit_on) && !planted!("silent-homes-are-absence");
+            // A new leader has yet to hear from the members that have no seat.
+            let is_new = !seen.has_lapsed && now < since + CALL_AGE_MAX;
+            if !client.is_absent() && !is_in_doubt && !is_new {
+                // A fence proves a lease of silence, which counts towards the keep time.
+                let silence = (now - seen.renewed_at.max(called_at.unwrap_or(since))).min(LEASE);
+                let silence = if seen.has_lapsed { silence } else { Duration::ZERO };
+                tick.absent.push((id, silence.saturating_sub(RENEWAL_AGE_MAX)));
+            }
+        }
+        let is_due = groups
+            .next_due()
+            .is_some_and(|left| self.counted.1 >= left.min(COMMIT_PERIOD - PERIOD / 2));
+        (is_due || !tick.absent.is_empty() || !tick.back.is_empty())
+            .then(|| Tick { elapsed: std::mem::take(&mut self.counted.1), ..tick })
+    }
+}

@@ -1,0 +1,228 @@
+//! The task that tells the wardens in which groups the client is. It has one request under way at a time,
+//! which carries all the joins and departures that have come up since the last.
+//!
+//! A member is present by its seats, so it has nothing to say while it holds those that the leader has
+//! seen. Otherwise it calls about once a second. A client that has no group sets no timer and sends nothing.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use futures_util::future::select;
+
+use super::Groups;
+use super::member::{Departures, Member};
+use crate::base::notify::Notify;
+use crate::base::timing::{PAUSE, RECONNECT, RENEWAL};
+use crate::client::parcels::{Failure, ParcelError};
+use crate::council::{Unanswered, within};
+use crate::layout::{ClientId, GroupId, HolderWord};
+use crate::map::Request;
+use crate::map::groups::{Attendance, Attended, Stay, digest};
+use crate::{Instant, ServerId, planted};
+
+/// How often a member looks whether the leader can see it.
+const PERIOD: Duration = RENEWAL.saturating_mul(2);
+
+/// For how long a closing client tries to leave its groups. Otherwise the leader sees its seats go.
+const FAREWELL: Duration = Duration::from_millis(500);
+
+/// The most joins in one request.
+const JOINS_MAX: usize = 1024;
+
+/// A join that a caller waits for.
+struct Wish {
+    name: String,
+    keep: Duration,
+    outcome: Cell<Option<Result<Rc<Member>, Failure>>>,
+    done: Notify,
+}
+
+pub(super) struct Clerk {
+    client: u64,
+    name: String,
+    ticket: Cell<u64>,
+    members: RefCell<BTreeMap<GroupId, Weak<Member>>>,
+    wishes: RefCell<Vec<Weak<Wish>>>,
+    departures: Rc<Departures>,
+    /// Whether the wardens may have other memberships on record than we have.
+    is_in_doubt: Cell<bool>,
+    /// Whether any warden may have heard of us.
+    is_known: Cell<bool>,
+    /// Why the last request has no reply.
+    why: Cell<Option<Unanswered>>,
+}
+
+/// What the last reply lets a member rely on.
+#[derive(Default)]
+struct Assurance {
+    /// The servers on which the leader has seen our seats.
+    seen_on: Vec<usize>,
+    /// How many adoptions the map had had. Wardens that adopt the pool again may have forgotten us.
+    adoptions: u64,
+    checked_at: Instant,
+}
+
+impl Clerk {
+    pub fn new(id: ClientId, name: &str) -> Clerk {
+        let (ticket, members, wishes, departures, is_in_doubt, is_known, why) = Default::default();
+        let (client, name) = (HolderWord::new(id, 0).client(), name.into());
+        Clerk { client, name, ticket, members, wishes, departures, is_in_doubt, is_known, why }
+    }
+
+    /// The groups in which we are, and that are not known to have ended.
+    fn held(&self) -> Vec<GroupId> {
+        let mut members = self.members.borrow_mut();
+        members.retain(|_, member| member.upgrade().is_some_and(|it| !it.has_ended.get()));
+        members.keys().copied().collect()
+    }
+
+    fn member(&self, id: GroupId) -> Option<Rc<Member>> {
+        self.members.borrow().get(&id)?.upgrade()
+    }
+
+    fn has_wishes(&self) -> bool {
+        self.wishes.borrow().iter().any(|wish| wish.strong_count() > 0)
+    }
+}
+
+impl Groups {
+    pub async fn join(
+        &self,
+        name: &str,
+        keep: Duration,
+        until: Instant,
+    ) -> Result<Rc<Member>, Failure> {
+        let (outcome, done) = Default::default();
+        let wish = Rc::new(Wish { name: name.into(), keep, outcome, done });
+        self.clerk.wishes.borrow_mut().push(Rc::downgrade(&wish));
+        self.clerk.departures.work.notify();
+        self.await_wardens(wish.done.notified(), &self.clerk.why, until).await?;
+        wish.outcome.take().expect("the clerk has answered")
+    }
+
+    /// Keeps the wardens informed, for ever.
+    pub async fn run_clerk(&self) -> Infallible {
+        let (clerk, runtime) = (&self.clerk, &*self.sessions.runtime);
+        let (mut assurance, mut due) = (Assurance::default(), Instant::NEVER);
+        loop {
+            let is_due = self.now() >= due;
+            let has_news = clerk.has_wishes() || !clerk.departures.left.borrow().is_empty();
+            let must_call = is_due && (clerk.is_in_doubt.get() || !self.is_assured(&mut assurance));
+            if (has_news || must_call) && self.expect_standing().is_ok() {
+                assurance.adoptions = self.sessions.settings().adoptions();
+                let seen_on = self.attend().await;
+                if seen_on.is_none() {
+                    runtime.sleep_until(self.now() + RECONNECT).await;
+                }
+                (assurance.seen_on, assurance.checked_at) =
+                    (seen_on.unwrap_or_default(), self.now());
+                due = runtime.next_tick(self.now(), PERIOD);
+                continue;
+            } else if is_due {
+                due = runtime.next_tick(self.now(), PERIOD);
+            }
+            if clerk.members.borrow().is_empty() && !clerk.is_in_doubt.get() {
+                clerk.departures.work.notified().await;
+            } else {
+                select(clerk.departures.work.notified(), runtime.sleep_until(due)).await;
+            }
+        }
+    }
+
+    /// Leaves all groups, as the client closes.
+    pub async fn say_farewell(&self) {
+        if !self.clerk.members.take().is_empty() || self.clerk.is_in_doubt.get() {
+            self.clerk.wishes.take();
+            self.clerk.is_in_doubt.set(true);
+            within(&*self.sessions.runtime, FAREWELL, self.attend()).await;
+        }
+    }
+
+    /// Whether the leader can see that we are present, and has no cause to have forgotten us.
+    fn is_assured(&self, assurance: &mut Assurance) -> bool {
+        let (cache, servers) = (self.sessions.refiller.cache(), &self.sessions.known.servers);
+        // A seat that we have given up says nothing either way.
+        assurance
+            .seen_on
+            .retain(|&at| servers[at].has_seat.get() || servers[at].lost_since.get().is_some());
+        let is_valid = |&server: &usize| cache.is_valid(ServerId::new(server), self.now());
+        let has_paused =
+            self.now() > std::mem::replace(&mut assurance.checked_at, self.now()) + PAUSE;
+        let is_seen = !assurance.seen_on.is_empty() && assurance.seen_on.iter().all(is_valid);
+        let is_remembered = assurance.adoptions == self.sessions.settings().adoptions();
+        self.clerk.members.borrow().is_empty()
+            || (is_seen && !has_paused || planted!("unseen-member-stays-silent"))
+                && (is_remembered || planted!("forgotten-member-stays-silent"))
+    }
+
+    /// Makes one request. Gives the servers on which the leader sees our seats, if it replies.
+    async fn attend(&self) -> Option<Vec<usize>> {
+        let clerk = &self.clerk;
+        clerk.wishes.borrow_mut().retain(|wish| wish.strong_count() > 0);
+        let count = clerk.wishes.borrow().len().min(JOINS_MAX);
+        let wishes = Vec::from_iter(clerk.wishes.borrow_mut().drain(..count));
+        let joins = wishes.iter().filter_map(Weak::upgrade).map(|it| (it.name.clone(), it.keep));
+        let joins = Vec::from_iter(joins);
+        let mut left = clerk.departures.left.take();
+        left.retain(|id| clerk.member(*id).is_none());
+        // An earlier request may yet arrive, so a change keeps us in doubt until its reply.
+        let is_change = clerk.is_in_doubt.get() || !joins.is_empty() || !left.is_empty();
+        let stay = match clerk.is_in_doubt.replace(is_change) {
+            true => Stay::Only(clerk.held()),
+            false => Stay::Except(left),
+        };
+        clerk.ticket.update(|ticket| ticket + u64::from(is_change));
+        let servers = &self.sessions.known.servers;
+        let homes = self.sessions.pool().filter(|&at| servers[at].has_seat.get()).collect();
+        let (client, name, ticket) = (clerk.client, clerk.name.clone(), clerk.ticket.get());
+        let request = Request::Attend(Attendance { client, name, ticket, stay, joins, homes });
+
+        let Some(reply) = self.ask_once::<Attended>(&request, &clerk.why).await else {
+            clerk.is_known.update(|it| it || clerk.why.get() != Some(Unanswered::NoWarden));
+            // A client that has never found a warden has nothing to take back.
+            clerk
+                .is_in_doubt
+                .update(|it| it && clerk.is_known.get() && !planted!("lost-reply-is-no-doubt"));
+            clerk.wishes.borrow_mut().extend(wishes);
+            return None;
+        };
+        clerk.is_known.set(true);
+        clerk.why.take();
+        reply.ended.iter().filter_map(|id| clerk.member(*id)).for_each(|it| it.has_ended.set(true));
+        // The members of joins that nobody waits for last until the end of this call, and then leave.
+        let mut joined = Vec::new();
+        let Request::Attend(Attendance { joins, .. }) = request else { unreachable!() };
+        for ((wish, (name, _)), id) in wishes.into_iter().zip(joins).zip(reply.joined) {
+            let outcome = match id {
+                Some(id) => Ok(self.admit(id, &name)),
+                None if reply.is_full => Err(ParcelError::TooManyGroups { server: 0 }.into()),
+                None => {
+                    clerk.wishes.borrow_mut().push(wish);
+                    continue;
+                }
+            };
+            joined.push(outcome.clone());
+            if let Some(wish) = wish.upgrade() {
+                wish.outcome.set(Some(outcome));
+                wish.done.notify();
+            }
+        }
+        // Those that we have left meanwhile are still on record.
+        let mut expected = clerk.departures.left.borrow().clone();
+        expected.extend(clerk.held());
+        expected.sort_unstable();
+        expected.dedup();
+        clerk.is_in_doubt.set(digest(&expected) != reply.digest);
+        Some(reply.seen_on)
+    }
+
+    fn admit(&self, id: GroupId, name: &str) -> Rc<Member> {
+        let new = || Rc::new(Member::new(id, name, self.clerk.departures.clone()));
+        let member = self.clerk.member(id).unwrap_or_else(new);
+        self.clerk.members.borrow_mut().insert(id, Rc::downgrade(&member));
+        member
+    }
+}

@@ -1,0 +1,140 @@
+//! Finding a group's share of a server. Only the first seal of the whole group there needs the wardens.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, select};
+
+use super::{Groups, Member};
+use crate::base::notify::Notify;
+use crate::base::timing::{RENEWAL, TICK};
+use crate::client::parcels::shares::{read_place, read_places};
+use crate::client::parcels::{Failure, ParcelError};
+use crate::layout::GroupState;
+use crate::map::Request;
+use crate::map::groups::{Entered, Records, Share};
+use crate::{Connection, Fault, Instant};
+
+/// So many places cost less to read than a call of the leader does.
+const PLACES_READ_FIRST: u32 = 256;
+
+/// How often a member whose group has a limit asks the wardens for the group's size, and how long it waits.
+const SIZE_AGE_MAX: Duration = Duration::from_secs(1);
+const SIZE_PATIENCE: Duration = TICK;
+
+impl Groups {
+    /// The share into which a member may seal parts on a server. This posts no verb if that is known.
+    pub async fn share(
+        &self,
+        member: &Member,
+        server: usize,
+        until: Instant,
+    ) -> Result<Share, Failure> {
+        let conn = self.sessions.conn(server);
+        if member.has_ended.get() {
+            return Err(member.ended(server));
+        } else if let Some(share) = conn.as_ref().and_then(|conn| member.share_on(conn)) {
+            return Ok(share);
+        }
+        let (is_small, has_looked) =
+            (conn.is_none_or(|it| it.groups_used() <= PLACES_READ_FIRST), Notify::default());
+        let looking = async {
+            let mut pause = if is_small { Duration::ZERO } else { TICK };
+            loop {
+                self.sessions.runtime.sleep_until(self.now() + pause).await;
+                let look = async |conn: &Rc<Connection>| find(member, conn).await;
+                if let Some(share) =
+                    self.sessions.on_server(server, until - self.now(), look).await?
+                {
+                    return Ok(share);
+                }
+                has_looked.notify();
+                pause = 2 * RENEWAL;
+            }
+        };
+        let asking = async {
+            if is_small {
+                has_looked.notified().await;
+            }
+            self.enter(member, server, until).await
+        };
+        select(pin!(looking), pin!(asking)).await.factor_first().0
+    }
+
+    /// Has the leader open the share.
+    async fn enter(
+        &self,
+        member: &Member,
+        server: usize,
+        until: Instant,
+    ) -> Result<Share, Failure> {
+        let (request, mut silent) = (Request::Enter(member.id, server), None);
+        loop {
+            match self.ask(&request, until).await {
+                Ok(Entered::Open(share)) => {
+                    member.shares.borrow_mut().insert(server, share);
+                    return Ok(share);
+                }
+                Ok(Entered::Ended) => return Err(member.ended(server)),
+                Ok(Entered::Full) => return Err(ParcelError::TooManyGroups { server }.into()),
+                Ok(Entered::Waits(server)) if self.now() >= until => {
+                    return Err(Failure::unreachable(server));
+                }
+                Ok(Entered::Waits(server)) => silent = Some(server),
+                Err(why @ Failure::Wardens(_)) => {
+                    return Err(silent.map_or(why, Failure::unreachable));
+                }
+                Err(why) => return Err(why),
+            }
+        }
+    }
+
+    /// The error of a seal that has found its share gone. Only a committed end takes a share out of the live
+    /// state, so this needs no warden. But the share may be one of another format.
+    pub fn why_gone(&self, member: &Member, share: Share) -> Failure {
+        member.shares.borrow_mut().remove(&share.server);
+        match self.sessions.conn(share.server) {
+            Some(conn) if conn.layout.format_id == share.format_id => member.ended(share.server),
+            _ => self.sessions.refusal(share.server),
+        }
+    }
+
+    /// About how many pages a group has. They are counted afresh on the servers with which we have
+    /// sessions, and the wardens' last word stands for the others.
+    pub async fn size(&self, member: &Member) -> u64 {
+        let has_all = self.sessions.pool().all(|server| self.sessions.conn(server).is_some());
+        if !has_all && member.sizes.borrow().0.is_none_or(|at| self.now() > at + SIZE_AGE_MAX) {
+            member.sizes.borrow_mut().0 = Some(self.now());
+            let request = Request::Describe(Some(member.id));
+            if let Ok(Records { mut groups, .. }) =
+                self.ask(&request, self.now() + SIZE_PATIENCE).await
+            {
+                member.sizes.borrow_mut().1 = groups.pop().map(|it| it.shares).unwrap_or_default();
+            }
+        }
+        let count = async |conn: Rc<Connection>| {
+            let share = match member.share_on(&conn) {
+                None => find(member, &conn).await.ok()??,
+                Some(share) => share,
+            };
+            Some((conn.server, read_place(&conn, share.place).await.ok()?.pages()))
+        };
+        let counted = join_all(self.sessions.known.sessions().map(count)).await;
+        let told = &member.sizes.borrow().1;
+        let told = told.iter().map(|(share, pages)| (share.server, *pages));
+        let sizes = BTreeMap::from_iter(told.chain(counted.into_iter().flatten()));
+        sizes.into_values().fold(0, u64::saturating_add)
+    }
+}
+
+/// Looks for a share that is open already.
+async fn find(member: &Member, conn: &Connection) -> Result<Option<Share>, Fault> {
+    let places = read_places(conn).await?;
+    let (server, format_id) = (conn.server, conn.layout.format_id);
+    let own = places.iter().find(|at| at.word.is(member.id, GroupState::Live));
+    let share = own.map(|at| Share { server, format_id, place: at.number });
+    member.shares.borrow_mut().extend(share.map(|share| (server, share)));
+    Ok(share)
+}

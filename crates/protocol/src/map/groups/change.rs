@@ -1,0 +1,205 @@
+//! The changes to groups that the wardens commit. Each does nothing if it is repeated, or comes late.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Attendance, Found, GROUPS_MAX, Group, Groups, KEEP_MAX, Left, Stay, millis};
+use crate::base::timing::LEASE;
+use crate::layout::{GroupId, Label, NAME_LEN_MAX};
+use crate::map::view::Map;
+use crate::planted;
+
+/// A client that has been absent for so long is forgotten. If it comes back, it says where it is a member.
+const FORGET_AFTER: Duration = Duration::from_secs(300);
+
+/// A change to the groups. These lie on disks, so variants are only appended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are explained with their changes")]
+pub enum Change {
+    /// A client joins and leaves groups. New groups get ids from `random` on.
+    Attend { attendance: Attendance, random: u64 },
+    /// Gives a group the first free one of the so many `places` that a server's format has.
+    Enter { group: GroupId, server: usize, format_id: u64, places: u32 },
+    /// Ends a group, which frees its name.
+    End(GroupId),
+    /// Notes that a repair has discarded a part of a group.
+    Damaged { group: GroupId, server: usize },
+    /// Notes that some ended shares have no part, and that no late CAS can open them.
+    Collected { server: usize, groups: Vec<GroupId> },
+    /// Takes in what a server's shares say against the wardens' own record.
+    Survey { server: usize, format_id: u64, found: Vec<Found> },
+    /// Lets time pass.
+    Tick(Tick),
+}
+
+/// What the leader has seen since its last tick.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tick {
+    /// The serial of the state on which this was decided.
+    pub seen: u64,
+    /// The time that counts.
+    pub elapsed: Duration,
+    /// The clients that have become absent, and for how long each had already been silent.
+    pub absent: Vec<(u64, Duration)>,
+    /// The clients that are present again.
+    pub back: Vec<u64>,
+}
+
+impl Groups {
+    pub(in crate::map) fn apply(&mut self, change: Change, map: &Map) {
+        self.serial += 1;
+        let has_format = |server, id| map.lists(server) && map.latest_format_id(server) == Some(id);
+        match change {
+            Change::Attend { attendance, random } => self.attend(attendance, random),
+            Change::Enter { group, server, format_id, places } if has_format(server, format_id) => {
+                self.enter(group, server, places);
+            }
+            Change::End(group) => self.end(group),
+            Change::Damaged { group, server } => {
+                self.living.entry(group).and_modify(|it| it.lost_on = Some(server));
+            }
+            Change::Collected { server, groups } => {
+                let Some(places) = self.servers.get_mut(&server) else { return };
+                for place in groups.iter().filter_map(|group| places.ended.remove(group)) {
+                    places.taken.remove(&place);
+                }
+            }
+            Change::Survey { server, format_id, found } if has_format(server, format_id) => {
+                self.survey(server, found);
+            }
+            Change::Tick(tick) => self.tick(tick),
+            Change::Enter { .. } | Change::Survey { .. } => {}
+        }
+    }
+
+    fn attend(
+        &mut self,
+        Attendance { client: id, name, ticket, stay, joins, .. }: Attendance,
+        random: u64,
+    ) {
+        let mut client = self.clients.remove(&id).unwrap_or_default();
+        if ticket > client.ticket || planted!("late-attendance-counts") {
+            (client.ticket, client.heard_at, client.absent_since) = (ticket, self.serial, None);
+            let (leaves, stays) = match stay {
+                Stay::Except(leaves) => (leaves, BTreeSet::new()),
+                Stay::Only(stays) => {
+                    let stays = BTreeSet::from_iter(stays);
+                    (client.groups.difference(&stays).copied().collect(), stays)
+                }
+            };
+            for left in leaves.iter().filter(|group| client.groups.remove(group)) {
+                let group = self.living.get_mut(left).expect("a client is in living groups only");
+                group.members.remove(&id);
+                group.left = Left::Lately(self.serial);
+            }
+            let owner = &name[..name.floor_char_boundary(NAME_LEN_MAX)];
+            let joins = (0..).zip(joins).filter_map(|(count, (name, keep))| {
+                let label = Label { name, owner: owner.into(), keep: keep.clamp(LEASE, KEEP_MAX) };
+                self.find_or_make(label, random.wrapping_add(count).wrapping_mul(random | 1))
+            });
+            for joined in Vec::from_iter(joins).into_iter().chain(stays) {
+                if let Some(group) = self.living.get_mut(&joined) {
+                    group.members.insert(id);
+                    client.groups.insert(joined);
+                }
+            }
+        }
+        self.clients.insert(id, client);
+    }
+
+    fn find_or_make(&mut self, label: Label, random: u64) -> Option<GroupId> {
+        if let Some(id) = self.named(&label.name) {
+            let group = self.living.get_mut(&id)?;
+            if label.keep > group.label.keep && !planted!("longer-keep-time-ignored") {
+                group.label.keep = label.keep;
+                (group.relabelled_at, self.relabelled_at) = (self.serial, self.serial);
+            }
+            return Some(id);
+        } else if self.living.len() >= GROUPS_MAX || !(1..=NAME_LEN_MAX).contains(&label.name.len())
+        {
+            return None;
+        }
+        let mut ids = (random & GroupId::MASK..=GroupId::MASK).chain(0..).map(GroupId);
+        let id = ids.find(|id| id.0 != 0 && !self.living.contains_key(id))?;
+        self.make(id, label, Left::Never);
+        Some(id)
+    }
+
+    /// The group gets its name unless another has that.
+    pub(super) fn make(&mut self, id: GroupId, label: Label, left: Left) {
+        self.names.entry(label.name.clone()).or_insert(id);
+        let (members, shares, lost_on, relabelled_at) = Default::default();
+        let born_at = self.serial;
+        self.living
+            .insert(id, Group { label, members, shares, lost_on, left, born_at, relabelled_at });
+    }
+
+    fn enter(&mut self, id: GroupId, server: usize, places: u32) {
+        let Some(group) = self.living.get_mut(&id) else { return };
+        // A server that is unsurveyed may have a share in any place.
+        if group.shares.contains_key(&server) || self.unsurveyed.contains(&server) {
+            return;
+        }
+        let taken = &mut self.servers.entry(server).or_default().taken;
+        let first_gap = taken.keys().zip(0..).find(|(place, count)| *place != count);
+        let place = first_gap.map_or(taken.len() as u16, |(_, count)| count);
+        if u32::from(place) < places {
+            taken.insert(place, id);
+            group.shares.insert(server, place);
+        }
+    }
+
+    pub(super) fn end(&mut self, id: GroupId) {
+        let Some(group) = self.living.remove(&id) else { return };
+        if self.named(&group.label.name) == Some(id) {
+            self.names.remove(&group.label.name);
+        }
+        for member in &group.members {
+            self.clients.entry(*member).and_modify(|client| _ = client.groups.remove(&id));
+        }
+        for (server, place) in group.shares {
+            self.servers.entry(server).or_default().ended.insert(id, place);
+        }
+    }
+
+    fn tick(&mut self, Tick { seen, elapsed, absent, back }: Tick) {
+        let spared = self.grace.min(millis(elapsed));
+        self.grace -= spared;
+        self.clock += millis(elapsed) - spared;
+        let absent = absent.into_iter().map(|(id, span)| (id, Some(self.clock - millis(span))));
+        for (id, since) in absent.chain(back.into_iter().map(|id| (id, None))) {
+            // A client that has spoken since the leader looked is present, whatever the leader saw.
+            if let Some(client) = self.clients.get_mut(&id)
+                && (client.heard_at <= seen || planted!("tick-overrides-a-join"))
+            {
+                client.absent_since = since;
+            }
+        }
+        for group in self.living.values_mut() {
+            if matches!(group.left, Left::Lately(serial) if serial <= seen) {
+                group.left = Left::At(self.clock);
+            }
+        }
+        let is_due = |(_, group): &(GroupId, &Group)| self.time_left(group) == Some(Duration::ZERO);
+        for id in Vec::from_iter(self.living().filter(is_due).map(|(id, _)| id)) {
+            self.end(id);
+        }
+
+        let long_ago = self.clock - millis(FORGET_AFTER);
+        let gone =
+            self.clients.extract_if(.., |_, it| it.absent_since.is_some_and(|at| at < long_ago));
+        for (id, client) in gone {
+            for group in client.groups {
+                let group = self.living.get_mut(&group).expect("a client is in living groups only");
+                group.members.remove(&id);
+                group.left = match (group.left, client.absent_since.unwrap_or(long_ago)) {
+                    (Left::Never, since) => Left::At(since),
+                    (Left::At(left), since) => Left::At(left.max(since)),
+                    (lately, _) => lately,
+                };
+            }
+        }
+    }
+}

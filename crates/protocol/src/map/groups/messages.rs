@@ -1,0 +1,106 @@
+//! What clients and the leader tell each other about groups.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::layout::{GroupId, Label};
+
+/// A client's change to its memberships. It has one of these under way at a time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attendance {
+    /// The client's id, as far as a seat shows it.
+    pub client: u64,
+    /// The client's name.
+    pub name: String,
+    /// Rises with each change, so that one which arrives late or again does nothing. A client that only
+    /// shows that it is running repeats its last ticket.
+    pub ticket: u64,
+    /// What becomes of its earlier memberships.
+    pub stay: Stay,
+    /// The name and the keep time of each group that it joins, or makes.
+    pub joins: Vec<(String, Duration)>,
+    /// The servers on which it has seats.
+    pub homes: Vec<usize>,
+}
+
+/// In which groups a client stays.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stay {
+    /// In all but these.
+    Except(Vec<GroupId>),
+    /// In just these, whatever the wardens have heard before.
+    Only(Vec<GroupId>),
+}
+
+/// The leader's reply to an [`Attendance`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Attended {
+    /// The group for each join. It is `None` if that has ended already, or if the wardens are full.
+    pub joined: Vec<Option<GroupId>>,
+    pub is_full: bool,
+    /// Those of [`Stay::Only`] that have ended.
+    pub ended: Vec<GroupId>,
+    /// The [`digest`] of the client's memberships, by which it notices that the wardens have others.
+    pub digest: u64,
+    /// The servers on which the leader sees the client's seats.
+    pub seen_on: Vec<usize>,
+}
+
+/// Ids are random, so two sets of them hardly ever have the same sum.
+pub(crate) fn digest<'a>(groups: impl IntoIterator<Item = &'a GroupId>) -> u64 {
+    groups.into_iter().fold(0, |sum, group| sum.wrapping_add(group.0))
+}
+
+/// Where a group has its parts on one server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// The server.
+    pub server: usize,
+    /// The format under which the share exists.
+    pub format_id: u64,
+    /// Its place there.
+    pub place: u16,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Entered {
+    Open(Share),
+    Ended,
+    /// Every place of the server is taken.
+    Full,
+    /// The leader cannot use this server, or is still making room there.
+    Waits(usize),
+}
+
+/// A living group, as the wardens have it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct GroupRecord {
+    /// Tells the group from others of its name.
+    pub id: GroupId,
+    /// Its name, its owner and its keep time.
+    pub label: Label,
+    /// How many clients are its members, and are present.
+    pub members: usize,
+    /// For how long it lasts if no member is present from now on.
+    pub time_left: Duration,
+    /// Its shares. While any limit is set, each has the pages that the leader last saw there.
+    pub shares: Vec<(Share, u64)>,
+    /// A server on which it may have lost parcels.
+    pub lost_on: Option<usize>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Records {
+    pub groups: Vec<GroupRecord>,
+    /// The servers that may have shares which the wardens have forgotten.
+    pub unsurveyed: Vec<usize>,
+}
+
+/// The group has ended. Its pages are back unless a server is named here.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Closed {
+    pub working: Vec<usize>,
+    pub silent: Vec<usize>,
+}

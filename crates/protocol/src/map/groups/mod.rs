@@ -1,0 +1,187 @@
+//! The pool's groups, as the wardens replicate them: their names, their members, their shares of the
+//! servers, and the clock by which their keep times run. No server stores a copy of this.
+//!
+//! A group ends here and nowhere else, by a close or by a tick. Its shares then stay on record until
+//! the leader has freed their parts. So nothing is ever freed because something is missing.
+
+mod change;
+mod messages;
+mod recovery;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use change::{Change, Tick};
+pub use messages::{Attendance, GroupRecord, Share, Stay};
+pub(crate) use messages::{Attended, Closed, Entered, Records, digest};
+pub use recovery::Found;
+
+use crate::layout::{GroupId, Label};
+
+/// The longest time for which a group can be kept after its last member has stopped.
+pub const KEEP_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// The most groups that live at once.
+pub const GROUPS_MAX: usize = 1 << 17;
+
+/// Milliseconds on the wardens' clock, which runs only while they can see who is present.
+type Time = i64;
+
+fn millis(span: Duration) -> Time {
+    span.min(KEEP_MAX).as_millis() as Time
+}
+
+/// All groups, their members, and the places that they have on the servers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Groups {
+    living: BTreeMap<GroupId, Group>,
+    names: BTreeMap<String, GroupId>,
+    clients: BTreeMap<u64, Client>,
+    servers: BTreeMap<usize, Places>,
+    /// The servers whose shares nobody has read since the last cold start, and the serial of that.
+    unsurveyed: BTreeSet<usize>,
+    started_at: u64,
+    clock: Time,
+    /// How much time must pass before the clock runs again.
+    grace: Time,
+    /// Counts the changes.
+    serial: u64,
+    /// The serial at which any group last got a longer keep time.
+    relabelled_at: u64,
+}
+
+/// A group that lives.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// Its name, its owner and its keep time.
+    pub label: Label,
+    /// The clients that have joined and not left, whether or not they are present.
+    pub members: BTreeSet<u64>,
+    /// The place of its share on each server that it has entered.
+    pub shares: BTreeMap<usize, u16>,
+    /// A server on which it may have lost parcels.
+    pub lost_on: Option<usize>,
+    left: Left,
+    born_at: u64,
+    relabelled_at: u64,
+}
+
+/// When a member last left a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Left {
+    Never,
+    /// With the change of this serial. The clock is behind, so only a later tick can give the time.
+    Lately(u64),
+    At(Time),
+}
+
+/// A client that is a member, or was one. It stays known, so that its late requests do nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Client {
+    pub ticket: u64,
+    pub groups: BTreeSet<GroupId>,
+    absent_since: Option<Time>,
+    /// The serial of its last change.
+    heard_at: u64,
+}
+
+impl Client {
+    pub fn is_absent(&self) -> bool {
+        self.absent_since.is_some()
+    }
+}
+
+/// The places of one server, under the format that the map has for it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Places {
+    taken: BTreeMap<u16, GroupId>,
+    /// Those of them whose groups have ended.
+    ended: BTreeMap<GroupId, u16>,
+}
+
+impl Groups {
+    /// The living group of this name.
+    pub fn named(&self, name: &str) -> Option<GroupId> {
+        self.names.get(name).copied()
+    }
+
+    /// A group, if it lives.
+    pub fn get(&self, id: GroupId) -> Option<&Group> {
+        self.living.get(&id)
+    }
+
+    /// The groups that live.
+    pub fn living(&self) -> impl ExactSizeIterator<Item = (GroupId, &Group)> {
+        self.living.iter().map(|(id, group)| (*id, group))
+    }
+
+    /// The servers that may have shares which the wardens have forgotten.
+    pub fn unsurveyed(&self) -> &BTreeSet<usize> {
+        &self.unsurveyed
+    }
+
+    /// The shares on a server whose parts are yet to be freed.
+    pub fn ended_on(&self, server: usize) -> impl Iterator<Item = (GroupId, u16)> {
+        self.servers.get(&server).into_iter().flat_map(|it| &it.ended).map(|(id, at)| (*id, *at))
+    }
+
+    /// The servers on which a group that has ended still has a share.
+    pub(crate) fn remains_of(&self, id: GroupId) -> impl Iterator<Item = usize> {
+        self.servers.iter().filter(move |(_, it)| it.ended.contains_key(&id)).map(|(at, _)| *at)
+    }
+
+    /// The group that has a place, living or ended.
+    pub(crate) fn holder(&self, server: usize, place: u16) -> Option<GroupId> {
+        self.servers.get(&server)?.taken.get(&place).copied()
+    }
+
+    pub(crate) fn has_shares_on(&self, server: usize) -> bool {
+        self.servers.get(&server).is_some_and(|it| !it.taken.is_empty())
+    }
+
+    pub(crate) fn clients(&self) -> &BTreeMap<u64, Client> {
+        &self.clients
+    }
+
+    pub(crate) fn serial(&self) -> u64 {
+        self.serial
+    }
+
+    /// The groups that have got a longer keep time since this serial.
+    pub(crate) fn relabelled_since(&self, serial: u64) -> impl Iterator<Item = (GroupId, &Group)> {
+        let count = if self.relabelled_at > serial { usize::MAX } else { 0 };
+        self.living().take(count).filter(move |(_, group)| group.relabelled_at > serial)
+    }
+
+    /// How many of a group's members are present.
+    pub(crate) fn present(&self, group: &Group) -> usize {
+        group.members.iter().filter(|it| !self.clients[it].is_absent()).count()
+    }
+
+    /// For how much longer a group lasts, if no member is present and its keep time has begun.
+    pub(crate) fn time_left(&self, group: &Group) -> Option<Duration> {
+        let left = match group.left {
+            Left::Never => Time::MIN,
+            Left::Lately(_) => return None,
+            Left::At(time) => time,
+        };
+        let mut absences = group.members.iter().map(|it| self.clients[it].absent_since);
+        let since = absences.try_fold(left, |latest, since| Some(latest.max(since?)))?;
+        let left = since.saturating_add(millis(group.label.keep)).saturating_sub(self.clock);
+        Some(Duration::from_millis(left.max(0) as u64))
+    }
+
+    /// After how much time a tick would end a group, or begin its keep time.
+    pub(crate) fn next_due(&self) -> Option<Duration> {
+        let due = |group: &Group| match group.left {
+            Left::Lately(_) => Some(Duration::ZERO),
+            _ => self.time_left(group),
+        };
+        self.living.values().filter_map(due).min()
+    }
+}
+
+#[cfg(test)]
+mod tests;

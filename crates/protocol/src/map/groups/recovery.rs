@@ -1,0 +1,113 @@
+//! What becomes of groups when a server loses its memory, or the wardens may have lost theirs.
+//!
+//! After a cold start, the wardens' disks may be old or empty. Each server is then *unsurveyed* until the
+//! leader has read its shares, and no list is given meanwhile. A share that the wardens do not know proves
+//! that they have forgotten something. They take it in, and flag every group as partly lost.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Groups, Left, millis};
+use crate::layout::{GroupState, Label, ShareWord};
+use crate::map::view::Map;
+use crate::planted;
+
+/// For so long after a cold start keep times stand still, so that forgotten members can say who they are.
+const GRACE: Duration = Duration::from_secs(3);
+
+/// The same once the wardens know that they have forgotten something.
+const LONG_GRACE: Duration = Duration::from_secs(30);
+
+/// The keep time of a group whose label is damaged too.
+const UNKNOWN_KEEP: Duration = Duration::from_secs(3600);
+
+/// A place whose word is not what the wardens have on record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Found {
+    /// The place.
+    pub place: u16,
+    /// Its word.
+    pub word: ShareWord,
+    /// Its label, if that is whole.
+    pub label: Option<Label>,
+}
+
+impl Groups {
+    /// Drops the shares of the formats that a command has taken out of the map. Unless that `is_orderly`,
+    /// their parcels are lost.
+    pub(in crate::map) fn follow(&mut self, before: &Map, after: &Map, is_orderly: bool) {
+        let is_gone = |&server: &usize| {
+            let format = before.latest_format_id(server);
+            !after.lists(server) || format.is_some() && format != after.latest_format_id(server)
+        };
+        let known = self.servers.keys().chain(&self.unsurveyed).copied();
+        for server in BTreeSet::from_iter(known.filter(is_gone)) {
+            self.servers.remove(&server);
+            // Whatever the wardens may have forgotten about this server can no longer be found out.
+            let was_unsurveyed =
+                self.unsurveyed.remove(&server) && !planted!("unsurveyed-server-had-nothing");
+            for group in self.living.values_mut() {
+                let may_have_lost = group.shares.remove(&server).is_some()
+                    || was_unsurveyed && group.born_at <= self.started_at;
+                let is_lost = !is_orderly || planted!("retired-is-lost");
+                if may_have_lost && is_lost && !planted!("lost-share-goes-unnoted") {
+                    group.lost_on = Some(server);
+                }
+            }
+        }
+    }
+
+    /// Hears that the wardens have adopted a pool that has had wardens before.
+    pub(in crate::map) fn start_cold(&mut self, map: &Map, has_forgotten: bool) {
+        (self.started_at, self.grace) = (self.serial, self.grace.max(millis(GRACE)));
+        self.unsurveyed =
+            map.members().filter(|_| !planted!("cold-start-surveys-nothing")).collect();
+        if let Some(server) = map.members().next().filter(|_| has_forgotten) {
+            self.doubt_all(server);
+        }
+    }
+
+    /// Whether the word of a place says something that the wardens do not know.
+    pub(crate) fn is_news(&self, server: usize, place: u16, word: ShareWord) -> bool {
+        word.state != GroupState::Free && self.holder(server, place) != Some(word.group)
+            || word.state != GroupState::Live && self.living.contains_key(&word.group)
+    }
+
+    pub(super) fn survey(&mut self, server: usize, mut found: Vec<Found>) {
+        found.retain(|it| self.is_news(server, it.place, it.word));
+        if !self.unsurveyed.remove(&server) || found.is_empty() {
+            return;
+        }
+        for Found { place, word, label } in found {
+            let id = word.group;
+            let has_ended = word.state != GroupState::Live || self.remains_of(id).next().is_some();
+            if word.state != GroupState::Free {
+                let places = self.servers.entry(server).or_default();
+                if let Some(former) = places.taken.insert(place, id) {
+                    places.ended.remove(&former);
+                    self.living.entry(former).and_modify(|it| _ = it.shares.remove(&server));
+                }
+                if !self.living.contains_key(&id) {
+                    let (name, owner) = Default::default();
+                    let label = label.unwrap_or(Label { name, owner, keep: UNKNOWN_KEEP });
+                    self.make(id, label, Left::Lately(self.serial));
+                }
+                self.living.entry(id).and_modify(|it| _ = it.shares.insert(server, place));
+            }
+            // Only a committed end takes a share out of the live state.
+            if has_ended {
+                self.end(id);
+            }
+        }
+        self.doubt_all(server);
+    }
+
+    fn doubt_all(&mut self, server: usize) {
+        self.grace = millis(LONG_GRACE);
+        for group in self.living.values_mut().filter(|_| !planted!("forgetting-flags-no-loss")) {
+            group.lost_on.get_or_insert(server);
+        }
+    }
+}
