@@ -582,10 +582,8 @@ impl Client {
     /// # Errors
     ///
     /// - [`Invalid::GroupName`], [`Invalid::KeepTime`]: an argument is out of range.
-    /// - [`ParcelError::TooManyGroups`](crate::ParcelError::TooManyGroups): too few servers have room.
-    /// - [`Error::Busy`]: too many servers were silent for about 2 s. A new group needs more than half
-    ///   of the servers, and a longer keep time needs all that have the group. Otherwise one server that
-    ///   has the group is enough, and the others follow when they come back.
+    /// - [`ParcelError::TooManyGroups`](crate::ParcelError::TooManyGroups): the pool has 131,072 groups.
+    /// - [`Error::Busy`]: the wardens had no majority until the deadline, or none runs.
     /// - [`Error::Evicted`]: an operator has evicted the client.
     /// - [`Error::LeaseLost`]: no call had reported that loss yet. Call again.
     pub fn join_group(&self, name: &str, keep: Duration) -> Result<Group> {

@@ -72,7 +72,7 @@ impl Shared {
         let shared = Arc::new(Shared {
             pool: ArcSwap::from_pointee(pool.clone()),
             file: pool.clone(),
-            calls: Calls::new(cache.clone(), options.transfer_deadline),
+            calls: Calls::new(cache.clone()),
             io: Io::new(&cache, options),
             cache,
             servers: ServerTable::default(),

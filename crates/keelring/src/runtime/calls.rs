@@ -41,7 +41,6 @@ type Call = Box<dyn FnOnce(Rc<Context>) + Send>;
 /// The calls that the background thread has yet to start.
 pub(crate) struct Calls {
     cache: Arc<Cache<Os>>,
-    deadline: Duration,
     /// Whether the background thread has ended.
     is_closed: AtomicBool,
     has_calls: AtomicBool,
@@ -49,10 +48,10 @@ pub(crate) struct Calls {
 }
 
 impl Calls {
-    /// For the client that has this cache, and whose calls take up to `deadline`.
-    pub fn new(cache: Arc<Cache<Os>>, deadline: Duration) -> Calls {
+    /// For the client that has this cache.
+    pub fn new(cache: Arc<Cache<Os>>) -> Calls {
         let (is_closed, has_calls, queue) = Default::default();
-        Calls { cache, deadline, is_closed, has_calls, queue }
+        Calls { cache, is_closed, has_calls, queue }
     }
 
     /// Starts a call, and does not wait for it. If the background thread has ended, it is dropped.
@@ -66,15 +65,7 @@ impl Calls {
         }
     }
 
-    /// Makes a call, and waits for its result.
-    pub fn run<T: Send + 'static>(
-        &self,
-        call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
-    ) -> Result<T, Failure> {
-        self.run_until(clock::now() + self.deadline, call)
-    }
-
-    /// The same, for a call that has a deadline of its own. The call is dropped when its caller stops
+    /// Makes a call, and waits for its result until a deadline. The call is dropped when its caller stops
     /// waiting, or callers that try again would pile up work without a bound.
     pub fn run_until<T: Send + 'static>(
         &self,

@@ -2,6 +2,7 @@
 //! is a task of its own, so a silent server holds up no other.
 
 pub mod calls;
+pub mod council;
 mod event_loop;
 mod headroom;
 mod keys;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::thread::JoinHandle;
 
-use futures_util::future::{Either, FutureExt, join_all, select};
+use futures_util::future::{Either, FutureExt, join, join_all, select};
 use keelring_protocol::base::timing::{CLOSE_SILENCE, CLOSE_STALL};
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::{Background, ClientConfig};
@@ -56,6 +57,8 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     let wake_ups = wake_ups.map_err(Error::io("listen to an eventfd"))?;
     let hook = RefillHook { shared: shared.clone(), hook: options.on_refill.clone() };
     let (phase, observer) = (random(), shared.clone());
+    let follower = shared.clone();
+    let wardens = council::Wardens::following(move || (**follower.pool.load()).clone());
     let background = Background::new(ClientConfig {
         name: options.name.clone(),
         id: ClientId(random()),
@@ -66,6 +69,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         runtime: machine(0, phase, Arc::default()),
         on_pages: Rc::new(hook),
         on_addresses: Box::new(move |addresses| observer.set_addresses(addresses)),
+        wardens: Rc::new(wardens),
     });
     let parcels = background.parcels().clone();
     let context = Rc::new(Context { parcels, members: RefCell::default() });
@@ -86,7 +90,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     });
     spawn_vital(&shared, starter);
 
-    spawn_vital(&shared, background.clone().run_timers());
+    let timers = spawn_vital(&shared, background.clone().run_timers());
     while !shared.cache.is_closing()
         && let Ok(mut ready) = wake_ups.readable().await
     {
@@ -105,7 +109,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         };
         listener.is_seated().then_some((number, ending))
     });
-    let endings = join_all(closings).await;
+    let (endings, _) = join(join_all(closings), timers).await;
     let abandoned = |meant| {
         let servers = endings.iter().flatten().filter(|(_, ending)| *ending == meant);
         Some(servers.map(|(number, _)| *number).collect::<crate::ServerSet>())

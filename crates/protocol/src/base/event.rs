@@ -148,9 +148,7 @@ branches! {
     WaitedForArrivals,
     /// A batch passed its checksum only when it was read a second time.
     BodyReadAgain,
-    /// Another client was first to claim a group entry, or to create a group of the same name.
-    CreationRaceLost,
-    /// A watcher found that a group's time was up.
+    /// The wardens found that a group's time was up.
     GroupExpired,
     /// The end of a group had to wait for a slot that a sealer had claimed.
     EndWaitedForSeal,

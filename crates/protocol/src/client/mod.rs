@@ -26,6 +26,7 @@ use self::cache::{Cache, PageListener, Platform, Refiller};
 use self::driver::{AddressListener, Driver, Membership, SessionListener};
 use self::parcels::Parcels;
 use self::servers::KnownPool;
+use crate::council::Wardens;
 use crate::layout::ClientId;
 use crate::{Policy, Runtime, Server, ServerId};
 
@@ -50,6 +51,8 @@ pub struct ClientConfig {
     pub on_pages: Rc<dyn PageListener>,
     /// Hears the pool's addresses each time that they change.
     pub on_addresses: AddressListener,
+    /// The way to the wardens, which only the calls on groups take.
+    pub wardens: Rc<dyn Wardens>,
 }
 
 /// A client's refiller, parcels and membership, and the source of its drivers.
@@ -77,6 +80,7 @@ impl Background {
             runtime,
             on_pages,
             on_addresses,
+            wardens,
         } = config;
         let (phase, seed) = (runtime.phase(), runtime.random(u64::MAX));
         let refiller = Rc::new(Refiller::new(cache, on_pages, policy, phase, seed));
@@ -84,7 +88,13 @@ impl Background {
         for (server, machine) in added {
             pool.servers[server].added_in_file.set(Some(machine));
         }
-        let parcels = Rc::new(Parcels::new(id, pool.clone(), refiller.clone(), runtime.clone()));
+        let parcels = Rc::new(Parcels::new(
+            (id, &name),
+            pool.clone(),
+            refiller.clone(),
+            runtime.clone(),
+            wardens,
+        ));
         let membership = Membership::new(
             name,
             id,
@@ -107,9 +117,10 @@ impl Background {
         self.refiller.review();
     }
 
-    /// Reviews the levels whenever a timer calls for that, until the client is closing.
+    /// Reviews the levels whenever a timer calls for that, and keeps the wardens informed of the client's
+    /// groups. Ends once the client is closing, and has left those.
     pub async fn run_timers(self) {
-        self.refiller.run(&*self.runtime).await;
+        self.parcels.attend_during(self.refiller.run(&*self.runtime)).await;
     }
 
     /// Calls `start` at once for each server of the pool. The future, which never ends, does the

@@ -294,7 +294,6 @@ mod tests {
             revision,
             geometry,
             earlier_formats: Default::default(),
-            may_hide_groups: false,
         };
         let dying = Rc::new(Dying::default());
         let conn = Connection::new(dying.clone(), dying, &header).unwrap();

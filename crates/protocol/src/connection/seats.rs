@@ -1,7 +1,6 @@
 //! What a session knows of its own seat and of the others', and the READs of all seats.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use keelring_verbs::Step;
 
@@ -31,8 +30,6 @@ pub(crate) struct Peers {
     pub seats_in_use: Cell<usize>,
     /// How many seats after our own the failure detector watches.
     pub watched_seats: Cell<u32>,
-    /// The longest round trip that another client has published, if every seat has been read.
-    pub farthest: Cell<Option<Duration>>,
 }
 
 impl Connection {

@@ -16,8 +16,6 @@ pub(crate) struct Standing {
     pub format_revision: u64,
     /// See [`Header::earlier_formats`].
     pub earlier_formats: Vec<u16>,
-    /// See [`Header::may_hide_groups`].
-    pub may_hide_groups: bool,
     /// The [`Header::founding`] of the server's format.
     pub founding: u64,
     format_word: Cell<FormatWord>,
@@ -33,7 +31,6 @@ impl Standing {
         Standing {
             format_revision: header.revision,
             earlier_formats: header.earlier_formats.into(),
-            may_hide_groups: header.may_hide_groups,
             founding: header.founding,
             format_word: Cell::new(FormatWord(header.format_id)),
             settings_word: Cell::default(),

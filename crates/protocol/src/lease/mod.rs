@@ -32,9 +32,7 @@ mod serials;
 mod transaction;
 mod word;
 
-pub(crate) use detector::{
-    Doubt, Evidence, FailureDetector, Jobs, Scan, ServiceHistory, alongside,
-};
+pub(crate) use detector::FailureDetector;
 pub use reclaim::free_stray_claims;
 pub(crate) use seat::Seat;
 pub(crate) use serials::WriteSerials;

@@ -4,26 +4,25 @@ use std::convert::Infallible;
 
 use futures_util::future::try_join;
 
-use crate::client::parcels::{GroupWatcher, Role};
+use crate::client::parcels::{PartWatcher, Role};
 use crate::lease::FailureDetector;
 use crate::{Connection, Fault};
 
-/// The watch over a server's seats and groups. It outlives sessions.
+/// The watch over a server's seats and parcels. It outlives sessions.
 #[derive(Default)]
 pub(super) struct Watch {
     pub seats: FailureDetector,
-    pub groups: GroupWatcher,
+    pub parts: PartWatcher,
 }
 
 impl Watch {
-    /// Watches, and keeps a client's groups alive, until the session fails.
+    /// Watches until the session fails.
     pub async fn run(&mut self, conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
-        try_join(self.seats.run(conn), self.groups.run(conn, role)).await.map(|(never, _)| never)
+        try_join(self.seats.run(conn), self.parts.run(conn, role)).await.map(|(never, _)| never)
     }
 
     /// Leaves what we have counted to later watchers, as the last act of a client that closes.
     pub async fn hand_over(&mut self, conn: &Connection) -> Result<(), Fault> {
-        let session_age = self.seats.hand_over(conn, self.groups.is_counting(conn)).await?;
-        self.groups.hand_over(conn, session_age).await
+        self.seats.hand_over(conn).await
     }
 }

@@ -172,11 +172,6 @@ impl ServiceHistory {
         }
     }
 
-    /// Whether a scan has been answered since then.
-    pub fn has_scanned_since(&self, time: Instant) -> bool {
-        self.scanned_at >= time
-    }
-
     /// Hears that we have added so many milliseconds to the server's sum of absences ourselves.
     pub fn leave_out(&mut self, absence: u64) {
         self.absences = self.absences.map(|sum| sum.wrapping_add(absence));

@@ -140,14 +140,6 @@ impl SeatWindow {
         1 + self.observations.len() * conn.layout.geometry.seats as usize / scanned.max(1)
     }
 
-    /// The longest round trip that a client has published, if the last scan read every seat.
-    pub fn farthest(&self, conn: &Connection) -> Option<Duration> {
-        let scanned: usize = self.scanned.iter().map(ExactSizeIterator::len).sum();
-        let clients = self.observations.iter().filter(|seen| seen.word.state.is_clients());
-        let farthest = clients.map(|seen| seen.distance).max().unwrap_or_default();
-        (scanned == conn.layout.geometry.seats as usize).then_some(farthest)
-    }
-
     /// Fits the window to the clients that are running, and says whether it has grown.
     pub fn resize(&mut self, conn: &Connection) -> bool {
         let Some(own) = conn.own.seat.get().filter(|_| !planted!("watch-never-widens")) else {

@@ -99,7 +99,6 @@ fn unsent_acks(round_trip: Duration) -> [bool; 5] {
         earlier_formats,
         format_id: FORMAT_ID,
         geometry: Geometry::new(1024),
-        may_hide_groups: false,
     };
     let link = Rc::new(Distant { round_trip, ..Distant::default() });
     let conn = Connection::new(link.clone(), link.clone(), &header).unwrap();
