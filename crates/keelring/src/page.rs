@@ -3,7 +3,8 @@
 use std::fmt;
 use std::mem::ManuallyDrop;
 
-use keelring_protocol::client::cache::{Handle, Platform, Pushed, Reserved, ReturnSet, Returned};
+use keelring_protocol::HeldPage;
+use keelring_protocol::client::cache::{Handle, Platform, Pushed, ReturnSet, Returned};
 
 use crate::data::transfer::run;
 use crate::os::platform::thread_hint;
@@ -140,7 +141,7 @@ impl Page {
 #[inline(always)]
 fn handle(raw: u128) -> Handle {
     let [index, lease, position] = [0, 32, 64].map(|shift| (raw >> shift) as u32);
-    Handle::new(LeaseId::from_raw(lease), Reserved::new(index, position))
+    Handle::new(LeaseId::from_raw(lease), HeldPage::new(index, position))
 }
 
 fn client_of(lease: LeaseId) -> Result<std::sync::Arc<Shared>> {

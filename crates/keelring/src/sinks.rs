@@ -2,8 +2,9 @@
 
 use std::mem::MaybeUninit;
 
+use keelring_protocol::HeldPage;
 use keelring_protocol::LeaseId;
-use keelring_protocol::client::cache::{Handle, Reserved, Sink};
+use keelring_protocol::client::cache::{Handle, Sink};
 
 use crate::Page;
 
@@ -12,7 +13,7 @@ pub(crate) struct VecSink<'a>(pub &'a mut Vec<Page>);
 
 impl Sink for VecSink<'_> {
     #[inline]
-    fn append(&mut self, lease: LeaseId, pages: &[Reserved]) {
+    fn append(&mut self, lease: LeaseId, pages: &[HeldPage]) {
         self.0.extend(pages.iter().map(|&page| Page(Handle::new(lease, page))));
     }
 
@@ -36,7 +37,7 @@ impl<'a> SliceSink<'a> {
 
 impl Sink for SliceSink<'_> {
     #[inline]
-    fn append(&mut self, lease: LeaseId, pages: &[Reserved]) {
+    fn append(&mut self, lease: LeaseId, pages: &[HeldPage]) {
         for (place, &page) in self.places[self.len..][..pages.len()].iter_mut().zip(pages) {
             place.write(Page(Handle::new(lease, page)));
         }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::handle::Reserved;
+use crate::HeldPage;
 use crate::id;
 use crate::lease_state::LeaseState;
 use crate::on;
@@ -11,13 +11,13 @@ use crate::reserve::Reserve;
 use crate::sync::AtomicU32;
 
 fn pop(reserve: &Reserve, most: usize) -> Vec<u32> {
-    let mut out = vec![Reserved::default(); most];
+    let mut out = vec![HeldPage::default(); most];
     let count = reserve.pop(&mut out, || Some(())).map_or(0, |popped| popped.count);
     out[..count].iter().map(|page| page.index()).collect()
 }
 
-fn pages<const N: usize>(indices: [u32; N]) -> [Reserved; N] {
-    indices.map(|index| Reserved::new(index, index))
+fn pages<const N: usize>(indices: [u32; N]) -> [HeldPage; N] {
+    indices.map(|index| HeldPage::new(index, index))
 }
 
 fn first_lease() -> LeaseState {

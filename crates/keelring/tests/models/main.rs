@@ -31,7 +31,7 @@ mod wake_ups;
 
 use std::rc::Rc;
 
-use keelring_protocol::{LeaseId, ServerId, planted};
+use keelring_protocol::{HeldPage, LeaseId, ServerId, planted};
 use loom::thread::{JoinHandle, spawn};
 
 fn id(lease: u32) -> LeaseId {

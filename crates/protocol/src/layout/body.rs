@@ -21,7 +21,13 @@ impl Layout {
     }
 
     /// The same, at the end of `out`.
-    pub(crate) fn append_body(&self, slot: u32, stamp: Stamp, ids: &[u32], out: &mut Vec<u8>) {
+    pub(crate) fn append_body(
+        &self,
+        slot: u32,
+        stamp: Stamp,
+        ids: &[impl Copy + Into<u32>],
+        out: &mut Vec<u8>,
+    ) {
         assert!((1..=self.geometry.batch as usize).contains(&ids.len()));
         let start = out.len();
         put_ids(out, &[0, ids.len() as u32]);

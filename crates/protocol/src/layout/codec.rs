@@ -38,8 +38,8 @@ impl<'a> ByteReader<'a> {
     }
 }
 
-pub(crate) fn put_ids(out: &mut Vec<u8>, ids: &[u32]) {
-    out.extend(ids.iter().flat_map(|id| id.to_le_bytes()));
+pub(crate) fn put_ids(out: &mut Vec<u8>, ids: &[impl Copy + Into<u32>]) {
+    out.extend(ids.iter().flat_map(|&id| id.into().to_le_bytes()));
 }
 
 /// Appends `name`, cut or padded with zeros to `len` bytes.

@@ -1,45 +1,54 @@
 //! A seat's ledger: the log, in the server's memory, of the pages that it holds.
 //!
-//! Each commit appends one record, which names the slots that it moved and lists their page ids. A
-//! record is stored as one *fragment* in each *segment* that it touches.
+//! Each page of a ledger has a *position*. Each commit appends one record, which names the slots that
+//! it moved, the pages that it took with their positions, and the positions that it gave. So nothing
+//! is ever looked up by a page's id. A record is stored as one *fragment* in each *segment* that it
+//! touches.
 //!
-//! The range of page ids is divided into *buckets*. Each record also checkpoints the next few
-//! buckets: it lists all the ids that the seat holds in them, about as many ids as the record
-//! moved. Once the checkpoints have covered every bucket, older records say nothing new, and their
-//! segments are reused. So there is no pause for compaction. A ledger stays at about 6 bytes for
-//! each page held: 2 for the page's place in a checkpoint, and 4 for one move.
+//! Each record also has a *checkpoint*: it restates all the pages of the next few rows of positions.
+//! Once the checkpoints have covered every row, older records say nothing new, and their segments are
+//! reused. So there is no pause for compaction. A ledger stays at about 7 bytes for each page held,
+//! however its positions are scattered: a little over 4 in a checkpoint, and the rest in moves.
 //!
 //! A seat that gives everything back does so in the order of the checkpoints. A record then lists
-//! hardly any ids: it checkpoints the buckets that it gives as empty.
+//! hardly anything: it restates the rows that it gives as empty.
 
+mod checkpoint;
 mod fragment;
-mod id_set;
+mod positions;
 mod read;
 mod record;
 mod segments;
+mod table;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use keelring_verbs::WorkList;
 
+use checkpoint::{Budget, Checkpoint, Cursor};
 use fragment::Fragment;
 pub(crate) use fragment::Segment;
-use id_set::IdSet;
+pub use positions::Positions;
+use positions::Run;
 pub(crate) use read::{Recovered, segments_by_seat};
-use record::CheckpointRange;
+use record::{Encoder, Record};
 pub(crate) use segments::SegmentCache;
+use table::Table;
 
-use crate::Instant;
 use crate::layout::{FRAGMENT_ALIGN, Layout};
-use crate::planted;
 use crate::ring::SlotRef;
+use crate::{HeldPage, Instant, planted};
 
-/// The ids that each record checkpoints on top of those that it moves. They make up for the space
-/// that the record's headers take.
-const CHECKPOINT_MIN: usize = 16;
+/// The pages that a record restates when it is written only to shorten the ledger.
+const RESTATED_WHEN_COMPACTING: usize = 8 << 10;
 
-/// The ids that a record checkpoints when it is written only to shorten the ledger.
-const CHECKPOINT_WHEN_COMPACTING: usize = 16 << 10;
+/// How many pages a record may restate for each that it takes, so that the cursor keeps up with the takes.
+const RESTATED_PER_TAKE: usize = 5;
+
+/// The most pages that a record restates, so that its commit fits a work list.
+const RESTATED_MAX: usize = 128 << 10;
 
 /// A segment that has committed records.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +61,8 @@ pub(crate) struct Used {
 
 /// What the writer remembers of a committed record.
 struct CommittedRecord {
-    buckets: u32,
+    /// Where its checkpoint ends.
+    end: Cursor,
     /// How many segments the ledger had ever begun before the one in which this record starts.
     first_segment: u64,
 }
@@ -60,10 +70,10 @@ struct CommittedRecord {
 /// A record that is not committed yet.
 pub(crate) struct Draft {
     bytes: Vec<u8>,
-    checkpoint_range: CheckpointRange,
-    /// How many buckets at the start of that range the record gives whole.
-    emptied: u32,
-    held: usize,
+    /// The rows at the start of its checkpoint that the record gives whole.
+    emptied: Checkpoint,
+    /// How many of the ledger's `placed` runs the record takes.
+    runs: usize,
 }
 
 impl Draft {
@@ -83,37 +93,31 @@ pub(crate) struct Staged {
     offset: usize,
 }
 
-/// The writer's copy of a committed ledger.
+/// The writer's copy of a ledger.
+#[derive(Default)]
 pub(crate) struct Ledger {
-    set: IdSet,
+    /// The committed pages, and those that were placed since.
+    table: Table,
+    /// The positions of the latter.
+    placed: Vec<Run>,
     held: usize,
-    /// The bucket that the next record checkpoints first.
-    cursor: u32,
+    /// Where the next checkpoint begins.
+    cursor: Cursor,
     entries: VecDeque<CommittedRecord>,
-    /// How many buckets the records in `entries` have checkpointed, in all.
-    covered: u32,
     chain: VecDeque<Used>,
     /// How many segments have left the front of `chain`.
     dropped: u64,
     /// Where the next fragment goes in the last segment, if more may be written there.
     offset: Option<usize>,
-    /// The most ids that the link allows in a record, just to shorten the ledger.
+    /// The most pages that the link allows in a record, just to shorten the ledger.
     pub compacting_max: usize,
+    /// The memory of the last record, for the next.
+    buffer: Vec<u8>,
 }
 
 impl Ledger {
-    pub fn new(layout: &Layout) -> Ledger {
-        Ledger {
-            set: IdSet::new(layout.geometry.pages),
-            held: 0,
-            cursor: 0,
-            entries: VecDeque::new(),
-            covered: 0,
-            chain: VecDeque::new(),
-            dropped: 0,
-            offset: None,
-            compacting_max: usize::MAX,
-        }
+    pub fn new() -> Ledger {
+        Ledger { compacting_max: usize::MAX, ..Ledger::default() }
     }
 
     /// How many pages the seat holds.
@@ -121,24 +125,38 @@ impl Ledger {
         self.held
     }
 
-    /// The number of buckets into which the page ids are divided.
-    pub fn buckets(&self) -> u32 {
-        self.set.buckets()
+    /// Gives these pages positions, and appends them to `out`. The next draft takes them.
+    pub fn place(&mut self, indices: &[u32], out: &mut Vec<HeldPage>) {
+        self.table.place(indices, out, &mut self.placed);
     }
 
-    /// Appends the seat's pages in one bucket to `out`.
-    pub fn list(&mut self, bucket: u32, out: &mut Vec<u32>) {
-        self.set.list(bucket, out);
+    /// Forgets the pages that were placed and are not committed. No staged record may be committed after this.
+    pub fn unplace(&mut self) {
+        for run in self.placed.drain(..).filter(|_| !planted!("withdrawn-take-stays")) {
+            self.table.positions.clear(run);
+        }
     }
 
     /// Replaces `out` by at least `count` of the seat's pages, or by all of them, in the order in
     /// which giving them is cheapest.
-    pub fn list_next(&mut self, count: usize, out: &mut Vec<u32>) {
+    pub fn list_next(&self, count: usize, out: &mut Vec<HeldPage>) {
         out.clear();
-        for bucket in (self.cursor..self.buckets()).chain(0..self.cursor) {
-            if out.len() < count {
-                self.set.list(bucket, out);
+        let (first, end) = (self.cursor.row(), self.table.positions.rows());
+        for row in (first..end).chain(0..first.min(end)) {
+            if out.len() >= count {
+                break;
             }
+            self.table.list(row, out);
+        }
+    }
+
+    /// Passes the ids of all the seat's pages to `each`, a few at a time.
+    pub fn for_all(&self, mut each: impl FnMut(&[u32])) {
+        let (mut pages, mut ids) = (Vec::new(), Vec::new());
+        for row in 0..self.table.positions.rows() {
+            self.table.list(row, &mut pages);
+            ids.splice(.., pages.drain(..).map(HeldPage::index));
+            each(&ids);
         }
     }
 
@@ -156,42 +174,53 @@ impl Ledger {
     /// Whether the ledger takes much more space than its pages need, as it does after a bulk
     /// return.
     pub fn is_bloated(&self, layout: &Layout) -> bool {
-        let fair = 7 * self.held + 8 * self.held.min(self.buckets() as usize);
+        // A page that is alone in its row takes up to 8 bytes.
+        let fair = (15 * self.held + self.held.min(self.table.positions.rows() as usize)) / 2;
         let room = layout.geometry.segment_len as usize - FRAGMENT_ALIGN;
         self.chain.len() > fair.div_ceil(room) + 2
     }
 
-    /// Encodes the record of some moves. With no pages to move, the record only checkpoints
-    /// buckets, which shortens the ledger.
-    pub fn draft(
-        &mut self,
-        layout: &Layout,
-        moves: &[SlotRef],
-        took: &[&[u32]],
-        gave: &[u32],
-    ) -> Draft {
-        let taken: usize = took.iter().map(|ids| ids.len()).sum();
-        let held = (self.held + taken).saturating_sub(gave.len());
-        let (mut emptied, mut rest) = (0, gave);
-        while emptied < self.buckets()
-            && let Some(after) = self.set.strip((self.cursor + emptied) % self.buckets(), rest)
-        {
-            (emptied, rest) = (emptied + 1, after);
+    /// Encodes the record of some moves, which take all the placed pages and give `gave`. With no
+    /// pages to move, the record only restates rows, which shortens the ledger.
+    pub fn draft(&mut self, layout: &Layout, moves: &[SlotRef], gave: &[HeldPage]) -> Draft {
+        let positions = &self.table.positions;
+        let (taken, rows) = (positions.len() - self.held, positions.rows());
+        let mut emptied = Checkpoint::empty(self.cursor);
+        let listed = emptied.extend_over_emptied(positions, gave);
+        let mut checkpoint = emptied;
+        let budget = self.budget(layout, taken, listed.len(), gave.len() - listed.len());
+        checkpoint.extend(positions, budget, &self.placed);
+
+        let size = (positions.len().saturating_sub(gave.len()), rows);
+        let buffer = std::mem::take(&mut self.buffer);
+        let mut record = Encoder::new(buffer, size, checkpoint, moves, listed);
+        for row in checkpoint.rows(rows).filter(|&row| !emptied.contains(row)) {
+            record.add(&self.table, positions.run(row));
         }
-        let toggles = [took, &[rest]].concat();
-        let budget = match taken + gave.len() {
-            0 => CHECKPOINT_WHEN_COMPACTING.min(self.compacting_max),
-            _ if self.is_bloated(layout) && taken + rest.len() <= self.compacting_max => {
-                2 * (taken + rest.len() + CHECKPOINT_MIN)
+        for &run in self.placed.iter().filter(|run| !checkpoint.contains(run.row)) {
+            if !planted!("take-beyond-the-checkpoint-unlisted") {
+                record.add(&self.table, run);
             }
-            _ => taken + rest.len() + CHECKPOINT_MIN,
+        }
+        // The next take should lie in the next checkpoint.
+        if checkpoint.contains(positions.next) {
+            self.table.positions.next = checkpoint.to.row();
+        }
+        Draft { bytes: record.bytes, emptied, runs: self.placed.len() }
+    }
+
+    /// What a record should restate. It lists so many gives, and gives so many more in whole rows.
+    fn budget(&self, layout: &Layout, taken: usize, listed: usize, emptied: usize) -> Budget {
+        let allowed = self.compacting_max.min(RESTATED_MAX);
+        let least = if taken + listed + emptied == 0 {
+            RESTATED_WHEN_COMPACTING.min(allowed / 2)
+        } else if self.is_bloated(layout) && !planted!("bloated-ledger-stays") {
+            (2 * (taken + listed + 16) + 4 * taken.min(listed)).min(allowed).max(listed)
+        } else {
+            0
         };
-        // The ids of the emptied buckets count as checkpointed.
-        let budget = budget.saturating_sub(gave.len() - rest.len());
-        let empty = CheckpointRange { first: self.cursor, count: emptied };
-        let (bytes, checkpoint_range) =
-            record::encode(&mut self.set, empty, budget, held, moves, &toggles);
-        Draft { bytes, checkpoint_range, emptied, held }
+        let least = least.saturating_sub(emptied);
+        Budget { least, most: (RESTATED_PER_TAKE * taken).min(allowed / 2).max(least) }
     }
 
     /// How many fresh segments a draft needs.
@@ -229,21 +258,26 @@ impl Ledger {
     /// Applies a record whose commit won, and gives back the segments that are no longer needed.
     pub fn commit(&mut self, layout: &Layout, staged: Staged) -> Vec<Used> {
         let Staged { draft, fresh, offset, .. } = staged;
-        for step in planted!("emptied-bucket-kept").into()..draft.emptied {
-            self.set.replace((self.cursor + step) % self.buckets(), &[]);
+        let record = Record::decode(&draft.bytes).expect("we have encoded it");
+        let positions = &mut self.table.positions;
+        // Pages that were placed after the draft stay.
+        self.placed.drain(..draft.runs);
+        for row in draft.emptied.rows(positions.rows()).skip(planted!("emptied-row-kept").into()) {
+            positions.clear(Run { row, mask: u64::MAX });
         }
-        self.set.toggle(record::toggles(&draft.bytes));
-        self.held = draft.held;
+        self.placed.iter().for_each(|&run| positions.occupy(run));
+        positions.vacate(record.gives());
+        let placed: usize = self.placed.iter().map(|run| run.len()).sum();
+        assert_eq!(positions.len() - placed, record.held, "a give names a page that is not held");
+        self.table.shrink();
+
         let begun = self.dropped + self.chain.len() as u64;
-        self.push_entry(draft.checkpoint_range, begun - u64::from(self.offset.is_some()));
+        self.push_entry(&record, begun - u64::from(self.offset.is_some()));
+        self.buffer = draft.bytes;
         self.chain.extend(fresh.into_iter().map(|segment| Used { segment, quiet_at: Instant(0) }));
         self.offset = Some(offset).filter(|&end| end < layout.geometry.segment_len as usize);
 
-        while self.covered - self.entries[0].buckets
-            + u32::from(planted!("ledger-trimmed-early") && self.entries.len() > 1)
-            >= self.buckets()
-        {
-            self.covered -= self.entries[0].buckets;
+        while self.entries.len() > 1 && self.cursor.has_lapped(self.entries[0].end) {
             self.entries.pop_front();
         }
         let unneeded = self.entries[0].first_segment - self.dropped;
@@ -251,10 +285,9 @@ impl Ledger {
         self.chain.drain(..unneeded as usize).collect()
     }
 
-    fn push_entry(&mut self, checkpoint_range: CheckpointRange, first_segment: u64) {
-        self.entries.push_back(CommittedRecord { buckets: checkpoint_range.count, first_segment });
-        self.covered += checkpoint_range.count;
-        self.cursor = (checkpoint_range.first + checkpoint_range.count) % self.buckets();
+    fn push_entry(&mut self, record: &Record, first_segment: u64) {
+        (self.held, self.cursor) = (record.held, record.checkpoint.to);
+        self.entries.push_back(CommittedRecord { end: self.cursor, first_segment });
     }
 
     /// Stops appending to the last segment, because a WRITE in doubt may hit that segment until
@@ -266,50 +299,7 @@ impl Ledger {
     }
 
     /// Forgets a ledger that the lease word no longer names, and gives back its segments.
-    pub fn discard(&mut self, layout: &Layout) -> Vec<Used> {
-        std::mem::replace(self, Ledger::new(layout)).chain.into()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::layout::{Geometry, OwnerTag};
-
-    /// Commits a record, replays it on a reader's copy, and gives its length.
-    fn commit(layout: &Layout, ledger: &mut Ledger, copy: &mut IdSet, moved: [&[u32]; 2]) -> usize {
-        let draft = ledger.draft(layout, &[], &[moved[0]], moved[1]);
-        let record = record::Record::decode(layout, ledger.buckets(), &draft.bytes).unwrap();
-        record.replay(copy, layout.geometry.pages).unwrap();
-        let segment = Segment { index: 0, owner: OwnerTag { seat: 1, generation: 1 } };
-        let (len, fresh) = (draft.len(), vec![segment; ledger.segments_for(layout, &draft)]);
-        ledger.commit(layout, ledger.stage(layout, &mut WorkList::new(), draft, fresh, (0, 1)));
-        len
-    }
-
-    #[test]
-    fn giving_everything_back_in_order_lists_few_ids_and_a_reader_sees_what_is_left() {
-        let layout = Layout::new(Geometry::new(1 << 20), 7);
-        let (mut ledger, mut copy) = (Ledger::new(&layout), IdSet::new(1 << 20));
-        let mut held = fastrand::Rng::with_seed(1).choose_multiple(0..1 << 20, 100_000);
-        for took in held.chunks(3000) {
-            commit(&layout, &mut ledger, &mut copy, [took, &[]]);
-        }
-        let (mut written, mut gave) = (0, Vec::new());
-        held.sort_unstable();
-        while !held.is_empty() {
-            ledger.list_next(4000, &mut gave);
-            gave.truncate(4000);
-            written += commit(&layout, &mut ledger, &mut copy, [&[], &gave]);
-            gave.sort_unstable();
-            held.retain(|id| gave.binary_search(id).is_err());
-            for set in [&mut ledger.set, &mut copy] {
-                let mut left = Vec::new();
-                (0..set.buckets()).for_each(|bucket| set.list(bucket, &mut left));
-                left.sort_unstable();
-                assert!(left == held);
-            }
-        }
-        assert!(written < 10_000, "{written} bytes for 100,000 pages");
+    pub fn discard(&mut self) -> Vec<Used> {
+        std::mem::replace(self, Ledger::new()).chain.into()
     }
 }

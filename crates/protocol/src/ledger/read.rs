@@ -70,7 +70,7 @@ impl Recovered {
         contents: Contents,
         mut renew_or_yield: impl AsyncFnMut() -> Result<(), Fault>,
     ) -> Result<Option<Recovered>, Fault> {
-        let mut ledger = Ledger::new(layout);
+        let mut ledger = Ledger::new();
         let mut walk = Walk {
             next: log_tail,
             steps_left: contents.len() * (layout.geometry.segment_len as usize / FRAGMENT_ALIGN),
@@ -79,32 +79,29 @@ impl Recovered {
             later_generation: None,
         };
 
-        // Walk backwards, until the records have checkpointed every bucket or the ledger begins.
-        let (mut records, mut covered) = (Vec::new(), 0);
-        while walk.next != 0 && covered < ledger.buckets() {
-            let Some(record) = walk.record(layout, ledger.buckets()) else { return Ok(None) };
-            covered += record.checkpoint_range.count;
-            records.push((record, walk.chain.len()));
+        // Walk backwards, until the records have restated every row or the ledger begins.
+        let (mut records, mut newest) = (Vec::new(), None);
+        while walk.next != 0 {
+            let Some(bytes) = walk.record(layout) else { return Ok(None) };
+            let Some(Record { checkpoint, .. }) = Record::decode(&bytes) else { return Ok(None) };
+            records.push((bytes, walk.chain.len()));
+            if newest.get_or_insert(checkpoint.to).has_lapped(checkpoint.from) {
+                break;
+            }
             renew_or_yield().await?;
         }
 
         ledger.chain = walk.chain.into_iter().rev().collect();
         let mut moves = Vec::new();
-        for (record, from_end) in records.into_iter().rev() {
-            if record.replay(&mut ledger.set, layout.geometry.pages).is_none() {
-                return Ok(None);
-            }
-            ledger.push_entry(record.checkpoint_range, (ledger.chain.len() - from_end) as u64);
-            (ledger.held, moves) = (record.held, record.moves);
+        for (bytes, from_end) in records.into_iter().rev() {
+            let record = Record::decode(&bytes).expect("it was decoded before");
+            let replayed = record.replay(&mut ledger.table, layout.geometry.pages);
+            let Some(newer) = replayed.and_then(|()| record.moves(layout)) else { return Ok(None) };
+            ledger.push_entry(&record, (ledger.chain.len() - from_end) as u64);
+            moves = newer;
             renew_or_yield().await?;
         }
-
-        let mut counted = 0;
-        for bucket in 0..ledger.buckets() {
-            counted += ledger.set.offsets(bucket).len();
-            renew_or_yield().await?;
-        }
-        Ok((counted == ledger.held).then_some(Recovered { ledger, moves }))
+        Ok((ledger.table.positions.len() == ledger.held).then_some(Recovered { ledger, moves }))
     }
 }
 
@@ -120,7 +117,8 @@ struct Walk {
 }
 
 impl Walk {
-    fn record(&mut self, layout: &Layout, buckets: u32) -> Option<Record> {
+    /// The bytes of the next record, unless a fragment fails its checks.
+    fn record(&mut self, layout: &Layout) -> Option<Vec<u8>> {
         let mut parts = Vec::new();
         loop {
             self.steps_left = self.steps_left.checked_sub(1)?;
@@ -140,7 +138,7 @@ impl Walk {
             parts.push(fragment.bytes);
             if fragment.starts_record {
                 parts.reverse();
-                return Record::decode(layout, buckets, &parts.concat());
+                return Some(parts.concat());
             }
         }
     }
@@ -148,20 +146,16 @@ impl Walk {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{IdSet, record};
     use super::*;
     use crate::layout::Geometry;
 
     const OWNER: OwnerTag = OwnerTag { seat: 1, generation: 1 };
 
     /// The fragments of a ledger with two records, oldest first. Each record has two fragments, and
-    /// each fragment begins a segment. Neither record checkpoints a bucket, so both still count.
+    /// each fragment begins a segment.
     fn fragments(layout: &Layout) -> Vec<Vec<u8>> {
         let (mut fragments, mut previous) = (Vec::new(), 0);
-        for (held, page) in [(1, 6), (2, 8)] {
-            let mut set = IdSet::new(layout.geometry.pages);
-            let empty = record::CheckpointRange { first: 0, count: 0 };
-            let (bytes, _) = record::encode(&mut set, empty, 0, held, &[], &[&[page]]);
+        for bytes in [[6; 36], [8; 36]] {
             let (front, back) = bytes.split_at(bytes.len() / 2);
             for (bytes, starts_record) in [(front, true), (back, false)] {
                 let segment = Segment { index: fragments.len() as u32, owner: OWNER };
@@ -186,9 +180,9 @@ mod tests {
             chain: Vec::new(),
             later_generation: None,
         };
-        let (buckets, mut records) = (Ledger::new(layout).buckets(), 0);
+        let mut records = 0;
         while walk.next != 0 {
-            walk.record(layout, buckets)?;
+            walk.record(layout)?;
             records += 1;
         }
         Some(records)

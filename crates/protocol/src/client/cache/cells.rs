@@ -1,11 +1,9 @@
 //! What a client knows of each page that its workers have, or can grab, on one server.
 //!
-//! 1. The background thread gives a page a vacant *cell*, just before that page enters the reserve.
-//!    It does so for the client's own returns too. The cell says that nothing is written yet.
-//! 2. The page's [`Handle`] carries the cell's *position*. A grab and a return do not touch the cell.
+//! 1. Each position of the ledger has a *cell*. Just before a page enters the reserve, the background
+//!    thread makes its cell say that nothing is written yet. It does so for the client's own returns too.
+//! 2. The page's [`Handle`] carries the position. A grab and a return do not touch the cell.
 //! 3. [Transfers](crate::client::transfer) keep the page's *written length* in the cell.
-//! 4. The background thread vacates the cell when the page is returned, trimmed or sealed, and
-//!    vacates all cells when the lease is lost.
 //!
 //! There are at most a third more cells than the client has ever had pages of that server at once.
 
@@ -13,17 +11,14 @@ use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 
-use super::handle::{Handle, Reserved};
+use super::handle::Handle;
 use super::sync::zeroed;
 use crate::layout::{Geometry, PAGE_SIZE};
-use crate::{LeaseId, planted};
+use crate::{HeldPage, LeaseId, planted};
 
 /// The cells in the first level. Each further level has twice as many as the one before.
 const FIRST_LEN: usize = 1 << 12;
 const LEVELS: usize = 19;
-
-/// The cells grow when less than one in so many is vacant.
-const VACANT_SHARE: usize = 4;
 
 /// More cache misses than a core can have outstanding.
 const LOADED_TOGETHER: usize = 64;
@@ -86,10 +81,41 @@ impl Cells {
         &self.levels[level].get().expect("a cell exists before a handle has its position")[at]
     }
 
-    /// The 64 cells that one word of [`Vacancies`] stands for.
-    fn provide(&self, group: usize) -> &[AtomicU64] {
-        let (level, at) = locate(group * 64);
-        &self.levels[level].get_or_init(|| zeroed(FIRST_LEN << level))[at..][..64]
+    /// Makes the cells of these pages say that nothing is written. Only the background thread calls this.
+    pub(super) fn reset(&self, lease: LeaseId, pages: &[HeldPage]) {
+        // Most pages lie in the same level as the page before.
+        let (mut first, mut cells): (usize, &[AtomicU64]) = (0, &[]);
+        for page in pages {
+            let position = page.position() as usize;
+            let cell = cells.get(position.wrapping_sub(first)).unwrap_or_else(|| {
+                let (level, at) = locate(position);
+                cells = self.levels[level].get_or_init(|| zeroed(FIRST_LEN << level));
+                first = position - at;
+                &cells[at]
+            });
+            let mut word = fresh(lease, page.index());
+            if planted!("cell-keeps-its-written-length") {
+                word |= cell.load(Relaxed) & WRITTEN;
+            }
+            // The reserve passes this store on to the worker that grabs the page.
+            cell.store(word, Relaxed);
+        }
+    }
+
+    /// Fills in the index of each page, of which only the position is known.
+    ///
+    /// Each cell is a cache miss. Those overlap only in a loop that does nothing but load.
+    pub(super) fn look_up(&self, pages: &mut [HeldPage]) {
+        for pages in pages.chunks_mut(LOADED_TOGETHER) {
+            let mut words = [self.word(pages[0].position()); LOADED_TOGETHER];
+            for (word, page) in words.iter_mut().zip(&*pages) {
+                *word = self.word(page.position());
+            }
+            for (page, word) in pages.iter_mut().zip(&words) {
+                let index = (word.load(Relaxed) >> INDEX_SHIFT) as u32 % Geometry::PAGES_MAX;
+                *page = HeldPage::new(index, page.position());
+            }
+        }
     }
 }
 
@@ -131,77 +157,6 @@ impl PageCell<'_> {
     }
 }
 
-/// Which of one server's cells are vacant. Only the background thread knows that.
-#[derive(Default)]
-pub(super) struct Vacancies {
-    /// A bit for each cell, which is set if that cell is vacant.
-    groups: Vec<u64>,
-    vacant: usize,
-    /// The search goes round the groups, so the pages of one refill get cells that are close together.
-    next: usize,
-}
-
-impl Vacancies {
-    /// Gives each of these pages a cell.
-    pub fn fill(&mut self, cells: &Cells, lease: LeaseId, mut indices: &[u32]) -> Vec<Reserved> {
-        let mut pages = Vec::with_capacity(indices.len());
-        while !indices.is_empty() {
-            let group = self.find_group();
-            let (bits, words) = (&mut self.groups[group], cells.provide(group));
-            let (these, rest) = indices.split_at(indices.len().min(bits.count_ones() as usize));
-            pages.extend(these.iter().map(|&index| {
-                let (at, mut word) = (bits.trailing_zeros() as usize, fresh(lease, index));
-                *bits &= *bits - 1;
-                if planted!("cell-keeps-its-written-length") {
-                    word |= words[at].load(Relaxed) & WRITTEN;
-                }
-                // The reserve passes this store on to the worker that grabs the page.
-                words[at].store(word, Relaxed);
-                Reserved::new(index, (group * 64 + at) as u32)
-            }));
-            (self.vacant, indices) = (self.vacant - these.len(), rest);
-        }
-        pages
-    }
-
-    /// The next group that has a vacant cell.
-    fn find_group(&mut self) -> usize {
-        loop {
-            match self.groups.get(self.next) {
-                Some(0) => self.next += 1,
-                Some(_) => return self.next,
-                None if self.vacant * VACANT_SHARE > self.groups.len() * 64 => self.next = 0,
-                None => {
-                    self.groups.push(u64::MAX);
-                    self.vacant += 64;
-                }
-            }
-        }
-    }
-
-    /// Vacates the cells of pages of the current lease, and replaces each position with its page's index.
-    ///
-    /// Each cell is a cache miss. Those overlap only in a loop that does nothing but load.
-    pub fn vacate(&mut self, cells: &Cells, positions: &mut [u32]) {
-        let mut vacated = 0;
-        for positions in positions.chunks_mut(LOADED_TOGETHER) {
-            let mut words = [cells.word(positions[0]); LOADED_TOGETHER];
-            for (word, &position) in words.iter_mut().zip(&*positions) {
-                *word = cells.word(position);
-            }
-            for &position in &*positions {
-                let (bits, bit) = (&mut self.groups[position as usize / 64], 1 << (position % 64));
-                vacated += usize::from(*bits & bit == 0);
-                *bits |= bit;
-            }
-            for (position, word) in positions.iter_mut().zip(&words) {
-                *position = (word.load(Relaxed) >> INDEX_SHIFT) as u32 % Geometry::PAGES_MAX;
-            }
-        }
-        self.vacant += vacated;
-    }
-}
-
 #[inline]
 fn fresh(lease: LeaseId, index: u32) -> u64 {
     u64::from(lease.to_raw() & LeaseId::SERIAL_MASK) << LEASE_SHIFT
@@ -217,37 +172,24 @@ fn locate(position: usize) -> (usize, usize) {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
-
     use super::*;
 
     const LEASE: LeaseId = LeaseId::from_raw(u32::MAX);
 
     #[test]
-    fn held_pages_never_share_a_cell_and_cells_follow_their_number_not_their_indices() {
-        const HELD: usize = 30_000;
-        let (cells, mut vacancies) = (Cells::default(), Vacancies::default());
-        let (mut held, mut taken) = (Vec::new(), HashSet::new());
-        let mut rng = fastrand::Rng::with_seed(1);
-        for _ in 0..300 {
-            let indices =
-                Vec::from_iter((held.len()..HELD).map(|_| rng.u32(..Geometry::PAGES_MAX)));
-            let pages = vacancies.fill(&cells, LEASE, &indices);
-            assert!(pages.iter().map(|page| page.index()).eq(indices));
-            assert!(pages.iter().all(|page| taken.insert(page.position())));
-            held.extend(pages);
-            for _ in 0..rng.usize(..5_000) {
-                let page = Handle::new(LEASE, held.swap_remove(rng.usize(..held.len())));
-                assert_eq!(cells.of(page).claim(1), Claim::Won { written: 0, is_contended: false });
-                assert_eq!(cells.of(page).claim(1), Claim::Lost);
-                cells.of(page).release(PAGE_SIZE);
-                assert_eq!(cells.of(page).claim(PAGE_SIZE), Claim::Needless);
-                let mut found = [page.position()];
-                vacancies.vacate(&cells, &mut found);
-                assert_eq!(found, [page.index()]);
-                taken.remove(&page.position());
+    fn a_cell_in_any_level_starts_afresh_with_each_page() {
+        let (cells, mut rng) = (Cells::default(), fastrand::Rng::with_seed(1));
+        for _ in 0..3 {
+            let positions = rng.choose_multiple(0..40_000, 30_000).into_iter();
+            let page = |position| HeldPage::new(rng.u32(..Geometry::PAGES_MAX), position);
+            let pages = Vec::from_iter(positions.map(page));
+            cells.reset(LEASE, &pages);
+            for cell in pages.iter().map(|&page| cells.of(Handle::new(LEASE, page))) {
+                assert_eq!(cell.claim(1), Claim::Won { written: 0, is_contended: false });
+                assert_eq!(cell.claim(1), Claim::Lost);
+                cell.release(PAGE_SIZE);
+                assert_eq!(cell.claim(PAGE_SIZE), Claim::Needless);
             }
         }
-        assert!(vacancies.groups.len() * 64 <= HELD * 4 / 3 + 64);
     }
 }

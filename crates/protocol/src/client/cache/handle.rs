@@ -3,15 +3,15 @@
 //! A [`Handle`] has three numbers. Each hand-off between threads needs only two of them, and so moves
 //! a page in one atomic word.
 //!
-//! | Number | Meaning | [`Reserved`] | [`Returned`] |
+//! | Number | Meaning | [`HeldPage`] | [`Returned`] |
 //! |---|---|---|---|
 //! | lease | the client, the server, and which of their leases | the reserve's | yes |
 //! | index | the page's number on its server | yes | in the cell |
-//! | position | the page's place among the server's [`Cells`](super::Cells) | yes | yes |
+//! | position | the page's place in the ledger, and among the server's [`Cells`](super::Cells) | yes | yes |
 //!
 //! Handles are copied freely. So whatever changes while a page is held is in the page's cell.
 
-use crate::{LeaseId, ServerId};
+use crate::{HeldPage, LeaseId, ServerId};
 
 /// A page's name, without its ownership.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,8 +24,14 @@ pub struct Handle {
 impl Handle {
     /// The name of a page that has left the reserve of `lease`.
     #[inline]
-    pub fn new(lease: LeaseId, page: Reserved) -> Handle {
+    pub fn new(lease: LeaseId, page: HeldPage) -> Handle {
         Handle { index: page.index(), position: page.position(), lease }
+    }
+
+    /// The page's name within its lease.
+    #[inline]
+    pub fn held(self) -> HeldPage {
+        HeldPage::new(self.index, self.position)
     }
 
     /// The id of the page's lease.
@@ -50,30 +56,6 @@ impl Handle {
     #[inline]
     pub fn server(self) -> ServerId {
         self.lease.server_id()
-    }
-}
-
-/// A page in a reserve. The high half is its position, and the low half is its index.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Reserved(pub(super) u64);
-
-impl Reserved {
-    /// The page with this index, whose cell is at `position`.
-    #[inline]
-    pub fn new(index: u32, position: u32) -> Reserved {
-        Reserved(u64::from(position) << 32 | u64::from(index))
-    }
-
-    /// The page's index on its server.
-    #[inline]
-    pub fn index(self) -> u32 {
-        self.0 as u32
-    }
-
-    /// The position of the page's cell.
-    #[inline]
-    pub fn position(self) -> u32 {
-        (self.0 >> 32) as u32
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::Instant;
+use crate::{HeldPage, Instant};
 
 /// The most runs of pages that an outbox tells apart by age.
 const RUNS_MAX: usize = 4;
@@ -18,7 +18,7 @@ struct FlushMark {
 #[derive(Debug, Default)]
 pub(super) struct Outbox {
     /// The pages that no transaction has collected, oldest first.
-    pub pages: VecDeque<u32>,
+    pub pages: VecDeque<HeldPage>,
     /// Runs of those pages: the value of `collected` at which each run begins, and a time that none
     /// of its pages was returned before. The last run takes in all later pages.
     runs: VecDeque<(u64, Instant)>,
@@ -80,7 +80,7 @@ impl Outbox {
     }
 
     /// Moves up to `count` of the oldest pages to `out`.
-    pub fn collect(&mut self, count: usize, out: &mut Vec<u32>) {
+    pub fn collect(&mut self, count: usize, out: &mut Vec<HeldPage>) {
         let count = count.min(self.pages.len());
         let (front, back) = self.pages.as_slices();
         out.extend_from_slice(&front[..count.min(front.len())]);
@@ -91,7 +91,7 @@ impl Outbox {
     }
 
     /// Removes the `count` oldest pages, which will not be given after all. No flush waits for them here.
-    pub fn withdraw(&mut self, count: usize) -> Vec<u32> {
+    pub fn withdraw(&mut self, count: usize) -> Vec<HeldPage> {
         for FlushMark { end, .. } in self.oldest_flush.iter_mut().chain([&mut self.newest_flush]) {
             *end = end.saturating_sub(count as u64).max(self.collected.min(*end));
         }
@@ -142,7 +142,7 @@ mod tests {
     fn flushes_that_pile_up_finish_only_with_their_pages_and_the_oldest_is_not_held_back() {
         let mut outbox = Outbox::default();
         for number in 1..=100_000 {
-            outbox.pages.push_back(number as u32);
+            outbox.pages.push_back(HeldPage::default());
             outbox.cover(number);
         }
         assert_eq!(outbox.take_finished_flush(), None);

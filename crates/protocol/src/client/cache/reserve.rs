@@ -3,8 +3,8 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use super::handle::Reserved;
 use super::sync::{AtomicU32, AtomicU64, OnceLock, RESERVE_LEN_MIN, zeroed};
+use crate::HeldPage;
 
 /// A ring can double so often. The largest ring has room for all the pages of a server.
 const LEVELS: usize = 18;
@@ -45,11 +45,11 @@ impl Reserve {
     }
 
     /// Appends pages. Only one thread may push.
-    pub fn push(&self, pages: &[Reserved]) {
+    pub fn push(&self, pages: &[HeldPage]) {
         let tail = self.pushed();
         let ring = self.ring_for(tail + pages.len() as u64);
         for (number, page) in (tail..).zip(pages) {
-            cell(ring, number).store(page.0, Relaxed);
+            cell(ring, number).store(page.word(), Relaxed);
         }
         // Pairs with the load in `pop`, which then sees the cells and their ring.
         self.tail.store(tail + pages.len() as u64, Release);
@@ -90,7 +90,7 @@ impl Reserve {
     /// empties the queue before it changes what `admit` reads, the result belongs to the pages.
     /// The orderings of the head and the tail ensure that, so `admit` needs none of its own.
     #[inline(always)]
-    pub fn pop<T>(&self, out: &mut [Reserved], admit: impl Fn() -> Option<T>) -> Option<Popped<T>> {
+    pub fn pop<T>(&self, out: &mut [HeldPage], admit: impl Fn() -> Option<T>) -> Option<Popped<T>> {
         // Acquiring the head shows us the tail that its last mover saw, so the tail is never behind.
         let (mut head, mut was_raced) = (self.head.load(Acquire), false);
         loop {
@@ -102,7 +102,7 @@ impl Reserve {
             }
             let (admitted, ring) = (admit()?, self.ring(self.level.load(Acquire) as usize));
             for (number, page) in (head..).zip(&mut out[..count]) {
-                page.0 = cell(ring, number).load(Relaxed);
+                *page = HeldPage::from_word(cell(ring, number).load(Relaxed));
             }
             match self.head.compare_exchange(head, head + count as u64, Release, Acquire) {
                 Ok(_) => return Some(Popped { count, left: len - count, was_raced, admitted }),

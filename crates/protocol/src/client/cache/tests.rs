@@ -10,7 +10,7 @@ use keelring_verbs::Pending;
 
 use super::{Availability, Cache, Grab, Handle, PageListener, Platform, Refiller, Refusal, Step};
 use crate::base::tuning::OVERDUE_AFTER;
-use crate::{Event, Instant, LeaseId, Policy, Runtime, ServerId};
+use crate::{Event, HeldPage, Instant, LeaseId, Policy, Runtime, ServerId};
 
 const SERVER: ServerId = ServerId::new(0);
 const NOW: Instant = Instant(1 << 40);
@@ -37,6 +37,10 @@ impl Platform for Still {
 
 impl PageListener for Still {}
 
+fn placed(indices: impl IntoIterator<Item = u32>) -> Vec<HeldPage> {
+    indices.into_iter().map(|index| HeldPage::new(index, index)).collect()
+}
+
 /// A client whose one server has just been found to have no free page.
 fn at_an_empty_ring() -> Refiller {
     let cache = Arc::new(Cache::new(Still, Arc::default()));
@@ -55,9 +59,9 @@ fn grab(refiller: &Refiller) -> Step<usize> {
 #[test]
 fn the_pool_is_not_empty_while_our_own_reserve_is_on_its_way_back() {
     let (refiller, mut leaving) = (at_an_empty_ring(), Vec::new());
-    refiller.refill(SERVER, &mut vec![7], &mut leaving);
+    refiller.refill(SERVER, &mut placed(7..8), &mut leaving);
     refiller.trim(SERVER, 1, &mut leaving);
-    assert_eq!(leaving, [7]);
+    assert_eq!(leaving, placed(7..8));
     assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
 }
 
@@ -78,14 +82,14 @@ fn a_flush_waits_for_a_reused_page_that_is_being_trimmed() {
     let (cache, mut leaving) = (refiller.cache(), Vec::new());
     let geometry = crate::layout::Geometry::new(1 << 20);
     let ring = crate::RingView::new(geometry, 1_000);
-    refiller.refill(SERVER, &mut vec![7], &mut leaving);
+    refiller.refill(SERVER, &mut placed(7..8), &mut leaving);
     let mut pages = Vec::new();
     assert_eq!(Grab::new(cache, 1, 1, Duration::ZERO).poll(&mut pages), Step::Done(Ok(1)));
     cache.give_back(pages[0]);
     refiller.plan(SERVER, ring, &mut leaving);
     assert_eq!(cache.counters().reused.get(), 1);
     refiller.trim(SERVER, 1, &mut leaving);
-    assert_eq!(leaving, [7]);
+    assert_eq!(leaving, placed(7..8));
 
     let flush = super::Flush::new(cache, cache.lease(SERVER), Instant::NEVER);
     refiller.review();
@@ -199,7 +203,7 @@ impl Platform for Preempting {
 }
 
 /// A client that has just renewed its lease, and has these pages in its reserve.
-fn with_reserve(mut pages: Vec<u32>) -> (Arc<Cache<Preempting>>, Rc<Refiller>) {
+fn with_reserve(pages: Vec<u32>) -> (Arc<Cache<Preempting>>, Rc<Refiller>) {
     #[expect(clippy::arc_with_non_send_sync, reason = "the shipped cache is shared by an Arc")]
     let cache = Arc::new(Cache::new(Preempting::default(), Arc::default()));
     wait(&cache, 10_000);
@@ -207,7 +211,7 @@ fn with_reserve(mut pages: Vec<u32>) -> (Arc<Cache<Preempting>>, Rc<Refiller>) {
     refiller.add_server(SERVER);
     wait(&cache, 1);
     refiller.renewed(SERVER, cache.platform().now());
-    refiller.refill(SERVER, &mut pages, &mut Vec::new());
+    refiller.refill(SERVER, &mut placed(pages), &mut Vec::new());
     (cache, Rc::new(refiller))
 }
 
@@ -277,7 +281,7 @@ struct Returning {
 }
 
 impl PageListener for Returning {
-    fn reusing(&self, _: ServerId, _: &[u32]) {
+    fn reusing(&self, _: ServerId, _: &[HeldPage]) {
         self.cache.platform().elapsed.update(|elapsed| elapsed + Duration::from_micros(1));
         self.held.borrow_mut().pop().into_iter().for_each(|page| self.cache.give_back(page));
     }
@@ -315,7 +319,7 @@ fn a_stream_of_returns_does_not_keep_the_thread_from_its_drivers() {
     let refiller = Refiller::new(cache.clone(), machine.clone(), Policy::default(), 0, 0);
     refiller.add_server(SERVER);
     refiller.renewed(SERVER, NOW);
-    refiller.refill(SERVER, &mut (0..100).collect(), &mut Vec::new());
+    refiller.refill(SERVER, &mut placed(0..100), &mut Vec::new());
     let all = Grab::new(&*cache, 100, 100, Duration::ZERO).poll(&mut *machine.held.borrow_mut());
     assert_eq!(all, Step::Done(Ok(100)));
     // While this grab waits, the background thread wants to hear of every return.

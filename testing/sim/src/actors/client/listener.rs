@@ -5,15 +5,19 @@ use std::sync::Arc;
 
 use keelring_protocol::client::cache::PageListener;
 use keelring_protocol::client::transfer::DataPath;
-use keelring_protocol::{Fault, Instant, ServerId, SessionListener, Unusable};
+use keelring_protocol::{Fault, HeldPage, Instant, ServerId, SessionListener, Unusable};
 
 use super::{Client, Servers};
 use crate::base::trace::trace;
 
+fn indices(pages: &[HeldPage]) -> Vec<u32> {
+    pages.iter().map(|page| page.index()).collect()
+}
+
 impl PageListener for Servers {
-    fn refilling(&self, server: ServerId, pages: &[u32]) {
+    fn refilling(&self, server: ServerId, pages: &[HeldPage]) {
         let Some(client) = self.get(server.get()) else { return };
-        let world = client.world();
+        let (world, pages) = (client.world(), &indices(pages));
         match pages.iter().find(|&&page| page >= world.scenario.geometry.pages) {
             Some(page) => world.fail("wrong_page", format!("page {page} does not exist")),
             None => client.checker(|checker, this| {
@@ -22,8 +26,9 @@ impl PageListener for Servers {
         }
     }
 
-    fn giving(&self, server: ServerId, pages: &[u32], are_returns: bool) {
+    fn giving(&self, server: ServerId, pages: &[HeldPage], are_returns: bool) {
         let Some(client) = self.get(server.get()) else { return };
+        let pages = &indices(pages);
         if are_returns && !pages.is_empty() {
             client.last_collected.replace(pages.to_vec());
         } else {
@@ -32,15 +37,15 @@ impl PageListener for Servers {
         client.checker(|checker, this| checker.collected(this, pages));
     }
 
-    fn reusing(&self, server: ServerId, pages: &[u32]) {
+    fn reusing(&self, server: ServerId, pages: &[HeldPage]) {
         let Some(client) = self.get(server.get()) else { return };
         client.world().counts.borrow_mut().reused += pages.len() as u64;
-        client.checker(|checker, this| checker.collected(this, pages));
+        client.checker(|checker, this| checker.collected(this, &indices(pages)));
     }
 
-    fn unreserved(&self, server: ServerId, pages: &[u32]) {
+    fn unreserved(&self, server: ServerId, pages: &[HeldPage]) {
         let Some(client) = self.get(server.get()) else { return };
-        client.checker(|checker, this| checker.unreserved(this, pages));
+        client.checker(|checker, this| checker.unreserved(this, &indices(pages)));
     }
 
     fn delivered(&self, server: ServerId, except: usize) {

@@ -3,27 +3,23 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::Refiller;
-use crate::client::cache::handle::{Handle, Reserved};
 use crate::client::cache::outbox::Outbox;
 use crate::client::cache::server_cache::Availability;
-use crate::{Instant, LeaseId, ServerId};
+use crate::{HeldPage, Instant, LeaseId, ServerId};
 
 /// Hears of pages that pass between the cache and the drivers. It runs on the background thread.
 pub trait PageListener {
     /// These pages are about to enter a server's reserve.
-    fn refilling(&self, _server: ServerId, _pages: &[u32]) {}
-
-    /// The same pages have got their cells.
-    fn placed(&self, _server: ServerId, _pages: &[Reserved]) {}
+    fn refilling(&self, _server: ServerId, _pages: &[HeldPage]) {}
 
     /// These pages have left a server's outbox or reserve, to be given.
-    fn giving(&self, _server: ServerId, _pages: &[u32], _are_returns: bool) {}
+    fn giving(&self, _server: ServerId, _pages: &[HeldPage], _are_returns: bool) {}
 
     /// These pages have left a server's outbox, and will enter its reserve next.
-    fn reusing(&self, _server: ServerId, _pages: &[u32]) {}
+    fn reusing(&self, _server: ServerId, _pages: &[HeldPage]) {}
 
     /// These pages have left a server's reserve for its outbox.
-    fn unreserved(&self, _server: ServerId, _pages: &[u32]) {}
+    fn unreserved(&self, _server: ServerId, _pages: &[HeldPage]) {}
 
     /// The returns that were collected so far are in the ring, except for the last `except`.
     fn delivered(&self, _server: ServerId, _except: usize) {}
@@ -50,7 +46,7 @@ impl Refiller {
                 && (side.before_gather.get().0 == page.lease()
                     || crate::planted!("stale-return-accepted"))
             {
-                side.outbox.borrow_mut().pages.push_back(page.position());
+                side.outbox.borrow_mut().pages.push_back(HeldPage::new(0, page.position()));
             }
         });
         for (server, entry) in cache.members() {
@@ -58,12 +54,10 @@ impl Refiller {
             let mut outbox = self.servers[server].outbox.borrow_mut();
             let count = outbox.pages.len() - before;
             // The new entries are positions so far.
-            let mut vacancies = self.servers[server].vacancies.borrow_mut();
             let (front, back) = outbox.pages.as_mut_slices();
             let old_in_front = before.min(front.len());
-            vacancies.vacate(&entry.cells, &mut front[old_in_front..]);
-            vacancies.vacate(&entry.cells, &mut back[before - old_in_front..]);
-            drop(vacancies);
+            entry.cells.look_up(&mut front[old_in_front..]);
+            entry.cells.look_up(&mut back[before - old_in_front..]);
             entry.released.add(count);
             outbox.date(count, since);
             if outbox.is_new_flush(asked) && !crate::planted!("flush-forgets-reused") {
@@ -114,7 +108,7 @@ impl Refiller {
         }
     }
 
-    fn push(&self, server: ServerId, pages: &[u32]) {
+    fn push(&self, server: ServerId, pages: &[HeldPage]) {
         if pages.is_empty() {
             return;
         }
@@ -124,10 +118,9 @@ impl Refiller {
         let held: u64 = cache.members().map(|(_, server)| server.held()).sum();
         cache.returns.provide(held as usize + reserved + pages.len());
         self.listener.refilling(server, pages);
-        let (entry, vacancies) = (&cache.servers[server], &self.servers[server].vacancies);
-        let pages = vacancies.borrow_mut().fill(&entry.cells, entry.lease.current(), pages);
-        self.listener.placed(server, &pages);
-        entry.reserve.push(&pages);
+        let entry = &cache.servers[server];
+        entry.cells.reset(entry.lease.current(), pages);
+        entry.reserve.push(pages);
         if !cache.shortage.is_dry.load(Relaxed) {
             cache.shortage.end();
         }
@@ -158,33 +151,26 @@ impl Refiller {
             self.pop(server, usize::MAX, |_| {});
         }
         entry.released.set(entry.handed_out());
-        self.servers[server].vacancies.take();
         if !crate::planted!("outbox-outlives-lease") {
             self.servers[server].outbox.borrow_mut().abandon();
         }
         self.servers[server].has_trimmed_reused.set(false);
     }
 
-    fn pop(&self, server: ServerId, mut count: usize, mut receive: impl FnMut(&[u32])) {
+    fn pop(&self, server: ServerId, mut count: usize, mut receive: impl FnMut(&[HeldPage])) {
         if count == 0 {
             return;
         }
-        let (entry, mut indices) = (&self.cache.servers[server], [0; 1024]);
-        let mut pages = [Reserved::default(); 1024];
-        let mut vacancies = self.servers[server].vacancies.borrow_mut();
+        let (entry, mut pages) = (&self.cache.servers[server], [HeldPage::default(); 1024]);
         while let Some(popped) = entry.reserve.pop(&mut pages[..count.min(1024)], || Some(())) {
-            for (index, page) in indices.iter_mut().zip(&pages[..popped.count]) {
-                *index = page.position();
-            }
-            vacancies.vacate(&entry.cells, &mut indices[..popped.count]);
             entry.trimmed.add(popped.count);
-            receive(&indices[..popped.count]);
+            receive(&pages[..popped.count]);
             count -= popped.count;
         }
     }
 
     /// Moves up to `count` pages from the server's reserve to `leaving`.
-    pub fn trim(&self, server: ServerId, count: usize, leaving: &mut Vec<u32>) {
+    pub fn trim(&self, server: ServerId, count: usize, leaving: &mut Vec<HeldPage>) {
         // A sweep leaves our own seat out, so its finding says nothing of these pages.
         if count.min(self.cache.servers[server].reserve.len()) > 0 {
             self.set_availability(server, Availability::Unknown);
@@ -200,7 +186,12 @@ impl Refiller {
 
     /// Moves pages whose take has committed to the reserve. Those that the client's limit or a
     /// confirmed return leaves no room for go to `leaving` instead.
-    pub fn refill(&self, server: ServerId, arrived: &mut Vec<u32>, leaving: &mut Vec<u32>) {
+    pub fn refill(
+        &self,
+        server: ServerId,
+        arrived: &mut Vec<HeldPage>,
+        leaving: &mut Vec<HeldPage>,
+    ) {
         if !arrived.is_empty() {
             let (reserved, allowance) = self.reserved_and_allowed(server);
             let room = allowance.saturating_sub(reserved).min(arrived.len());
@@ -228,21 +219,13 @@ impl Refiller {
         }
     }
 
-    /// Hears that a worker has handed a page in for a parcel, so that its handle is spent.
-    pub(crate) fn handed_in(&self, page: Handle) {
-        if self.cache.holds(page.lease()) {
-            let mut vacancies = self.servers[page.server()].vacancies.borrow_mut();
-            vacancies.vacate(self.cache.cells(page.server()), &mut [page.position()]);
-        }
-    }
-
     /// Hears that so many pages which workers held have left the server's ledger for a parcel.
     pub(crate) fn sealed(&self, server: ServerId, pages: usize) {
         self.cache.servers[server].released.add(pages);
     }
 
     /// Returns pages that workers handed in for a parcel, and that will not be sealed.
-    pub(crate) fn take_back(&self, lease: LeaseId, pages: &[u32]) {
+    pub(crate) fn take_back(&self, lease: LeaseId, pages: &[HeldPage]) {
         let server = lease.server_id();
         if self.cache.holds(lease) && !pages.is_empty() {
             let mut outbox = self.servers[server].outbox.borrow_mut();
