@@ -71,7 +71,7 @@ impl Layout {
 
 /// The number of segments that a server needs for all its ledgers.
 ///
-/// A ledger needs about 6 bytes for each page held (see `ledger`), and gets 8. Each seat also has
+/// A ledger needs about 7 bytes for each page held (see `ledger`), and gets 8. Each seat also has
 /// two partly used segments, two spare segments, and the overheads of a small ledger. A few of the
 /// largest records must fit on top of that, so that some client can always commit.
 pub(super) fn ledger_segments(geometry: Geometry) -> u32 {
