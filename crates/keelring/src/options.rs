@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use keelring_verbs::Fabric;
 
-use keelring_protocol::client::cache::Reserved;
+use keelring_protocol::HeldPage;
 
 use crate::{LeaseId, Policy};
 
@@ -17,7 +17,7 @@ pub type Intercept =
     std::sync::Arc<dyn Fn(usize, Box<dyn Fabric>) -> Box<dyn Fabric> + Send + Sync>;
 
 /// The type of [`Options::on_refill`].
-pub(crate) type OnRefill = std::sync::Arc<dyn Fn(LeaseId, &[Reserved]) + Send + Sync>;
+pub(crate) type OnRefill = std::sync::Arc<dyn Fn(LeaseId, &[HeldPage]) + Send + Sync>;
 
 /// How a client or a warden behaves.
 ///

@@ -51,6 +51,7 @@ mod ring;
 
 pub use base::event::{Branch, Event, Grounds};
 pub use base::fault::{Fault, Unusable};
+pub use base::held_page::HeldPage;
 pub use base::ids::{LeaseId, SERVERS_MAX, ServerId};
 pub use base::runtime::{Instant, Runtime};
 pub use base::server_set::ServerSet;
@@ -59,4 +60,5 @@ pub use client::driver::{AddressListener, SessionListener, run_warden};
 pub use client::policy::{Policy, RingView};
 pub use client::{Background, ClientConfig, UndrivenServer};
 pub use connection::{Connection, Server};
+pub use ledger::Positions;
 pub use ring::Waiting;

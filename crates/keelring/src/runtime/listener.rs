@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::time::Duration;
 
-use keelring_protocol::client::cache::Reserved;
+use keelring_protocol::HeldPage;
 use keelring_protocol::client::cache::{PageListener, Platform};
 use keelring_protocol::client::transfer::DataPath;
 use keelring_protocol::{Fault, Instant, ServerId, SessionListener, Unusable};
@@ -25,7 +25,7 @@ pub(super) struct RefillHook {
 }
 
 impl PageListener for RefillHook {
-    fn placed(&self, server: ServerId, pages: &[Reserved]) {
+    fn refilling(&self, server: ServerId, pages: &[HeldPage]) {
         let cache = &self.shared.cache;
         if let Some((hook, lease)) = self.hook.as_ref().zip(cache.lease(server)) {
             hook(lease, pages);

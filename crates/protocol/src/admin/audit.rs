@@ -170,7 +170,7 @@ impl Count<'_> {
         renew_or_yield: &mut impl AsyncFnMut() -> Result<(), Fault>,
     ) -> Result<Vec<SlotRef>, Fault> {
         let mut segments = segments_by_seat(conn, "audit", |_| true).await?;
-        let (mut committed, mut ids) = (Vec::new(), Vec::new());
+        let mut committed = Vec::new();
         let has_ledger = |lease_word: &LeaseWord| {
             lease_word.log_tail != 0 || lease_word.state == SeatState::Corrupt
         };
@@ -190,11 +190,7 @@ impl Count<'_> {
                 continue;
             };
             committed.append(&mut read.moves);
-            for bucket in 0..read.ledger.buckets() {
-                ids.clear();
-                read.ledger.list(bucket, &mut ids);
-                self.add(Holder::Seat(seat), &ids);
-            }
+            read.ledger.for_all(|ids| self.add(Holder::Seat(seat), ids));
         }
         Ok(committed)
     }

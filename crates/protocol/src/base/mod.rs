@@ -2,6 +2,7 @@
 
 pub(crate) mod event;
 pub(crate) mod fault;
+pub(crate) mod held_page;
 pub(crate) mod ids;
 pub mod notify;
 #[doc(hidden)]

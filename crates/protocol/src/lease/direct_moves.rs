@@ -7,7 +7,7 @@ use super::moves::Commit;
 use super::seat::Seat;
 use crate::layout::OwnerTag;
 use crate::ring::{Claims, SlotRef};
-use crate::{Connection, Fault};
+use crate::{Connection, Fault, HeldPage};
 
 impl Seat {
     /// Finishes the last transaction. Gives the tag for new claims, unless the seat may make none now.
@@ -44,7 +44,7 @@ impl Seat {
         &mut self,
         conn: &Connection,
         work: WorkList,
-        gave: &[u32],
+        gave: &[HeldPage],
     ) -> Result<bool, Fault> {
         self.transaction.let_go_of_unreadable(conn, &mut Vec::new()).await?;
         if !self.transaction.has_claims() {

@@ -68,16 +68,18 @@ mod tests {
         let gives = flight.pages_max(now).div_ceil(batch).min(MOVES_MAX);
         let mut ids = Vec::from_iter(0..1 << 20);
         fastrand::Rng::with_seed(1).shuffle(&mut ids);
-        let (mut ledger, mut gave) = (Ledger::new(&layout), &ids[..0]);
-        for (round, took) in ids.chunks(MOVES_MAX * batch).enumerate() {
-            let (draft, mut work) = (ledger.draft(&layout, &[], &[took], gave), WorkList::new());
+        let (mut ledger, mut gave) = (Ledger::new(), Vec::new());
+        for (round, ids) in ids.chunks(MOVES_MAX * batch).enumerate() {
+            let mut took = Vec::new();
+            ledger.place(ids, &mut took);
+            let (draft, mut work) = (ledger.draft(&layout, &[], &gave), WorkList::new());
             let segment = Segment { index: 0, owner: OwnerTag { seat: 1, generation: 1 } };
             let fresh = vec![segment; ledger.segments_for(&layout, &draft)];
             let staged = ledger.stage(&layout, &mut work, draft, fresh, (0, 1));
             ledger.commit(&layout, staged);
             let len = work.payload().len() + gives * layout.body_len();
             assert!(len <= WORK_LIST_BYTES_MAX, "a commit of {len} bytes");
-            gave = &took[..if round < 3 { 0 } else { gives * batch }];
+            gave = took[..if round < 3 { 0 } else { gives * batch }].to_vec();
         }
     }
 

@@ -12,7 +12,6 @@
 //! In a series of transactions, step 4 goes along with the next draw or renewal. A distant seat that
 //! gives everything back needs only two round trips for each, since step 1 goes along with the previous claim.
 
-use std::borrow::Cow;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -23,7 +22,7 @@ use crate::base::turns::Turn;
 use crate::layout::{ClientInfo, Layout, LeaseWord, MOVES_MAX, SeatState};
 use crate::ledger::{Draft, Ledger};
 use crate::ring::{Claims, SlotRef, WantedSlots};
-use crate::{Branch, Connection, Fault, planted};
+use crate::{Branch, Connection, Fault, HeldPage, planted};
 
 /// The most CASes of step 4 that go along with a transaction or a renewal.
 const CARRIED_MAX: usize = 4 * MOVES_MAX;
@@ -42,7 +41,7 @@ const CRUMBS_PER_BATCH: usize = 16;
 /// The ledger's record of one commit, and how many pages that moves each way.
 pub(super) struct Commit {
     draft: Draft,
-    taken: usize,
+    taken: Vec<HeldPage>,
     given: usize,
 }
 
@@ -53,11 +52,12 @@ impl Commit {
         ledger: &mut Ledger,
         claims: &Claims,
         found: &[u32],
-        gave: &[u32],
+        gave: &[HeldPage],
     ) -> Commit {
-        let took: Vec<_> = claims.taken().chain([found]).collect();
-        let draft = ledger.draft(layout, &Vec::from_iter(claims.moves()), &took, gave);
-        Commit { draft, taken: took.iter().map(|ids| ids.len()).sum(), given: gave.len() }
+        let mut taken = Vec::new();
+        claims.taken().chain([found]).for_each(|ids| ledger.place(ids, &mut taken));
+        let draft = ledger.draft(layout, &Vec::from_iter(claims.moves()), gave);
+        Commit { draft, taken, given: gave.len() }
     }
 }
 
@@ -72,7 +72,7 @@ impl Seat {
         is_called_off: Option<&dyn Fn() -> bool>,
     ) -> Result<bool, Fault> {
         let (geometry, turn) = (&conn.layout.geometry, self.turn_on_link(conn).await?);
-        let short = |leaving: &[u32]| !leaving.is_empty() && geometry.is_short(leaving.len());
+        let short = |leaving: &[HeldPage]| !leaving.is_empty() && geometry.is_short(leaving.len());
         // Short batches in deep lanes would fill the ring.
         let mut has_merged = false;
         if short(&self.leaving) && !conn.has_shallow_lane() {
@@ -193,8 +193,8 @@ impl Seat {
         let lens = batch_lens(count - crumb.unwrap_or(0), batch).chain(crumb).take(filling.len());
         let gave = &self.leaving[..lens.clone().sum::<usize>() - merged.len()];
         let commit = Commit::new(layout, &mut self.ledger, claims, found, gave);
-        let pages =
-            if merged.is_empty() { Cow::Borrowed(gave) } else { [&merged, gave].concat().into() };
+        let mut pages = merged;
+        pages.extend(gave.iter().map(|page| page.index()));
         work.reserve((commit.draft.len() + 4 * pages.len()) * 33 / 32 + 256);
         let mut rest = &pages[..];
         for (slot_ref, len) in filling.iter().zip(lens) {
@@ -226,19 +226,19 @@ impl Seat {
 
         // A crash before the CAS leaves bytes that nothing names, in memory that is quarantined
         // with the seat. A crash after it leaves committed moves, which our reclaimer finishes.
-        if taken > 0 {
+        if !taken.is_empty() {
             work.label("take.commit");
         }
         let fresh = self.segment_cache.take(segments);
         let log_end = (self.lease.word().log_tail, self.lease.owner_tag().generation);
         let staged = self.ledger.stage(layout, &mut work, draft, fresh, log_end);
-        let counters = self.client_info.after(taken, given).encode();
+        let counters = self.client_info.after(taken.len(), given).encode();
         work.write(layout.client_info(self.index()), &counters[..ClientInfo::COUNTERS_LEN]);
 
-        let has_spare = self.has_spare || taken > 0;
+        let has_spare = self.has_spare || !taken.is_empty();
         let lease_word =
             LeaseWord { has_spare, log_tail: staged.log_tail, ..self.lease.word().renewed() };
-        self.transaction.stage(staged, given);
+        self.transaction.stage(staged, taken, given);
         self.cas_lease_word(conn, work, lease_word).await?;
         Ok(true)
     }

@@ -13,7 +13,7 @@ use super::word::{Lease, Loss};
 use crate::layout::{ClientInfo, LeaseWord, SeatState};
 use crate::ledger::{Ledger, SegmentCache, Used};
 use crate::ring::{SlotRef, WaitList};
-use crate::{Branch, Connection, Fault, Instant, planted};
+use crate::{Branch, Connection, Fault, HeldPage, Instant, planted};
 
 /// How long a task computes before it lets the thread's others run.
 const TIME_SLICE: Duration = Duration::from_millis(1);
@@ -41,9 +41,9 @@ pub(crate) struct Seat {
     /// waiter on the list twice.
     pub wait_list: WaitList,
     /// Pages of the ledger that are to be given. They leave this list when their move commits.
-    pub leaving: Vec<u32>,
+    pub leaving: Vec<HeldPage>,
     /// Pages whose take has committed.
-    pub arrived: Vec<u32>,
+    pub arrived: Vec<HeldPage>,
     /// How many of the seat's commits have won.
     pub(super) commits: u64,
     /// Slots whose bodies failed their checksums.
@@ -59,7 +59,7 @@ impl Seat {
             lease,
             transaction: Transaction::default(),
             quarantine: Quarantine::default(),
-            ledger: Ledger::new(&conn.layout),
+            ledger: Ledger::new(),
             segment_cache: SegmentCache::default(),
             client_info: ClientInfo::default(),
             introduction: ClientInfo::default(),
@@ -221,7 +221,7 @@ impl Seat {
     pub(super) fn follow_log_tail(&mut self, conn: &Connection, before: LeaseWord) {
         let unneeded = match self.lease.word().log_tail {
             log_tail if log_tail == before.log_tail => return,
-            0 => self.ledger.discard(&conn.layout),
+            0 => self.ledger.discard(),
             _ => self.apply_commit(conn),
         };
         // A segment that a WRITE in doubt was ever aimed at is freed, and is not reused under the
@@ -262,8 +262,12 @@ impl Seat {
             conn.took(Branch::Quarantined);
             self.ledger.close_segment(quiet_at);
         }
+        self.ledger.unplace();
         if planted!("used-before-commit") {
-            self.arrived.extend(self.transaction.claims.taken().flatten());
+            self.transaction
+                .claims
+                .taken()
+                .for_each(|ids| self.ledger.place(ids, &mut self.arrived));
         }
         let segments = std::mem::take(&mut self.segment_cache.in_doubt);
         let quarantined = quiet_at.map(|until| (&mut self.quarantine, until));

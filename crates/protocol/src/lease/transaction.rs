@@ -14,14 +14,14 @@ use crate::connection::CasOp;
 use crate::layout::{Layout, OwnerTag};
 use crate::ledger::{Segment, Staged};
 use crate::ring::{Claims, SlotRef, Tickets, WantedSlots};
-use crate::{Connection, Event, Fault, Instant};
+use crate::{Connection, Event, Fault, HeldPage, Instant};
 
 #[derive(Default)]
 pub(super) struct Transaction {
     pub tickets: Tickets,
     pub claims: Claims,
-    /// The record that a CAS in flight would commit, and how many pages it gives.
-    staged: Option<(Staged, usize)>,
+    /// The record that a CAS in flight would commit, the pages that it takes, and how many it gives.
+    staged: Option<(Staged, Vec<HeldPage>, usize)>,
     /// The CASes that finish the newest record's moves, whether or not they have run.
     finishes: Vec<CasOp>,
     /// The CASes that remove owner tags which are no longer needed.
@@ -81,22 +81,23 @@ impl Transaction {
     }
 
     /// Notes the record whose WRITEs and CAS are about to be posted.
-    pub fn stage(&mut self, record: Staged, given: usize) {
+    pub fn stage(&mut self, record: Staged, taken: Vec<HeldPage>, given: usize) {
         assert!(!self.is_staged(), "only one commit is in flight");
         assert!(self.due.is_empty(), "a record's moves are finished before the next commit");
         assert!(self.claims.in_doubt.is_empty(), "every claim is answered before its commit");
-        self.staged = Some((record, given));
+        self.staged = Some((record, taken, given));
     }
 
     /// Notes that the staged record is committed, and adds the pages that it took to `arrived`.
     /// Gives the record, and how many pages it gave.
-    pub fn commit(&mut self, layout: &Layout, arrived: &mut Vec<u32>) -> (Staged, usize) {
-        let staged = self.staged.take().expect("only a staged record can be committed");
+    pub fn commit(&mut self, layout: &Layout, arrived: &mut Vec<HeldPage>) -> (Staged, usize) {
+        let (record, taken, given) =
+            self.staged.take().expect("only a staged record can be committed");
         let claims = std::mem::take(&mut self.claims);
         self.finishes = claims.moves().map(|slot_ref| slot_ref.finish(layout)).collect();
         self.due.extend(&self.finishes);
-        claims.taken().for_each(|ids| arrived.extend_from_slice(ids));
-        staged
+        arrived.extend(taken);
+        (record, given)
     }
 
     /// Removes the owner tags that are due. A crash here leaves the rest to our reclaimer.
@@ -138,7 +139,7 @@ impl Transaction {
         }
 
         let mut exposed: Vec<_> = filling.into_iter().map(|at| at.undo(layout)).collect();
-        let staged = self.staged.take().map(|(staged, _)| staged);
+        let staged = self.staged.take().map(|(staged, ..)| staged);
         exposed.extend(staged.iter().flat_map(|at| &at.fresh).map(|at| at.release(layout)));
         match quarantined.filter(|_| staged.is_some()) {
             Some((quarantine, until)) => quarantine.hold_commit(exposed, until, conn.now()),

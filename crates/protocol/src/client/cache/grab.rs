@@ -4,12 +4,12 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::time::Duration;
 
-use super::handle::{Handle, Reserved};
+use super::handle::Handle;
 use super::platform::Platform;
 use super::server_cache::{Availability, ServerCache};
 use super::state::{Cache, POP_MAX};
 use crate::base::timing::EMPTY_AGE_MAX;
-use crate::{Instant, LeaseId, ServerId, ServerSet};
+use crate::{HeldPage, Instant, LeaseId, ServerId, ServerSet};
 
 /// Why a call got no result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,14 +49,14 @@ pub enum Step<T> {
 /// Where a grab puts its pages.
 pub trait Sink {
     /// Appends pages of one lease.
-    fn append(&mut self, lease: LeaseId, pages: &[Reserved]);
+    fn append(&mut self, lease: LeaseId, pages: &[HeldPage]);
 
     /// Removes the page that was appended last.
     fn remove_last(&mut self) -> Handle;
 }
 
 impl Sink for Vec<Handle> {
-    fn append(&mut self, lease: LeaseId, pages: &[Reserved]) {
+    fn append(&mut self, lease: LeaseId, pages: &[HeldPage]) {
         self.extend(pages.iter().map(|&page| Handle::new(lease, page)));
     }
 
@@ -231,7 +231,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     }
 
     fn pop_from(&mut self, number: ServerId, sink: &mut impl Sink) {
-        let (cache, mut pages, before) = (self.cache, [Reserved::default(); POP_MAX], self.got);
+        let (cache, mut pages, before) = (self.cache, [HeldPage::default(); POP_MAX], self.got);
         while let Some((lease, count)) =
             cache.pop(&cache.servers[number], &mut pages[..POP_MAX.min(self.most - self.got)])
         {

@@ -15,7 +15,6 @@ use futures_util::future::select;
 
 pub use self::pages::PageListener;
 pub use self::plans::Plan;
-use super::cells::Vacancies;
 use super::cycles::CycleRate;
 use super::outbox::Outbox;
 use super::platform::Platform;
@@ -44,7 +43,6 @@ pub struct Refiller {
 struct ServerSide {
     outbox: RefCell<Outbox>,
     reused: RefCell<Reused>,
-    vacancies: RefCell<Vacancies>,
     /// Whether reused pages may have been trimmed, and not have reached the ring yet. No flush ends
     /// before they have.
     has_trimmed_reused: Cell<bool>,

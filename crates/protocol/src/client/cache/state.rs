@@ -8,7 +8,7 @@ use crossbeam_utils::CachePadded;
 
 use super::cells::Cells;
 use super::counters::{Counters, ServerLevels};
-use super::handle::{Handle, Reserved, Returned};
+use super::handle::{Handle, Returned};
 use super::platform::Platform;
 use super::return_set::{Pushed, ReturnSet};
 use super::server_cache::{Availability, ServerCache};
@@ -16,7 +16,7 @@ use super::shortage::Shortage;
 use super::sync::CURSORS;
 use crate::base::server_set::SharedServerSet;
 use crate::base::timing::PAUSE;
-use crate::{Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet, ServerTable};
+use crate::{HeldPage, Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet, ServerTable};
 
 /// The most pages in one pop. Its buffer is on the stack, which is cold in a thread that has just
 /// woken. Workers also add up the reserves each time that one has fallen by so many pages.
@@ -92,7 +92,7 @@ impl<P: Platform + ?Sized> Cache<P> {
             std::hint::cold_path();
             return None;
         }
-        let mut page = [Reserved::default()];
+        let mut page = [HeldPage::default()];
         self.pop(server, &mut page).map(|(lease, _)| Handle::new(lease, page[0]))
     }
 
@@ -122,7 +122,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     pub(super) fn pop(
         &self,
         server: &ServerCache,
-        out: &mut [Reserved],
+        out: &mut [HeldPage],
     ) -> Option<(LeaseId, usize)> {
         self.platform.preemption_point();
         let popped = server.reserve.pop(out, || {

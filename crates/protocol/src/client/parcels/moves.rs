@@ -17,7 +17,7 @@ use crate::connection::CasOp;
 use crate::layout::{EntryId, GroupState, GroupWord, MOVES_MAX, Part, Slot, SlotState};
 use crate::lease::Seat;
 use crate::ring::{SlotRef, closed_claims};
-use crate::{Branch, Connection, Fault};
+use crate::{Branch, Connection, Fault, HeldPage};
 
 /// How many slots a sealer reads at first, and by what factor that grows if none is empty.
 const SLOTS_READ: u32 = 64;
@@ -78,13 +78,13 @@ pub(super) async fn seal(
     seat: &mut Seat,
     conn: &Connection,
     group: EntryId,
-    parts: &[(SlotRef, &Part)],
+    parts: &[(SlotRef, &Part, &[HeldPage])],
 ) -> Result<(), Fault> {
     let (layout, mut work) = (&conn.layout, WorkList::labelled("seal.commit"));
-    for (at, part) in parts {
+    for (at, part, _) in parts {
         work.write(layout.part(at.slot), &layout.encode_part(at.slot, at.word.stamp, part));
     }
-    let pages: Vec<u32> = parts.iter().flat_map(|(_, part)| &part.pages).copied().collect();
+    let pages: Vec<_> = parts.iter().flat_map(|(.., held)| *held).copied().collect();
     if !seat.commit_claims(conn, work, &pages).await? {
         return seat.finish(conn).await;
     }

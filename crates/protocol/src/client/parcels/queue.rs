@@ -18,7 +18,7 @@ use crate::client::cache::{Refiller, Refusal};
 use crate::layout::{EntryId, Link, Part};
 use crate::lease::Seat;
 use crate::ring::SlotRef;
-use crate::{Branch, Connection, Fault, Instant, LeaseId, ServerId};
+use crate::{Branch, Connection, Fault, HeldPage, Instant, LeaseId, ServerId};
 
 /// The first pause before a move is tried again. It doubles up to a tick.
 const RETRY: Duration = Duration::from_millis(1);
@@ -33,6 +33,7 @@ pub(super) enum PartMove {
         lease: LeaseId,
         group: EntryId,
         part: Part,
+        held: Vec<HeldPage>,
     },
     Free(Placed),
 }
@@ -62,8 +63,8 @@ impl PartRequest {
 
     /// Returns the pages of a seal that will never be committed.
     fn return_pages(&self, refiller: &Refiller) {
-        if let PartMove::Seal { lease, part, .. } = &self.work {
-            refiller.take_back(*lease, &part.pages);
+        if let PartMove::Seal { lease, held, .. } = &self.work {
+            refiller.take_back(*lease, held);
         }
     }
 
@@ -269,14 +270,14 @@ async fn seal(
         Err(error) => begun.iter().for_each(|at| at.outcome.set(Some(Err(error.into())))),
         Ok(claims) => {
             for (request, claim) in begun.iter().zip(claims) {
-                let PartMove::Seal { part, .. } = &request.work else { continue };
+                let PartMove::Seal { part, held, .. } = &request.work else { continue };
                 let link = Link {
                     server: conn.server as u16,
                     slot: claim.slot,
                     stamp: claim.word.stamp.0,
                 };
                 request.claim.set(Some(((conn.layout.format_id, link), seat.commits() + 1)));
-                parts.push((claim, part));
+                parts.push((claim, part, &held[..]));
             }
         }
     }

@@ -10,7 +10,7 @@ use keelring::admin::Geometry;
 use keelring::parts::now;
 use keelring_protocol::base::timing::{LEASE, RENEWAL};
 use keelring_protocol::client::cache::{Cache, Counter, PageListener, Refiller};
-use keelring_protocol::{Instant, RingView, ServerId};
+use keelring_protocol::{Instant, Positions, RingView, ServerId};
 use redis::{Connection, Direction, ErrorKind, Pipeline, RedisResult, Value, from_redis_value};
 
 use super::platform::Threads;
@@ -67,6 +67,8 @@ pub(super) struct Link {
     renewed_at: Instant,
     /// A copy of the log, and how many of its ids are held.
     logged: Vec<u32>,
+    /// The cache needs a position for each page.
+    positions: Positions,
     held: usize,
     trip: Option<Trip>,
 }
@@ -97,6 +99,7 @@ impl Link {
             view: RingView::new(geometry, 0),
             renewed_at: Instant::default(),
             logged: Vec::new(),
+            positions: Positions::default(),
             held: 0,
             trip: None,
         })
@@ -111,7 +114,8 @@ impl Link {
             refiller.expect_reply(self.server, renewal_at);
             return Ok(renewal_at);
         }
-        let pipe = self.trade(&given, plan.takes);
+        self.positions.vacate(given.iter().map(|page| page.position()));
+        let pipe = self.trade(&Vec::from_iter(given.iter().map(|page| page.index())), plan.takes);
         self.connection.send_packed_command(&pipe.get_packed_pipeline())?;
         self.trip = Some(Trip { posted_at: now, commands: pipe.len(), takes: plan.takes });
         Ok(now)
@@ -166,7 +170,8 @@ impl Link {
                 self.logged.extend(log::unpack(blob));
             }
         }
-        let mut arrived = self.logged[before..].to_vec();
+        let mut arrived = Vec::new();
+        self.positions.place(&self.logged[before..], &mut arrived);
         self.held += arrived.len();
         if trip.takes > 0 {
             refiller.took(self.server, trip.takes, &mut arrived, &mut Vec::new());

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use super::Refiller;
 use crate::client::policy::{RingView, Source};
-use crate::{Instant, ServerId};
+use crate::{HeldPage, Instant, ServerId};
 
 /// What a server's driver should do now, besides giving the pages that it was handed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +30,12 @@ impl Refiller {
     /// Reviews the levels with a fresh view of the server's ring, and says what its driver should
     /// do. If `leaving` is empty, pages to give are put there, and the number of returns among them
     /// is given as well. The returns come first.
-    pub fn plan(&self, server: ServerId, ring: RingView, leaving: &mut Vec<u32>) -> (Plan, usize) {
+    pub fn plan(
+        &self,
+        server: ServerId,
+        ring: RingView,
+        leaving: &mut Vec<HeldPage>,
+    ) -> (Plan, usize) {
         let now = self.cache.platform().now();
         self.cache.servers[server].pages.set(ring.geometry.pages.into());
         self.planner.borrow_mut().observe(server.get(), now, ring);
@@ -107,7 +112,7 @@ impl Refiller {
     /// Moves the pages of the server's reserve that the client's limit has no room for to `leaving`.
     /// A driver calls this before it opens a validity window that was closed, since other servers
     /// may have filled that room meanwhile.
-    pub fn trim_to_limit(&self, server: ServerId, leaving: &mut Vec<u32>) {
+    pub fn trim_to_limit(&self, server: ServerId, leaving: &mut Vec<HeldPage>) {
         if !self.cache.is_valid(server, self.cache.platform().now()) {
             let (reserved, allowance) = self.reserved_and_allowed(server);
             self.trim(server, reserved.saturating_sub(allowance), leaving);
@@ -138,8 +143,8 @@ impl Refiller {
         &self,
         server: ServerId,
         batches: usize,
-        arrived: &mut Vec<u32>,
-        leaving: &mut Vec<u32>,
+        arrived: &mut Vec<HeldPage>,
+        leaving: &mut Vec<HeldPage>,
     ) {
         let now = self.cache.platform().now();
         let kept = self.planner.borrow_mut().took(server.get(), now, batches, arrived.len());
