@@ -137,6 +137,16 @@ pub fn set_limit(pool: &Pool, pattern: &str, limit: Option<Limit>) -> Result<Con
     operate(pool, async |operator| operator.set_limit(pattern, limit).await)
 }
 
+/// Sets the most pages that all clients which match `pattern` may have together, with the parcels of the
+/// groups that they have made. `None` unsets that limit. The wardens' count of them lags by two seconds.
+///
+/// # Errors
+///
+/// Fails as [`set_limit`] does.
+pub fn set_team_limit(pool: &Pool, pattern: &str, pages: Option<u64>) -> Result<Configuration> {
+    operate(pool, async |operator| operator.set_team_limit(pattern, pages).await)
+}
+
 /// Ends a client's leases on every server, for good. A [`Snapshot`](super::Snapshot) has its id.
 ///
 /// The client may still be writing, so its pages stay where they are for a whole lease. Then any

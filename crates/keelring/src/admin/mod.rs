@@ -36,7 +36,7 @@ pub use keelring_protocol::layout::{
     ClientId, Geometry, GroupId, GroupState, SeatState, ServerState,
 };
 pub use keelring_protocol::map::groups::GroupRecord;
-pub use keelring_protocol::map::{Limit, Map as Settings, Revision};
+pub use keelring_protocol::map::{Limit, Map as Settings, Revision, Team};
 use keelring_verbs::Dialer;
 #[cfg(feature = "rdma")]
 pub use keelring_verbs::ibverbs::Preflight;
@@ -47,7 +47,7 @@ use blocking::{check, on_server, on_session};
 pub use configuration::{
     Configuration, add_server, check_format, configuration, decided_settings, drain_server, evict,
     format, remove_lost_server, remove_server, request_key_reload, set_limit, set_rack,
-    surroundings,
+    set_team_limit, surroundings,
 };
 #[doc(hidden)]
 pub use {

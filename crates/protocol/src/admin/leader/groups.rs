@@ -54,13 +54,19 @@ impl Leader {
         self.wait(patience, || self.read_groups(|groups| groups.unsurveyed().is_empty())).await;
     }
 
-    /// Commits who is present and how much time has passed, until the warden is deposed.
+    /// Commits who is present, how much time has passed and what teams hold, until the warden is deposed.
     pub(super) async fn keep_time(&self) -> Deposed {
         let since = self.now();
         loop {
             // The scans leave at the start of each period.
             self.sleep(PERIOD).await;
             self.around.runtime.sleep_until(self.now() + PERIOD / 4).await;
+            // A count that lacks the slower servers would let a team have too much.
+            if self.now() > since + 2 * PERIOD
+                && let Err(deposed) = self.publish_teams().await
+            {
+                return deposed;
+            }
             let (pool, now) = (self.map().members().collect(), self.now());
             let tick = self
                 .read_groups(|groups| self.presence.borrow_mut().tick(groups, pool, since, now));

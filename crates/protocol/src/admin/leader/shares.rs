@@ -47,7 +47,7 @@ impl From<Deposed> for Fault {
 }
 
 impl Leader {
-    /// Runs until the session fails. It posts nothing while the pool has no group.
+    /// Runs until the session fails. It posts nothing while the pool has no group and no team.
     pub(super) async fn serve_groups(&self, conn: &Rc<Connection>) -> Result<Infallible, Fault> {
         while self.expect_current(conn).is_err() || !conn.has_caught_up() {
             conn.sleep(RECONNECT).await;
@@ -69,24 +69,24 @@ impl Leader {
         }
     }
 
-    async fn scan(&self, Post { conn, places, .. }: &Post) -> Result<Infallible, Fault> {
-        let mut labelled = 0;
+    async fn scan(&self, post: &Post) -> Result<Infallible, Fault> {
+        let (conn, mut labelled) = (&post.conn, 0);
         loop {
             self.expect_current(conn)?;
-            if self.has_groups() {
+            let has_teams = self.map().teams().next().is_some();
+            let has_limits = has_teams || self.map().limits().next().is_some();
+            let is_counted = has_limits && self.leadership.state().groups().has_shares_on(conn.server);
+            let places = if is_counted { read_places(conn).await? } else { Vec::new() };
+            post.places.replace(places);
+            if self.has_groups() || has_teams {
                 let words = conn.read_lease_words(steps::PRESENCE).await?;
                 let holders = conn.read_holders(steps::PRESENCE, words.len()).await?;
-                let (state, words) =
-                    (self.leadership.state(), words.into_iter().zip(holders).collect());
-                self.presence.borrow_mut().see(conn.server, words, state.groups(), self.now());
+                let seats = words.iter().copied().zip(holders).collect();
+                self.presence.borrow_mut().see(conn.server, seats, self.leadership.state().groups(), self.now());
+                if has_teams {
+                    self.count_teams(post, &words).await?;
+                }
             }
-            let has_shares = self.leadership.state().groups().has_shares_on(conn.server);
-            let has_limits = self.map().limits().next().is_some();
-            places.replace(if has_shares && has_limits {
-                read_places(conn).await?
-            } else {
-                Vec::new()
-            });
             labelled = self.relabel(conn, labelled).await?;
             self.sleep(PERIOD).await;
         }

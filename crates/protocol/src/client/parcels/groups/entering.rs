@@ -91,6 +91,16 @@ impl Groups {
         }
     }
 
+    /// Fails unless a share is still live.
+    pub async fn expect_live(&self, member: &Member, share: Share, until: Instant) -> Result<(), Failure> {
+        let read = async |conn: &Rc<Connection>| {
+            Ok(conn.layout.format_id == share.format_id
+                && read_place(conn, share.place).await?.word.is(member.id, GroupState::Live))
+        };
+        let is_live = self.sessions.on_server(share.server, until - self.now(), read).await?;
+        is_live.then_some(()).ok_or(ParcelError::GroupEnded { server: share.server }.into())
+    }
+
     /// The error of a seal that has found its share gone. Only a committed end takes a share out of the live
     /// state, so this needs no warden. But the share may be one of another format.
     pub fn why_gone(&self, member: &Member, share: Share) -> Failure {
