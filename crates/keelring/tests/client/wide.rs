@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keelring::admin::{self, Format};
-use keelring::{Busy, Client, Error, Options, ParcelError, Pool};
+use keelring::{Busy, Client, Error, Options, PAGE_SIZE, Pool};
 use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 use crate::{ids, small};
@@ -15,9 +15,6 @@ fn a_client_gets_and_returns_every_page_of_seventy_servers() {
     let pages = drain(&client);
     assert_eq!([pages.len(), ids(&pages).len()], [70 * 64; 2]);
     client.return_confirmed(pages, TIMEOUT).unwrap();
-    let joined = client.join_group("job", TIMEOUT);
-    assert!(matches!(joined, Err(Error::Parcel(ParcelError::TooManyServers { server: 32 }))));
-    drop(joined);
     client.close().unwrap();
     fixture.assert_all_free();
 }
@@ -47,6 +44,20 @@ fn servers_whose_numbers_share_their_low_bits_stay_apart() {
         page.read(0, &mut name).unwrap();
         assert_eq!(name, page.server().to_le_bytes());
     }
+
+    // A parcel's parts name each other's servers.
+    let log = tempfile::tempdir().unwrap();
+    let _warden = keelring_harness::fixture::start_warden(&pool, log.path());
+    let mut sealed = Vec::from_iter(pages.extract_if(.., |page| page.index() == 0));
+    let (group, len) = (client.join_group("job", TIMEOUT).unwrap(), sealed.len() * PAGE_SIZE);
+    let parcel = client.open_parcel(&group.seal(b"", &mut sealed, len as u64).unwrap()).unwrap();
+    assert!(parcel.servers() == numbers && group.list().unwrap().len() == 1);
+    let named = (0..len).step_by(PAGE_SIZE).map(|at| {
+        parcel.read_at(at as u64, &mut name).unwrap();
+        usize::from_le_bytes(name)
+    });
+    assert_eq!(BTreeSet::from_iter(named), numbers.into());
+    group.close().unwrap();
 
     fixture.stop(3);
     let page = pages.iter().find(|page| page.server() == numbers[3]).unwrap();

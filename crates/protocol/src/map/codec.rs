@@ -57,7 +57,8 @@ impl Index {
 
 impl Map {
     pub(super) fn sections(&self) -> Vec<Vec<u8>> {
-        let rules = encode(&(self.pool_id, self.key_reload, &self.reserved, &self.limits, &self.teams));
+        let rules =
+            encode(&(self.pool_id, self.key_reload, &self.reserved, &self.limits, &self.teams));
         let end = self.servers.last_key_value().map_or(0, |(last, _)| last + 1);
         let servers = (0..end).step_by(SERVERS_IN_A_SECTION).map(|first| {
             encode(&Vec::from_iter(self.servers.range(first..first + SERVERS_IN_A_SECTION)))
@@ -85,14 +86,27 @@ impl Map {
             servers.extend(decode::<Vec<(usize, Entry)>>(block)?);
         }
         let (&Index { founding, revision, .. }, evictions) = (index, decode(evictions)?);
-        Some(Map { founding, pool_id, revision, servers, reserved, limits, teams, evictions, key_reload })
-            .filter(Map::is_plausible)
+        Some(Map {
+            founding,
+            pool_id,
+            revision,
+            servers,
+            reserved,
+            limits,
+            teams,
+            evictions,
+            key_reload,
+        })
+        .filter(Map::is_plausible)
     }
 
     /// No writer stores a control character, and a command would print it to a terminal.
     fn is_plausible(&self) -> bool {
         let places = self.servers.values().flat_map(|entry| [&entry.address, &entry.rack]);
-        let mut texts = places.chain(self.reserved.values()).chain(self.limits.0.keys()).chain(self.teams.0.keys());
+        let mut texts = places
+            .chain(self.reserved.values())
+            .chain(self.limits.0.keys())
+            .chain(self.teams.0.keys());
         texts.all(|text| text.len() <= ADDRESS_LEN_MAX && !text.contains(char::is_control))
             && self.servers.keys().chain(self.reserved.keys()).all(|&server| server < SERVERS_MAX)
     }

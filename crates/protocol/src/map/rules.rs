@@ -38,7 +38,8 @@ pub(super) struct Limits(pub BTreeMap<String, Limit>);
 
 impl Limits {
     pub fn of(&self, name: &str) -> Option<u64> {
-        let matches = self.0.iter().filter_map(|(pattern, it)| Some((closeness(pattern, name)?, *it)));
+        let matches =
+            self.0.iter().filter_map(|(pattern, it)| Some((closeness(pattern, name)?, *it)));
         match matches.max()? {
             (_, Limit::Pages(pages)) => Some(pages),
             (_, Limit::Unlimited) => None,

@@ -48,7 +48,9 @@ impl Teams {
             Some(_) if self.0.len() >= TEAMS_MAX && !self.0.contains_key(pattern) => {
                 return Err(format!("{TEAMS_MAX} teams have a limit; unset some"));
             }
-            Some(limit) => self.0.entry(pattern.into()).or_insert(Team { limit, used: 0 }).limit = limit,
+            Some(limit) => {
+                self.0.entry(pattern.into()).or_insert(Team { limit, used: 0 }).limit = limit
+            }
         }
         Ok(())
     }

@@ -86,7 +86,7 @@ impl Leader {
     pub(super) async fn attend_to(&self, attendance: Attendance) -> Result<Attended, Deposed> {
         let (id, homes) = (attendance.client, attendance.homes.iter().copied());
         let homes = homes.filter(|&server| server < SERVERS_MAX).collect();
-        let seen_on = self.presence.borrow_mut().hear(id, homes, self.now());
+        let seen_on = self.presence.borrow_mut().hear((id, attendance.call), homes, self.now());
         self.await_surveys().await;
         if self
             .read_groups(|it| it.clients().get(&id).is_none_or(|it| it.ticket < attendance.ticket))

@@ -2,7 +2,7 @@
 //!
 //! A member is present while it has a seat that nobody has fenced, or has called lately. So the failure
 //! detector stays the only judge of who is dead. A member that may have a seat on a silent server counts as
-//! present too, unless it was seen to lose a seat after its last renewal.
+//! present too. But one that was seen to lose a seat is dead until it is seen to renew another.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -49,26 +49,31 @@ struct Sighting {
     seats: ServerSet,
     /// When it last called, and the servers on which it then had seats.
     call: Option<(Instant, ServerSet)>,
-    /// By when it last renewed any seat.
+    /// The number of that call.
+    calls: u64,
+    /// By when it last renewed any seat, and when we last saw a seat's word move.
     renewed_at: Instant,
+    moved_at: Option<Instant>,
     /// Whether it has lost a seat since then.
     has_lapsed: bool,
 }
 
 impl Presence {
     /// Hears a client's call. Gives the servers on which it can rely on its seats.
-    pub fn hear(&mut self, client: u64, homes: ServerSet, now: Instant) -> Vec<usize> {
+    pub fn hear(&mut self, (client, call): (u64, u64), homes: ServerSet, now: Instant) -> Vec<usize> {
         let sighting = self.sightings.entry(client).or_default();
-        (sighting.call, sighting.has_lapsed) = (Some((now, homes)), false);
+        if call > sighting.calls {
+            (sighting.calls, sighting.call, sighting.has_lapsed) = (call, Some((now, homes)), false);
+        }
         let answers =
             |server: &usize| self.scans.get(server).is_some_and(|it| now < it.at + SCAN_AGE_MAX);
         sighting.seats.iter().filter(answers).collect()
     }
 
-    /// Hears the words of a server's seats.
+    /// Hears the words of a server's seats. In the first scan of a session, a word that has moved proves no life.
     pub fn see(
         &mut self,
-        server: usize,
+        (server, is_first): (usize, bool),
         words: Vec<(LeaseWord, HolderWord)>,
         groups: &Groups,
         now: Instant,
@@ -91,10 +96,12 @@ impl Presence {
             let beat = |word: &LeaseWord| (word.generation, word.heartbeat);
             if word.state.is_clients() {
                 sighting.seats |= here;
-                if earlier.map(beat) != Some(beat(word))
-                    || sighting.renewed_at == Instant::default()
-                {
-                    (sighting.renewed_at, sighting.has_lapsed) = (now, false);
+                let has_moved = earlier.map(beat) != Some(beat(word));
+                if has_moved && !is_first {
+                    (sighting.moved_at, sighting.has_lapsed) = (Some(now), false);
+                }
+                if has_moved && !sighting.has_lapsed || sighting.renewed_at == Instant::default() {
+                    sighting.renewed_at = now;
                 }
             } else if earlier.is_none_or(|word| word.state.is_clients()) {
                 sighting.has_lapsed = true;
@@ -134,11 +141,15 @@ impl Presence {
         for (&id, client) in groups.clients() {
             let seen = self.sightings.get(&id).unwrap_or(&unseen);
             let called_at = seen.call.map(|(at, _)| at);
-            if !seen.seats.and(answering).is_empty()
-                || called_at.is_some_and(|at| now < at + CALL_AGE_MAX)
-            {
-                tick.back
-                    .extend((client.is_absent() && !planted!("absent-for-good")).then_some(id));
+            let has_called = called_at.is_some_and(|at| now < at + CALL_AGE_MAX);
+            let is_dead = seen.has_lapsed && answering.len() > silent.len();
+            if client.is_absent() {
+                // A seat that nobody has fenced may only have been out of sight.
+                let has_moved = !seen.has_lapsed && seen.moved_at.is_some_and(|at| now < at + SCAN_AGE_MAX);
+                let is_back = has_called || has_moved && !seen.seats.is_empty();
+                tick.back.extend((is_back && !planted!("absent-for-good")).then_some(id));
+                continue;
+            } else if has_called || !is_dead && !seen.seats.and(answering).is_empty() {
                 continue;
             }
             let may_sit_on = |server: usize| match (self.scans.get(&server), seen.call) {
@@ -147,15 +158,18 @@ impl Presence {
                 (_, Some((_, homes))) => homes.contains(server),
                 (scan, None) => scan.is_none(),
             };
-            let is_dead = seen.has_lapsed && answering.len() > silent.len();
             let is_in_doubt =
                 !is_dead && silent.iter().any(may_sit_on) && !planted!("silent-homes-are-absence");
             // A new leader has yet to hear from the members that have no seat.
             let is_new = !seen.has_lapsed && now < since + CALL_AGE_MAX;
-            if !client.is_absent() && !is_in_doubt && !is_new {
-                // A fence proves a lease of silence, which counts towards the keep time.
+            if !is_in_doubt && !is_new {
+                // A fence proves a lease of silence, which counts towards the keep time. So do missing calls.
                 let silence = (now - seen.renewed_at.max(called_at.unwrap_or(since))).min(LEASE);
-                let silence = if seen.has_lapsed { silence } else { Duration::ZERO };
+                let silence = match called_at {
+                    _ if seen.has_lapsed => silence,
+                    Some(at) if at > seen.renewed_at => silence.min(CALL_AGE_MAX),
+                    _ => Duration::ZERO,
+                };
                 tick.absent.push((id, silence.saturating_sub(RENEWAL_AGE_MAX)));
             }
         }

@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::{select, try_join};
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
@@ -16,9 +17,12 @@ use crate::base::timing::{RECONNECT, TICK};
 use crate::client::parcels::{Ender, Place, Progress, read_labels, read_places, write_label};
 use crate::connection::steps;
 use crate::council::Deposed;
-use crate::layout::GroupId;
-use crate::map::groups::{Change, Found};
-use crate::{Connection, Fault};
+use crate::layout::{GroupId, GroupState};
+use crate::map::groups::{Change, Found, Groups};
+use crate::{Connection, Fault, Instant, planted};
+
+/// How often the leader checks the labels, which a deposed leader's late WRITE can spoil.
+const LABEL_PERIOD: Duration = Duration::from_secs(10);
 
 /// A session with a server that has the format which the map records.
 pub(super) struct Post {
@@ -32,11 +36,12 @@ pub(super) struct Post {
 }
 
 /// Takes a post off the leader's list when its session ends.
-struct Posted<'a>(&'a Leader, usize);
+struct Posted<'a>(&'a Leader, &'a Rc<Post>);
 
 impl Drop for Posted<'_> {
     fn drop(&mut self) {
-        self.0.posts.borrow_mut().remove(&self.1);
+        // The server's number may be another machine's by now.
+        self.0.posts.borrow_mut().retain(|_, post| !Rc::ptr_eq(post, self.1));
     }
 }
 
@@ -55,7 +60,7 @@ impl Leader {
         let (work, emptied, places) = Default::default();
         let post = Rc::new(Post { conn: conn.clone(), work, emptied, places });
         self.posts.borrow_mut().insert(conn.server, post.clone());
-        let _posted = Posted(self, conn.server);
+        let _posted = Posted(self, &post);
         try_join(self.scan(&post), self.collect(&post)).await.map(|(never, _)| never)
     }
 
@@ -70,51 +75,60 @@ impl Leader {
     }
 
     async fn scan(&self, post: &Post) -> Result<Infallible, Fault> {
-        let (conn, mut labelled) = (&post.conn, 0);
+        let (conn, mut mended, mut is_first) = (&post.conn, (0, Instant::default()), true);
         loop {
             self.expect_current(conn)?;
             let has_teams = self.map().teams().next().is_some();
             let has_limits = has_teams || self.map().limits().next().is_some();
-            let is_counted = has_limits && self.leadership.state().groups().has_shares_on(conn.server);
+            let is_counted =
+                has_limits && self.leadership.state().groups().has_shares_on(conn.server);
             let places = if is_counted { read_places(conn).await? } else { Vec::new() };
             post.places.replace(places);
             if self.has_groups() || has_teams {
                 let words = conn.read_lease_words(steps::PRESENCE).await?;
                 let holders = conn.read_holders(steps::PRESENCE, words.len()).await?;
                 let seats = words.iter().copied().zip(holders).collect();
-                self.presence.borrow_mut().see(conn.server, seats, self.leadership.state().groups(), self.now());
+                self.presence.borrow_mut().see(
+                    (conn.server, std::mem::take(&mut is_first)),
+                    seats,
+                    self.leadership.state().groups(),
+                    self.now(),
+                );
                 if has_teams {
                     self.count_teams(post, &words).await?;
                 }
             }
-            labelled = self.relabel(conn, labelled).await?;
+            let relabelled = self.leadership.state().groups().relabelled();
+            if relabelled != mended.0 || self.now() >= mended.1 {
+                mended = (relabelled, self.now() + LABEL_PERIOD);
+                self.mend_labels(conn).await?;
+            }
             self.sleep(PERIOD).await;
         }
     }
 
-    /// Writes the keep times that have grown since this serial into their labels. Gives the next serial.
-    async fn relabel(&self, conn: &Connection, since: u64) -> Result<u64, Fault> {
-        self.expect_current(conn)?;
-        let (serial, shares) = {
-            let state = self.leadership.state();
-            let shares = state.groups().relabelled_since(since).filter_map(|(id, group)| {
-                Some(((id, *group.shares.get(&conn.server)?), group.label.clone()))
-            });
-            (state.groups().serial(), Vec::from_iter(shares))
-        };
-        for shares in shares.chunks(WORK_LIST_VERBS_MAX) {
+    /// Writes the labels that are spoiled, or whose keep times have grown.
+    async fn mend_labels(&self, conn: &Connection) -> Result<(), Fault> {
+        // What a survey has yet to read may be newer than what we have.
+        let is_ours = |it: &Groups| it.has_shares_on(conn.server) && !it.unsurveyed().contains(&conn.server);
+        if !is_ours(self.leadership.state().groups()) || planted!("spoiled-label-stays") {
+            return Ok(());
+        }
+        let mut places = read_places(conn).await?;
+        places.retain(|at| at.word.state == GroupState::Live);
+        let mut found = Vec::from_iter(places.iter().zip(read_labels(conn, &places).await?));
+        let due = |at: &Place| Some(self.leadership.state().groups().get(at.word.group)?.label.clone());
+        found.retain(|(at, label)| due(at).is_some_and(|due| Some(due) != *label));
+        for found in found.chunks(WORK_LIST_VERBS_MAX - 1) {
             // A deposed leader's places may be other groups' by now.
             self.leadership.confirm().await?;
             let mut work = WorkList::labelled("share.label");
-            let is_held = |(id, place)| {
-                self.leadership.state().groups().holder(conn.server, place) == Some(id)
-            };
-            for (share, label) in shares.iter().filter(|(share, _)| is_held(*share)) {
-                write_label(conn, &mut work, *share, label);
+            for (at, label) in found.iter().filter_map(|(at, _)| Some((at, due(at)?))) {
+                write_label(conn, &mut work, (at.word.group, at.number), &label);
             }
             conn.post_and_read_counters(work).await?;
         }
-        Ok(serial)
+        Ok(())
     }
 
     async fn collect(&self, Post { conn, work, emptied, .. }: &Post) -> Result<Infallible, Fault> {
@@ -149,11 +163,10 @@ impl Leader {
     /// No share of this server is opened or collected until this is committed, so the words stay true.
     async fn survey(&self, conn: &Connection) -> Result<(), Fault> {
         let (server, format_id) = (conn.server, conn.layout.format_id);
-        let mut places = read_places(conn).await?;
-        places.retain(|at| self.leadership.state().groups().is_news(server, at.number, at.word));
+        let places = read_places(conn).await?;
         let found = places.iter().zip(read_labels(conn, &places).await?);
-        let found =
-            found.map(|(at, label)| Found { place: at.number, word: at.word, label }).collect();
+        let found = found.map(|(at, label)| Found { place: at.number, word: at.word, label });
+        let found = found.filter(|it| self.leadership.state().groups().is_news(server, it)).collect();
         Ok(self.change_groups(Change::Survey { server, format_id, found }).await?)
     }
 }

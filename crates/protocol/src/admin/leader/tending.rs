@@ -11,6 +11,7 @@ use super::Leader;
 use crate::admin::census::{is_majority_beside, is_silence};
 use crate::admin::error::ChangeError;
 use crate::base::timing::RENEWAL;
+use crate::connection::Allowance;
 use crate::layout::{ServerState, SettingsWord};
 use crate::map::{self, Command, FormatRecord, Map, Revision, Stored};
 use crate::{Connection, Fault, Server, Unusable, planted};
@@ -26,12 +27,15 @@ impl Leader {
             return;
         };
         let node = (self.around.dial)(server, &address);
-        let mut unusable_since = None;
+        let (mut unusable_since, mut allowance) = (None, Allowance::default());
         while self.map().added_at(server) == added {
             let attending = async {
                 let conn = Rc::new(node.open().await?);
                 unusable_since = None;
-                try_join(self.attend(&conn, added), self.serve_groups(&conn)).await
+                conn.link.allowance.set(allowance);
+                let outcome = try_join(self.attend(&conn, added), self.serve_groups(&conn)).await;
+                allowance = conn.link.allowance.get();
+                outcome
             };
             let Err(fault) = attending.await;
             if is_silence(&fault) {

@@ -45,7 +45,8 @@ impl Allowance {
     pub async fn seal(&self, pages: usize, runtime: &dyn Runtime, until: Instant) {
         while let Some((team, had)) = self.count.get() {
             let (now, (sealed, since)) = (runtime.now(), self.sealed.get());
-            let (sealed, since) = if sealed == 0 || now > since + LAG { (0, now) } else { (sealed, since) };
+            let (sealed, since) =
+                if sealed == 0 || now > since + LAG { (0, now) } else { (sealed, since) };
             let fits = sealed == 0 || sealed + pages as u64 <= had.saturating_add(team.room());
             if fits || now + TICK >= until || planted!("seals-outrun-the-count") {
                 return self.sealed.set((sealed + pages as u64, since));

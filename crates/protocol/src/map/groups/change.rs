@@ -114,7 +114,7 @@ impl Groups {
             let group = self.living.get_mut(&id)?;
             if label.keep > group.label.keep && !planted!("longer-keep-time-ignored") {
                 group.label.keep = label.keep;
-                (group.relabelled_at, self.relabelled_at) = (self.serial, self.serial);
+                self.relabelled += 1;
             }
             return Some(id);
         } else if self.living.len() >= GROUPS_MAX || !(1..=NAME_LEN_MAX).contains(&label.name.len())
@@ -124,16 +124,32 @@ impl Groups {
         let mut ids = (random & GroupId::MASK..=GroupId::MASK).chain(0..).map(GroupId);
         let id = ids.find(|id| id.0 != 0 && !self.living.contains_key(id))?;
         self.make(id, label, Left::Never);
+        self.name(id);
         Some(id)
     }
 
-    /// The group gets its name unless another has that.
+    /// The group has no name until [`name`](Self::name) is called.
     pub(super) fn make(&mut self, id: GroupId, label: Label, left: Left) {
-        self.names.entry(label.name.clone()).or_insert(id);
-        let (members, shares, lost_on, relabelled_at) = Default::default();
-        let born_at = self.serial;
-        self.living
-            .insert(id, Group { label, members, shares, lost_on, left, born_at, relabelled_at });
+        // A group whose label was spoiled may be this one's namesake.
+        let nameless = self.named("").filter(|_| !planted!("nameless-group-is-no-namesake"));
+        let lost_on = nameless.and_then(|it| self.living[&it].lost_on);
+        let (members, shares, born_at) = (BTreeSet::new(), Default::default(), self.serial);
+        self.living.insert(id, Group { label, members, shares, lost_on, left, born_at });
+    }
+
+    /// Makes joins of its name lead to a group.
+    pub(super) fn name(&mut self, id: GroupId) {
+        self.shadowed.remove(&id);
+        self.shadowed.extend(self.names.insert(self.living[&id].label.name.clone(), id));
+    }
+
+    /// Takes its name from a group, and gives that to a namesake, if there is one.
+    pub(super) fn unname(&mut self, id: GroupId, name: &str) {
+        if !self.shadowed.remove(&id) {
+            self.names.remove(name);
+            let heir = self.shadowed.iter().find(|it| self.living[it].label.name == name);
+            heir.copied().into_iter().for_each(|heir| self.name(heir));
+        }
     }
 
     fn enter(&mut self, id: GroupId, server: usize, places: u32) {
@@ -153,9 +169,7 @@ impl Groups {
 
     pub(super) fn end(&mut self, id: GroupId) {
         let Some(group) = self.living.remove(&id) else { return };
-        if self.named(&group.label.name) == Some(id) {
-            self.names.remove(&group.label.name);
-        }
+        self.unname(id, &group.label.name);
         for member in &group.members {
             self.clients.entry(*member).and_modify(|client| _ = client.groups.remove(&id));
         }

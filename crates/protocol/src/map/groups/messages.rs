@@ -16,6 +16,8 @@ pub struct Attendance {
     /// Rises with each change, so that one which arrives late or again does nothing. A client that only
     /// shows that it is running repeats its last ticket.
     pub ticket: u64,
+    /// Rises with each request.
+    pub call: u64,
     /// What becomes of its earlier memberships.
     pub stay: Stay,
     /// The name and the keep time of each group that it joins, or makes.

@@ -38,6 +38,8 @@ fn millis(span: Duration) -> Time {
 pub struct Groups {
     living: BTreeMap<GroupId, Group>,
     names: BTreeMap<String, GroupId>,
+    /// The groups whose names others have. Only wardens that have forgotten something find such groups.
+    shadowed: BTreeSet<GroupId>,
     clients: BTreeMap<u64, Client>,
     servers: BTreeMap<usize, Places>,
     /// The servers whose shares nobody has read since the last cold start, and the serial of that.
@@ -48,8 +50,8 @@ pub struct Groups {
     grace: Time,
     /// Counts the changes.
     serial: u64,
-    /// The serial at which any group last got a longer keep time.
-    relabelled_at: u64,
+    /// Counts the times that a group has got a longer keep time.
+    relabelled: u64,
 }
 
 /// A group that lives.
@@ -65,7 +67,6 @@ pub struct Group {
     pub lost_on: Option<usize>,
     left: Left,
     born_at: u64,
-    relabelled_at: u64,
 }
 
 /// When a member last left a group.
@@ -149,10 +150,8 @@ impl Groups {
         self.serial
     }
 
-    /// The groups that have got a longer keep time since this serial.
-    pub(crate) fn relabelled_since(&self, serial: u64) -> impl Iterator<Item = (GroupId, &Group)> {
-        let count = if self.relabelled_at > serial { usize::MAX } else { 0 };
-        self.living().take(count).filter(move |(_, group)| group.relabelled_at > serial)
+    pub(crate) fn relabelled(&self) -> u64 {
+        self.relabelled
     }
 
     /// How many of a group's members are present.

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Groups, Left, millis};
-use crate::layout::{GroupState, Label, ShareWord};
+use super::{Group, Groups, Left, millis};
+use crate::layout::{GroupId, GroupState, Label, ShareWord};
 use crate::map::view::Map;
 use crate::planted;
 
@@ -69,14 +69,18 @@ impl Groups {
         }
     }
 
-    /// Whether the word of a place says something that the wardens do not know.
-    pub(crate) fn is_news(&self, server: usize, place: u16, word: ShareWord) -> bool {
-        word.state != GroupState::Free && self.holder(server, place) != Some(word.group)
-            || word.state != GroupState::Live && self.living.contains_key(&word.group)
+    /// Whether a place says something that the wardens do not know.
+    pub(crate) fn is_news(&self, server: usize, Found { place, word, label }: &Found) -> bool {
+        let is_behind = |group: &Group| {
+            let says_more = |it: &Label| it.keep > group.label.keep || group.label.name < it.name;
+            word.state != GroupState::Live || label.as_ref().is_some_and(says_more)
+        };
+        word.state != GroupState::Free && self.holder(server, *place) != Some(word.group)
+            || self.get(word.group).is_some_and(is_behind)
     }
 
     pub(super) fn survey(&mut self, server: usize, mut found: Vec<Found>) {
-        found.retain(|it| self.is_news(server, it.place, it.word));
+        found.retain(|it| self.is_news(server, it));
         if !self.unsurveyed.remove(&server) || found.is_empty() {
             return;
         }
@@ -85,15 +89,11 @@ impl Groups {
             let has_ended = word.state != GroupState::Live || self.remains_of(id).next().is_some();
             if word.state != GroupState::Free {
                 let places = self.servers.entry(server).or_default();
-                if let Some(former) = places.taken.insert(place, id) {
+                if let Some(former) = places.taken.insert(place, id).filter(|&it| it != id) {
                     places.ended.remove(&former);
                     self.living.entry(former).and_modify(|it| _ = it.shares.remove(&server));
                 }
-                if !self.living.contains_key(&id) {
-                    let (name, owner) = Default::default();
-                    let label = label.unwrap_or(Label { name, owner, keep: UNKNOWN_KEEP });
-                    self.make(id, label, Left::Lately(self.serial));
-                }
+                self.take_in(id, label, has_ended);
                 self.living.entry(id).and_modify(|it| _ = it.shares.insert(server, place));
             }
             // Only a committed end takes a share out of the live state.
@@ -102,6 +102,29 @@ impl Groups {
             }
         }
         self.doubt_all(server);
+    }
+
+    /// Makes sure that a group is on record, with all that its label says.
+    fn take_in(&mut self, id: GroupId, label: Option<Label>, has_ended: bool) {
+        match (self.living.get_mut(&id), label) {
+            (None, label) => {
+                let (name, owner) = Default::default();
+                let label = label.unwrap_or(Label { name, owner, keep: UNKNOWN_KEEP });
+                self.make(id, label, Left::Lately(self.serial));
+            }
+            (Some(group), Some(label)) if group.label.name != label.name => {
+                let before = std::mem::replace(&mut group.label, label);
+                self.unname(id, &before.name);
+            }
+            (Some(group), Some(label)) => return group.label.keep = group.label.keep.max(label.keep),
+            (Some(_), None) => return,
+        }
+        // A namesake that was on the old disks has been closed since. One that was made just now has members.
+        let rival = self.named(&self.living[&id].label.name);
+        match rival.is_none_or(|it| self.living[&it].born_at <= self.started_at && !has_ended) {
+            true => self.name(id),
+            false => _ = self.shadowed.insert(id),
+        }
     }
 
     fn doubt_all(&mut self, server: usize) {

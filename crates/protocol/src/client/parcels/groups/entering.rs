@@ -92,7 +92,12 @@ impl Groups {
     }
 
     /// Fails unless a share is still live.
-    pub async fn expect_live(&self, member: &Member, share: Share, until: Instant) -> Result<(), Failure> {
+    pub async fn expect_live(
+        &self,
+        member: &Member,
+        share: Share,
+        until: Instant,
+    ) -> Result<(), Failure> {
         let read = async |conn: &Rc<Connection>| {
             Ok(conn.layout.format_id == share.format_id
                 && read_place(conn, share.place).await?.word.is(member.id, GroupState::Live))
