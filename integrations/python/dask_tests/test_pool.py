@@ -130,6 +130,20 @@ def test_an_absent_pool_leaves_the_shuffle_to_dask(
         assert (events(client), len(gate.runs)) == (["absent"], PARTS)
 
 
+@pytest.mark.parametrize("stored", [None, 0, 8])
+def test_a_pool_without_a_warden_fails_no_job(pool: LocalPool, stored: int | None) -> None:
+    """The warden stops before the job, or when so many of its partitions are in the pool."""
+    if stored is None:
+        pool.stop_warden()
+    with cluster(pool.pool_file, {"keelring.timeout": 1}) as client:
+        job = client.compute(mix(drawn(gate := Gate(stored or 0))))
+        with gate.holding():
+            eventually(lambda: len(rig.results(client, "transfer")) == (stored or 0))
+            pool.stop_warden()
+        assert (ids(job), len(gate.runs)) == (ALL, PARTS)
+        assert stored is not None or events(client) == ["absent"]
+
+
 @pytest.mark.parametrize("refused", ["scheduler", "workers"])
 def test_joins_that_give_busy_fail_no_job(
     client: Client, monkeypatch: pytest.MonkeyPatch, refused: str

@@ -32,7 +32,7 @@ pub struct LocalPool {
 
 struct Running {
     /// Comes first, so that it stops before the servers that it watches.
-    _warden: keelring_warden::Running,
+    warden: Option<keelring_warden::Running>,
     /// The memory nodes in the pool's order. A stopped one is `None`.
     nodes: Vec<Option<Node>>,
     pool: Pool,
@@ -54,8 +54,8 @@ impl Running {
         }
         (0..servers).try_for_each(|server| format(&pool, server, geometry))?;
         let warden = keelring_warden::start_local(&pool, &folder.path().join("warden"));
-        let _warden = warden.map_err(std::io::Error::other)?;
-        let running = Running { _warden, nodes, pool, geometry, directory, folder };
+        let warden = Some(warden.map_err(std::io::Error::other)?);
+        let running = Running { warden, nodes, pool, geometry, directory, folder };
         running.pool.save(running.pool_file())?;
         Ok(running)
     }
@@ -169,6 +169,14 @@ impl LocalPool {
     /// Stops a server and discards its memory, as a power cut would.
     fn stop_server(&self, py: Python<'_>, server: usize) -> PyResult<()> {
         self.running.call_mut(py, |running| running.stop(server))
+    }
+
+    /// Stops the pool's warden for good. Joins, lists and closes of groups then give `BusyError`.
+    fn stop_warden(&self, py: Python<'_>) -> PyResult<()> {
+        self.running.call_mut(py, |running| {
+            running.warden = None;
+            Ok(())
+        })
     }
 
     /// Puts an empty, formatted server in the place of one that is stopped or running.

@@ -274,3 +274,14 @@ def test_a_line_that_does_not_fit_in_memory_raises():
 def test_reading_more_than_fits_in_memory_raises(pool):
     command = [sys.executable, "-c", SHORT_OF_MEMORY, pool.pool_file]
     assert subprocess.run(command, stdout=subprocess.PIPE, timeout=120).stdout == b"5\n"
+
+
+def test_without_a_warden_parcels_are_read_and_a_join_says_how_to_start_one(pool):
+    with pool.connect(timeout=1) as client:
+        group = client.join_group("job")
+        reference = group.put(b"sorted rows")
+        pool.stop_warden()
+        assert client.read_parcel(reference) == b"sorted rows"
+        for call in group.list, lambda: client.join_group("other"), group.close:
+            with pytest.raises(keelring.BusyError, match="keelring warden"):
+                call()

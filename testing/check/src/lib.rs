@@ -1,4 +1,4 @@
-//! Checks what clients saw against promises 1 to 5 of `docs/promises.md`. [`parcels`] checks promise 6.
+//! Checks what clients saw against promises 1 to 5 of `docs/promises.md`. [`parcels`] and [`jobs`] check promise 6.
 //!
 //! The input is a [`History`]: the answers that clients got, and the faults that struck. Nothing
 //! here knows the protocol or reads the allocator's records. A violation is counted only if the
@@ -12,6 +12,7 @@ mod calls;
 mod excuses;
 mod history;
 mod holds;
+pub mod jobs;
 mod leases;
 mod owners;
 pub mod parcels;

@@ -216,6 +216,9 @@ class LocalPool:
     def stop_server(self, server: int) -> None:
         """Stops a server and discards its memory, as a power cut would."""
 
+    def stop_warden(self) -> None:
+        """Stops the pool's warden for good. Joins, lists and closes then raise `BusyError`."""
+
     def replace_server(self, server: int) -> None:
         """Puts an empty, formatted server in the place of one that is stopped or running."""
 

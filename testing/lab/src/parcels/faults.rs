@@ -160,7 +160,7 @@ fn strike(
 }
 
 /// Grabs every page of the pool. The group ends when `clock` shows zero.
-fn drain(client: &Client, all: usize, clock: Clock, report: &mut Report) -> Result<()> {
+pub(super) fn drain(client: &Client, all: usize, clock: Clock, report: &mut Report) -> Result<()> {
     let (mut pages, mut in_time) = (Vec::new(), 0);
     while pages.len() < all && clock.now() < terms::RECLAIM + LOST_AFTER_S {
         check_interrupt()?;
@@ -251,7 +251,7 @@ fn classify(read: keelring::Result<bool>) -> Outcome {
 }
 
 /// Repeats a call for as long as it is busy, up to half a minute.
-fn patiently<T>(mut call: impl FnMut() -> keelring::Result<T>) -> keelring::Result<T> {
+pub(super) fn patiently<T>(mut call: impl FnMut() -> keelring::Result<T>) -> keelring::Result<T> {
     let clock = Clock::zero_in(30.0);
     loop {
         match call() {

@@ -1,9 +1,12 @@
 //! Groups and parcels with real processes: a [benchmark](mod@bench), another [at a firm's size](scale),
 //! and a [run under faults](faults) whose record is [judged](keelring_check::parcels) against promise 6.
+//! In [another](jobs), groups come and go, and the wardens fail too.
 
 pub mod bench;
 pub mod faults;
+pub mod jobs;
 pub mod scale;
+mod wardens;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -21,6 +24,7 @@ pub const SUBCOMMAND: &str = "parcel-client";
 enum Role {
     Bench(bench::Share),
     Faults(faults::Orders),
+    Jobs(jobs::Orders),
 }
 
 fn spawn(program: &Path, pool_file: PathBuf, role: &Role) -> Result<Process> {
@@ -34,10 +38,10 @@ fn spawn(program: &Path, pool_file: PathBuf, role: &Role) -> Result<Process> {
 pub fn run_client(pool_file: &Path, role: &str) -> Result<()> {
     // Otherwise every client would report every outage.
     log::set_max_level(log::LevelFilter::Error);
-    let client = Client::open(pool_file)?;
     match serde_json::from_str(role)? {
-        Role::Bench(share) => bench::work(&client, &share),
-        Role::Faults(orders) => faults::work(&client, &orders),
+        Role::Bench(share) => bench::work(&Client::open(pool_file)?, &share),
+        Role::Faults(orders) => faults::work(&Client::open(pool_file)?, &orders),
+        Role::Jobs(orders) => jobs::work(pool_file, &orders),
     }
 }
 

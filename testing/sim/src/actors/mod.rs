@@ -2,6 +2,7 @@
 
 pub mod client;
 pub mod fleet;
+pub mod line;
 pub mod operator;
 pub mod route;
 pub mod shipper;

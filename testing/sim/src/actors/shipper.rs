@@ -6,7 +6,7 @@ use std::time::Duration;
 use keelring_protocol::Runtime;
 use keelring_protocol::client::cache::Handle;
 use keelring_protocol::client::parcels::{
-    Denial, Failure, Listing, Manifest, Member, ParcelError, Remote, Span,
+    Denial, Failure, Manifest, Member, ParcelError, Remote, Span,
 };
 use keelring_protocol::layout::{Layout, PAGE_SIZE};
 use keelring_verbs::channel::Direction;
@@ -73,10 +73,10 @@ impl Shipper {
         let attendance = self.world().parcels.borrow_mut().joining(&self.0[0].process, job);
         let keep = self.world().parcels.borrow().keep(job);
         let name = self.world().parcels.borrow().name(job);
-        let outcome = self.0[0].parcels.join(&name, keep).await;
+        let outcome = self.0[0].parcels.join(&name, keep, self.0[0].until()).await;
         trace!(self.world(), self.0[0].process, "joins job {job}: {:?}", outcome.as_ref().err());
         let member = outcome.ok()?;
-        self.world().parcels.borrow_mut().joined(&attendance);
+        self.log(|log, pool| log.joined(pool, &attendance, member.id));
         Some(Joined(member, attendance))
     }
 
@@ -183,24 +183,18 @@ impl Shipper {
 
     pub async fn list(&self, Joined(member, attendance): &Joined) {
         let began = self.world().now();
-        match self.0[0].parcels.list(member).await {
-            Ok(Listing { parcels, loss }) => self.log(|log, pool| {
-                if let Some(ParcelError::PartlyLost { server }) = loss {
-                    log.partly_lost(pool, attendance, server)?;
-                }
-                let is_damaged = matches!(loss, Some(ParcelError::Corrupt { .. }));
-                log.listed(pool, attendance, began, &parcels, is_damaged)
-            }),
+        match self.0[0].parcels.list(member, self.0[0].until()).await {
+            Ok(listing) => self.log(|log, pool| log.listed(pool, attendance, began, &listing)),
             Err(failure) => self.note(attendance, failure),
         }
     }
 
     pub async fn close(&self, Joined(member, attendance): &Joined) {
-        let is_first = self.world().parcels.borrow_mut().closing(attendance);
-        let outcome = self.0[0].parcels.close(member).await;
+        self.world().parcels.borrow_mut().closing(attendance);
+        let outcome = self.0[0].parcels.close(member, self.0[0].until()).await;
         trace!(self.world(), self.0[0].process, "closes job {}: {outcome:?}", attendance.job);
         self.log(|log, _| {
-            outcome.iter().filter(|()| is_first).for_each(|()| log.closed(attendance));
+            outcome.iter().for_each(|()| log.closed(attendance));
             Ok(())
         });
     }

@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::Server;
-use keelring_protocol::admin::{Leader, Surroundings, Wardens};
-use keelring_protocol::council::{Deposed, Leadership, Office, Replicated, Unanswered};
+use keelring_protocol::admin::{Leader, Surroundings};
+use keelring_protocol::council::{Deposed, Leadership, Office, Replicated, Unanswered, Wardens};
 use keelring_protocol::map::{Map, Order, State};
 use keelring_verbs::Pending;
 
@@ -21,7 +21,10 @@ use crate::world::World;
 use crate::world::council::Sitting;
 
 /// How long a command waits for a leader.
-const PATIENCE: Duration = ms(10_000);
+pub(super) const PATIENCE: Duration = ms(10_000);
+
+/// What a cold start adds to each keep time.
+const COLD_START_GRACE: Duration = ms(5_000);
 
 /// The pool file of a client of these servers. Nobody ever brings it up to date.
 pub(crate) fn pool_file(worlds: &[Rc<World>]) -> Vec<String> {
@@ -39,7 +42,7 @@ pub(crate) fn address(world: &World) -> String {
 }
 
 /// A new process at which no fault is aimed, as each of these servers sees it.
-pub(super) fn new_facets(pool: &[Rc<World>]) -> Vec<Rc<Process>> {
+pub(crate) fn new_facets(pool: &[Rc<World>]) -> Vec<Rc<Process>> {
     let first = pool[0].new_operator();
     let others = Vec::from_iter(pool[1..].iter().map(|world| world.new_facet(&first)));
     [vec![first], others].concat()
@@ -56,6 +59,7 @@ struct Term {
 impl Term {
     async fn reach_majority(&self) -> Result<(), Deposed> {
         self.world.sleep(self.world.flight()).await;
+        self.world.council.pass_a_point().await;
         (self.world.council.term.get() == self.number).then_some(()).ok_or(Deposed)
     }
 }
@@ -84,7 +88,12 @@ impl Leadership<State> for Term {
     }
 
     fn confirm(&self) -> Pending<'_, Result<(), Deposed>> {
-        Box::pin(self.reach_majority())
+        Box::pin(async {
+            self.reach_majority().await?;
+            // The majority's answers may be old by the time that the leader acts on them.
+            self.world.council.pass_a_point().await;
+            Ok(())
+        })
     }
 }
 
@@ -135,12 +144,20 @@ pub(crate) fn leader(world: &World) -> Rc<Process> {
     world.council.leaders.borrow().last().expect("a warden leads").facets[world.index].clone()
 }
 
+/// Any warden that believes that it leads, and its process.
+pub(super) fn any_leader(world: &World) -> Option<(Rc<Leader>, Rc<Process>)> {
+    let leaders = world.council.leaders.borrow();
+    let sitting = leaders.get(world.rng.below(leaders.len().max(1) as u64) as usize)?;
+    Some((sitting.office.upgrade()?, sitting.facets[0].clone()))
+}
+
 /// The leader loses its majority, and does not learn of that. Another is elected after `span`.
 pub(crate) fn depose(world: &Rc<World>, span: Duration) {
     trace!(world, "wardens", "*** have no leader for {span:.3?}");
     world.count_fault("leader_deposed");
     world.council.term.update(|term| term + 1);
     world.council.down_until.set(world.now() + span);
+    stand_still(world, span);
     let later = world.clone();
     world.spawn(async move {
         later.sleep(span).await;
@@ -160,6 +177,12 @@ pub(crate) fn restart_with(world: &Rc<World>, state: State, span: Duration) {
     world.count_fault("wardens_cold_start");
     world.council.state.replace(state);
     world.council.era.update(|era| era + 1);
+    stand_still(world, span + COLD_START_GRACE);
+}
+
+fn stand_still(world: &World, span: Duration) {
+    let until = &mut world.parcels.borrow_mut().standstill_ends_at;
+    *until = (world.now() + span).max(*until);
 }
 
 /// For so long, leaders are deposed or killed every few seconds.

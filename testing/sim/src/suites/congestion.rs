@@ -65,7 +65,7 @@ async fn congested<T>(client: &Client, work: impl Future<Output = T>) -> T {
 
 async fn start_member(world: &Rc<World>) -> (Rc<Client>, Rc<Member>) {
     let client = start_holder(world).await;
-    let member = client.parcels.join("job", Duration::ZERO).await.expect("there is room");
+    let member = client.join_group("job", Duration::ZERO).await.expect("there is room");
     (client, member)
 }
 
@@ -76,7 +76,7 @@ async fn put_empty(client: &Client, member: &Member, count: usize) -> Vec<Parcel
 }
 
 async fn require_list(client: &Client, member: &Member, count: usize) {
-    let listed = client.parcels.list(member).await.map(|listing| listing.parcels.len());
+    let listed = client.list_group(member).await.map(|listing| listing.parcels.len());
     require(client.world(), listed == Ok(count), format!("{listed:?} of {count} are listed"));
 }
 
@@ -96,7 +96,7 @@ async fn lists_that_are_given_up(world: &Rc<World>) {
     let impatient = async |_| {
         for _ in 0..20 {
             let patience = world.sleep(us(100) + world.rng.up_to(ms(400)));
-            select(Box::pin(client.parcels.list(&member)), Box::pin(patience)).await;
+            select(Box::pin(client.list_group(&member)), Box::pin(patience)).await;
         }
     };
     congested(&client, join_all((0..THREADS).map(impatient))).await;
@@ -130,7 +130,7 @@ async fn many_joins(world: &Rc<World>) {
     let (client, member) = start_member(world).await;
     fleet::start_warden(world);
     put_empty(&client, &member, 1).await;
-    let join = async |n| client.parcels.join(&format!("job {n}"), Duration::ZERO).await;
+    let join = async |n| client.join_group(&format!("job {n}"), Duration::ZERO).await;
     let joins =
         select(Box::pin(join_all((0..THREADS).map(join))), Box::pin(world.sleep(ms(60_000))));
     let Either::Left((members, _)) = congested(&client, joins).await else {
@@ -144,7 +144,7 @@ async fn many_joins(world: &Rc<World>) {
 async fn many_closes(world: &Rc<World>) {
     let (client, mut members) = (start_holder(world).await, Vec::new());
     for n in 0..100 {
-        let member = client.parcels.join(&format!("job {n}"), HOUR).await.expect("there is room");
+        let member = client.join_group(&format!("job {n}"), HOUR).await.expect("there is room");
         for _ in 0..32 {
             let pages = client.grab_anywhere(4..=4, REFUSAL_LIMIT).await.expect("there are pages");
             let (len, until) = (4 * PAGE_SIZE as u64, client.process.now() + HOUR);
@@ -152,7 +152,7 @@ async fn many_closes(world: &Rc<World>) {
         }
         members.push(member);
     }
-    let closes = join_all(members.iter().map(|member| client.parcels.close(member)));
+    let closes = join_all(members.iter().map(|member| client.close_group(member)));
     let outcomes = congested(&client, closes).await;
     require(world, outcomes.iter().all(Result::is_ok), "a close failed".into());
 }

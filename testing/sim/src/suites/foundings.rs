@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use keelring_protocol::admin::{Census, ChangeError, Format, Operator};
-use keelring_protocol::client::parcels::end_group;
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, ServerState};
 use keelring_protocol::map::{Limit, Map};
 use keelring_protocol::{Fault, Policy, Runtime, Server, Unusable};
@@ -300,7 +299,7 @@ async fn rejoin_beside_a_stray(pool: &[Rc<World>], is_replaced: bool) {
     join_all(wiped.iter().map(|world| until_done(pool, format(world, false)))).await;
     pool.iter().for_each(|world| _ = fleet::start_warden(world));
     let client = start_client(pool).await;
-    let join = async || drop(client[0].parcels.join("job", keep).await.expect("there is room"));
+    let join = async || drop(client[0].join_group("job", keep).await.expect("there is room"));
     join().await;
     world.sleep(ms(13_000)).await;
 
@@ -312,8 +311,7 @@ async fn rejoin_beside_a_stray(pool: &[Rc<World>], is_replaced: bool) {
     world.sleep(ms(3_000)).await;
     serve(world, own, place);
     world.sleep(keep - ms(5_000)).await;
-    let conn = fabric::server(world, &world.new_operator()).open().await.expect("it answers");
-    if end_group(&conn, "job").await != Ok(true) {
+    if world.council.state.borrow().groups().named("job").is_none() {
         world.fail("parcel_gone", "a group has ended within its keep time".into());
     }
 }
@@ -323,7 +321,7 @@ async fn rejoin_beside_a_stray(pool: &[Rc<World>], is_replaced: bool) {
 async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
     let (world, others, keep) = (&pool[0], &pool[1..], ms(60_000));
     let earlier = start_client(pool).await;
-    drop(earlier[0].parcels.join("job", keep).await.expect("there is room"));
+    drop(earlier[0].join_group("job", keep).await.expect("there is room"));
     earlier[0].close();
     world.sleep(NOTICE).await;
     power_cycle(&pool[..1]);
@@ -382,9 +380,9 @@ async fn found_beside_a_removed_server(pool: &[Rc<World>]) {
 /// answers, so a new client cannot know that.
 async fn ask_a_node_that_has_not_caught_up(pool: &[Rc<World>]) {
     let (world, keep, earlier) = (&pool[0], ms(60_000), start_client(pool).await);
-    let member = earlier[0].parcels.join("job", keep).await.expect("there is room");
+    let member = earlier[0].join_group("job", keep).await.expect("there is room");
     let old = memory(world);
-    earlier[0].parcels.close(&member).await.expect("all servers answer");
+    earlier[0].close_group(&member).await.expect("all servers answer");
     earlier[0].close();
     world.sleep(NOTICE).await;
     restart_blank(world, ms(0));
@@ -394,7 +392,7 @@ async fn ask_a_node_that_has_not_caught_up(pool: &[Rc<World>]) {
 
     let client = Client::start_on(pool, Policy::PLAIN);
     world.sleep(ms(1_000)).await;
-    if client[0].parcels.join("job", keep).await.is_ok() {
+    if client[0].join_group("job", keep).await.is_ok() {
         world.fail("guessed", "a join believes a node that has not caught up".into());
     }
 }

@@ -214,15 +214,15 @@ pub(super) fn run_return_beside_a_paused_server(seed: u64, traced: bool) -> Outc
 }
 
 async fn many_lists(client: &Client) {
-    let member = client.parcels.join("job", Duration::from_secs(60)).await;
+    let member = client.join_group("job", Duration::from_secs(60)).await;
     let Ok(member) = member else { return require(client.world(), false, "no group".into()) };
-    let lists = join_all((0..8).map(|_| client.parcels.list(&member))).await;
+    let lists = join_all((0..8).map(|_| client.list_group(&member))).await;
     require(client.world(), lists.iter().all(Result::is_ok), "a list failed".into());
 }
 
 /// So many joins may wait for each other without end, but the lease must not wait for them.
 async fn many_joins(client: &Client) {
-    let join = async |n| client.parcels.join(&format!("job {n}"), Duration::ZERO).await;
+    let join = async |n| client.join_group(&format!("job {n}"), Duration::ZERO).await;
     select(Box::pin(join_all((0..400).map(join))), Box::pin(client.world().sleep(ms(60_000))))
         .await;
 }

@@ -11,7 +11,7 @@ use super::crash_points::{CrashPoints, SPRUNG};
 use super::storms;
 use crate::Outcome;
 use crate::actors::client::Client;
-use crate::actors::fleet;
+use crate::actors::{fleet, wardens};
 use crate::actors::shipper::Shipper;
 use crate::base::executor::ms;
 use crate::base::rng::Rng;
@@ -25,14 +25,7 @@ use crate::world::injection::{Injection, Kind};
 const ENDING_STEPS: [&str; 5] = ["join", "adopt.close", "give.commit", "give.finish", "vacate"];
 
 /// Storms on one to three servers, with further faults aimed at the steps of groups and parcels.
-/// Seed 0 is a script.
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
-    if seed == 0 {
-        // The keep-alive would end the warden's session, and its work with it.
-        let mut scenario = Scenario { keep_alive: false, ..Scenario::calm(seed, 8, 2, 1, 8) };
-        scenario.geometry.parcel_slots = 4;
-        return World::run(scenario, traced, outsleep_an_entry);
-    }
     let rng = Rng::new(seed);
     storms::run_beside(scenarios(seed, &rng, &[1, 1, 2, 3]), &rng, traced, harass)
 }
@@ -77,6 +70,9 @@ async fn harass(pool: &[Rc<World>], length: Duration) {
     let (favourite, lull) = (rng.pick(&PARCEL_STEPS), rng.pick(&[ms(700), ms(3_000), ms(9_000)]));
     // The longest pauses outlast a group's end and its entry's quarantine.
     let span_max = rng.pick(&[ms(300), ms(2_000), ms(6_000), ms(16_000)]);
+    if rng.percent(50) {
+        wardens::harass(&pool[0], length);
+    }
     while pool[0].now() < length {
         if rng.percent(10) {
             // A client closes in the middle of its seals, and loses its session while it leaves.
@@ -91,36 +87,6 @@ async fn harass(pool: &[Rc<World>], length: Duration) {
         rng.pick(pool).failpoints.arm(Failpoint::at_step(step, verbs, injection));
         pool[0].sleep(rng.up_to(lull)).await;
     }
-}
-
-/// A warden freezes just as it has ended a group. When it wakes, the server's one entry belongs to
-/// another group. Chance alone seldom brings that about.
-async fn outsleep_an_entry(world: &Rc<World>) {
-    let (pool, lease) = (world.pool(), world.scenario.geometry.lease);
-    let seal_into_new_group = async || {
-        let shipper = Shipper(Client::start_on(&pool, Policy::PLAIN));
-        loop {
-            world.sleep(ms(1_000)).await;
-            let job = world.parcels.borrow_mut().new_job(world, lease);
-            if let Some(group) = shipper.join(job).await {
-                shipper.seal(&group, 2).await.expect("nothing is in its way");
-                return (shipper, group);
-            }
-        }
-    };
-    lifecycle::supervise(world);
-    let warden = fleet::start_warden(world);
-    seal_into_new_group().await.0.0[0].close();
-    let pause = Injection { kind: Kind::Pause, span: 4 * lease };
-    world.failpoints.spring(Failpoint::at_step("group.end", 1, pause).only_for(&warden)).await;
-    let wakes_at = world.now() + pause.span;
-
-    let (shipper, group) = seal_into_new_group().await;
-    assert!(world.now() < wakes_at, "the entry must be used again while the warden sleeps");
-    world.executor.sleep_until(wakes_at + ms(1_000)).await;
-    shipper.read(1).await;
-    drop(group);
-    lifecycle::conclude(world).await;
 }
 
 pub(super) static HANDOVERS: CrashPoints = CrashPoints::new(run_crash_point);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use keelring_protocol::admin::{Format, Operator};
 use keelring_protocol::base::timing::{LEASE, VALIDITY_WINDOW};
 use keelring_protocol::client::cache::{Handle, Refusal};
-use keelring_protocol::client::parcels::{Failure, Member, ParcelRef, end_group};
+use keelring_protocol::client::parcels::{Failure, Member, ParcelRef};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, PAGE_SIZE};
 use keelring_protocol::{Policy, Runtime, ServerSet};
 use keelring_verbs::SILENCE_MAX;
@@ -260,7 +260,7 @@ async fn close_beside_silent_others(pool: &[Rc<World>]) {
 /// A job frees one parcel, seals another and exits. Its next run must not get the list from before that.
 async fn list_old_parcels(pool: &[Rc<World>]) {
     let job = start(pool).await;
-    let member = job[0].parcels.join("job", HOUR).await.expect("there is room");
+    let member = job[0].join_group("job", HOUR).await.expect("there is room");
     let pages = grab(&job, 2).await;
     let freed = seal(&job, &member, &pages[..1]).await;
     pool[0].sleep(ms(1_000)).await;
@@ -276,7 +276,7 @@ async fn list_old_parcels(pool: &[Rc<World>]) {
 /// A job seals a parcel and exits. Somebody else ends its group, and stops. The restore undoes only that.
 async fn raise_an_ended_group(pool: &[Rc<World>], ender: u64) {
     let (job, world) = (start(pool).await, &pool[OLD]);
-    let member = job[0].parcels.join("job", LEASE).await.expect("there is room");
+    let member = job[0].join_group("job", LEASE).await.expect("there is room");
     seal(&job, &member, &grab(&job, 1).await).await;
     job[0].close();
     world.sleep(ms(1_000)).await;
@@ -288,8 +288,9 @@ async fn raise_an_ended_group(pool: &[Rc<World>], ender: u64) {
     world.sleep(ms(1_000)).await;
     let copy = save(pool);
     if ender == 2 {
-        let conn = fabric::server(world, &process).open().await.expect("it answers");
-        assert_eq!(end_group(&conn, "job").await, Ok(true));
+        let group = member.id;
+        let end = operator::start(pool, async move |it: &Operator| it.end_group(group).await);
+        end.outcome().await.expect("every server answers");
     } else {
         world.sleep(2 * LEASE).await;
     }
@@ -300,14 +301,14 @@ async fn raise_an_ended_group(pool: &[Rc<World>], ender: u64) {
 }
 
 async fn expect_no_list(client: &Facets) {
-    if let Ok(member) = client[0].parcels.join("job", HOUR).await {
+    if let Ok(member) = client[0].join_group("job", HOUR).await {
         expect_list_to_fail(client, &member).await;
     }
     expect_out_of_use(client[OLD].world(), ms(0)).await;
 }
 
 async fn expect_list_to_fail(client: &Facets, member: &Member) {
-    if let Ok(listing) = client[0].parcels.list(member).await {
+    if let Ok(listing) = client[0].list_group(member).await {
         client[0].world().fail("parcel_gone", format!("a restored server gives {listing:?}"));
     }
 }
@@ -315,8 +316,8 @@ async fn expect_list_to_fail(client: &Facets, member: &Member) {
 /// A client was paused for all the time that is lost, so its own seat is just as it left it.
 async fn resume_after_the_lost_time(pool: &[Rc<World>], asks: bool) {
     let (sleeper, writer) = (start(pool).await, start(pool).await);
-    let member = sleeper[0].parcels.join("job", HOUR).await.expect("there is room");
-    let writing = writer[0].parcels.join("job", HOUR).await.expect("there is room");
+    let member = sleeper[0].join_group("job", HOUR).await.expect("there is room");
+    let writing = writer[0].join_group("job", HOUR).await.expect("there is room");
     pool[0].sleep(ms(1_000)).await;
     let wakes_at = pool[0].now() + ms(1_500);
     suffer(&sleeper[0], Kind::Pause, ms(1_500));
@@ -341,8 +342,8 @@ async fn resume_after_the_lost_time(pool: &[Rc<World>], asks: bool) {
 /// The same, but the other servers are far from the sleeper, which grabs or lists as soon as it wakes.
 async fn wake_far_from_the_others(pool: &[Rc<World>], lists: bool) {
     let (sleeper, holder) = (start(pool).await, start(pool).await);
-    let member = sleeper[0].parcels.join("job", HOUR).await.expect("there is room");
-    let writing = holder[0].parcels.join("job", HOUR).await.expect("there is room");
+    let member = sleeper[0].join_group("job", HOUR).await.expect("there is room");
+    let writing = holder[0].join_group("job", HOUR).await.expect("there is room");
     pool[0].sleep(ms(1_000)).await;
     let wakes_at = pool[0].now() + ms(1_500);
     suffer(&sleeper[0], Kind::Pause, ms(1_500));
@@ -479,8 +480,8 @@ async fn save_after_a_renewal(pool: &[Rc<World>], client: &Facets) -> Vec<u8> {
 /// A member dies as soon as its seal is confirmed, and the server at once forgets that seal.
 async fn list_after_an_instant_restore(pool: &[Rc<World>]) {
     let (reader, writer) = (start(pool).await, start(pool).await);
-    let member = reader[0].parcels.join("job", HOUR).await.expect("there is room");
-    let writing = writer[0].parcels.join("job", HOUR).await.expect("there is room");
+    let member = reader[0].join_group("job", HOUR).await.expect("there is room");
+    let writing = writer[0].join_group("job", HOUR).await.expect("there is room");
     let pages = grab(&writer, 1).await;
     let copy = save_after_a_renewal(pool, &reader).await;
     seal(&writer, &writing, &pages).await;
@@ -492,7 +493,7 @@ async fn list_after_an_instant_restore(pool: &[Rc<World>]) {
 /// The same for a free. A second free would give its client the pages that the first one got.
 async fn free_after_an_instant_restore(pool: &[Rc<World>]) {
     let (second, first) = (start(pool).await, start(pool).await);
-    let member = first[0].parcels.join("job", HOUR).await.expect("there is room");
+    let member = first[0].join_group("job", HOUR).await.expect("there is room");
     let parcel = seal(&first, &member, &grab(&first, 1).await).await;
     let copy = save_after_a_renewal(pool, &second).await;
     first[0].parcels.free(&[parcel], first[0].process.now() + HOUR).await.expect("it is there");
@@ -562,7 +563,7 @@ async fn pause_often_beside_a_silent_server(pool: &[Rc<World>]) {
 /// The snapshot has a seal's commit, but its slot is not FULL yet, so a list would lack the parcel.
 async fn undo_only_a_finish(pool: &[Rc<World>], lives_on: Duration) {
     let (job, world) = (start(pool).await, &pool[OLD]);
-    let member = job[0].parcels.join("job", HOUR).await.expect("there is room");
+    let member = job[0].join_group("job", HOUR).await.expect("there is room");
     let (pages, sealer) = (grab(&job, 1).await, job.clone());
     world.sleep(ms(2_000)).await;
     job[0].process.spawn(async move { _ = seal(&sealer, &member, &pages).await });
@@ -648,7 +649,7 @@ async fn undo_a_write(pool: &[Rc<World>], is_restarted: bool, reads: bool) {
 /// it has written enough to another page to overwrite every serial, or it seals the page.
 async fn undo_a_write_at_once(pool: &[Rc<World>], variant: u64) {
     let (holder, world) = (start(pool).await, &pool[OLD]);
-    let member = holder[0].parcels.join("job", HOUR).await.expect("there is room");
+    let member = holder[0].join_group("job", HOUR).await.expect("there is room");
     let pages = grab(&holder, 2).await;
     let touch = async |page: Handle, value| {
         holder[OLD].route.touch((page.lease(), page.index()), value, LEASE, true).await

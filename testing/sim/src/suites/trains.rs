@@ -151,7 +151,7 @@ async fn ride_out(world: &Rc<World>, train: Train) {
     let member = match is_member {
         true => {
             world.sleep(ms(1_000)).await;
-            Some(client.parcels.join("job", ms(0)).await.expect("there is room"))
+            Some(client.join_group("job", ms(0)).await.expect("there is room"))
         }
         false => None,
     };
@@ -175,7 +175,7 @@ async fn ride_out(world: &Rc<World>, train: Train) {
     }
     world.sleep(ms(5_000)).await;
     if let Some(member) = member
-        && let Err(error) = client.parcels.list(&member).await
+        && let Err(error) = client.list_group(&member).await
     {
         world.fail("parcel_gone", format!("{train:?}: {error:?}"));
     }

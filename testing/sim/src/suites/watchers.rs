@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use keelring_protocol::Policy;
 use keelring_protocol::base::timing::QUARANTINE;
 use keelring_protocol::client::parcels::Member;
-use keelring_protocol::layout::{GroupState, GroupWord, LeaseWord, SeatState};
+use keelring_protocol::layout::{LeaseWord, SeatState};
 
 use super::leases::{inject, start_holder, start_seated_holder};
 use super::links::require;
@@ -70,9 +70,8 @@ fn lease_word(world: &World, seat: u16) -> LeaseWord {
     LeaseWord::from_word(world.node.word(world.node.layout.lease_word(seat)))
 }
 
-pub(super) fn is_group_live(world: &World) -> bool {
-    let word = |entry| GroupWord::from_word(world.node.word(world.node.layout.group_word(entry)));
-    (0..world.node.layout.groups as u16).any(|entry| word(entry).state == GroupState::Live)
+fn is_group_live(world: &World) -> bool {
+    world.council.state.borrow().groups().named("job").is_some()
 }
 
 fn require_lease(world: &World, client: &Client, trouble: &str) {
@@ -81,7 +80,7 @@ fn require_lease(world: &World, client: &Client, trouble: &str) {
 }
 
 async fn join(client: &Client, name: &str) -> Rc<Member> {
-    client.parcels.join(name, Duration::ZERO).await.expect("there is room")
+    client.join_group(name, Duration::ZERO).await.expect("there is room")
 }
 
 async fn move_away(world: &World, client: &Client, round_trip: Duration) {
@@ -102,7 +101,7 @@ async fn long_queue(world: &Rc<World>) {
     inject(world, Kind::CutBoth, 80_000, &clients[0].process);
     world.sleep(ms(112_000)).await;
     clients.iter().for_each(|client| require_lease(world, client, "a slow queue"));
-    require(world, clients[0].parcels.list(&member).await.is_ok(), "the group has ended".into());
+    require(world, clients[0].list_group(&member).await.is_ok(), "the group has ended".into());
     require(world, !lease_word(world, seat).state.is_leased(), "the dead are spared".into());
 }
 

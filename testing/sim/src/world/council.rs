@@ -1,12 +1,14 @@
 //! What a pool's wardens have on their disks, and which of them leads.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use keelring_protocol::admin::Leader;
+use keelring_protocol::layout::ClientId;
 use keelring_protocol::map::State;
 
-use crate::base::executor::Time;
+use crate::base::executor::{Signal, Time};
 use crate::machines::process::Process;
 
 #[derive(Default)]
@@ -20,6 +22,35 @@ pub(crate) struct Council {
     pub down_until: Cell<Time>,
     /// Those who believe that they lead, oldest first.
     pub leaders: RefCell<Vec<Sitting>>,
+    /// Until when each client cannot reach the wardens.
+    pub cuts: RefCell<BTreeMap<ClientId, Time>>,
+    pub trap: RefCell<Option<Rc<Trap>>>,
+}
+
+/// Holds up one message between a client and the leader, or between the leader and its majority.
+#[derive(Default)]
+pub(crate) struct Trap {
+    /// How many messages it lets pass first.
+    pub points_left: Cell<usize>,
+    pub sprung: Signal,
+    pub released: Signal,
+}
+
+impl Council {
+    pub fn cut_until(&self, client: &Process) -> Time {
+        self.cuts.borrow().get(&client.id()).copied().unwrap_or_default()
+    }
+
+    pub async fn pass_a_point(&self) {
+        let is_due = |it: &mut Rc<Trap>| {
+            it.points_left.replace(it.points_left.get().saturating_sub(1)) == 0
+        };
+        let trap = self.trap.borrow_mut().take_if(is_due);
+        if let Some(trap) = trap {
+            trap.sprung.raise();
+            trap.released.wait().await;
+        }
+    }
 }
 
 pub(crate) struct Sitting {

@@ -37,15 +37,10 @@ pub const STEPS: [&str; 21] = [
 ];
 
 /// The same for groups and parcels.
-pub const PARCEL_STEPS: [&str; 14] = [
-    "group.claim",
-    "group.link",
-    "group.name",
-    "group.create",
-    "group.renew",
-    "group.age",
-    "group.end",
-    "group.clean",
+pub const PARCEL_STEPS: [&str; 9] = [
+    "share.open",
+    "share.end",
+    "share.free",
     "seal.claim",
     "seal.commit",
     "seal.finish",

@@ -29,7 +29,7 @@ pub(super) async fn run(pool: &[Rc<World>], script: u64) {
 pub(super) async fn seal_on(pool: &[Rc<World>], servers: &[usize]) -> ParcelRef {
     let facets = start_client(pool).await;
     let (client, mut held) = (&facets[0], Vec::new());
-    let member = client.parcels.join("job", ms(600_000)).await.expect("there is room");
+    let member = client.join_group("job", ms(600_000)).await.expect("there is room");
     let mut pages = Vec::new();
     for &server in servers {
         while !held.iter().any(|page: &Handle| page.server().get() == server) {

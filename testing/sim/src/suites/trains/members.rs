@@ -35,7 +35,7 @@ fn run(seed: u64, traced: bool, groups: u32, seals: bool) -> Outcome {
         let (client, mut members) = (Client::start(world, Policy::default()), Vec::new());
         world.sleep(ms(1_000)).await;
         for name in (0..groups).map(|number| format!("job-{number}")) {
-            members.push(client.parcels.join(&name, ms(0)).await.expect("there is room"));
+            members.push(client.join_group(&name, ms(0)).await.expect("there is room"));
         }
         let (rng, round_trip) = (&world.rng, world.rng.pick(&[5, 20, 100, 200]));
         slow_link(&client.process, ms(round_trip), HOUR);
@@ -54,7 +54,7 @@ fn run(seed: u64, traced: bool, groups: u32, seals: bool) -> Outcome {
             world.fail("evicted", format!("pauses of {pause} ms have cost a lease"));
         }
         for member in members {
-            if let Err(error) = client.parcels.list(&member).await {
+            if let Err(error) = client.list_group(&member).await {
                 world.fail(
                     "parcel_gone",
                     format!("a train has cost one of {groups} groups: {error:?}"),

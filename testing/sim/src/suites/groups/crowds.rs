@@ -1,0 +1,94 @@
+//! Hundreds of groups at once, on far and narrow links.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use futures_util::future::join_all;
+
+use super::stage::{Stage, perform};
+use crate::base::executor::{ms, us};
+
+// More groups come and go than a table has places, also while a server is down. No job is kept out.
+play!("groups/turnover", "3 servers: let S [0|2]; [wait 0s|down 1 1h];
+    24 times a:job% join 4s then a:job% seal $S then a:job% list then [a:job% close|a:job% leave then wait 2s]");
+
+play!("groups/turnover-in-outages", "3 servers:
+    12 times a:job% join 4s then a:job% seal 2 then down 2 4s then a:job% cannot close then wait 4s");
+
+// An idle member of many groups moves far away, or its link narrows.
+play!("groups/far-member-of-many", "1 server, steady: [let N 16000 R 500ms K 100000|let N 700 R 0s K 125|let N 250 R 300ms K 125|let N 170 R 500ms K 125];
+    a each $N 1 join 4s; a far $R; a kbits 2000; wait 2s; a kbits 500; wait 2s; a kbits 250; wait 4s; a kbits $K; wait 40s; living $N; a unevicted");
+
+play!("groups/far-member-of-many-in-outages", "1 server, steady: a each 4000 1 join 4s; a far 500ms;
+    3 times wait 15s~16s then [freeze|down] 0 350ms; wait 20s; living 4000; a each 4000 1 leave; wait 9s; living 0");
+
+// It runs for less than a round trip between its pauses, or for little more.
+play!("groups/member-of-many-in-a-train", "1 server, 512 slots, no-keep-alive:
+    [let N 200 R 50ms P 1750ms W 1820ms|let N 1000 R 200ms P 1150ms W 1450ms|let N 1000 R 20ms P 1850ms W 2350ms|let N 600 R 100ms P 2s W 2030ms];
+    a each $N 1 join 4s; a each $N 50 seal 0; a far $R; [wait 0s|a kbits 1000]; wait 10s~10.45s;
+    20 times a pause $P then wait $W; wait 4s; living $N; a each $N 50 list");
+
+// A distant member joins hundreds of groups while a server is down, and their first member leaves.
+play!("groups/inherited-groups", "3 servers, 512 slots: b far 200ms; a each 800 1 join 4s; down 2 6s; b each 800 1 join 4s;
+    a each 800 50 seal 2; a each 800 1 leave; wait 20s; living 800; b each 800 50 list");
+
+// Its own calls do not cost a member on a narrow link the group that it has.
+play!("groups/joins-on-a-narrow-link", "2 servers: a join 4s; a seal 0; down 1 1h; a kbits 10000; a each 600 1 join 1h; wait 8s; a list");
+
+// The wardens have a narrow link, and many groups expire together, or one does among many.
+play!("groups/narrow-wardens", "1 server, 64 seats, 16384 slots, steady: [let N 2000 K 1000 T 9s|let N 300 K 125 T 400s];
+    a each $N 1 join 4s; a each $N 200 seal 0; wardens kbits 8000; wait 3s; wardens kbits 2000; wait 3s; wardens kbits $K; wait 12s;
+    a crash; wait $T; living 0; sealed 0");
+
+play!("groups/expiry-among-idle-groups", "1 server, 64 seats, 16384 slots, steady: a each 3000 1 visit 1h; a join 4s; a seal 0;
+    wardens kbits 1000; wait 20s; a exit; expires after 5s");
+
+// A job with thousands of small parcels dies, and the wardens are 8 ms away.
+play!("groups/many-parcels-from-afar", "1 server, 12288 pages, 256 to a batch, 64 seats, 16384 slots, steady:
+    a join 4s; 8000 times a seal 0; wardens far 8ms; wait 1s; a crash; expires");
+
+// Members close large groups from far away, and die or turn slow as they do.
+play!("groups/close-from-afar", "1 server, 4096 pages, 16 to a batch, 64 seats, 256 slots, steady: let R [100ms|210ms|350ms];
+    4 times a:job% join 1h; 12 times a:job0 seal 0*80 then a:job1 seal 0*80 then a:job2 seal 0*80 then a:job3 seal 0*80;
+    b:job1 join 1h; c:job2 join 1h; d:job3 join 1h; a far $R; b far $R; c far $R; d far $R; wait 4s;
+    & a:job0 close; & b:job1 close; & c:job2 close; & d:job3 close; [wait 0s|wait $R; a crash; b crash]; back 5.7s");
+
+// Servers that are numbered 32 or more have parcels like any other.
+play!("groups/wide-pool", "34 servers, 8 pages, steady: a join 4s; a seal 33; a seal 1,32; a list; [wait 0s|wipe 33]; a list; a free; a crash; expires");
+
+scene!("groups/crowd", 0..6, |seed, traced| {
+    let setting = "2 servers, 2048 pages, 4 to a batch, 256 seats, 4096 slots:";
+    perform(setting.into(), seed, traced, false, crowd)
+});
+
+/// Hundreds of groups, whose members are from microseconds to 200 ms away. Some keep running beside
+/// many idle groups, some start and close jobs all the time, and then most die at once.
+async fn crowd(stage: &Rc<Stage>) {
+    let (world, jobs_run) = (stage.world(), Cell::new(0));
+    let round_trips = [ms(0), us(500), ms(5), ms(20), ms(80), ms(200)].into_iter().cycle();
+    let cast = Vec::from_iter(('A'..='Z').chain('a'..='v').zip(round_trips));
+    let all = async |steps: &str| {
+        join_all(cast.iter().map(async |(letter, round_trip)| {
+            let steps = steps.replace("$R", &format!("{}s", round_trip.as_secs_f64()));
+            stage.play(&steps.replace("$X", &letter.to_string())).await
+        }))
+        .await
+    };
+    all("$X start; $X far $R; wait 2.4s; 4 times $X:#$X% join 4s then $X:#$X% seal 1").await;
+    stage.play("A each 400 1 visit 20s").await;
+    let until = world.now() + ms(16_000);
+    let churn = cast.iter().map(async |&(letter, round_trip)| {
+        let (it, patience) = (format!("{letter}:#{letter}"), (ms(100) + 30 * round_trip).as_millis());
+        while world.now() < until {
+            let steps = format!("{it} within {patience}ms join 4s; {it} seal 0; {it} list; {it} close; wait 0s~1.2s");
+            stage.play(&steps).await;
+            jobs_run.update(|count| count + 1);
+        }
+    });
+    join_all(churn).await;
+    assert!(jobs_run.get() > 500, "only {} jobs ran", jobs_run.get());
+    all("4 times $X:#$X% list").await;
+    stage.play("w start").await;
+    all("$X crash").await;
+    stage.play("back 9s; living 0").await;
+}

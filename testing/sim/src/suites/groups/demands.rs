@@ -1,0 +1,135 @@
+//! What a play demands of the pool: for how long pages stay, and when they are back.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::admin;
+use keelring_protocol::base::timing::LEASE;
+
+use super::script::Words;
+use super::stage::{HOUR, Stage};
+use crate::base::executor::{Time, ms};
+use crate::machines::direct::{Direct, at_once};
+use crate::run::lifecycle::snapshot;
+use crate::world::World;
+
+/// Pages must be back this long after their group's end.
+const RECLAIM: Duration = ms(5_000);
+
+/// A member may have renewed its lease this long before it stopped.
+const RENEWAL: Duration = ms(500);
+
+/// A fault that ends later than this stands for one that never does.
+const FOR_GOOD: Time = ms(3_000_000);
+
+pub(super) fn sealed_pages(world: &World) -> u64 {
+    let conn = at_once(Direct(world.env.clone()).server().open());
+    conn.and_then(|conn| at_once(admin::audit(&conn, &mut |_, _| {}))).map_or(0, |it| it.sealed)
+}
+
+impl Stage {
+    /// Performs a step, if it is a demand.
+    pub async fn demand(self: &Rc<Self>, verb: &str, words: &mut Words<'_>) -> bool {
+        let (world, job) = (self.world(), self.oracle().named.get("job").copied());
+        let job = || job.expect("somebody has joined the job");
+        match verb {
+            "sealed" => self.expect_sealed(words.number() as u64),
+            "counted" => {
+                let counted = self.pool.iter().filter_map(snapshot).map(|it| it.sealed).sum();
+                self.expect_count("corrupt", "pages are counted", counted, words.number() as u64);
+            }
+            "living" => {
+                let living = world.council.state.borrow().groups().living().count() as u64;
+                self.expect_count("parcel_gone", "groups live", living, words.number() as u64);
+            }
+            "back" => self.expect_back(world.now() + words.span(), ms(0)).await,
+            "kept" | "expires" => {
+                let (from, left_at, keep) = {
+                    let run = &self.oracle().runs[&job()];
+                    (run.joined_at.max(run.left_at - RENEWAL), run.left_at, run.keep)
+                };
+                world.executor.sleep_until(from + keep).await;
+                let pages = self.oracle().kept(job(), from + keep).map(|it| it.1.servers.len()).sum::<usize>();
+                if self.sealed() < pages as u64 {
+                    world.fail("parcel_gone", format!("a group has ended within its {keep:?}"));
+                }
+                self.oracle().run(job()).may_have_expired = true;
+                if verb == "expires" {
+                    let excused = if words.has("after") { words.span() } else { ms(0) };
+                    self.expect_back(left_at + keep + excused + RECLAIM, keep).await;
+                    self.oracle().run(job()).end.confirm(world.now());
+                }
+            }
+            "lapsing" => self.oracle().runs.values_mut().for_each(|it| it.may_have_expired = true),
+            "over" => self.oracle().run(job()).end.confirm(world.now()),
+            _ => return false,
+        }
+        true
+    }
+
+    fn sealed(&self) -> u64 {
+        self.pool.iter().filter(|it| !it.is_removed.get()).map(|it| sealed_pages(it)).sum()
+    }
+
+    pub fn expect_sealed(&self, pages: u64) {
+        let sealed = self.sealed();
+        let violation = if sealed < pages { "parcel_gone" } else { "late_reclaim" };
+        self.expect_count(violation, "pages are sealed", sealed, pages);
+    }
+
+    fn expect_count(&self, violation: &'static str, what: &str, found: u64, right: u64) {
+        if found != right {
+            self.world().fail(violation, format!("{found} {what}, and not {right}"));
+        }
+    }
+
+    /// Demands that no server which answers has a share by then, or a page on its way back. Restless wardens
+    /// calm down first, and the time that they may have let stand still begins again.
+    async fn expect_back(&self, mut due: Time, stood_still: Duration) {
+        let (world, was_restless) = (self.world(), self.is_restless.replace(false));
+        if was_restless {
+            due = due.max(world.now()) + ms(2_000) + stood_still;
+        }
+        world.executor.sleep_until(due).await;
+        let answers = |it: &&Rc<World>| !it.is_removed.get() && it.node.closed_until() <= world.now();
+        for (world, left) in self.pool.iter().filter(answers).filter_map(|it| Some((it, snapshot(it)?))) {
+            let moving = left.seats.iter().filter(|it| !it.state.is_clients()).map(|it| it.held);
+            let (shares, pages) = (left.groups.len(), sealed_pages(world) + moving.sum::<u64>());
+            if shares > 0 || pages > 0 {
+                world.fail("late_reclaim", format!("{shares} shares and {pages} pages are left"));
+            }
+        }
+        self.is_restless.set(was_restless);
+    }
+
+    /// Once the faults have healed, a newcomer finds each group as it should be, and closes it. That
+    /// must bring every page back, leave the wardens nothing, and make room for a whole, empty group.
+    pub async fn conclude(self: &Rc<Self>) {
+        let world = self.world();
+        self.play("await").await;
+        self.pool.iter().for_each(|it| it.failpoints.retire());
+        let members = self.pool.iter().filter(|it| !it.is_removed.get());
+        let healed = members.map(|it| it.node.troubled_until()).fold(world.council.down_until.get(), Ord::max);
+        let names = Vec::from_iter(self.oracle().named.clone());
+        if healed > FOR_GOOD || names.iter().any(|it| it.0.starts_with('#')) {
+            return;
+        }
+        self.is_restless.set(false);
+        world.executor.sleep_until(healed).await;
+        self.play("z start; wait 2s").await;
+        for (name, group) in names {
+            let is_kept = |(key, member): (&(char, String), &Rc<keelring_protocol::client::parcels::Member>)| {
+                let process = self.runner(&key.0.to_string()).client().process.clone();
+                let facets = process.facets();
+                let is_fit = facets.iter().any(|it| it.is_listed() && it.fault_ends_at() <= world.now());
+                is_fit && member.id == group
+            };
+            let is_kept = self.members.borrow().iter().any(is_kept) || self.oracle().run(group).keep >= HOUR;
+            self.oracle().run(group).may_have_expired |= !is_kept;
+            let steps = "z join 4s; z list; z close; z join 4s; z list; z close; z leave";
+            self.play(&steps.replace("z ", &format!("z:{name} "))).await;
+        }
+        self.expect_back(world.now() + LEASE + RECLAIM, ms(0)).await;
+        self.play("living 0").await;
+    }
+}

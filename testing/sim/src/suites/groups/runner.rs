@@ -1,0 +1,223 @@
+//! The calls that a play's clients make, each of which is told to the oracle.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::client::cache::{Handle, Refusal};
+use keelring_protocol::client::parcels::{Failure, Manifest, Member, ParcelError};
+use keelring_protocol::layout::PAGE_SIZE;
+use keelring_protocol::{Instant, Runtime};
+
+use super::oracle::{Event, Parcel, Run};
+use super::stage::Stage;
+use crate::actors::client::Client;
+use crate::actors::shipper::Shipper;
+use crate::base::executor::{Time, ms};
+use crate::checker::REFUSAL_LIMIT;
+
+/// So many pages of each parcel are written and read back.
+const WRITTEN: usize = 3;
+
+/// A client, and the name of the group that a step is about.
+#[derive(Clone)]
+pub(super) struct Runner {
+    pub stage: Rc<Stage>,
+    pub letter: char,
+    pub name: String,
+    pub shipper: Shipper,
+    pub deadline: Duration,
+}
+
+impl Runner {
+    pub fn client(&self) -> &Client {
+        &self.shipper.0[0]
+    }
+
+    fn now(&self) -> Time {
+        self.client().process.time()
+    }
+
+    fn until(&self) -> Instant {
+        self.client().process.now() + self.deadline
+    }
+
+    pub fn key(&self) -> (char, String) {
+        (self.letter, self.name.clone())
+    }
+
+    pub fn member(&self) -> Option<Rc<Member>> {
+        self.stage.members.borrow().get(&self.key()).cloned()
+    }
+
+    /// What a process does in the poll in which it is killed never happened.
+    fn judge(&self, verdict: Result<(), String>) {
+        if let (Err(detail), false) = (verdict, self.client().process.life.is_dead()) {
+            self.stage.world().fail("parcel_gone", format!("{}: {detail}", self.letter));
+        }
+    }
+
+    fn note<T>(&self, member: &Member, outcome: Result<T, Failure>) -> Result<T, Failure> {
+        if let Err(Failure::Parcel(ParcelError::GroupEnded { .. })) = outcome {
+            self.judge(self.stage.oracle().ended(member.id, self.now()));
+        }
+        outcome
+    }
+
+    pub async fn join(&self, keep: Duration) -> Result<(), Failure> {
+        let began = self.now();
+        let member = self.client().parcels.join(&self.name, keep, self.until()).await?;
+        let run = Run {
+            name: self.name.clone(),
+            keep: keep.max(self.stage.world().scenario.geometry.lease),
+            joined_at: self.now(),
+            left_at: self.now(),
+            end: Event::NONE,
+            closed_at: Time::MAX,
+            may_have_expired: false,
+            may_be_partly_lost: self.stage.have_wardens_forgotten.get(),
+            may_be_forgotten: false,
+        };
+        self.judge(self.stage.oracle().joined(member.id, run, began));
+        self.leave();
+        self.stage.members.borrow_mut().insert(self.key(), member);
+        Ok(())
+    }
+
+    pub fn leave(&self) {
+        let member = self.stage.members.borrow_mut().remove(&self.key());
+        member.iter().for_each(|it| self.stage.oracle().run(it.id).left_at = self.now());
+    }
+
+    /// Grabs one page of each of these servers, in their order.
+    pub async fn grab(&self, servers: &[usize]) -> Result<Vec<Handle>, Failure> {
+        let (client, until, mut pages) = (self.client(), self.until(), Vec::new());
+        let mut held = vec![Vec::new(); self.shipper.0.len()];
+        for (at, &server) in servers.iter().enumerate() {
+            while held[server].is_empty() && client.process.now() < until {
+                match client.grab_anywhere(1..=servers.len() - at, REFUSAL_LIMIT).await {
+                    Ok(some) => some.into_iter().for_each(|it| held[it.server().get()].push(it)),
+                    Err(_) => client.world().sleep(ms(100)).await,
+                }
+            }
+            pages.extend(held[server].pop());
+        }
+        let is_enough = pages.len() == servers.len();
+        let mut spare = held.concat();
+        spare.extend(pages.extract_if(.., |_| !is_enough));
+        spare.retain(|page| client.cache.holds(page.lease()));
+        client.give_back_anywhere(&spare);
+        is_enough.then_some(pages).ok_or(Failure::TimedOut)
+    }
+
+    /// Grabs and writes the pages of the client's next seal.
+    pub async fn prepare(&self, servers: &[usize]) -> Result<(), Failure> {
+        let pages = self.grab(servers).await?;
+        for page in pages.iter().take(WRITTEN) {
+            let (route, word) = (&self.shipper.0[page.server()].route, self.stage.word_of(*page));
+            let write = route.touch((page.lease(), page.index()), Some(word), self.deadline, true);
+            write.await.map_err(|_| Failure::TimedOut)?;
+        }
+        self.stage.prepared.borrow_mut().insert(self.key(), pages);
+        Ok(())
+    }
+
+    pub async fn seal(&self, member: &Member) -> Result<(), Failure> {
+        let pages = self.stage.prepared.borrow_mut().remove(&self.key()).expect("it has pages");
+        let (number, began) = (self.stage.oracle().parcels.len(), self.now());
+        self.stage.oracle().parcels.push(Parcel {
+            group: member.id,
+            servers: pages.iter().map(|page| page.server().get()).collect(),
+            words: pages.iter().take(WRITTEN).map(|page| self.stage.word_of(*page)).collect(),
+            reference: None,
+            sealed: Event(began, Time::MAX),
+            freed: Event::NONE,
+            lost_at: Time::MAX,
+        });
+        pages.iter().for_each(|page| self.shipper.0[page.server()].offer(*page));
+        let (key, contents) = (number.to_le_bytes(), (&pages[..], (pages.len() * PAGE_SIZE) as u64));
+        let outcome = self.client().parcels.seal(member, &key, contents, self.until()).await;
+        let reference = self.note(member, outcome)?;
+        if !self.client().process.life.is_dead() {
+            self.judge(self.stage.oracle().lived(member.id, began));
+            let parcel = &mut self.stage.oracle().parcels[number];
+            parcel.reference = Some(reference);
+            parcel.sealed.confirm(self.now());
+        }
+        Ok(())
+    }
+
+    /// The number of the newest parcel of the name that nobody has freed, or else of the newest.
+    pub fn newest(&self) -> Option<usize> {
+        let oracle = self.stage.oracle();
+        let is_ours = |it: &Parcel| it.reference.is_some() && oracle.runs[&it.group].name == self.name;
+        let is_left = |it: &Parcel| is_ours(it) && it.freed.1 == Time::MAX;
+        oracle.parcels.iter().rposition(is_left).or(oracle.parcels.iter().rposition(is_ours))
+    }
+
+    pub async fn free(&self, number: usize) -> Result<(), Failure> {
+        self.stage.oracle().parcels[number].freed.begin(self.now());
+        let reference = self.stage.oracle().parcels[number].reference.expect("it was sealed");
+        self.client().parcels.free(&[reference], self.until()).await?;
+        if !self.client().process.life.is_dead() {
+            self.stage.oracle().parcels[number].freed.confirm(self.now());
+        }
+        Ok(())
+    }
+
+    /// Gives the sealed bytes, or says that the parcel is gone.
+    pub async fn read(&self, number: usize) -> Result<bool, Failure> {
+        let (parcel, began) = (self.stage.oracle().parcels[number].clone(), self.now());
+        let mut bytes = vec![0; parcel.words.len() * PAGE_SIZE];
+        let read = async {
+            let reference = parcel.reference.expect("it was sealed");
+            Manifest::load(&self.shipper, reference).await?.read(&self.shipper, 0, &mut bytes).await
+        };
+        let is_there = match read.await {
+            Err(Failure::Parcel(ParcelError::Gone)) => false,
+            outcome => outcome.map(|()| true)?,
+        };
+        let oracle = self.stage.oracle();
+        let words = bytes.chunks(PAGE_SIZE).map(|it| u64::from_le_bytes(*it.first_chunk().expect("a page")));
+        let complaint = match is_there {
+            true if !words.eq(parcel.words.iter().copied()) => Some("gives other bytes"),
+            true if parcel.freed.1.min(oracle.runs[&parcel.group].closed_at) < began => Some("is read after its end"),
+            false if oracle.kept(parcel.group, began).any(|it| it.0 == number) => Some("is gone"),
+            _ => None,
+        };
+        self.judge(complaint.map_or(Ok(()), |it| Err(format!("{parcel:?} {it}"))));
+        Ok(is_there)
+    }
+
+    /// Lists the group, reads some of what must be there, and gives the pages of what was listed.
+    pub async fn list(&self, member: &Member) -> Result<u64, Failure> {
+        let began = self.now();
+        let listing = self.note(member, self.client().parcels.list(member, self.until()).await)?;
+        self.judge(self.stage.oracle().listed(member.id, began, &listing));
+        let kept = Vec::from_iter(self.stage.oracle().kept(member.id, began).map(|it| it.0));
+        for number in kept.into_iter().rev().take(8) {
+            if self.stage.oracle().damaged.is_empty() {
+                self.patiently(async || self.read(number).await).await?;
+            }
+        }
+        Ok(listing.parcels.iter().map(|it| it.reference.len() / PAGE_SIZE as u64).sum())
+    }
+
+    pub async fn close(&self, member: &Member) -> Result<(), Failure> {
+        self.stage.oracle().run(member.id).end.begin(self.now());
+        self.client().parcels.close(member, self.until()).await?;
+        self.stage.closed(member.id, self.now());
+        Ok(())
+    }
+
+    /// Repeats a call that has only reported a lost lease, or whose read found no session, as the library does.
+    pub async fn patiently<T>(&self, call: impl AsyncFn() -> Result<T, Failure>) -> Result<T, Failure> {
+        let until = self.until();
+        loop {
+            match call().await {
+                Err(Failure::Refused(Refusal::LeaseLost(_)) | Failure::TimedOut)
+                    if self.client().process.now() < until => self.stage.world().sleep(ms(50)).await,
+                outcome => return outcome,
+            }
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! Performs a play: its clients' calls, and its demands on the pool.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, select};
+use keelring_protocol::Policy;
+use keelring_protocol::client::cache::{Handle, Refusal};
+use keelring_protocol::client::parcels::{Failure, Member, ParcelError};
+use keelring_protocol::layout::GroupId;
+use keelring_verbs::Pending;
+
+use super::oracle::Oracle;
+use super::runner::Runner;
+use super::script::{self, Words};
+use super::troubles::Saved;
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::shipper::Shipper;
+use crate::base::executor::{Signal, Time, ms};
+use crate::base::scenario::Scenario;
+use crate::base::trace::trace;
+use crate::world::World;
+
+pub(super) const HOUR: Duration = Duration::from_secs(3_600);
+
+#[derive(Default)]
+pub(super) struct Stage {
+    pub pool: Vec<Rc<World>>,
+    clients: RefCell<BTreeMap<char, Shipper>>,
+    /// The memberships of each client, by the group's name.
+    pub members: RefCell<BTreeMap<(char, String), Rc<Member>>>,
+    /// The pages that each is about to seal.
+    pub prepared: RefCell<BTreeMap<(char, String), Vec<Handle>>>,
+    oracle: RefCell<Oracle>,
+    pub saved: RefCell<Saved>,
+    pub have_wardens_forgotten: Cell<bool>,
+    /// Whether leaders keep being deposed and killed.
+    pub is_restless: Cell<bool>,
+    /// How many steps run in the background.
+    beside: Cell<usize>,
+    /// Calls off the traps that have not sprung.
+    pub awaited: Signal,
+}
+
+/// Performs the variant of a play that this seed stands for.
+pub(super) fn run(text: &str, seed: u64, traced: bool) -> Outcome {
+    let is_restless = seed / script::variants(text) % 2 == 1;
+    perform(script::variant(text, seed), seed, traced, is_restless, async |_| {})
+}
+
+/// Performs a play, then `more`, and then the [ending](Stage::conclude) that all plays share.
+pub(super) fn perform(
+    text: String,
+    seed: u64,
+    traced: bool,
+    mut is_restless: bool,
+    more: impl AsyncFnOnce(&Rc<Stage>) + 'static,
+) -> Outcome {
+    let mut scenario = Scenario { checked: false, drift: true, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    scenario.geometry.parcel_slots = 24;
+    let (setting, steps) = text.split_once(':').expect("a play begins with its setting");
+    let (mut servers, steps) = (0, steps.to_owned());
+    for item in setting.split(',').map(str::trim) {
+        let (count, what) = item.split_once(' ').unwrap_or(("0", item));
+        let count = count.parse().expect("a number");
+        match what {
+            "server" | "servers" => servers = count as usize,
+            "pages" => scenario.geometry.pages = count,
+            "to a batch" => scenario.geometry.batch = count,
+            "seats" => scenario.geometry.seats = count,
+            "slots" => scenario.geometry.parcel_slots = count,
+            "steady" => is_restless = false,
+            "rdma" => scenario.rdma = true,
+            "tcp" => {}
+            "no-keep-alive" => scenario.keep_alive = false,
+            _ => panic!("no setting is called {item}"),
+        }
+    }
+    World::run_pool(vec![scenario; servers], traced, async move |pool| {
+        let stage = Rc::new(Stage { pool: pool.to_vec(), ..Stage::default() });
+        stage.is_restless.set(is_restless);
+        stage.open();
+        let is_cast = |letter: &char| {
+            let speaks = |word: &str| word.split(':').next() == Some(&letter.to_string());
+            steps.split_whitespace().any(speaks) && !steps.contains(&format!("{letter} start"))
+        };
+        ('a'..='h').filter(is_cast).for_each(|letter| stage.start(letter));
+        pool[0].sleep(ms(1_000)).await;
+        stage.play(&steps).await;
+        more(&stage).await;
+        stage.conclude().await;
+    })
+}
+
+impl Stage {
+    pub fn world(&self) -> &Rc<World> {
+        &self.pool[0]
+    }
+
+    pub fn oracle(&self) -> RefMut<'_, Oracle> {
+        self.oracle.borrow_mut()
+    }
+
+    fn start(&self, letter: char) {
+        self.members.borrow_mut().retain(|key, _| key.0 != letter);
+        let client = Shipper(Client::start_on(&self.pool, Policy::PLAIN));
+        self.clients.borrow_mut().insert(letter, client);
+    }
+
+    /// `a` is a client in its dealings with the group `job`, and `a:other` with the group `other`.
+    pub fn runner(self: &Rc<Self>, subject: &str) -> Runner {
+        let (letter, name) = subject.split_once(':').unwrap_or((subject, "job"));
+        let letter = letter.parse().expect("a client's name is one letter");
+        let shipper = self.clients.borrow().get(&letter).expect("it has started").clone();
+        Runner { stage: self.clone(), letter, name: name.into(), shipper, deadline: ms(30_000) }
+    }
+
+    /// What a page that is about to be sealed begins with.
+    pub fn word_of(&self, page: Handle) -> u64 {
+        self.world().scenario.seed << 48 | (page.server().get() as u64) << 32 | u64::from(page.index()) + 1
+    }
+
+    pub fn closed(&self, group: GroupId, now: Time) {
+        self.oracle().run(group).end.confirm(now);
+        let mut oracle = self.oracle();
+        oracle.run(group).closed_at = oracle.run(group).closed_at.min(now);
+    }
+
+    pub async fn play(self: &Rc<Self>, steps: &str) {
+        for step in steps.split(';').map(str::trim).filter(|step| !step.is_empty()) {
+            let Some(step) = step.strip_prefix('&') else {
+                self.chain(step).await;
+                continue;
+            };
+            let (stage, step) = (self.clone(), step.to_owned());
+            self.beside.update(|count| count + 1);
+            self.world().spawn(async move {
+                stage.chain(&step).await;
+                stage.beside.update(|count| count - 1);
+            });
+            self.world().sleep(Duration::from_nanos(1)).await;
+        }
+    }
+
+    /// Steps that `then` joins. A repetition or a trap governs all that follow it.
+    pub fn chain<'a>(self: &'a Rc<Self>, steps: &'a str) -> Pending<'a, ()> {
+        Box::pin(async move {
+            let (step, rest) = steps.split_once(" then ").unwrap_or((steps, ""));
+            let mut words = Words(step.split_whitespace(), &self.world().rng);
+            let Some(first) = words.0.next() else { return };
+            if let (Ok(times), true) = (first.parse::<usize>(), words.has("times")) {
+                let (_, steps) = steps.split_once("times").expect("it was just seen");
+                for number in 0..times {
+                    self.chain(&steps.replace('%', &number.to_string())).await;
+                }
+                return;
+            }
+            trace!(self.world(), "play", "{step}");
+            match first {
+                "at" => return self.trap(words, rest).await,
+                "wait" => self.world().sleep(words.span()).await,
+                "await" => {
+                    while self.beside.get() > 0 {
+                        self.awaited.raise();
+                        self.world().sleep(ms(1)).await;
+                    }
+                }
+                _ if first.len() == 1 && words.has("start") => {
+                    self.start(first.parse().expect("it is one letter"));
+                    self.world().sleep(if words.has("now") { ms(5) } else { ms(1_000) }).await;
+                }
+                _ if first.len() == 1 || first.contains(':') => self.act(self.runner(first), words).await,
+                _ if self.demand(first, &mut words).await => {}
+                _ => self.trouble(first, words).await,
+            }
+            self.chain(rest).await;
+        })
+    }
+
+    /// A client's step. A call runs in the client's process, so it stops when that does.
+    async fn act(self: &Rc<Self>, runner: Runner, mut words: Words<'_>) {
+        let process = runner.client().process.clone();
+        if self.befall(&runner, &mut words).await || process.life.is_dead() {
+            return;
+        }
+        let names = match words.has("each") {
+            true => Vec::from_iter((0..words.number()).step_by(words.number()).map(|it| format!("#{it}"))),
+            false => vec![runner.name.clone()],
+        };
+        let (call, ended) = (Vec::from_iter(words.0).join(" "), Rc::<Signal>::default());
+        let raised = ended.clone();
+        process.spawn(async move {
+            join_all(names.into_iter().map(|name| make_call(Runner { name, ..runner.clone() }, &call))).await;
+            raised.raise();
+        });
+        while ended.raised() == 0 && !process.life.is_dead() {
+            select(pin!(ended.wait()), pin!(self.world().sleep(ms(20)))).await;
+        }
+    }
+}
+
+/// Makes a call, and demands the outcome that its first word names. That is success if there is none.
+async fn make_call(mut runner: Runner, text: &str) {
+    let world = runner.stage.world().clone();
+    let mut words = Words(text.split_whitespace(), &world.rng);
+    let mood = ["may", "cannot", "too-late", "evicted"].into_iter().find(|it| words.has(it));
+    runner.deadline = match words.has("within") {
+        true => words.span(),
+        false if mood == Some("cannot") => ms(3_000),
+        false => runner.deadline,
+    };
+    let (runner, verb) = (&runner, words.word());
+    let servers = words.0.clone().next().filter(|_| matches!(verb, "grab" | "seal")).map(|_| words.servers());
+    let keep = matches!(verb, "join" | "visit").then(|| words.span());
+    let chosen = words.0.next().map(|number| number.parse().expect("a parcel's number"));
+    let call = async || {
+        if let Some(servers) = &servers {
+            runner.prepare(servers).await?;
+        }
+        match (verb, runner.member(), chosen.or(runner.newest())) {
+            ("join", ..) => runner.join(keep.expect("it was read")).await,
+            ("visit", ..) => runner.join(keep.expect("it was read")).await.map(|()| runner.leave()),
+            ("leave", ..) => Ok(runner.leave()),
+            ("grab", ..) => Ok(()),
+            ("seal", Some(member), _) => runner.seal(&member).await,
+            ("list", Some(member), _) => runner.list(&member).await.map(drop),
+            ("tidy", Some(member), _) => runner.list(&member).await.map(|pages| runner.stage.expect_sealed(pages)),
+            ("close", Some(member), _) => runner.close(&member).await,
+            ("read", _, Some(parcel)) => runner.read(parcel).await.map(drop),
+            ("free", _, Some(parcel)) => runner.free(parcel).await,
+            _ if mood == Some("may") => Ok(()),
+            _ => panic!("{} cannot do this: {text}", runner.letter),
+        }
+    };
+    let outcome = if mood == Some("may") { call().await } else { runner.patiently(call).await };
+    let is_right = match (mood, &outcome) {
+        (_, Err(Failure::Parcel(ParcelError::TooManyGroups { .. }))) => false,
+        (None, Ok(())) | (Some("may"), _) => true,
+        (Some("too-late"), Err(Failure::Parcel(ParcelError::GroupEnded { .. }))) => true,
+        (Some("evicted"), Err(failure)) => *failure == Failure::Refused(Refusal::Evicted),
+        (Some("cannot"), Err(failure)) => !matches!(failure, Failure::Parcel(_)),
+        _ => false,
+    };
+    trace!(world, "play", "{} {text}: {outcome:?}", runner.letter);
+    if !is_right && !runner.client().process.life.is_dead() {
+        let violation = if outcome.is_ok() { "guessed" } else { "hung" };
+        world.fail(violation, format!("`{}:{} {text}` gives {outcome:?}", runner.letter, runner.name));
+    }
+}

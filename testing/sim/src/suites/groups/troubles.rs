@@ -1,0 +1,257 @@
+//! The faults and the operator's commands that a play can name.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use keelring_protocol::admin::{self, Format, Operator};
+use keelring_protocol::layout::{Slot, SlotState};
+use keelring_protocol::map::State;
+
+use super::runner::Runner;
+use super::script::Words;
+use super::stage::{HOUR, Stage};
+use crate::actors::operator::{self, insist, until_done};
+use crate::actors::{fleet, wardens};
+use crate::base::executor::ms;
+use crate::fabric;
+use crate::machines::process::Process;
+use crate::run::faults::{crash_loop, restart_blank, slow_link};
+use crate::run::lifecycle;
+use crate::suites::operations;
+use crate::world::World;
+use crate::world::council::Trap;
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
+
+/// What a play has put by.
+#[derive(Default)]
+pub(super) struct Saved {
+    /// A copy of the wardens' disks. They are empty at first.
+    disks: State,
+    /// The wardens' reclaimers, one for each server.
+    reclaimers: Vec<Rc<Process>>,
+}
+
+fn kind(name: &str) -> Kind {
+    Kind::ALL.into_iter().find(|it| it.1 == name).expect("a kind of fault").0
+}
+
+/// A fault of one process's links, of which `facets` has one for each server.
+fn strike(world: &World, facets: &[Rc<Process>], verb: &str, words: &mut Words) -> bool {
+    let inject = |kind, span, at: usize| world.inject(Injection { kind, span }, &facets[at]);
+    match verb {
+        "pause" => inject(Kind::Pause, words.span(), 0),
+        "cut" => {
+            let (servers, span) = (words.servers(), words.span());
+            servers.into_iter().for_each(|at| inject(Kind::CutBoth, span, at));
+        }
+        "reset" => (0..facets.len()).for_each(|at| inject(Kind::Reset, ms(0), at)),
+        "far" => {
+            let round_trip = words.span();
+            let servers = if words.has("from") { words.servers() } else { (0..facets.len()).collect() };
+            let span = if words.has("for") { words.span() } else { HOUR };
+            servers.into_iter().for_each(|at| slow_link(&facets[at], round_trip, span));
+        }
+        "kbits" => {
+            let rate = Some(125 * words.number() as u64);
+            facets.iter().for_each(|it| it.own_link.bytes_per_s.set(rate));
+        }
+        _ => return false,
+    }
+    true
+}
+
+impl Stage {
+    /// Starts the wardens, and their restlessness.
+    pub fn open(self: &Rc<Self>) {
+        self.saved.borrow_mut().reclaimers = self.pool.iter().map(fleet::start_warden).collect();
+        wardens::start(self.world());
+        let (stage, world) = (self.clone(), self.world().clone());
+        self.world().spawn(async move {
+            loop {
+                world.sleep(world.rng.up_to(world.rng.pick(&[ms(1_000), ms(12_000)]))).await;
+                let gap = world.rng.up_to(ms(1_500));
+                match world.council.leaders.borrow().len() {
+                    _ if !stage.is_restless.get() || world.now() < world.council.down_until.get() => continue,
+                    count => (count < 3 && world.rng.percent(50)).then_some(wardens::depose as fn(&_, _)),
+                }
+                .unwrap_or(wardens::kill)(&world, gap);
+                world.sleep(gap).await;
+            }
+        });
+    }
+
+    /// Performs a client's step, if it is a fault.
+    pub async fn befall(&self, runner: &Runner, words: &mut Words<'_>) -> bool {
+        let (world, client) = (self.world(), runner.client());
+        let mut rest = Words(words.0.clone(), words.1);
+        match rest.word() {
+            verb @ ("crash" | "exit") => {
+                for (_, member) in self.members.borrow().iter().filter(|it| it.0.0 == runner.letter) {
+                    self.oracle().run(member.id).left_at = world.now();
+                }
+                let kind = if verb == "exit" { Kind::Close } else { Kind::Crash };
+                world.inject(Injection { kind, span: ms(0) }, &client.process);
+            }
+            "alone" => _ = world.council.cuts.borrow_mut().insert(client.process.id(), world.now() + rest.span()),
+            "evict" => {
+                let id = client.process.id();
+                world.orders.evictions.borrow_mut().insert(id, None);
+                insist(&self.pool, async move |it: &Operator| it.evict(id).await).await;
+            }
+            "unevicted" if client.cache.counters().leases_lost.get() > 0 => {
+                world.fail("evicted", format!("{} has lost a lease", runner.letter));
+            }
+            "unevicted" => {}
+            verb => return strike(world, &client.process.facets(), verb, &mut rest),
+        }
+        true
+    }
+
+    /// `at point N HOLD` holds up a message of the wardens' until the `rest` is done, or for so long.
+    /// `at verb WHO SERVER N FAULT SPAN [STEPS]` strikes between two verbs, and then performs the `rest`.
+    pub async fn trap(self: &Rc<Self>, mut words: Words<'_>, rest: &str) {
+        let (world, called_off) = (self.world(), pin!(self.awaited.wait()));
+        if words.has("point") {
+            let trap = Rc::new(Trap { points_left: words.number().into(), ..Trap::default() });
+            world.council.trap.replace(Some(trap.clone()));
+            if let Either::Left(_) = select(pin!(trap.sprung.wait()), called_off).await {
+                world.count_fault("point_held");
+                let (mut rest, hold) = (self.chain(rest), pin!(world.sleep(words.span())));
+                let is_done = matches!(select(&mut rest, hold).await, Either::Left(_));
+                trap.released.raise();
+                if !is_done {
+                    rest.await;
+                }
+            }
+            world.council.trap.borrow_mut().take_if(|it| Rc::ptr_eq(it, &trap));
+            return trap.released.raise();
+        }
+        assert!(words.has("verb"), "a trap waits for a point or a verb");
+        let (who, at) = (words.word(), &self.pool[words.number()]);
+        let victim = match who {
+            "leader" => wardens::leader(at),
+            _ => self.runner(who).shipper.0[at.index].process.clone(),
+        };
+        let (places, kind, span) = (words.number(), kind(words.word()), words.span());
+        let is_named = |step: &&str| words.0.clone().any(|start| step.starts_with(start));
+        let steps = Vec::from_iter(crate::PARCEL_STEPS.into_iter().filter(is_named));
+        let failpoint = Failpoint::after(places, Injection { kind, span }).among(steps).only_for(&victim);
+        match select(pin!(at.failpoints.spring(failpoint)), called_off).await {
+            Either::Left(_) => {
+                world.count_fault("verb_struck");
+                // The fault lands once the verbs before it have been posted.
+                world.sleep(Duration::from_nanos(1)).await;
+                self.chain(rest).await;
+            }
+            Either::Right(_) => at.failpoints.disarm(&victim),
+        }
+    }
+
+    /// Performs a step of the wardens, of the operator or of some servers.
+    pub async fn trouble(self: &Rc<Self>, verb: &str, mut words: Words<'_>) {
+        let world = self.world();
+        match verb {
+            "leader" | "wardens" => {
+                let fault = words.word();
+                let leaders = world.council.leaders.borrow().last().map(|it| it.facets.clone());
+                let mut rest = Words(words.0.clone(), words.1);
+                if !strike(world, &leaders.unwrap_or_else(|| wardens::new_facets(&self.pool)), fault, &mut rest) {
+                    return self.trouble_wardens(fault, words);
+                }
+                // A reclaimer knows only its own server.
+                for reclaimer in self.saved.borrow().reclaimers.iter().filter(|_| verb == "wardens") {
+                    strike(world, std::slice::from_ref(reclaimer), fault, &mut Words(words.0.clone(), words.1));
+                }
+            }
+            "end" => {
+                let group = self.oracle().named["job"];
+                self.oracle().run(group).end.begin(world.now());
+                let end = async move |it: &Operator| it.end_group(group).await.is_ok();
+                while !operator::start(&self.pool, end).outcome().await {}
+                self.closed(group, world.now());
+            }
+            _ => {
+                for server in words.servers() {
+                    self.trouble_a_server(verb, server, Words(words.0.clone(), words.1)).await;
+                }
+                if verb == "down" {
+                    world.sleep(ms(100)).await;
+                }
+            }
+        }
+    }
+
+    fn trouble_wardens(&self, fault: &str, mut words: Words) {
+        let world = self.world();
+        match fault {
+            "deposed" => wardens::depose(world, words.span()),
+            "killed" => wardens::kill(world, words.span()),
+            "restarted" => wardens::restart_with(world, world.council.state.clone().into_inner(), words.span()),
+            "idle" => self.saved.borrow_mut().reclaimers.drain(..).for_each(|it| it.kill()),
+            "saved" => self.saved.borrow_mut().disks = world.council.state.borrow().clone(),
+            "restored" => {
+                wardens::restart_with(world, self.saved.borrow().disks.clone(), words.span());
+                self.have_wardens_forgotten.set(true);
+                for run in self.oracle().runs.values_mut() {
+                    (run.may_be_forgotten, run.may_be_partly_lost) = (true, true);
+                }
+            }
+            _ => panic!("wardens are never {fault}"),
+        }
+    }
+
+    async fn trouble_a_server(self: &Rc<Self>, verb: &str, server: usize, mut words: Words<'_>) {
+        let (pool, world) = (&self.pool[..], &self.pool[server]);
+        let (node, now) = (&world.node, world.now());
+        let shape = Format { force: verb == "reformat", ..lifecycle::shape(world) };
+        let format = async move |it: &Operator| it.format(server, &shape, &[].into()).await;
+        match verb {
+            "down" => node.restart(now, words.span()),
+            "freeze" => node.away.begin(now, words.span()),
+            "behind" => node.behind_until.set(now + words.span()),
+            "slow" => node.slow.begin(now, words.span(), words.span()),
+            "flap" => crash_loop(world, words.span(), ms(100), words.span()),
+            "wipe" | "reformat" => {
+                self.oracle().lose(server, now);
+                if verb == "wipe" {
+                    restart_blank(world, ms(100));
+                }
+                until_done(pool, format).await;
+            }
+            "drain" => insist(pool, async move |it: &Operator| it.drain(server).await).await,
+            "remove" => {
+                until_done(pool, async move |it: &Operator| it.remove(server, false).await).await;
+                world.is_removed.set(true);
+            }
+            "off" => operations::switch_off(world),
+            "add" => operations::add(pool, world).await,
+            "replace" => self.chain(&"drain S then wait 1s then remove S then off S then add S then wait 2s".replace('S', &server.to_string())).await,
+            "abandon" => {
+                self.oracle().lose(server, now);
+                operations::switch_off(world);
+                until_done(pool, async move |it: &Operator| it.drain(server).await).await;
+                until_done(pool, async move |it: &Operator| it.remove(server, true).await).await;
+            }
+            "damage" => {
+                let is_full = |&slot: &u32| Slot::from_word(node.word(node.layout.slot(slot))).state == SlotState::Full;
+                let is_root = |&slot: &u32| node.word(node.layout.part(slot) + 20) as u8 == 1;
+                let wants_root = words.word() == "root";
+                let slot = node.layout.table().filter(is_full).find(|it| is_root(it) == wants_root);
+                let address = node.layout.part(slot.expect("there is such a part"));
+                node.set_word(address, node.word(address) ^ 1);
+                self.oracle().damaged.insert(server);
+            }
+            "repair" => {
+                let process = world.new_operator();
+                let conn = fabric::server(world, &process).open().await.expect("it answers");
+                assert_eq!(admin::repair(&conn).await, Ok(1), "one part is damaged");
+                process.kill();
+                self.oracle().lose(server, world.now());
+            }
+            _ => panic!("no step is called {verb}"),
+        }
+    }
+}
