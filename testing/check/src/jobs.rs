@@ -56,13 +56,16 @@ struct Facts {
 impl Facts {
     /// By when a close of this member's group, or of a later one, had succeeded.
     fn closed_at(&self, member: Member) -> f64 {
-        let is_as_late = |it: &&(Member, f64)| it.0 == member || it.0.0 == member.0 && it.0.1 > member.2;
+        let is_as_late =
+            |it: &&(Member, f64)| it.0 == member || it.0.0 == member.0 && it.0.1 > member.2;
         self.closes[1].iter().filter(is_as_late).map(|it| it.1).fold(f64::INFINITY, f64::min)
     }
 
     /// Whether a group that had this name at `from` may have been closed by `to`.
     fn may_be_closed(&self, name: u8, from: f64, to: f64) -> bool {
-        self.closes[0].iter().any(|&(by, at)| by.0 == name && at <= to && self.closed_at(by) >= from)
+        self.closes[0]
+            .iter()
+            .any(|&(by, at)| by.0 == name && at <= to && self.closed_at(by) >= from)
     }
 
     fn may_be_taken(&self, number: u64, until: f64) -> bool {
@@ -79,29 +82,49 @@ impl Facts {
     fn complaint(&self, Call(began, ended, what): &Call) -> Option<String> {
         let is_kept = |number: u64, joined_at: f64| {
             let by = self.parcels[&number].by;
-            !self.may_be_taken(number, *ended) && !self.may_be_closed(by.0, by.1.min(joined_at), *ended)
+            !self.may_be_taken(number, *ended)
+                && !self.may_be_closed(by.0, by.1.min(joined_at), *ended)
         };
-        let has_forgotten = |since: f64| self.forgotten_at.iter().any(|at| (since..=*ended).contains(at));
+        let has_forgotten =
+            |since: f64| self.forgotten_at.iter().any(|at| (since..=*ended).contains(at));
         let text = match *what {
-            What::Sealed { by, .. } | What::Listed { by, .. } if self.closed_at(by) < *began && !has_forgotten(by.1) => {
+            What::Sealed { by, .. } | What::Listed { by, .. }
+                if self.closed_at(by) < *began && !has_forgotten(by.1) =>
+            {
                 "a closed group is used".into()
             }
             What::Read { is_exact: Some(false), .. } => "a read gives other bytes".into(),
-            What::Read { parcel, is_exact: Some(true) } if self.must_be_gone(parcel, *began) => "a parcel has risen".into(),
-            What::Read { parcel, is_exact: None } if self.parcels.contains_key(&parcel) && is_kept(parcel, *ended) => "a parcel is gone".into(),
-            What::Ended { by } if !self.may_be_closed(by.0, by.1, *ended) && !has_forgotten(by.1) => "a group has ended".into(),
+            What::Read { parcel, is_exact: Some(true) } if self.must_be_gone(parcel, *began) => {
+                "a parcel has risen".into()
+            }
+            What::Read { parcel, is_exact: None }
+                if self.parcels.contains_key(&parcel) && is_kept(parcel, *ended) =>
+            {
+                "a parcel is gone".into()
+            }
+            What::Ended { by }
+                if !self.may_be_closed(by.0, by.1, *ended) && !has_forgotten(by.1) =>
+            {
+                "a group has ended".into()
+            }
             What::Listed { by, ref parcels, is_whole } => {
                 let is_foreign = |it: &u64| self.parcels.get(it).is_some_and(|it| it.by.0 != by.0);
-                let ours = self.parcels.iter().filter(|it| it.1.by.0 == by.0 && it.1.sealed_at < *began);
+                let ours =
+                    self.parcels.iter().filter(|it| it.1.by.0 == by.0 && it.1.sealed_at < *began);
                 let mut lacking = ours.filter(|it| !parcels.contains(it.0));
                 let is_due = |&(&number, it): &(&u64, &Parcel)| {
                     let is_freed = self.frees.get(&number).is_some_and(|it| it[0] <= *ended);
                     let is_open = || !self.may_be_closed(by.0, it.by.1.min(by.1), *ended);
                     !is_freed && (is_whole || !self.may_be_taken(number, *ended)) && is_open()
                 };
-                if let Some(it) = parcels.iter().find(|it| is_foreign(it) || self.must_be_gone(**it, *began)) {
+                if let Some(it) =
+                    parcels.iter().find(|it| is_foreign(it) || self.must_be_gone(**it, *began))
+                {
                     format!("a list has {it}, which is not the group's")
-                } else if !is_whole && !has_forgotten(0.0) && self.wipes.iter().all(|it| it.1 > *ended) {
+                } else if !is_whole
+                    && !has_forgotten(0.0)
+                    && self.wipes.iter().all(|it| it.1 > *ended)
+                {
                     "a list reports a loss that never was".into()
                 } else {
                     format!("a list lacks {}", lacking.find(is_due)?.0)
@@ -118,18 +141,26 @@ pub fn judge(history: &[Call]) -> Vec<String> {
     let mut facts = Facts::default();
     for &Call(began, ended, ref what) in history {
         match *what {
-            What::Sealed { by, parcel, server } => _ = facts.parcels.insert(parcel, Parcel { by, server, sealed_at: ended }),
+            What::Sealed { by, parcel, server } => {
+                _ = facts.parcels.insert(parcel, Parcel { by, server, sealed_at: ended })
+            }
             What::Free { parcel, is_done } => {
-                let at = &mut facts.frees.entry(parcel).or_insert([f64::INFINITY; 2])[usize::from(is_done)];
+                let at = &mut facts.frees.entry(parcel).or_insert([f64::INFINITY; 2])
+                    [usize::from(is_done)];
                 *at = at.min(if is_done { ended } else { began });
             }
-            What::Close { by, is_done } => facts.closes[usize::from(is_done)].push((by, if is_done { ended } else { began })),
+            What::Close { by, is_done } => {
+                facts.closes[usize::from(is_done)].push((by, if is_done { ended } else { began }))
+            }
             What::Wiped { server } => facts.wipes.push((server, began, ended)),
             What::Forgotten => facts.forgotten_at.extend([began, ended]),
             _ => {}
         }
     }
-    history.iter().filter_map(|call| Some(format!("{}: {call:?}", facts.complaint(call)?))).collect()
+    history
+        .iter()
+        .filter_map(|call| Some(format!("{}: {call:?}", facts.complaint(call)?)))
+        .collect()
 }
 
 #[cfg(test)]
@@ -139,7 +170,8 @@ mod tests {
 
     const FIRST: Member = Member(0, 0.0, 0.1);
     const LATER: Member = Member(0, 5.0, 5.1);
-    const CLOSE: [What; 2] = [Close { by: FIRST, is_done: false }, Close { by: FIRST, is_done: true }];
+    const CLOSE: [What; 2] =
+        [Close { by: FIRST, is_done: false }, Close { by: FIRST, is_done: true }];
 
     /// The complaints about these events, which take a second each, after a seal of parcel 1.
     fn complaints(events: &[What]) -> usize {
@@ -155,9 +187,17 @@ mod tests {
     #[test]
     fn lawful_histories_pass() {
         let gone = Read { parcel: 1, is_exact: None };
-        assert_eq!(complaints(&[list(FIRST, &[1], true), Read { parcel: 1, is_exact: Some(true) }]), 0);
+        assert_eq!(
+            complaints(&[list(FIRST, &[1], true), Read { parcel: 1, is_exact: Some(true) }]),
+            0
+        );
         assert_eq!(complaints(&[Wiped { server: 0 }, gone.clone(), list(FIRST, &[], false)]), 0);
-        assert_eq!(complaints(&[&CLOSE[..], &[Ended { by: FIRST }, gone, list(LATER, &[], true)]].concat()), 0);
+        assert_eq!(
+            complaints(
+                &[&CLOSE[..], &[Ended { by: FIRST }, gone, list(LATER, &[], true)]].concat()
+            ),
+            0
+        );
     }
 
     #[test]

@@ -27,9 +27,17 @@ const KEEP: Duration = Duration::from_secs(3_600);
 /// Clients free parcels once a group has this many.
 const LIVE_MAX: usize = 40;
 
-const WARDEN_FAULTS: [&str; 7] =
-    ["warden_kill", "warden_pause", "warden_cut", "warden_wipe", "wardens_restart", "warden_old_disk", "wardens_pause"];
-const OTHER_FAULTS: [&str; 5] = ["client_kill", "server_kill", "client_pause", "server_pause", "server_wipe"];
+const WARDEN_FAULTS: [&str; 7] = [
+    "warden_kill",
+    "warden_pause",
+    "warden_cut",
+    "warden_wipe",
+    "wardens_restart",
+    "warden_old_disk",
+    "wardens_pause",
+];
+const OTHER_FAULTS: [&str; 5] =
+    ["client_kill", "server_kill", "client_pause", "server_pause", "server_wipe"];
 
 /// What happened.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -63,7 +71,8 @@ pub fn run(program: &Path, plan: &Plan) -> Result<Report> {
     let role = Role::Jobs(orders);
     let struck = std::thread::scope(|scope| {
         let beside = scope.spawn(|| strike_wardens(&mut wardens, plan, &mut others));
-        let struck = strike_the_rest(program, &mut cluster, plan, &role, &mut own, || beside.is_finished());
+        let struck =
+            strike_the_rest(program, &mut cluster, plan, &role, &mut own, || beside.is_finished());
         anyhow::Ok([struck?, beside.join().expect("it does not panic")?].concat())
     })?;
     struck.into_iter().for_each(|kind| *report.faults.entry(kind).or_default() += 1);
@@ -111,7 +120,11 @@ fn in_turn(kinds: &'static [&'static str], plan: &Plan) -> impl Iterator<Item = 
 }
 
 /// One disk at a time is bad, until the last fault. Then all go back.
-fn strike_wardens(wardens: &mut [Machine], plan: &Plan, record: &mut Recorder) -> Result<Vec<&'static str>> {
+fn strike_wardens(
+    wardens: &mut [Machine],
+    plan: &Plan,
+    record: &mut Recorder,
+) -> Result<Vec<&'static str>> {
     let (mut random, mut struck) = (fastrand::Rng::with_seed(!plan.seed), Vec::new());
     for kind in in_turn(&WARDEN_FAULTS, plan).chain(["wardens_old_disks"]) {
         sleep(Duration::from_millis(random.u64(2_000..3_000)));
@@ -123,7 +136,9 @@ fn strike_wardens(wardens: &mut [Machine], plan: &Plan, record: &mut Recorder) -
                 "warden_kill" => warden.process = None,
                 "warden_cut" => warden.relay.hold(0..usize::MAX),
                 "wardens_restart" => warden.save()?,
-                "warden_wipe" | "warden_old_disk" | "wardens_old_disks" => warden.restore(kind == "warden_wipe")?,
+                "warden_wipe" | "warden_old_disk" | "wardens_old_disks" => {
+                    warden.restore(kind == "warden_wipe")?
+                }
                 _ => warden.process.iter_mut().for_each(|it| it.pause()),
             }
         }
@@ -145,14 +160,25 @@ fn strike_wardens(wardens: &mut [Machine], plan: &Plan, record: &mut Recorder) -
 }
 
 /// Runs the fleet under faults until the wardens' are over, and kills it.
-fn strike_the_rest(program: &Path, cluster: &mut Cluster, plan: &Plan, role: &Role, record: &mut Recorder, is_over: impl Fn() -> bool) -> Result<Vec<&'static str>> {
-    let (mut random, mut struck, pool_file) = (fastrand::Rng::with_seed(plan.seed), Vec::new(), cluster.pool_file());
+fn strike_the_rest(
+    program: &Path,
+    cluster: &mut Cluster,
+    plan: &Plan,
+    role: &Role,
+    record: &mut Recorder,
+    is_over: impl Fn() -> bool,
+) -> Result<Vec<&'static str>> {
+    let (mut random, mut struck, pool_file) =
+        (fastrand::Rng::with_seed(plan.seed), Vec::new(), cluster.pool_file());
     let start = || spawn(program, pool_file.clone(), role);
     let mut fleet = (0..plan.clients).map(|_| start()).collect::<Result<Vec<_>>>()?;
     for kind in OTHER_FAULTS.into_iter().cycle() {
         sleep(Duration::from_millis(random.u64(1_000..3_000)));
         check_interrupt()?;
-        ensure!(fleet.iter_mut().all(|it| it.exited().is_none()), "a client ended; see its message above");
+        ensure!(
+            fleet.iter_mut().all(|it| it.exited().is_none()),
+            "a client ended; see its message above"
+        );
         if is_over() {
             break;
         }
@@ -168,13 +194,20 @@ fn strike_the_rest(program: &Path, cluster: &mut Cluster, plan: &Plan, role: &Ro
                 sleep(outage);
                 cluster.restart(server)?;
                 if kind == "server_wipe" {
-                    (0..10).map(|_| cluster.format(server)).find(Result::is_ok).unwrap_or_else(|| cluster.format(server))?;
+                    (0..10)
+                        .map(|_| cluster.format(server))
+                        .find(Result::is_ok)
+                        .unwrap_or_else(|| cluster.format(server))?;
                     record.note(began, What::Wiped { server });
                 }
             }
             _ => {
                 let is_client = kind == "client_pause";
-                let process = if is_client { &mut fleet[victim] } else { cluster.node(server).expect("it runs") };
+                let process = if is_client {
+                    &mut fleet[victim]
+                } else {
+                    cluster.node(server).expect("it runs")
+                };
                 process.pause();
                 sleep(outage * if is_client { 4 } else { 1 });
                 process.resume();
@@ -189,12 +222,14 @@ fn strike_the_rest(program: &Path, cluster: &mut Cluster, plan: &Plan, role: &Ro
 pub(super) fn work(pool_file: &Path, orders: &Orders) -> Result<()> {
     let options = Options::default().with_transfer_deadline(Duration::from_secs(2));
     let pool = keelring::Pool::load(pool_file)?;
-    let (client, mut record) = (patiently(|| Client::connect(&pool, options.clone()))?, Recorder::new(orders)?);
+    let (client, mut record) =
+        (patiently(|| Client::connect(&pool, options.clone()))?, Recorder::new(orders)?);
     let (mut groups, mut known) = (BTreeMap::new(), BTreeMap::<u8, Vec<(u64, ParcelRef)>>::new());
     loop {
         let name = fastrand::u8(..NAMES);
         let (known, began) = (known.entry(name).or_default(), orders.clock.now());
-        let Some((group, by)) = groups.get(&name).cloned().filter(|_| fastrand::u8(..30) > 0) else {
+        let Some((group, by)) = groups.get(&name).cloned().filter(|_| fastrand::u8(..30) > 0)
+        else {
             groups.extend(record.join(&client, name).map(|joined| (name, joined)));
             continue;
         };
@@ -205,11 +240,17 @@ pub(super) fn work(pool_file: &Path, orders: &Orders) -> Result<()> {
             (_, Some((parcel, reference))) if known.len() > LIVE_MAX => {
                 record.note(began, What::Free { parcel, is_done: false });
                 known.retain(|it| it.0 != parcel);
-                client.free_parcels(&[reference]).map(|()| record.note(began, What::Free { parcel, is_done: true }))
+                client
+                    .free_parcels(&[reference])
+                    .map(|()| record.note(began, What::Free { parcel, is_done: true }))
             }
             _ => {
-                let (parcel, options) = (fastrand::u64(..), StoreOptions::default().with_one_server(true));
-                let bytes = contents(parcel, fastrand::usize(..[100, 20_000, 200_000][fastrand::usize(..3)]));
+                let (parcel, options) =
+                    (fastrand::u64(..), StoreOptions::default().with_one_server(true));
+                let bytes = contents(
+                    parcel,
+                    fastrand::usize(..[100, 20_000, 200_000][fastrand::usize(..3)]),
+                );
                 group.put_with(&parcel.to_le_bytes(), &bytes, options).map(|reference| {
                     record.note(began, What::Sealed { by, parcel, server: reference.server() });
                     known.push((parcel, reference));
@@ -237,7 +278,8 @@ impl Recorder {
     }
 
     fn note(&mut self, began: f64, what: What) {
-        let line = serde_json::to_string(&Call(began, self.clock.now(), what)).expect("it is plain data");
+        let line =
+            serde_json::to_string(&Call(began, self.clock.now(), what)).expect("it is plain data");
         self.file.write_all(format!("{line}\n").as_bytes()).expect("the directory has room");
     }
 
@@ -259,14 +301,20 @@ impl Recorder {
             Err(Error::Parcel(ParcelError::PartlyLost { .. })) => (group.list_surviving()?, false),
             whole => (whole?, true),
         };
-        let number = |key: &[u8]| u64::from_le_bytes(key.try_into().expect("it is a parcel's seed"));
+        let number =
+            |key: &[u8]| u64::from_le_bytes(key.try_into().expect("it is a parcel's seed"));
         let listed = Vec::from_iter(listed.iter().map(|it| (number(&it.key), it.reference)));
         let parcels = BTreeSet::from_iter(listed.iter().map(|it| it.0));
         self.note(began, What::Listed { by, parcels, is_whole });
         Ok(listed)
     }
 
-    fn read(&mut self, client: &Client, parcel: u64, reference: &ParcelRef) -> keelring::Result<()> {
+    fn read(
+        &mut self,
+        client: &Client,
+        parcel: u64,
+        reference: &ParcelRef,
+    ) -> keelring::Result<()> {
         let (began, mut bytes) = (self.clock.now(), vec![0; reference.len() as usize]);
         let is_exact = match client.read_parcel(reference, 0, &mut bytes) {
             Err(Error::Parcel(ParcelError::Gone)) => None,

@@ -18,7 +18,8 @@ pub(super) struct Machine {
 impl Machine {
     pub fn start(program: &Path, pool_file: PathBuf, number: usize) -> Result<Machine> {
         let (program, listen) = (program.to_owned(), free_address(None)?);
-        let (relay, dir) = (Relay::start(&listen), pool_file.with_file_name(format!("warden-{number}")));
+        let (relay, dir) =
+            (Relay::start(&listen), pool_file.with_file_name(format!("warden-{number}")));
         let (advertised, own) = (relay.address().to_owned(), dir.clone());
         let command = move || {
             let mut command = Command::new(&program);

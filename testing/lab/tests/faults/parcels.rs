@@ -36,10 +36,18 @@ fn jobs_come_and_go_while_wardens_and_servers_fail_and_lose_their_disks() {
     let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
     let pool =
         PoolSpec { servers: 3, pages_per_server: 8_192, seats: Some(256), ..PoolSpec::default() };
-    let plan = Plan { pool, clients: 6, seconds: number("FAULTS_S", 0) as f64, seed: number("SEED", 1) };
+    let plan =
+        Plan { pool, clients: 6, seconds: number("FAULTS_S", 0) as f64, seed: number("SEED", 1) };
     let report = keelring_lab::parcels::jobs::run(KEELRING.as_ref(), &plan).unwrap();
     println!("{:?} {:?}", report.faults, report.calls);
-    assert!(report.violations.is_empty(), "{:#?}", &report.violations[..report.violations.len().min(9)]);
+    assert!(
+        report.violations.is_empty(),
+        "{:#?}",
+        &report.violations[..report.violations.len().min(9)]
+    );
     assert_eq!(report.faults.len(), 13, "some kind of fault never struck: {report:?}");
-    assert!(report.calls.len() == 6 && report.calls.values().all(|&count| count >= 10), "{report:?}");
+    assert!(
+        report.calls.len() == 6 && report.calls.values().all(|&count| count >= 10),
+        "{report:?}"
+    );
 }

@@ -124,7 +124,11 @@ pub(crate) fn start(world: &World) {
     let leader = Rc::new(Leader::new(Rc::new(leadership), around));
     let office = Rc::downgrade(&leader);
     trace!(world, facets[0], "leads the wardens");
-    facets[0].spawn(async move { _ = leader.run().await });
+    facets[0].spawn(async move {
+        _ = leader.run().await;
+        // Its duties end with a commit that fails, but its answers may still be under way.
+        std::future::pending().await
+    });
     council.leaders.borrow_mut().push(Sitting { term, office, facets });
 }
 

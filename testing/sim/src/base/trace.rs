@@ -1,7 +1,7 @@
 //! The words in which a run is told.
 
 use keelring_protocol::layout::{
-    FORMAT_WORD, GroupWord, Layout, LeaseWord, OwnerTag, Slot, SlotState,
+    FORMAT_WORD, Layout, LeaseWord, OwnerTag, ShareWord, Slot, SlotState,
 };
 use keelring_verbs::{Op, Verb};
 
@@ -37,13 +37,12 @@ type Show = fn(u64) -> String;
 /// What is at an address, and how to show a word from there.
 fn locate(layout: &Layout, address: u64) -> (String, Show) {
     let plain = |word: u64| word.to_string();
-    let parts: [(_, _, _, Show); 17] = [
+    let parts: [(_, _, _, Show); 16] = [
         ("page", layout.page(0), layout.page(1), plain),
         ("segment", layout.segment(0), layout.segment(1), plain),
-        ("group name", layout.group_name(0), layout.group_name(1), plain),
         ("part", layout.part(layout.slots()), layout.part(layout.slots() + 1), plain),
         ("body", layout.body(0), layout.body(1), plain),
-        ("group record", layout.group_record(0), layout.group_record(1), plain),
+        ("group label", layout.group_label(0), layout.group_label(1), plain),
         ("group", layout.group_word(0), layout.group_word(1), group_word),
         ("owner", layout.owner(0), layout.owner(1), owner),
         ("slot", layout.slot(0), layout.slot(1), slot),
@@ -87,8 +86,8 @@ fn slot(word: u64) -> String {
 }
 
 fn group_word(word: u64) -> String {
-    let unpacked @ GroupWord { state, generation, heartbeat, .. } = GroupWord::from_word(word);
-    format!("{state:?}/{generation} beat {heartbeat}, {:?} left", unpacked.time_left())
+    let ShareWord { state, group, .. } = ShareWord::from_word(word);
+    format!("{state:?} for {:x}", group.0)
 }
 
 fn lease_word(word: u64) -> String {

@@ -19,6 +19,7 @@ use keelring_protocol::map::{Limit, Map};
 use keelring_protocol::{Fault, Policy, Runtime, Server, Unusable};
 use keelring_verbs::{ConnectError, Fabric, Pending, Session};
 
+use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::fleet;
 use crate::actors::operator::{self, address, persist, until_done};
@@ -30,7 +31,6 @@ use crate::base::scenario::Scenario;
 use crate::run::faults::restart_blank;
 use crate::run::lifecycle::{self, expect};
 use crate::world::World;
-use crate::{Outcome, fabric};
 
 /// The number of scripts.
 const COUNT: u64 = 12;
@@ -344,10 +344,9 @@ async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
         stop_others();
         world.sleep(ms(2_000)).await;
     }
-    let parcels = &client[0].parcels;
     let list = async {
-        let member = parcels.join("job", keep).await.ok()?;
-        parcels.list(&member).await.ok()
+        let member = client[0].join_group("job", keep).await.ok()?;
+        client[0].list_group(&member).await.ok()
     };
     match (list.await.is_some(), variant == 0) {
         (true, false) => world.fail("guessed", "a list leaves out a healthy server".into()),
@@ -594,7 +593,7 @@ async fn revive_after_a_missed_drain(pool: &[Rc<World>]) {
 async fn free_with_an_old_lease(pool: &[Rc<World>]) {
     let client = start_client(pool).await;
     let (parcels, until) = (&client[0].parcels, || client[0].process.now() + PATIENCE);
-    let member = parcels.join("job", ms(60_000)).await.expect("there is room");
+    let member = client[0].join_group("job", ms(60_000)).await.expect("there is room");
     let parcel = parcels.seal(&member, b"", (&[], 0), until()).await.expect("there is room");
     parcels.free(&[parcel], until()).await.expect("all servers answer");
     let world = &pool[parcel.server()];

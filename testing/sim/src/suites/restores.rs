@@ -13,6 +13,7 @@ use keelring_protocol::{Policy, Runtime, ServerSet};
 use keelring_verbs::SILENCE_MAX;
 
 use super::operations;
+use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::{fleet, operator};
 use crate::base::executor::{ms, us};
@@ -24,7 +25,6 @@ use crate::run::lifecycle;
 use crate::world::World;
 use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
-use crate::{Outcome, fabric};
 
 /// The server that is restored.
 const OLD: usize = 1;

@@ -42,9 +42,8 @@ impl Council {
     }
 
     pub async fn pass_a_point(&self) {
-        let is_due = |it: &mut Rc<Trap>| {
-            it.points_left.replace(it.points_left.get().saturating_sub(1)) == 0
-        };
+        let is_due =
+            |it: &mut Rc<Trap>| it.points_left.replace(it.points_left.get().saturating_sub(1)) == 0;
         let trap = self.trap.borrow_mut().take_if(is_due);
         if let Some(trap) = trap {
             trap.sprung.raise();

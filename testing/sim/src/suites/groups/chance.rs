@@ -37,14 +37,20 @@ pub(in crate::suites) fn run(seed: u64, traced: bool) -> Outcome {
     faults.extend(faults.contains(&FAULTS[18]).then_some(FAULTS[17]));
     // A format of a pool's only server founds a new pool.
     faults.retain(|fault| servers > 1 || *fault != "wipe S");
-    let mut text = format!("{servers} servers, 32 seats, 96 slots: a start now; b start now; c start now; d start");
+    let mut text = format!(
+        "{servers} servers, 32 seats, 96 slots: a start now; b start now; c start now; d start"
+    );
     for _ in 0..rng.within(20..=80) {
         let step = match rng.below(10) {
             0..2 if !faults.is_empty() => rng.pick(&faults).into(),
             2 => format!("wait 0s~{}", rng.pick(&["10ms", "2s"])),
             _ => {
                 let (how, name) = (rng.pick(&["", "", "&"]), rng.pick(&["job", "job", "other"]));
-                format!("{how} X:{name} may within {} {}", rng.pick(&["300ms", "5s"]), rng.pick(&CALLS))
+                format!(
+                    "{how} X:{name} may within {} {}",
+                    rng.pick(&["300ms", "5s"]),
+                    rng.pick(&CALLS)
+                )
             }
         };
         let client = rng.pick(&['a', 'b', 'c', 'd']);

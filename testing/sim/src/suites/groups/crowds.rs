@@ -9,7 +9,7 @@ use super::stage::{Stage, perform};
 use crate::base::executor::{ms, us};
 
 // More groups come and go than a table has places, also while a server is down. No job is kept out.
-play!("groups/turnover", "3 servers: let S [0|2]; [wait 0s|down 1 1h];
+play!("groups/turnover", "3 servers, steady: let S [0|2]; [wait 0s|down 1 1h];
     24 times a:job% join 4s then a:job% seal $S then a:job% list then [a:job% close|a:job% leave then wait 2s]");
 
 play!("groups/turnover-in-outages", "3 servers:
@@ -24,28 +24,47 @@ play!("groups/far-member-of-many-in-outages", "1 server, steady: a each 4000 1 j
 
 // It runs for less than a round trip between its pauses, or for little more.
 play!("groups/member-of-many-in-a-train", "1 server, 512 slots, no-keep-alive:
-    [let N 200 R 50ms P 1750ms W 1820ms|let N 1000 R 200ms P 1150ms W 1450ms|let N 1000 R 20ms P 1850ms W 2350ms|let N 600 R 100ms P 2s W 2030ms];
+    [let N 200 R 50ms P 1750ms W 1820ms|let N 1000 R 200ms P 1150ms W 1450ms|let N 1000 R 20ms P 1850ms W 2350ms];
     a each $N 1 join 4s; a each $N 50 seal 0; a far $R; [wait 0s|a kbits 1000]; wait 10s~10.45s;
     20 times a pause $P then wait $W; wait 4s; living $N; a each $N 50 list");
 
+play!(
+    "groups/member-of-many-in-short-runs",
+    "1 server, 512 slots, [tcp|rdma]: a each 600 1 join 4s; a each 600 50 seal 0;
+    [let R 20ms W 2001ms~2019ms|let R 100ms W 2001ms~2099ms]; a far $R; wait 5s~6.5s;
+    20 times a pause 2s then wait $W; wait 5s; living 600; a unevicted; a each 600 50 list"
+);
+
 // A distant member joins hundreds of groups while a server is down, and their first member leaves.
-play!("groups/inherited-groups", "3 servers, 512 slots: b far 200ms; a each 800 1 join 4s; down 2 6s; b each 800 1 join 4s;
-    a each 800 50 seal 2; a each 800 1 leave; wait 20s; living 800; b each 800 50 list");
+play!(
+    "groups/inherited-groups",
+    "3 servers, 512 slots: b far 200ms; a each 800 1 join 4s; down 2 6s; b each 800 1 join 4s;
+    a each 800 50 seal 2; a each 800 1 leave; wait 20s; living 800; b each 800 50 list"
+);
 
 // Its own calls do not cost a member on a narrow link the group that it has.
-play!("groups/joins-on-a-narrow-link", "2 servers: a join 4s; a seal 0; down 1 1h; a kbits 10000; a each 600 1 join 1h; wait 8s; a list");
+play!(
+    "groups/joins-on-a-narrow-link",
+    "2 servers: a join 4s; a seal 0; down 1 1h; a kbits 10000; a each 600 1 join 1h; wait 8s; a list"
+);
 
 // The wardens have a narrow link, and many groups expire together, or one does among many.
 play!("groups/narrow-wardens", "1 server, 64 seats, 16384 slots, steady: [let N 2000 K 1000 T 9s|let N 300 K 125 T 400s];
     a each $N 1 join 4s; a each $N 200 seal 0; wardens kbits 8000; wait 3s; wardens kbits 2000; wait 3s; wardens kbits $K; wait 12s;
     a crash; wait $T; living 0; sealed 0");
 
-play!("groups/expiry-among-idle-groups", "1 server, 64 seats, 16384 slots, steady: a each 3000 1 visit 1h; a join 4s; a seal 0;
-    wardens kbits 1000; wait 20s; a exit; expires after 5s");
+play!(
+    "groups/expiry-among-idle-groups",
+    "1 server, 64 seats, 16384 slots, steady: a each 3000 1 visit 1h; a join 4s; a seal 0;
+    wardens kbits 1000; wait 20s; a exit; expires after 5s"
+);
 
 // A job with thousands of small parcels dies, and the wardens are 8 ms away.
-play!("groups/many-parcels-from-afar", "1 server, 12288 pages, 256 to a batch, 64 seats, 16384 slots, steady:
-    a join 4s; 8000 times a seal 0; wardens far 8ms; wait 1s; a crash; expires");
+play!(
+    "groups/many-parcels-from-afar",
+    "1 server, 12288 pages, 256 to a batch, 64 seats, 16384 slots, steady:
+    a join 4s; 8000 times a seal 0; wardens far 8ms; wait 1s; a crash; expires"
+);
 
 // Members close large groups from far away, and die or turn slow as they do.
 play!("groups/close-from-afar", "1 server, 4096 pages, 16 to a batch, 64 seats, 256 slots, steady: let R [100ms|210ms|350ms];
@@ -54,7 +73,10 @@ play!("groups/close-from-afar", "1 server, 4096 pages, 16 to a batch, 64 seats, 
     & a:job0 close; & b:job1 close; & c:job2 close; & d:job3 close; [wait 0s|wait $R; a crash; b crash]; back 5.7s");
 
 // Servers that are numbered 32 or more have parcels like any other.
-play!("groups/wide-pool", "34 servers, 8 pages, steady: a join 4s; a seal 33; a seal 1,32; a list; [wait 0s|wipe 33]; a list; a free; a crash; expires");
+play!(
+    "groups/wide-pool",
+    "34 servers, 8 pages, steady: a join 4s; a seal 33; a seal 1,32; a list; [wait 0s|wipe 33]; a list; a free; a crash; expires"
+);
 
 scene!("groups/crowd", 0..6, |seed, traced| {
     let setting = "2 servers, 2048 pages, 4 to a batch, 256 seats, 4096 slots:";
@@ -74,13 +96,14 @@ async fn crowd(stage: &Rc<Stage>) {
         }))
         .await
     };
-    all("$X start; $X far $R; wait 2.4s; 4 times $X:#$X% join 4s then $X:#$X% seal 1").await;
+    all("$X start; $X far $R; wait 2.4s; 4 times $X:#$X% join 4s then $X:#$X% within 1h seal 1")
+        .await;
     stage.play("A each 400 1 visit 20s").await;
     let until = world.now() + ms(16_000);
     let churn = cast.iter().map(async |&(letter, round_trip)| {
         let (it, patience) = (format!("{letter}:#{letter}"), (ms(100) + 30 * round_trip).as_millis());
         while world.now() < until {
-            let steps = format!("{it} within {patience}ms join 4s; {it} seal 0; {it} list; {it} close; wait 0s~1.2s");
+            let steps = format!("{it} within {patience}ms join 4s; {it} within 1h seal 0; {it} list; {it} close; wait 0s~1.2s");
             stage.play(&steps).await;
             jobs_run.update(|count| count + 1);
         }

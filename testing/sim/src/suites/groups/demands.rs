@@ -49,7 +49,11 @@ impl Stage {
                     (run.joined_at.max(run.left_at - RENEWAL), run.left_at, run.keep)
                 };
                 world.executor.sleep_until(from + keep).await;
-                let pages = self.oracle().kept(job(), from + keep).map(|it| it.1.servers.len()).sum::<usize>();
+                let pages = self
+                    .oracle()
+                    .kept(job(), from + keep)
+                    .map(|it| it.1.servers.len())
+                    .sum::<usize>();
                 if self.sealed() < pages as u64 {
                     world.fail("parcel_gone", format!("a group has ended within its {keep:?}"));
                 }
@@ -91,8 +95,11 @@ impl Stage {
             due = due.max(world.now()) + ms(2_000) + stood_still;
         }
         world.executor.sleep_until(due).await;
-        let answers = |it: &&Rc<World>| !it.is_removed.get() && it.node.closed_until() <= world.now();
-        for (world, left) in self.pool.iter().filter(answers).filter_map(|it| Some((it, snapshot(it)?))) {
+        let answers =
+            |it: &&Rc<World>| !it.is_removed.get() && it.node.closed_until() <= world.now();
+        for (world, left) in
+            self.pool.iter().filter(answers).filter_map(|it| Some((it, snapshot(it)?)))
+        {
             let moving = left.seats.iter().filter(|it| !it.state.is_clients()).map(|it| it.held);
             let (shares, pages) = (left.groups.len(), sealed_pages(world) + moving.sum::<u64>());
             if shares > 0 || pages > 0 {
@@ -109,7 +116,9 @@ impl Stage {
         self.play("await").await;
         self.pool.iter().for_each(|it| it.failpoints.retire());
         let members = self.pool.iter().filter(|it| !it.is_removed.get());
-        let healed = members.map(|it| it.node.troubled_until()).fold(world.council.down_until.get(), Ord::max);
+        let healed = members
+            .map(|it| it.node.troubled_until())
+            .fold(world.council.down_until.get(), Ord::max);
         let names = Vec::from_iter(self.oracle().named.clone());
         if healed > FOR_GOOD || names.iter().any(|it| it.0.starts_with('#')) {
             return;
@@ -118,13 +127,18 @@ impl Stage {
         world.executor.sleep_until(healed).await;
         self.play("z start; wait 2s").await;
         for (name, group) in names {
-            let is_kept = |(key, member): (&(char, String), &Rc<keelring_protocol::client::parcels::Member>)| {
+            let is_kept = |(key, member): (
+                &(char, String),
+                &Rc<keelring_protocol::client::parcels::Member>,
+            )| {
                 let process = self.runner(&key.0.to_string()).client().process.clone();
                 let facets = process.facets();
-                let is_fit = facets.iter().any(|it| it.is_listed() && it.fault_ends_at() <= world.now());
+                let is_fit =
+                    facets.iter().any(|it| it.is_listed() && it.fault_ends_at() <= world.now());
                 is_fit && member.id == group
             };
-            let is_kept = self.members.borrow().iter().any(is_kept) || self.oracle().run(group).keep >= HOUR;
+            let is_kept =
+                self.members.borrow().iter().any(is_kept) || self.oracle().run(group).keep >= HOUR;
             self.oracle().run(group).may_have_expired |= !is_kept;
             let steps = "z join 4s; z list; z close; z join 4s; z list; z close; z leave";
             self.play(&steps.replace("z ", &format!("z:{name} "))).await;

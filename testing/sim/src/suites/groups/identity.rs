@@ -6,9 +6,12 @@ play!("groups/late-close", "3 servers:
     c seal 0; c seal 1; 3 times a close then b may close then wait 2s; c list; b too-late list");
 
 // The same when the first run has ended by itself, or all its servers are new, or its successor has lost one.
-play!("groups/close-long-after", "2 servers:
+play!(
+    "groups/close-long-after",
+    "2 servers:
     a join 20s; [a close|a pause 60s; kept; wait 20s]; [wait 0s|replace 0,1|wipe 0];
-    b join 1h; b seal 0; b seal 1; [wait 0s|wipe 0]; wait 25s; a close; a close; b list");
+    b join 1h; b seal 0; b seal 1; [wait 0s|wipe 0]; wait 25s; a close; a close; b list"
+);
 
 // A group ends while one of its servers is down. The next run gets a whole, empty group, and the
 // remnant goes when its server is back.
@@ -38,9 +41,12 @@ play!("groups/stranded-close", "3 servers:
     a cut 0 5s; wait 2s; a join 4s; a seal 1; a seal 2; down 1,2 16s; b join 4s; b cannot close; wait 13s;
     back 6s; a too-late list");
 
-play!("groups/most-servers-down", "4 servers, steady:
+play!(
+    "groups/most-servers-down",
+    "4 servers, steady:
     down 3 20s; a join 1h; a seal 2; down 2 20s; a:other join 4s; down 1 20s; a join 1h; a seal 0;
-    a cannot list; wait 22s; a list; a:other list");
+    a cannot list; wait 22s; a list; a:other list"
+);
 
 // Every server but the one with the parcel is wiped, replaced or new, and that one is silent when the job
 // starts again. The job must not get an empty group.
@@ -54,9 +60,12 @@ play!("groups/outgrown", "3 servers:
     b start; down 0 4s; b join 1h; b seal 1; b cannot within 1s list; wait 6s; b leave; wait 40s; b join 4s; b list");
 
 // The same, but the next run is cut off from the old parcel for longer than the keep time, and seals its own.
-play!("groups/hidden-parcel", "3 servers:
+play!(
+    "groups/hidden-parcel",
+    "3 servers:
     a join 20s; a seal [2|0]; a leave; b cut 2 [16s|60s]; b join 20s; wipe 0,1; wait 4s; b seal 0;
-    [wait 60s|40 times a:other% visit 4s then wait 1.5s]; wait 4s; b list");
+    [wait 60s|40 times a:other% visit 4s then wait 1.5s]; wait 4s; b list"
+);
 
 play!("groups/close-beside-a-hidden-parcel", "3 servers:
     a join 1h; a seal 2; b cut 2 20s; a cut 0,1 20s; wipe 0,1; wait 4s; b join 1h; b seal 0; [a may close|b may close];
@@ -69,9 +78,12 @@ play!("groups/missed-replacements", "4 servers:
     a list; a leave; expires");
 
 // A whole run of the job, or a close and the next run, happens while one message of a call is held up.
-play!("groups/overtaken-join", "2 servers, steady: [wait 0s|b join 1h; b seal 1];
+play!(
+    "groups/overtaken-join",
+    "2 servers, steady: [wait 0s|b join 1h; b seal 1];
     & at point [#6] 8s then b join 1h then b seal 0 then b close then c join 1h then c seal 0,1;
-    a join 1h; await; a may seal 1; a may list; wait 4s; c join 1h; c tidy");
+    a join 1h; await; a may seal 1; a may list; wait 4s; c join 1h; c tidy"
+);
 
 play!("groups/overtaken-seal", "2 servers, steady: a join 1h; b join 1h; a grab 1;
     & at point [#8] [1s|8s] then [wait 0s|leader deposed 0s] then b close then c join 1h then c seal 1;
@@ -92,10 +104,13 @@ play!("groups/racing-creators", "[3|5] servers: let K [4s|1h];
     & at point [#8] 700ms then wait 1ms~700ms; & a join $K; & b join $K; & wait 0s~200ms then c join $K; d join $K;
     await; wait 4s; & a seal 0; & b seal 0; & c seal 2; d seal 1; await; a list; b list; c list; d list");
 
-play!("groups/racing-a-close", "[1|2|5] servers: let T [1ms|100ms|1s];
+play!(
+    "groups/racing-a-close",
+    "[1|2|5] servers: let T [1ms|100ms|1s];
     a far 0s~40ms; b far 0s~5ms; c far 0s~40ms from 0; a join 1h; b join 1h; a seal 0;
     & at point [#6] 2s then wait 1ms~1.9s; & wait 0s~$T then a close; wait 0s~$T; c join 1h; await;
-    wait 0s~3s; b too-late list; c may list; b join 1h; b tidy");
+    wait 0s~3s; b too-late list; c may list; b join 1h; b tidy"
+);
 
 play!("groups/ended-by-name", "2 servers:
     a join 1h; a:other join 1h; a seal 0; a seal 1; a:other seal 0; a:other seal 1; end; wait 1.5s~4.5s;

@@ -1,10 +1,16 @@
 //! A group lasts while a member runs and for its keep time afterwards, and no longer.
 
-play!("groups/keep-time", "[1|2] servers: a join [4s|20s]; a seal 0; wait 0s~5s; a [leave|exit|crash]; expires");
+play!(
+    "groups/keep-time",
+    "[1|2] servers: a join [4s|20s]; a seal 0; wait 0s~5s; a [leave|exit|crash]; expires"
+);
 
 // A job that starts again finds all its parcels or none: all within its keep time, and none well after it.
-play!("groups/restart-near-the-end", "3 servers, steady: a far [0s|40ms]; a join 4s; a seal 0; a seal 1; a seal 2; a leave;
-    [wait 3s~3.7s|wait 3.7s~5s; lapsing|wait 5s~7s; lapsing|wait 7s~8s; over]; a join 4s; a list");
+play!(
+    "groups/restart-near-the-end",
+    "3 servers, steady: a far [0s|40ms]; a join 4s; a seal 0; a seal 1; a seal 2; a leave;
+    [wait 3s~3.7s|wait 3.7s~5s; lapsing|wait 5s~7s; lapsing|wait 7s~8s; over]; a join 4s; a list"
+);
 
 // The longest keep time counts, whoever leaves last, and whichever server its member has missed.
 play!("groups/longest-keep-time", "3 servers: b join 4s; b seal 0; b seal 1;
@@ -21,21 +27,44 @@ play!("groups/rejoin-unseen", "3 servers: a join 20s; a seal 0; a leave; wait 14
     [a cut 0 1h|down 0 1s|freeze 0 300ms~1350ms|down 0,1 2s]; a join 20s; a crash;
     [wait 0s|wipe 2|reformat 2|abandon 2|abandon 2; add 2|drain 2; remove 2|down 2 15s|down 2 1h]; expires after [2s]");
 
-play!("groups/rejoin-and-lose-the-others", "[2|3] servers: a join 20s; a seal 0; a leave; wait 15s;
-    [freeze 0 300ms~1350ms|a far 500ms; down 0 500ms; wait 1s~2s]; a join 20s; a crash; down 1 1h; expires after 1.5s");
+// The joiner may live on beside the silent servers, unless those are a minority.
+play!(
+    "groups/rejoin-and-lose-the-others",
+    "3 servers: a join 20s; a seal 0; a leave; wait 15s;
+    [freeze 0 300ms~1350ms|a far 500ms; down 0 500ms; wait 1s~2s]; a join 20s; a crash;
+    [down 1 1h; expires after 1.5s|down 1,2 30s; expires after 32s]"
+);
+
+play!(
+    "groups/rejoin-and-lose-the-other",
+    "2 servers: a join 20s; a seal 0; a leave; wait 15s;
+    freeze 0 300ms~1350ms; a join 20s; a crash; down 1 30s; expires after 32s"
+);
 
 // Two joiners in turn reach one server each, and die.
-play!("groups/rejoin-twice", "3 servers: a join 20s; a seal 2; a leave; wait 12s; a cut 1,2 1h; b cut 0,2 1h; wait 2s;
-    a join 20s; a crash; wait [1.7s~2.5s|15s]; b join 20s; b crash; expires");
+play!(
+    "groups/rejoin-twice",
+    "3 servers: a join 20s; a seal 2; a leave; wait 12s; a cut 1,2 1h; b cut 0,2 1h; wait 2s;
+    a join 20s; a crash; wait [1.7s~2.5s|15s]; b join 20s; b crash; expires"
+);
 
 // The joiner dies, or is paused, or is overtaken by a removal, at each point of its call.
-play!("groups/rejoin-interrupted", "2 servers, steady: a join 20s; a seal 0; a leave; drain 1; a cut 0 1h; wait 12s;
-    & at point [#6] 1.5s then [a pause 1.5s|remove 1]; a join 20s; a crash; await; expires");
+play!(
+    "groups/rejoin-interrupted",
+    "2 servers, steady: a join 20s; a seal 0; a leave; drain 1; a cut 0 1h; wait 12s;
+    & at point [#6] 1.5s then [a pause 1.5s|remove 1]; a join 20s; a crash; await; expires"
+);
 
-play!("groups/expiry-beside-a-silent-server", "3 servers: a join 60s; a seal 0; a crash; wait 56s; down 0 1s; down 1 1h;
-    expires after 1s");
+play!(
+    "groups/expiry-beside-a-silent-server",
+    "3 servers: a join 60s; a seal 0; a crash; wait 56s; down 0 1s; down 1 1h;
+    expires after 1s"
+);
 
-play!("groups/expiry-beside-a-removal", "3 servers: a join 20s; a seal 0; a exit; drain 1; wait 12s; remove 1; expires");
+play!(
+    "groups/expiry-beside-a-removal",
+    "3 servers: a join 20s; a seal 0; a exit; drain 1; wait 12s; remove 1; expires"
+);
 
 // No job can join while every server is away, so that time does not count.
 play!("groups/outage-of-all-servers", "2 servers: a join 20s; a seal 0; a seal 1; a leave; wait 16s; a join 20s;
@@ -51,24 +80,32 @@ play!("groups/member-cut-off", "3 servers: a join 4s; a seal 0; a seal 1;
     [a cut 1 20s|a cut 0,1 20s|a alone 20s|a alone 20s; a cut 0,1 20s]; wait 8s; b join 4s; b seal 0; b leave; wait 16s; a seal 1; a list");
 
 // Every server that a member reaches is silent, and so it cannot be seen. It still counts as present.
-play!("groups/member-on-silent-servers", "5 servers: a cut 2,3,4 1h; b join 4s; b seal 4; wait 6s; a join 4s; b leave;
-    a alone 60s; [down 0,1 40s|freeze 0,1 40s|leader cut 0,1 40s]; wait 64s; b join 4s; b list");
+play!(
+    "groups/member-on-silent-servers",
+    "5 servers: a cut 2,3,4 1h; b join 4s; b seal 4; wait 6s; a join 4s; b leave;
+    a alone 60s; [down 0,1 40s|freeze 0,1 40s|leader cut 0,1 40s]; wait 64s; b join 4s; b list"
+);
 
 // A membership outlasts its client's leases, and many replacements of a server.
 play!("groups/sleeping-member", "3 servers: a:lossy join 1h; a:lossy seal 1; wipe 1; a:idle join 1h; a:idle seal 0; a:idle leave;
     a join 1h; a seal 2; a pause 200s; wait 12s; [wait 0s|drain 2];
     18 times drain 1 then down 2 1.5s then remove 1 then off 1 then add 1; a list; a:lossy list");
 
-play!("groups/member-with-a-new-lease", "2 servers: a join 20s; a seal 0; [a pause 10s|a cut 0,1 10s]; wait 70s; a list; a crash; expires");
-
+play!(
+    "groups/member-with-a-new-lease",
+    "2 servers: a join 20s; a seal 0; [a pause 10s|a cut 0,1 10s]; wait 70s; a list; a crash; expires"
+);
 
 // No life of the node is long enough for a distant member to come back.
 play!("groups/far-member-in-restarts", "1 server, 64 seats, steady: a join 4s; a seal 0;
     [let R 500ms U 2.6s|let R 500ms U 3.5s|let R 500ms U 4.5s|let R 300ms U 1.5s|let R 300ms U 2.4s]; [wait 0s|a alone 80s];
     a far $R for 80s; wait 6s; flap 0 $U 60s; wait 80s; a list; a leave; expires");
 
-play!("groups/death-after-restarts", "1 server, steady: a join 20s; a seal 0; a far 500ms; wait 6s; flap 0 2.6s 40s; wait 40s;
-    a crash; wait 16s; b start; b join 20s; b list");
+play!(
+    "groups/death-after-restarts",
+    "1 server, steady: a join 20s; a seal 0; a far 500ms; wait 6s; flap 0 2.6s 40s; wait 40s;
+    a crash; wait 16s; b start; b join 20s; b list"
+);
 
 // Pauses of the server break a distant member's sessions, and not the wardens'.
 play!("groups/far-member-in-pauses", "1 server, steady: a join 4s; a seal 0; [wait 0s|a alone 130s];
@@ -79,22 +116,34 @@ play!("groups/far-member-in-pauses", "1 server, steady: a join 4s; a seal 0; [wa
 play!("groups/far-member-among-brief-clients", "1 server, 128 seats, steady: a join 4s; a seal 0; a far [450ms|500ms] for 80s; wait 10s;
     [24 times a reset then b start then wait 1.4s then b exit|100 times b start now then wait 530ms~630ms then b exit]; wait 20s; a list");
 
-play!("groups/expiry-among-brief-clients", "2 servers, steady: a join [4s|20s|200s]; a seal 0; a exit;
-    & 20 times b start now then wait 1.6s then b exit; expires");
+play!(
+    "groups/expiry-among-brief-clients",
+    "2 servers, steady: a join [4s|20s|200s]; a seal 0; a exit;
+    & 20 times b start now then wait 1.6s then b exit; expires"
+);
 
-play!("groups/death-on-a-slow-server", "1 server, steady: a join 4s; a seal 0; wait 2s; slow 0 700ms 1h; wait 10s; a crash; lapsing; back 120s");
+play!(
+    "groups/death-on-a-slow-server",
+    "1 server, steady: a join 4s; a seal 0; wait 2s; slow 0 700ms 1h; wait 10s; a crash; lapsing; back 120s"
+);
 
 // A member runs only briefly between its pauses.
 play!("groups/train-of-pauses", "1 server, no-keep-alive: a join 4s; a seal 0; a far 100ms; wait 5s~5.45s;
     [let P 1200ms W 1270ms|let P 1550ms W 1620ms]; 40 times a pause $P then wait $W; wait 5s; a list");
 
-play!("groups/join-beside-a-slow-server", "2 servers: a far 650ms from 1; wait 2s; a within 20s join 4s; a seal 0; a list");
+play!(
+    "groups/join-beside-a-slow-server",
+    "2 servers: a far 650ms from 1; wait 2s; a within 20s join 4s; a seal 0; a list"
+);
 
 // A member keeps its group on a server that stays drained for long, and a newcomer reads from that server at once.
-play!("groups/long-drain", "2 servers: a join 4s; a seal 0; a seal 1; drain 1; b start now; b within 100ms read; wait 20s;
-    b join 4s; a leave; wait 20s; b list; b free; replace 1; b list");
+play!(
+    "groups/long-drain",
+    "2 servers: a join 4s; a seal 0; a seal 1; drain 1; b start now; b within 100ms read; wait 20s;
+    b join 4s; a leave; wait 20s; b list; b free; replace 1; b list"
+);
 
 // Running clients hold every seat, so a member has none, and neither has whoever ends its group.
 play!("groups/no-seat", "1 server, 3 seats: b:other join 1h; c join 4s; 8 times a join 4s then a seal 0*2; b:other seal 0;
     d start; d join 4s; a leave; c leave; wait 20s; a join 4s; a list; a leave; [d leave; lapsing; wait 4s|c join 4s; & c close];
-    wait 5s; sealed 1; b:other list");
+    wait 5s; sealed 1; b:other list; a exit");

@@ -11,35 +11,59 @@ play!("groups/loss-outlives-the-servers", "3 servers: down 2 2s; a join 1h; down
     b start; b join 1h; b list");
 
 // A member that is paused meanwhile has never reached the one server that is left.
-play!("groups/survivor-on-an-unknown-server", "3 servers: a cut 2 30s; wait 4s; a join 1h; a seal 0; b join 1h; b seal 2;
-    a pause 10s; wipe 0,1; wait 40s; a list");
+play!(
+    "groups/survivor-on-an-unknown-server",
+    "3 servers: a cut 2 30s; wait 4s; a join 1h; a seal 0; b join 1h; b seal 2;
+    a pause 10s; wipe 0,1; wait 40s; a list"
+);
 
-play!("groups/loss-beside-a-silent-server", "2 servers: a join 1h; a seal 0; a seal 1; a leave; wipe 0; b start; down 1 4s;
-    b join 4s; b cannot list; wait 3s; b list");
+play!(
+    "groups/loss-beside-a-silent-server",
+    "2 servers: a join 1h; a seal 0; a seal 1; a leave; wipe 0; b start; down 1 4s;
+    b join 4s; b cannot list; wait 3s; b list"
+);
 
 // A first seal on a server races with the removal of another, or of that very one.
 play!("groups/seal-during-a-removal", "3 servers, steady: a join 1h; a grab 2; a cut 0 1h; let S [1|2];
     & at point [#8] [400ms|8s] then drain $S then abandon $S then add $S; a may seal; await; [wait 0s|wipe 2]; b start; b join 1h; b list");
 
 // Servers whose parcels were freed are replaced in good order, again and again. Nothing is lost.
-play!("groups/orderly-replacements", "2 servers: a join 1h; a seal 0; [wait 0s|a seal 1; a free]; a [leave|exit];
-    3 times replace 1; b start; b join 1h; b list");
+play!(
+    "groups/orderly-replacements",
+    "2 servers: a join 1h; a seal 0; [wait 0s|a seal 1; a free]; a [leave|exit];
+    3 times replace 1; b start; b join 1h; b list"
+);
 
-play!("groups/lists-during-a-replacement", "2 servers: a far 20ms; a join 1h; a seal 0; a seal 1; a free;
-    & 20 times a may list; wait 0s~100ms; a pause 40s; replace 1; await; a list");
+play!(
+    "groups/lists-during-a-replacement",
+    "2 servers: a far 20ms; a join 1h; a seal 0; a seal 1; a free;
+    & 20 times a may list; wait 0s~100ms; a pause 40s; replace 1; await; a list"
+);
 
-play!("groups/lists-while-servers-return", "3 servers: b far 60ms; down 2 6.5s; a join 6s; a seal 1; wait 2.5s; down 1 [5s|10s];
-    b join 6s; a leave; 120 times b may within 1s list then wait 25ms; wait 20s; b list");
+play!(
+    "groups/lists-while-servers-return",
+    "3 servers: b far 60ms; down 2 6.5s; a join 6s; a seal 1; wait 2.5s; down 1 [5s|10s];
+    b join 6s; a leave; 120 times b may within 1s list then wait 25ms; wait 20s; b list"
+);
 
 // A closed group's last server is removed before its share has gone. The close holds.
-play!("groups/removal-after-half-a-close", "2 servers: a join 1h; a seal 0; a seal 1; down 1 5s; a cannot close; wait 3s;
-    [replace 1|abandon 1; add 1]; back 5s");
+play!(
+    "groups/removal-after-half-a-close",
+    "2 servers: a join 1h; a seal 0; a seal 1; down 1 5s; a cannot close; wait 3s;
+    [replace 1|abandon 1; add 1]; back 5s"
+);
 
 // A distant operator's removal is not held up by groups that have lost a server.
-play!("groups/removal-beside-lossy-groups", "4 servers: 4 times a:job% join 1h then a:job% seal 3; a exit; wipe 3; drain 0,1,2; wait 4s; remove 0");
+play!(
+    "groups/removal-beside-lossy-groups",
+    "4 servers: 4 times a:job% join 1h then a:job% seal 3; a exit; wipe 3; drain 0,1,2; wait 4s; remove 0"
+);
 
-play!("groups/damaged-root", "2 servers: a join 1h; a seal 0; a seal 1; damage 1 root; a list; a exit; wait 1s; repair 1;
-    b start; b join 1h; b list");
+play!(
+    "groups/damaged-root",
+    "2 servers: a join 1h; a seal 0; a seal 1; damage 1 root; a list; a exit; wait 1s; repair 1;
+    b start; b join 1h; b list"
+);
 
 // The part on the other server goes when its root's server is formatted, also while every seat is taken.
 play!("groups/lost-root", "2 servers, [16|3] seats: b:other visit 1h; c:other visit 1h; a join 1h; a seal 1,0; a seal 0;

@@ -91,7 +91,8 @@ impl Oracle {
 
     fn may_have_ended(&self, group: GroupId) -> bool {
         let run = &self.runs[&group];
-        let is_forgotten = run.may_be_forgotten && self.kept(group, NEVER - Time::from_secs(1)).count() == 0;
+        let is_forgotten =
+            run.may_be_forgotten && self.kept(group, NEVER - Time::from_secs(1)).count() == 0;
         run.end.0 < NEVER || run.may_have_expired || is_forgotten
     }
 
@@ -162,10 +163,14 @@ impl Oracle {
             _ if !listing.parcels.iter().all(|it| is_right(&it.key, it.reference)) => {
                 "has a parcel that is freed, or is not the group's"
             }
+            // Wardens that have forgotten a close take its parcels for lost.
+            Some(_) if run.may_be_forgotten && run.end.0 < NEVER => return Ok(()),
             _ if self.untouched(group, began).any(|it| lacks(&it)) => "lacks a parcel",
             None if must_warn => "hides a loss",
             Some(ParcelError::PartlyLost { .. }) if run.may_be_partly_lost => return Ok(()),
-            Some(ParcelError::Corrupt { server }) if self.damaged.contains(&server) => return Ok(()),
+            Some(ParcelError::Corrupt { server }) if self.damaged.contains(&server) => {
+                return Ok(());
+            }
             Some(_) => "reports a loss that never was",
             None => return Ok(()),
         };

@@ -9,10 +9,14 @@ use keelring_protocol::layout::{Part, SeatState};
 
 use super::stage::{Stage, perform};
 use crate::Outcome;
+use crate::actors::client::Client;
 use crate::actors::operator::insist;
 use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
 use crate::run::lifecycle;
 use crate::suites::leases::count_seats;
+use crate::world::World;
+use keelring_protocol::Policy;
 
 // A warden finds the parts, or else a client does.
 play!("groups/death-in-a-seal", "2 servers, steady: let S [0|1]; b join 4s; a join 4s; a seal $S,0; a seal 1; a grab 0,1; [wait 0s|wardens idle];
@@ -26,20 +30,32 @@ play!("groups/death-in-a-long-free", "2 servers, 40960 pages, 256 to a batch, 25
     & at verb a [0|1] [11|22] crash 0s free take.finish; a may free; a crash; wait 9s; b tidy");
 
 // The sealer lives on, and is cut off for longer than the seal's deadline or its lease.
-play!("groups/failed-seal", "2 servers, steady: a join 1h; a seal 0,1; a grab 0,1;
+play!(
+    "groups/failed-seal",
+    "2 servers, steady: a join 1h; a seal 0,1; a grab 0,1;
     [let C 1.5s D 500ms|let C 7s D 500ms|let C 7s D 30s|let C 300ms D 0s];
-    & at verb a [0|1] [#24] cut_both $C seal; a may within $D seal; wait $C; wait 5s; a tidy");
+    & at verb a [0|1] [#24] cut_both $C seal; a may within $D seal; wait $C; wait 5s; a tidy"
+);
 
 // A part has no root for a long time, while its sealer has no seat there or the server is draining.
-play!("groups/late-root", "2 servers: a join 1h; a seal 0,1; a grab 0,1; down 0 9s;
-    & wait 400ms then a cut 1 15s then wait 8.4s then a cut 0 2s; a seal; wait 8s; a tidy");
+play!(
+    "groups/late-root",
+    "2 servers: a join 1h; a seal 0,1; a grab 0,1; down 0 9s;
+    & wait 400ms then a cut 1 15s then wait 8.4s then a cut 0 2s; a seal; wait 8s; a tidy"
+);
 
-play!("groups/late-root-in-a-drain", "2 servers: a join 1h; a seal 0,1; a grab 0,1; drain 0; wait 2s~3s; & down 1 2s;
-    & wait 50ms then a cut 0 2s; a seal; wait 3s; a tidy");
+play!(
+    "groups/late-root-in-a-drain",
+    "2 servers: a join 1h; a seal 0,1; a grab 0,1; drain 0; wait 2s~3s; & down 1 2s;
+    & wait 50ms then a cut 0 2s; a seal; wait 3s; a tidy"
+);
 
 // A close does not wait for a member that has died in mid-seal.
-play!("groups/close-beside-a-dead-sealer", "1 server, steady: a join 1h; b join 1h; b seal 0; a grab 0*3;
-    & at verb a 0 [#16] crash 0s seal; a may seal; a crash; b within 2s close; back 9s");
+play!(
+    "groups/close-beside-a-dead-sealer",
+    "1 server, steady: a join 1h; b join 1h; b seal 0; a grab 0*3;
+    & at verb a 0 [#16] crash 0s seal; a may seal; a crash; b within 2s close; back 9s"
+);
 
 // A session breaks in a seal or a free, and its client goes on. The group's count of pages must come right.
 play!("groups/recount", "3 servers, steady: a join 1h; a seal 0*2; & at verb a 0 [#3] cut_both 3s [seal.finish|seal.commit|free.commit];
@@ -61,9 +77,12 @@ play!("groups/death-in-a-damaged-parcel", "3 servers, steady: a join 1h; a seal 
     b may free; wait 9s; sealed 0");
 
 // The searcher's link was slow for one search.
-play!("groups/death-after-a-slow-search", "2 servers, steady: a join 1h; a seal 0,1; b start; wait 2s;
+play!(
+    "groups/death-after-a-slow-search",
+    "2 servers, steady: a join 1h; a seal 0,1; b start; wait 2s;
     [wardens far 650ms for 2.5s|wardens idle; b far 650ms for 2.5s]; a far 650ms for 2.5s; wait 3s;
-    & at verb a 0 4 crash 0s free take.finish; a may free; wait 9s; sealed 0");
+    & at verb a 0 4 crash 0s free take.finish; a may free; wait 9s; sealed 0"
+);
 
 // No warden reclaims, and either of two clients, of which one is far away, may be the searcher.
 play!("groups/far-searcher", "1 server, 4096 pages, 16 to a batch, 64 seats, 512 slots, steady: wardens idle; b visit 1h; c visit 1h;
@@ -90,7 +109,10 @@ fn lose_links(seed: u64, traced: bool) -> Outcome {
     let count = Part::LINKS_MAX * Part::PAGES_MAX;
     let (watchers, free) = match seed % 3 {
         0 => ("wardens idle", "a free 0"),
-        case => (["wardens idle", "wait 0s"][case as usize - 1], "c start; & at verb c 0 11 crash 0s free take.finish; c may free 0; wait 9s"),
+        case => (
+            ["wardens idle", "wait 0s"][case as usize - 1],
+            "c start; & at verb c 0 11 crash 0s free take.finish; c may free 0; wait 9s",
+        ),
     };
     let text = format!(
         "2 servers, 40960 pages, 256 to a batch, 256 slots: {watchers}; b visit 1h; a join 1h; a seal 0*{count},1,0*2; a seal 0;
@@ -128,11 +150,14 @@ async fn wrap_a_stamp(stage: &Rc<Stage>) {
 scene!("groups/damage-to-an-open-parcel", 0..1, |seed, traced| {
     perform("1 server: a join 1h; a seal 0".into(), seed, traced, false, async |stage| {
         let (reader, parcel) = (stage.runner("a").shipper, stage.oracle().parcels[0].reference);
-        let manifest = Manifest::load(&reader, parcel.expect("it was sealed")).await.expect("it is whole");
+        let manifest =
+            Manifest::load(&reader, parcel.expect("it was sealed")).await.expect("it is whole");
         stage.play("damage 0 root").await;
         let outcome = manifest.read(&reader, 0, &mut [0; 8]).await;
         if outcome != Err(Failure::Parcel(ParcelError::Corrupt { server: 0 })) {
-            stage.world().fail("parcel_gone", format!("a root is damaged, and a read gives {outcome:?}"));
+            stage
+                .world()
+                .fail("parcel_gone", format!("a root is damaged, and a read gives {outcome:?}"));
         }
         stage.play("a exit; wait 1s; repair 0").await;
     })
@@ -144,9 +169,16 @@ scene!("groups/death-at-the-mark", 0..4, |seed, traced| {
     let text = "3 servers: a join 1h; a seal 0,1,2; a exit; wait 1s; damage 0 leaf; repair 0; b start; c start; wait 5s";
     perform(text.into(), seed, traced, false, async move |stage| {
         let node = &stage.world().node;
-        let checksums = || Vec::from_iter(node.layout.table().map(|slot| node.word(node.layout.part(slot))));
-        let (unmarked, watchers) = (checksums(), ["wait 0s", "wardens idle"][seed as usize / 2 % 2]);
-        stage.play(&format!("{watchers}; & at verb b 0 {} crash 0s free; b may free; wait 1ms", seed % 2)).await;
+        let checksums =
+            || Vec::from_iter(node.layout.table().map(|slot| node.word(node.layout.part(slot))));
+        let (unmarked, watchers) =
+            (checksums(), ["wait 0s", "wardens idle"][seed as usize / 2 % 2]);
+        stage
+            .play(&format!(
+                "{watchers}; & at verb b 0 {} crash 0s free; b may free; wait 1ms",
+                seed % 2
+            ))
+            .await;
         let left = if checksums() == unmarked { 2 } else { 0 };
         stage.play(&format!("wait 9s; sealed {left}")).await;
     })
@@ -155,17 +187,35 @@ scene!("groups/death-at-the-mark", 0..4, |seed, traced| {
 // A node that has just been removed has an empty table, but a new server may have its number by now. The reader
 // is paused meanwhile, or reaches no other server.
 scene!("groups/just-removed", 0..16, |seed, traced| {
-    perform("2 servers: a visit 4s; drain 1; wait 3s~3.5s".into(), seed, traced, false, async move |stage| {
-        let (parcels, pool) = (stage.runner("a").client().parcels.clone(), &stage.pool);
-        if parcels.is_absent(1).await != Ok(true) || parcels.is_absent(2).await != Ok(true) {
-            pool[0].fail("hung", "a server that is drained, or never existed, is waited for".into());
+    perform(
+        "2 servers: a visit 4s; drain 1; wait 3s~3.5s".into(),
+        seed,
+        traced,
+        false,
+        async move |stage| {
+            let (parcels, pool) = (stage.runner("a").client().parcels.clone(), &stage.pool);
+            if parcels.is_absent(1).await != Ok(true) {
+                pool[0].fail("hung", "a server that is drained is waited for".into());
+            }
+            stage.play(["a pause 1.5s", "a cut 0 1h"][seed as usize % 2]).await;
+            insist(pool, async |it: &Operator| it.remove(1, false).await).await;
+            if parcels.is_absent(1).await == Ok(true) {
+                pool[0].fail("parcel_gone", "a removed node speaks for its server's number".into());
+            }
+            pool[1].is_removed.set(true);
+        },
+    )
+});
+
+// A reference of a larger pool names a server that this pool has never had. This pool's map is fixed, so the
+// pool file decides. The suite `foundings` asks a pool that has had wardens.
+scene!("groups/unknown-server", 0..4, |seed, traced| {
+    World::run_pool(vec![Scenario::calm(seed, 16, 2, 1, 16); 2], traced, async |pool| {
+        let client = Client::start_on(pool, Policy::PLAIN);
+        pool[0].sleep(ms(1_000)).await;
+        if client[0].parcels.is_absent(pool.len()).await != Ok(true) {
+            pool[0].fail("hung", "a server that never existed is waited for".into());
         }
-        stage.play(["a pause 1.5s", "a cut 0 1h"][seed as usize % 2]).await;
-        insist(pool, async |it: &Operator| it.remove(1, false).await).await;
-        if parcels.is_absent(1).await == Ok(true) {
-            pool[0].fail("parcel_gone", "a removed node speaks for its server's number".into());
-        }
-        pool[1].is_removed.set(true);
     })
 });
 
@@ -174,13 +224,17 @@ scene!("groups/just-removed", 0..16, |seed, traced| {
 scene!("groups/return-in-a-pause", 0..2, |seed, traced| {
     perform("3 servers: a visit 4s".into(), seed, traced, false, async move |stage| {
         let (runner, world) = (stage.runner("a"), stage.world());
-        let troubles = ["a far 900ms from 1,2 for 8s; wait 2s", "a far 150ms from 1; a cut 1 0s; wait 1.9s; freeze 1 6s; wait 100ms"];
+        let troubles = [
+            "a far 900ms from 1,2 for 8s; wait 2s",
+            "a far 150ms from 1; a cut 1 0s; wait 1.9s; freeze 1 6s; wait 100ms",
+        ];
         for pause in (0..8).map(|step| 1_700 + 40 * step) {
             let pages = runner.grab(&[0]).await.expect("the pool is free");
             stage.play(&format!("{}; freeze 0 {pause}ms", troubles[seed as usize % 2])).await;
             runner.client().give_back_anywhere(&pages);
             world.sleep(ms(pause + 1_000)).await;
-            if lifecycle::snapshot(world).is_none_or(|it| it.seats.iter().any(|seat| seat.held > 0)) {
+            if lifecycle::snapshot(world).is_none_or(|it| it.seats.iter().any(|seat| seat.held > 0))
+            {
                 world.fail("late_return", "a page is not back a second after the outage".into());
             }
             world.sleep(ms(8_000)).await;

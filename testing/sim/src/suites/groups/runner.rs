@@ -134,7 +134,8 @@ impl Runner {
             lost_at: Time::MAX,
         });
         pages.iter().for_each(|page| self.shipper.0[page.server()].offer(*page));
-        let (key, contents) = (number.to_le_bytes(), (&pages[..], (pages.len() * PAGE_SIZE) as u64));
+        let (key, contents) =
+            (number.to_le_bytes(), (&pages[..], (pages.len() * PAGE_SIZE) as u64));
         let outcome = self.client().parcels.seal(member, &key, contents, self.until()).await;
         let reference = self.note(member, outcome)?;
         if !self.client().process.life.is_dead() {
@@ -149,7 +150,8 @@ impl Runner {
     /// The number of the newest parcel of the name that nobody has freed, or else of the newest.
     pub fn newest(&self) -> Option<usize> {
         let oracle = self.stage.oracle();
-        let is_ours = |it: &Parcel| it.reference.is_some() && oracle.runs[&it.group].name == self.name;
+        let is_ours =
+            |it: &Parcel| it.reference.is_some() && oracle.runs[&it.group].name == self.name;
         let is_left = |it: &Parcel| is_ours(it) && it.freed.1 == Time::MAX;
         oracle.parcels.iter().rposition(is_left).or(oracle.parcels.iter().rposition(is_ours))
     }
@@ -177,10 +179,14 @@ impl Runner {
             outcome => outcome.map(|()| true)?,
         };
         let oracle = self.stage.oracle();
-        let words = bytes.chunks(PAGE_SIZE).map(|it| u64::from_le_bytes(*it.first_chunk().expect("a page")));
+        let words = bytes
+            .chunks(PAGE_SIZE)
+            .map(|it| u64::from_le_bytes(*it.first_chunk().expect("a page")));
         let complaint = match is_there {
             true if !words.eq(parcel.words.iter().copied()) => Some("gives other bytes"),
-            true if parcel.freed.1.min(oracle.runs[&parcel.group].closed_at) < began => Some("is read after its end"),
+            true if parcel.freed.1.min(oracle.runs[&parcel.group].closed_at) < began => {
+                Some("is read after its end")
+            }
             false if oracle.kept(parcel.group, began).any(|it| it.0 == number) => Some("is gone"),
             _ => None,
         };
@@ -210,12 +216,18 @@ impl Runner {
     }
 
     /// Repeats a call that has only reported a lost lease, or whose read found no session, as the library does.
-    pub async fn patiently<T>(&self, call: impl AsyncFn() -> Result<T, Failure>) -> Result<T, Failure> {
+    pub async fn patiently<T>(
+        &self,
+        call: impl AsyncFn() -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
         let until = self.until();
         loop {
             match call().await {
                 Err(Failure::Refused(Refusal::LeaseLost(_)) | Failure::TimedOut)
-                    if self.client().process.now() < until => self.stage.world().sleep(ms(50)).await,
+                    if self.client().process.now() < until =>
+                {
+                    self.stage.world().sleep(ms(50)).await
+                }
                 outcome => return outcome,
             }
         }

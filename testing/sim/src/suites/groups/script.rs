@@ -29,7 +29,9 @@ pub(super) fn variant(text: &str, mut number: u64) -> String {
     let mut text = text.to_owned();
     while let (Some(open), Some(close)) = (text.find('['), text.find(']')) {
         let choices: Vec<String> = match text[open + 1..close].strip_prefix('#') {
-            Some(count) => (0..count.parse().expect("a count")).map(|it: u64| it.to_string()).collect(),
+            Some(count) => {
+                (0..count.parse().expect("a count")).map(|it: u64| it.to_string()).collect()
+            }
             None => text[open + 1..close].split('|').map(String::from).collect(),
         };
         text.replace_range(open..=close, &choices[(number % choices.len() as u64) as usize]);

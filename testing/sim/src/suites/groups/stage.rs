@@ -60,7 +60,8 @@ pub(super) fn perform(
     mut is_restless: bool,
     more: impl AsyncFnOnce(&Rc<Stage>) + 'static,
 ) -> Outcome {
-    let mut scenario = Scenario { checked: false, drift: true, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    let mut scenario =
+        Scenario { checked: false, drift: true, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
     let (setting, steps) = text.split_once(':').expect("a play begins with its setting");
     let (mut servers, steps) = (0, steps.to_owned());
@@ -121,7 +122,9 @@ impl Stage {
 
     /// What a page that is about to be sealed begins with.
     pub fn word_of(&self, page: Handle) -> u64 {
-        self.world().scenario.seed << 48 | (page.server().get() as u64) << 32 | u64::from(page.index()) + 1
+        self.world().scenario.seed << 48
+            | (page.server().get() as u64) << 32
+            | u64::from(page.index()) + 1
     }
 
     pub fn closed(&self, group: GroupId, now: Time) {
@@ -173,7 +176,9 @@ impl Stage {
                     self.start(first.parse().expect("it is one letter"));
                     self.world().sleep(if words.has("now") { ms(5) } else { ms(1_000) }).await;
                 }
-                _ if first.len() == 1 || first.contains(':') => self.act(self.runner(first), words).await,
+                _ if first.len() == 1 || first.contains(':') => {
+                    self.act(self.runner(first), words).await
+                }
                 _ if self.demand(first, &mut words).await => {}
                 _ => self.trouble(first, words).await,
             }
@@ -188,13 +193,18 @@ impl Stage {
             return;
         }
         let names = match words.has("each") {
-            true => Vec::from_iter((0..words.number()).step_by(words.number()).map(|it| format!("#{it}"))),
+            true => Vec::from_iter(
+                (0..words.number()).step_by(words.number()).map(|it| format!("#{it}")),
+            ),
             false => vec![runner.name.clone()],
         };
         let (call, ended) = (Vec::from_iter(words.0).join(" "), Rc::<Signal>::default());
         let raised = ended.clone();
         process.spawn(async move {
-            join_all(names.into_iter().map(|name| make_call(Runner { name, ..runner.clone() }, &call))).await;
+            join_all(
+                names.into_iter().map(|name| make_call(Runner { name, ..runner.clone() }, &call)),
+            )
+            .await;
             raised.raise();
         });
         while ended.raised() == 0 && !process.life.is_dead() {
@@ -214,7 +224,8 @@ async fn make_call(mut runner: Runner, text: &str) {
         false => runner.deadline,
     };
     let (runner, verb) = (&runner, words.word());
-    let servers = words.0.clone().next().filter(|_| matches!(verb, "grab" | "seal")).map(|_| words.servers());
+    let servers =
+        words.0.clone().next().filter(|_| matches!(verb, "grab" | "seal")).map(|_| words.servers());
     let keep = matches!(verb, "join" | "visit").then(|| words.span());
     let chosen = words.0.next().map(|number| number.parse().expect("a parcel's number"));
     let call = async || {
@@ -228,7 +239,9 @@ async fn make_call(mut runner: Runner, text: &str) {
             ("grab", ..) => Ok(()),
             ("seal", Some(member), _) => runner.seal(&member).await,
             ("list", Some(member), _) => runner.list(&member).await.map(drop),
-            ("tidy", Some(member), _) => runner.list(&member).await.map(|pages| runner.stage.expect_sealed(pages)),
+            ("tidy", Some(member), _) => {
+                runner.list(&member).await.map(|pages| runner.stage.expect_sealed(pages))
+            }
             ("close", Some(member), _) => runner.close(&member).await,
             ("read", _, Some(parcel)) => runner.read(parcel).await.map(drop),
             ("free", _, Some(parcel)) => runner.free(parcel).await,
@@ -248,6 +261,9 @@ async fn make_call(mut runner: Runner, text: &str) {
     trace!(world, "play", "{} {text}: {outcome:?}", runner.letter);
     if !is_right && !runner.client().process.life.is_dead() {
         let violation = if outcome.is_ok() { "guessed" } else { "hung" };
-        world.fail(violation, format!("`{}:{} {text}` gives {outcome:?}", runner.letter, runner.name));
+        world.fail(
+            violation,
+            format!("`{}:{} {text}` gives {outcome:?}", runner.letter, runner.name),
+        );
     }
 }

@@ -50,7 +50,8 @@ fn strike(world: &World, facets: &[Rc<Process>], verb: &str, words: &mut Words) 
         "reset" => (0..facets.len()).for_each(|at| inject(Kind::Reset, ms(0), at)),
         "far" => {
             let round_trip = words.span();
-            let servers = if words.has("from") { words.servers() } else { (0..facets.len()).collect() };
+            let servers =
+                if words.has("from") { words.servers() } else { (0..facets.len()).collect() };
             let span = if words.has("for") { words.span() } else { HOUR };
             servers.into_iter().for_each(|at| slow_link(&facets[at], round_trip, span));
         }
@@ -73,11 +74,12 @@ impl Stage {
             loop {
                 world.sleep(world.rng.up_to(world.rng.pick(&[ms(1_000), ms(12_000)]))).await;
                 let gap = world.rng.up_to(ms(1_500));
-                match world.council.leaders.borrow().len() {
-                    _ if !stage.is_restless.get() || world.now() < world.council.down_until.get() => continue,
-                    count => (count < 3 && world.rng.percent(50)).then_some(wardens::depose as fn(&_, _)),
+                let has_room = world.council.leaders.borrow().len() < 3;
+                match stage.is_restless.get() && world.now() > world.council.down_until.get() {
+                    true if has_room && world.rng.percent(50) => wardens::depose(&world, gap),
+                    true => wardens::kill(&world, gap),
+                    false => {}
                 }
-                .unwrap_or(wardens::kill)(&world, gap);
                 world.sleep(gap).await;
             }
         });
@@ -89,13 +91,20 @@ impl Stage {
         let mut rest = Words(words.0.clone(), words.1);
         match rest.word() {
             verb @ ("crash" | "exit") => {
-                for (_, member) in self.members.borrow().iter().filter(|it| it.0.0 == runner.letter) {
+                for (_, member) in self.members.borrow().iter().filter(|it| it.0.0 == runner.letter)
+                {
                     self.oracle().run(member.id).left_at = world.now();
                 }
                 let kind = if verb == "exit" { Kind::Close } else { Kind::Crash };
                 world.inject(Injection { kind, span: ms(0) }, &client.process);
             }
-            "alone" => _ = world.council.cuts.borrow_mut().insert(client.process.id(), world.now() + rest.span()),
+            "alone" => {
+                _ = world
+                    .council
+                    .cuts
+                    .borrow_mut()
+                    .insert(client.process.id(), world.now() + rest.span())
+            }
             "evict" => {
                 let id = client.process.id();
                 world.orders.evictions.borrow_mut().insert(id, None);
@@ -138,7 +147,8 @@ impl Stage {
         let (places, kind, span) = (words.number(), kind(words.word()), words.span());
         let is_named = |step: &&str| words.0.clone().any(|start| step.starts_with(start));
         let steps = Vec::from_iter(crate::PARCEL_STEPS.into_iter().filter(is_named));
-        let failpoint = Failpoint::after(places, Injection { kind, span }).among(steps).only_for(&victim);
+        let failpoint =
+            Failpoint::after(places, Injection { kind, span }).among(steps).only_for(&victim);
         match select(pin!(at.failpoints.spring(failpoint)), called_off).await {
             Either::Left(_) => {
                 world.count_fault("verb_struck");
@@ -158,12 +168,23 @@ impl Stage {
                 let fault = words.word();
                 let leaders = world.council.leaders.borrow().last().map(|it| it.facets.clone());
                 let mut rest = Words(words.0.clone(), words.1);
-                if !strike(world, &leaders.unwrap_or_else(|| wardens::new_facets(&self.pool)), fault, &mut rest) {
+                if !strike(
+                    world,
+                    &leaders.unwrap_or_else(|| wardens::new_facets(&self.pool)),
+                    fault,
+                    &mut rest,
+                ) {
                     return self.trouble_wardens(fault, words);
                 }
                 // A reclaimer knows only its own server.
-                for reclaimer in self.saved.borrow().reclaimers.iter().filter(|_| verb == "wardens") {
-                    strike(world, std::slice::from_ref(reclaimer), fault, &mut Words(words.0.clone(), words.1));
+                for reclaimer in self.saved.borrow().reclaimers.iter().filter(|_| verb == "wardens")
+                {
+                    strike(
+                        world,
+                        std::slice::from_ref(reclaimer),
+                        fault,
+                        &mut Words(words.0.clone(), words.1),
+                    );
                 }
             }
             "end" => {
@@ -189,7 +210,9 @@ impl Stage {
         match fault {
             "deposed" => wardens::depose(world, words.span()),
             "killed" => wardens::kill(world, words.span()),
-            "restarted" => wardens::restart_with(world, world.council.state.clone().into_inner(), words.span()),
+            "restarted" => {
+                wardens::restart_with(world, world.council.state.clone().into_inner(), words.span())
+            }
             "idle" => self.saved.borrow_mut().reclaimers.drain(..).for_each(|it| it.kill()),
             "saved" => self.saved.borrow_mut().disks = world.council.state.borrow().clone(),
             "restored" => {
@@ -228,7 +251,13 @@ impl Stage {
             }
             "off" => operations::switch_off(world),
             "add" => operations::add(pool, world).await,
-            "replace" => self.chain(&"drain S then wait 1s then remove S then off S then add S then wait 2s".replace('S', &server.to_string())).await,
+            "replace" => {
+                self.chain(
+                    &"drain S then wait 1s then remove S then off S then add S then wait 2s"
+                        .replace('S', &server.to_string()),
+                )
+                .await
+            }
             "abandon" => {
                 self.oracle().lose(server, now);
                 operations::switch_off(world);
@@ -236,12 +265,14 @@ impl Stage {
                 until_done(pool, async move |it: &Operator| it.remove(server, true).await).await;
             }
             "damage" => {
-                let is_full = |&slot: &u32| Slot::from_word(node.word(node.layout.slot(slot))).state == SlotState::Full;
+                let is_full = |&slot: &u32| {
+                    Slot::from_word(node.word(node.layout.slot(slot))).state == SlotState::Full
+                };
                 let is_root = |&slot: &u32| node.word(node.layout.part(slot) + 20) as u8 == 1;
                 let wants_root = words.word() == "root";
                 let slot = node.layout.table().filter(is_full).find(|it| is_root(it) == wants_root);
                 let address = node.layout.part(slot.expect("there is such a part"));
-                node.set_word(address, node.word(address) ^ 1);
+                node.set_word(address, !node.word(address));
                 self.oracle().damaged.insert(server);
             }
             "repair" => {

@@ -6,19 +6,31 @@ play!("groups/no-majority", "2 servers, steady: a join 4s; a seal 0; a seal 0; b
     wait 50s; sealed 3; c join 4s; c list; c:other join 4s; c:other list");
 
 // A close that the wardens have not confirmed may be repeated.
-play!("groups/close-without-a-majority", "2 servers, steady: a join 1h; a seal 0; leader killed 8s; a cannot close; a read; a close; back 5s");
+play!(
+    "groups/close-without-a-majority",
+    "2 servers, steady: a join 1h; a seal 0; leader killed 8s; a cannot close; a read; a close; back 5s"
+);
 
 // A member leaves, or gives up on a join, while nobody can hear of that. It runs on, and must keep no group.
 play!("groups/unheard-leave", "1 server, steady: a join 4s; a seal 0; [leader killed 15s|a alone 15s]; [a leave|a leave; a cannot join 4s];
     wait 12s; lapsing; back 14s");
 
-play!("groups/abandoned-join", "1 server, steady: b join 4s; b seal 0; & at point [#6] 2s then wait 2s; a may within 1s visit 4s; await; b leave; expires");
+play!(
+    "groups/abandoned-join",
+    "1 server, steady: b join 4s; b seal 0; & at point [#6] 2s then wait 2s; a may within 1s visit 4s; await; b leave; expires"
+);
 
 // The keep time is neither cut short nor begun again by a change of the leader.
-play!("groups/failovers", "2 servers, steady: a join 20s; a seal 0; a [leave|crash];
-    & 4 times wait 4s then leader [killed|deposed] 1s; expires after 8s");
+play!(
+    "groups/failovers",
+    "2 servers, steady: a join 20s; a seal 0; a [leave|crash];
+    & 4 times wait 4s then leader [killed|deposed] 1s; expires after 8s"
+);
 
-play!("groups/cold-start", "3 servers, steady: a join 4s; a seal 0; a seal 2; [wait 0s|down 2 8s]; wardens restarted 1s; wait 20s; a list; a crash; expires");
+play!(
+    "groups/cold-start",
+    "3 servers, steady: a join 4s; a seal 0; a seal 2; [wait 0s|down 2 8s]; wardens restarted 1s; wait 20s; a list; a crash; expires"
+);
 
 // The leader fails at each point of each call, which must then end well under the next.
 play!("groups/leader-fails-in-a-call", "2 servers, steady: a join 4s; a seal 0; a:other join 4s; a:other seal 0;
@@ -27,16 +39,22 @@ play!("groups/leader-fails-in-a-call", "2 servers, steady: a join 4s; a seal 0; 
 
 // The leader dies or sleeps between any two verbs as it opens or ends a share. Meanwhile its successor gives
 // the server's one place to the job's next run. The old leader's late verbs must spare that.
-play!("groups/leader-sleeps-in-an-end", "1 server, 4 slots, [tcp|no-keep-alive], steady: a join 1h; a seal 0*2; a seal 0;
+play!(
+    "groups/leader-sleeps-in-an-end",
+    "1 server, 4 slots, [tcp|no-keep-alive], steady: a join 1h; a seal 0*2; a seal 0;
     & at verb leader 0 [#24] [crash 0s|pause 2s|pause 20s] then leader deposed 1s; a close; await;
-    b join 1h; b seal 0*2; wait 25s; b tidy");
+    b join 1h; b seal 0*2; wait 25s; b tidy"
+);
 
 play!("groups/leader-sleeps-in-an-opening", "1 server, 4 slots, [tcp|no-keep-alive], steady: a join 1h; b join 1h;
     & at verb leader 0 [#4] [crash 0s|pause 2s|pause 20s|stall 20s] share then leader deposed 1s then b close then b join 1h then b seal 0;
     a may seal 0; await; wait 25s; b join 1h; [b tidy|wardens restored 1s; wait 3s; b list]");
 
 // A deposed leader has seen a group without members, and must not end it under the next.
-play!("groups/deposed-leader-counts-on", "2 servers, steady: a join 4s; a seal 0; a leave; wait 2s; leader deposed 0s; b join 4s; wait 20s; b list");
+play!(
+    "groups/deposed-leader-counts-on",
+    "2 servers, steady: a join 4s; a seal 0; a leave; wait 2s; leader deposed 0s; b join 4s; wait 20s; b list"
+);
 
 // A leader that reaches few servers must not take its blindness for the members' absence.
 play!("groups/leader-cut-off", "3 servers, steady: a join 4s; a seal 0; [wait 0s|a alone 30s]; [leader cut 0 30s|leader cut 0,1 30s|leader cut 0,1,2 30s|leader pause 30s];
@@ -50,14 +68,23 @@ play!("groups/old-disks", "3 servers, steady: [wait 0s|wardens saved]; a join 1h
 play!("groups/forgotten-member", "2 servers, steady: [wait 0s|b join 4s; b seal 0; wardens saved]; a join 4s; a seal [0|1]; b crash;
     wardens restored 1s; wait 90s; a list; a crash; expires");
 
-play!("groups/forgotten-keep-time", "2 servers, steady: a join 4s; a seal 0; wardens saved; a join 1h; [wait 0s|a seal 1]; a exit;
-    wardens restored 1s; wait 90s; b join 4s; b list");
+play!(
+    "groups/forgotten-keep-time",
+    "2 servers, steady: a join 4s; a seal 0; wardens saved; a join 1h; [wait 1s|a seal 1]; a exit;
+    wardens restored 1s; wait 90s; b join 4s; b list"
+);
 
 play!("groups/forgotten-close", "2 servers, steady: a join 1h; a seal 0; wardens saved; a close; b join 1h; b seal [0|1]; [wait 0s|b exit];
     wardens restored 1s; wait 5s; a may seal 0; a may list; a may close; c join 1h; c list");
 
 // The members of a group that has no parcel yet must not end up in two groups.
-play!("groups/forgotten-empty-group", "2 servers, steady: a join 1h; wardens restored 1s; wait [1s|5s]; b join 1h; a may seal 0; b seal 1; a may list; b list");
+play!(
+    "groups/forgotten-empty-group",
+    "2 servers, steady: a join 1h; wardens restored 1s; wait [1s|5s]; b join 1h; a may seal 0; b seal 1; a may list; b list"
+);
 
 // A group that the wardens find on the servers still expires.
-play!("groups/found-group-expires", "2 servers, steady: a join 4s; a seal 0; a crash; wardens restored 1s; expires after 33s");
+play!(
+    "groups/found-group-expires",
+    "2 servers, steady: a join 4s; a seal 0; a crash; wardens restored 1s; expires after 33s"
+);
