@@ -38,7 +38,7 @@ pub(in crate::suites) fn run(seed: u64, traced: bool) -> Outcome {
     // A format of a pool's only server founds a new pool.
     faults.retain(|fault| servers > 1 || *fault != "wipe S");
     let mut text = format!(
-        "{servers} servers, 32 seats, 96 slots: a start now; b start now; c start now; d start"
+        "{servers} servers, 32 seats, 96 slots: a start now; b start now; c start now; d start; a visit 1h; a:other visit 1h"
     );
     for _ in 0..rng.within(20..=80) {
         let step = match rng.below(10) {

@@ -144,6 +144,9 @@ impl Stage {
             self.play(&steps.replace("z ", &format!("z:{name} "))).await;
         }
         self.expect_back(world.now() + LEASE + RECLAIM, ms(0)).await;
-        self.play("living 0").await;
+        // Old disks may bring back a group that has neither a name nor a share.
+        if !self.oracle().runs.values().any(|it| it.may_be_forgotten) {
+            self.play("living 0").await;
+        }
     }
 }

@@ -68,6 +68,9 @@ pub(super) struct Oracle {
     pub parcels: Vec<Parcel>,
     /// The servers whose memory has been damaged, and not repaired.
     pub damaged: BTreeSet<usize>,
+    pub has_had_a_cold_start: bool,
+    /// Whether the wardens have had cause to doubt every group.
+    pub is_in_doubt: bool,
 }
 
 impl Oracle {
@@ -135,6 +138,8 @@ impl Oracle {
     /// A server has lost its parts.
     pub fn lose(&mut self, server: usize, now: Time) {
         self.damaged.remove(&server);
+        // The server may have gone before the wardens could check their disks against it.
+        self.is_in_doubt |= self.has_had_a_cold_start;
         for parcel in self.parcels.iter_mut().filter(|it| it.servers.contains(&server)) {
             parcel.lost_at = parcel.lost_at.min(now);
             self.runs.get_mut(&parcel.group).expect("it was joined").may_be_partly_lost = true;
@@ -167,7 +172,7 @@ impl Oracle {
             Some(_) if run.may_be_forgotten && run.end.0 < NEVER => return Ok(()),
             _ if self.untouched(group, began).any(|it| lacks(&it)) => "lacks a parcel",
             None if must_warn => "hides a loss",
-            Some(ParcelError::PartlyLost { .. }) if run.may_be_partly_lost => return Ok(()),
+            Some(ParcelError::PartlyLost { .. }) if run.may_be_partly_lost || self.is_in_doubt => return Ok(()),
             Some(ParcelError::Corrupt { server }) if self.damaged.contains(&server) => {
                 return Ok(());
             }

@@ -10,7 +10,7 @@ use keelring_protocol::layout::{Part, SeatState};
 use super::stage::{Stage, perform};
 use crate::Outcome;
 use crate::actors::client::Client;
-use crate::actors::operator::insist;
+use crate::actors::operator::until_done;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::run::lifecycle;
@@ -198,7 +198,7 @@ scene!("groups/just-removed", 0..16, |seed, traced| {
                 pool[0].fail("hung", "a server that is drained is waited for".into());
             }
             stage.play(["a pause 1.5s", "a cut 0 1h"][seed as usize % 2]).await;
-            insist(pool, async |it: &Operator| it.remove(1, false).await).await;
+            until_done(pool, async |it: &Operator| it.remove(1, false).await).await;
             if parcels.is_absent(1).await == Ok(true) {
                 pool[0].fail("parcel_gone", "a removed node speaks for its server's number".into());
             }

@@ -74,7 +74,7 @@ impl Runner {
             end: Event::NONE,
             closed_at: Time::MAX,
             may_have_expired: false,
-            may_be_partly_lost: self.stage.have_wardens_forgotten.get(),
+            may_be_partly_lost: false,
             may_be_forgotten: false,
         };
         self.judge(self.stage.oracle().joined(member.id, run, began));

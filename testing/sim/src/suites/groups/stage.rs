@@ -37,7 +37,6 @@ pub(super) struct Stage {
     pub prepared: RefCell<BTreeMap<(char, String), Vec<Handle>>>,
     oracle: RefCell<Oracle>,
     pub saved: RefCell<Saved>,
-    pub have_wardens_forgotten: Cell<bool>,
     /// Whether leaders keep being deposed and killed.
     pub is_restless: Cell<bool>,
     /// How many steps run in the background.

@@ -207,6 +207,7 @@ impl Stage {
 
     fn trouble_wardens(&self, fault: &str, mut words: Words) {
         let world = self.world();
+        self.oracle().has_had_a_cold_start |= fault == "restarted";
         match fault {
             "deposed" => wardens::depose(world, words.span()),
             "killed" => wardens::kill(world, words.span()),
@@ -217,9 +218,9 @@ impl Stage {
             "saved" => self.saved.borrow_mut().disks = world.council.state.borrow().clone(),
             "restored" => {
                 wardens::restart_with(world, self.saved.borrow().disks.clone(), words.span());
-                self.have_wardens_forgotten.set(true);
+                self.oracle().is_in_doubt = true;
                 for run in self.oracle().runs.values_mut() {
-                    (run.may_be_forgotten, run.may_be_partly_lost) = (true, true);
+                    run.may_be_forgotten = true;
                 }
             }
             _ => panic!("wardens are never {fault}"),
