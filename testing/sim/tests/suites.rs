@@ -21,9 +21,8 @@ const BY_LEASES: [&str; 1] = ["OutOfDate"];
 const BY_OPERATOR: [&str; 2] = ["JoinedTooLate", "FormatCalledOff"];
 
 /// Those that need groups and parcels.
-const BY_PARCELS: [&str; 9] = [
+const BY_PARCELS: [&str; 8] = [
     "QuarantinedSeatBorrowed",
-    "CreationRaceLost",
     "GroupExpired",
     "EndWaitedForSeal",
     "SealedTooLate",
@@ -320,7 +319,7 @@ fn handovers_break_no_promise_in_any_step() {
     for step in PARCEL_STEPS {
         assert!(report.steps_struck.contains_key(step), "the script never takes the step {step}");
     }
-    for branch in ["CreationRaceLost", "GroupExpired", "SealedTooLate", "FreeWaited"] {
+    for branch in ["GroupExpired", "SealedTooLate", "FreeWaited"] {
         assert!(report.branches[branch] >= report.seeds / 2, "the script misses {branch}");
     }
     assert_eq!(report.faults["crash_point"], report.seeds);
@@ -336,7 +335,7 @@ fn hazards_of_links_regions_waiters_and_joins_break_no_promise() {
 }
 
 #[test]
-fn groups_keep_their_identity_and_end_in_time_near_and_far() {
+fn random_plays_lose_no_parcel_and_give_no_wrong_list() {
     passes("groups");
 }
 

@@ -91,7 +91,7 @@ pub enum Suite {
     Handovers,
     /// Those storms with narrow links, stray regions, dying waiters, and joins beside troubled servers.
     Hazards,
-    /// Namesakes, lost servers and distant members, and hundreds of groups at once.
+    /// Random calls on two groups, beside faults of servers, links and wardens. Its scenes are plays.
     Groups,
     /// Nodes that come back after their servers were removed by force, and clients with old pool files.
     Removals,
@@ -165,7 +165,7 @@ impl Suite {
             Suite::Distances => 1_000,
             Suite::Leases => leases::CROWDED_LINKS.end,
             Suite::Parcels => 2_000,
-            Suite::Groups => groups::USUAL,
+            Suite::Groups => 2_000,
             Suite::Handovers => parcels::HANDOVERS.count(),
             Suite::Hazards => hazards::BRIEF_LIVES + 1,
             Suite::Removals => removals::MAJORITIES.end,

@@ -2,6 +2,7 @@
 //! only starts them, makes the workers' calls, and tells the checker what happens.
 
 mod grab;
+mod groups;
 mod limits;
 mod listener;
 mod store;
@@ -18,6 +19,7 @@ use keelring_protocol::{Background, ClientConfig, Instant, LeaseId, Policy};
 use listener::Sessions;
 pub(crate) use store::{Chunk, Storer};
 
+use crate::actors::line::ClientLine;
 use crate::actors::operator;
 use crate::actors::route::Route;
 use crate::base::executor::Time;
@@ -83,6 +85,7 @@ impl Client {
             runtime: first.clone(),
             on_pages: servers.clone(),
             on_addresses: Box::new(|_| {}),
+            wardens: Rc::new(ClientLine(worlds[0].clone(), first.clone())),
         });
 
         first.spawn(background.clone().run_timers());
