@@ -46,8 +46,7 @@ fn servers_whose_numbers_share_their_low_bits_stay_apart() {
     }
 
     // A parcel's parts name each other's servers.
-    let log = tempfile::tempdir().unwrap();
-    let _warden = keelring_harness::fixture::start_warden(&pool, log.path());
+    let _warden = keelring_harness::Warden::start(&pool);
     let mut sealed = Vec::from_iter(pages.extract_if(.., |page| page.index() == 0));
     let (group, len) = (client.join_group("job", TIMEOUT).unwrap(), sealed.len() * PAGE_SIZE);
     let parcel = client.open_parcel(&group.seal(b"", &mut sealed, len as u64).unwrap()).unwrap();

@@ -60,10 +60,16 @@ struct Sighting {
 
 impl Presence {
     /// Hears a client's call. Gives the servers on which it can rely on its seats.
-    pub fn hear(&mut self, (client, call): (u64, u64), homes: ServerSet, now: Instant) -> Vec<usize> {
+    pub fn hear(
+        &mut self,
+        (client, call): (u64, u64),
+        homes: ServerSet,
+        now: Instant,
+    ) -> Vec<usize> {
         let sighting = self.sightings.entry(client).or_default();
         if call > sighting.calls {
-            (sighting.calls, sighting.call, sighting.has_lapsed) = (call, Some((now, homes)), false);
+            (sighting.calls, sighting.call, sighting.has_lapsed) =
+                (call, Some((now, homes)), false);
         }
         let answers =
             |server: &usize| self.scans.get(server).is_some_and(|it| now < it.at + SCAN_AGE_MAX);
@@ -103,12 +109,10 @@ impl Presence {
                 if has_moved && !sighting.has_lapsed || sighting.renewed_at == Instant::default() {
                     sighting.renewed_at = now;
                 }
-            } else if earlier.is_none_or(|word| word.state.is_clients()) {
-                sighting.has_lapsed = true;
-                // We have not seen when this seat was last renewed.
-                if earlier.is_none() {
-                    sighting.renewed_at = now;
-                }
+            } else {
+                // A seat that was lost before we looked says nothing of what its client has done since.
+                let was_held = |word: &LeaseWord| word.state.is_clients();
+                sighting.has_lapsed |= earlier.map_or(planted!("old-loss-is-a-death"), was_held);
             }
         }
         self.scans.insert(server, Scan { at: now, words });
@@ -145,7 +149,8 @@ impl Presence {
             let is_dead = seen.has_lapsed && answering.len() > silent.len();
             if client.is_absent() {
                 // A seat that nobody has fenced may only have been out of sight.
-                let has_moved = !seen.has_lapsed && seen.moved_at.is_some_and(|at| now < at + SCAN_AGE_MAX);
+                let has_moved =
+                    !seen.has_lapsed && seen.moved_at.is_some_and(|at| now < at + SCAN_AGE_MAX);
                 let is_back = has_called || has_moved && !seen.seats.is_empty();
                 tick.back.extend((is_back && !planted!("absent-for-good")).then_some(id));
                 continue;
@@ -163,13 +168,9 @@ impl Presence {
             // A new leader has yet to hear from the members that have no seat.
             let is_new = !seen.has_lapsed && now < since + CALL_AGE_MAX;
             if !is_in_doubt && !is_new {
-                // A fence proves a lease of silence, which counts towards the keep time. So do missing calls.
+                // A fence proves a lease of silence, which counts towards the keep time.
                 let silence = (now - seen.renewed_at.max(called_at.unwrap_or(since))).min(LEASE);
-                let silence = match called_at {
-                    _ if seen.has_lapsed => silence,
-                    Some(at) if at > seen.renewed_at => silence.min(CALL_AGE_MAX),
-                    _ => Duration::ZERO,
-                };
+                let silence = if seen.has_lapsed { silence } else { Duration::ZERO };
                 tick.absent.push((id, silence.saturating_sub(RENEWAL_AGE_MAX)));
             }
         }

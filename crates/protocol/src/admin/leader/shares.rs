@@ -110,14 +110,16 @@ impl Leader {
     /// Writes the labels that are spoiled, or whose keep times have grown.
     async fn mend_labels(&self, conn: &Connection) -> Result<(), Fault> {
         // What a survey has yet to read may be newer than what we have.
-        let is_ours = |it: &Groups| it.has_shares_on(conn.server) && !it.unsurveyed().contains(&conn.server);
+        let is_ours =
+            |it: &Groups| it.has_shares_on(conn.server) && !it.unsurveyed().contains(&conn.server);
         if !is_ours(self.leadership.state().groups()) || planted!("spoiled-label-stays") {
             return Ok(());
         }
         let mut places = read_places(conn).await?;
         places.retain(|at| at.word.state == GroupState::Live);
         let mut found = Vec::from_iter(places.iter().zip(read_labels(conn, &places).await?));
-        let due = |at: &Place| Some(self.leadership.state().groups().get(at.word.group)?.label.clone());
+        let due =
+            |at: &Place| Some(self.leadership.state().groups().get(at.word.group)?.label.clone());
         found.retain(|(at, label)| due(at).is_some_and(|due| Some(due) != *label));
         for found in found.chunks(WORK_LIST_VERBS_MAX - 1) {
             // A deposed leader's places may be other groups' by now.
@@ -166,7 +168,8 @@ impl Leader {
         let places = read_places(conn).await?;
         let found = places.iter().zip(read_labels(conn, &places).await?);
         let found = found.map(|(at, label)| Found { place: at.number, word: at.word, label });
-        let found = found.filter(|it| self.leadership.state().groups().is_news(server, it)).collect();
+        let found =
+            found.filter(|it| self.leadership.state().groups().is_news(server, it)).collect();
         Ok(self.change_groups(Change::Survey { server, format_id, found }).await?)
     }
 }

@@ -60,8 +60,21 @@ impl Sessions {
         }
     }
 
-    /// The same for all numbers.
-    pub fn expect_no_dispute(&self) -> Result<(), Failure> {
+    /// The same for all numbers. It also fails for a server of the pool file that our founding has never heard
+    /// of, unless that shows that it has no parcels.
+    pub async fn expect_no_dispute(&self) -> Result<(), Failure> {
+        let is_stranger = |server: usize| {
+            self.known.has(server)
+                && self.settings().is_founded()
+                && !self.settings().has_heard_of(server)
+        };
+        let strangers = Vec::from_iter(self.pool().filter(|&server| is_stranger(server)));
+        let _sessions =
+            Vec::from_iter(strangers.iter().map(|&at| self.known.want(at, Need::Session)));
+        let mut waited = self.silence();
+        while let Some(&server) = strangers.iter().find(|&&server| is_stranger(server)) {
+            self.pause(server, &mut waited, SILENCE_MAX).await?;
+        }
         (0..SERVERS_MAX).try_for_each(|server| self.expect_undisputed(server))
     }
 

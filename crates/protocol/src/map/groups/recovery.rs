@@ -116,7 +116,9 @@ impl Groups {
                 let before = std::mem::replace(&mut group.label, label);
                 self.unname(id, &before.name);
             }
-            (Some(group), Some(label)) => return group.label.keep = group.label.keep.max(label.keep),
+            (Some(group), Some(label)) => {
+                return group.label.keep = group.label.keep.max(label.keep);
+            }
             (Some(_), None) => return,
         }
         // A namesake that was on the old disks has been closed since. One that was made just now has members.

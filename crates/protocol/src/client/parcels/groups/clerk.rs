@@ -68,9 +68,21 @@ struct Assurance {
 
 impl Clerk {
     pub fn new(id: ClientId, name: &str) -> Clerk {
-        let (ticket, calls, members, wishes, departures, is_in_doubt, is_known, why) = Default::default();
+        let (ticket, calls, members, wishes, departures, is_in_doubt, is_known, why) =
+            Default::default();
         let (client, name) = (HolderWord::new(id, 0).client(), name.into());
-        Clerk { client, name, ticket, calls, members, wishes, departures, is_in_doubt, is_known, why }
+        Clerk {
+            client,
+            name,
+            ticket,
+            calls,
+            members,
+            wishes,
+            departures,
+            is_in_doubt,
+            is_known,
+            why,
+        }
     }
 
     /// The groups in which we are, and that are not known to have ended.
@@ -180,7 +192,8 @@ impl Groups {
         let homes = self.sessions.pool().filter(|&at| servers[at].has_seat.get()).collect();
         let (client, name, ticket) = (clerk.client, clerk.name.clone(), clerk.ticket.get());
         let call = clerk.calls.replace(clerk.calls.get() + 1) + 1;
-        let request = Request::Attend(Attendance { client, name, ticket, call, stay, joins, homes });
+        let request =
+            Request::Attend(Attendance { client, name, ticket, call, stay, joins, homes });
 
         let Some(reply) = self.ask_once::<Attended>(&request, &clerk.why).await else {
             clerk.is_known.update(|it| it || clerk.why.get() != Some(Unanswered::NoWarden));

@@ -10,8 +10,10 @@ use futures_util::future::{join_all, select};
 use super::{Groups, Member};
 use crate::base::notify::Notify;
 use crate::base::timing::{RENEWAL, TICK};
+use crate::base::turns::Turns;
 use crate::client::parcels::shares::{read_place, read_places};
 use crate::client::parcels::{Failure, ParcelError};
+use crate::council::within;
 use crate::layout::GroupState;
 use crate::map::Request;
 use crate::map::groups::{Entered, Records, Share};
@@ -32,14 +34,24 @@ impl Groups {
         server: usize,
         until: Instant,
     ) -> Result<Share, Failure> {
-        let conn = self.sessions.conn(server);
-        if member.has_ended.get() {
-            return Err(member.ended(server));
-        } else if let Some(share) = conn.as_ref().and_then(|conn| member.share_on(conn)) {
-            return Ok(share);
+        let known = || match member.has_ended.get() {
+            true => Some(Err(member.ended(server))),
+            false => member.share_on(&*self.sessions.conn(server)?).map(Ok),
+        };
+        if let Some(outcome) = known() {
+            return outcome;
         }
-        let (is_small, has_looked) =
-            (conn.is_none_or(|it| it.groups_used() <= PLACES_READ_FIRST), Notify::default());
+        let turns =
+            member.lookups.borrow_mut().entry(server).or_insert_with(|| Turns::new(1)).clone();
+        // A seal whose deadline comes first goes ahead alone, and so learns why the others wait.
+        let patience = (until - self.now()).saturating_sub(TICK);
+        let _turn = within(&*self.sessions.runtime, patience, turns.take()).await;
+        if let Some(outcome) = known() {
+            return outcome;
+        }
+        let is_small =
+            self.sessions.conn(server).is_none_or(|it| it.groups_used() <= PLACES_READ_FIRST);
+        let has_looked = Notify::default();
         let looking = async {
             let mut pause = if is_small { Duration::ZERO } else { TICK };
             loop {

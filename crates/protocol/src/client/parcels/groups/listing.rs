@@ -42,7 +42,7 @@ fn unreachable(servers: Vec<usize>) -> Failure {
 impl Groups {
     pub async fn list(&self, member: &Member, until: Instant) -> Result<Listing, Failure> {
         let record = self.record(member, until).await?;
-        self.sessions.expect_no_dispute()?;
+        self.sessions.expect_no_dispute().await?;
         let lists = record.shares.iter().map(async |&(share, _)| {
             let list = async |conn: &Rc<Connection>| {
                 has_caught_up(conn)?;
@@ -89,7 +89,7 @@ impl Groups {
             })?;
             member.has_ended.set(true);
             if silent.is_empty() && working.is_empty() {
-                return self.sessions.expect_no_dispute();
+                return self.sessions.expect_no_dispute().await;
             } else if silent.is_empty() {
                 late = Some(Failure::TimedOut);
                 continue;

@@ -6,6 +6,7 @@ use std::fmt;
 use std::rc::Rc;
 
 use crate::base::notify::Notify;
+use crate::base::turns::Turns;
 use crate::client::parcels::{Failure, ParcelError};
 use crate::layout::GroupId;
 use crate::map::groups::Share;
@@ -20,6 +21,8 @@ pub struct Member {
     pub(super) has_ended: Cell<bool>,
     /// The shares that were open when we last saw them, by server.
     pub(super) shares: RefCell<BTreeMap<usize, Share>>,
+    /// One seal at a time looks for the share of a server.
+    pub(super) lookups: RefCell<BTreeMap<usize, Rc<Turns>>>,
     /// When we last asked the wardens for the group's shares, and each one's pages then.
     pub(super) sizes: RefCell<(Option<Instant>, Vec<(Share, u64)>)>,
     departures: Rc<Departures>,
@@ -35,8 +38,8 @@ pub(super) struct Departures {
 
 impl Member {
     pub(super) fn new(id: GroupId, name: &str, departures: Rc<Departures>) -> Member {
-        let (has_ended, shares, sizes) = Default::default();
-        Member { id, name: name.into(), has_ended, shares, sizes, departures }
+        let (has_ended, shares, lookups, sizes) = Default::default();
+        Member { id, name: name.into(), has_ended, shares, lookups, sizes, departures }
     }
 
     /// The share that we last had on a server. The server may have been formatted since.
