@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use keelring_protocol::admin::{Census, ChangeError, Format, Operator};
+use keelring_protocol::client::parcels::Listing;
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, ServerState};
 use keelring_protocol::map::{Limit, Map};
 use keelring_protocol::{Fault, Policy, Runtime, Server, Unusable};
@@ -320,12 +321,14 @@ async fn rejoin_beside_a_stray(pool: &[Rc<World>], is_replaced: bool) {
 /// group is empty only if the other servers are blank. One that is silent may have parcels.
 async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
     let (world, others, keep) = (&pool[0], &pool[1..], ms(60_000));
-    let earlier = start_client(pool).await;
-    drop(earlier[0].join_group("job", keep).await.expect("there is room"));
-    earlier[0].close();
-    world.sleep(NOTICE).await;
+    let parcel = successors::seal_on(pool, &[1]).await;
+    // The format finds no warden. They then come back with their disks, or new ones start.
+    wardens::kill(world, FOR_GOOD);
     power_cycle(&pool[..1]);
     format_all(&pool[..1], false).await;
+    let keeps_disks = world.scenario.seed.is_multiple_of(2);
+    let disks = world.council.state.borrow().clone();
+    wardens::restart_with(world, if keeps_disks { disks } else { Default::default() }, ms(0));
     let stop_others = || others.iter().for_each(|it| it.node.restart(it.now(), ms(60_000)));
     match variant {
         0 => power_cycle(others),
@@ -348,9 +351,11 @@ async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
         let member = client[0].join_group("job", keep).await.ok()?;
         client[0].list_group(&member).await.ok()
     };
-    match (list.await.is_some(), variant == 0) {
-        (true, false) => world.fail("guessed", "a list leaves out a healthy server".into()),
-        (false, true) => world.fail("stuck", "a list fails for a server that is blank".into()),
+    let is_right =
+        |it: Listing| it.loss.is_some() || it.parcels.iter().any(|it| it.reference == parcel);
+    match (list.await.map(is_right), variant == 0) {
+        (Some(false), false) => world.fail("guessed", "a list leaves out a healthy server".into()),
+        (None, true) => world.fail("stuck", "a list fails for a server that is blank".into()),
         _ => {}
     }
 }
@@ -378,6 +383,7 @@ async fn found_beside_a_removed_server(pool: &[Rc<World>]) {
 /// A node is started on an earlier region, which has a group that was closed since. No other server
 /// answers, so a new client cannot know that.
 async fn ask_a_node_that_has_not_caught_up(pool: &[Rc<World>]) {
+    successors::seal_on(pool, &[0]).await;
     let (world, keep, earlier) = (&pool[0], ms(60_000), start_client(pool).await);
     let member = earlier[0].join_group("job", keep).await.expect("there is room");
     let old = memory(world);
@@ -391,7 +397,10 @@ async fn ask_a_node_that_has_not_caught_up(pool: &[Rc<World>]) {
 
     let client = Client::start_on(pool, Policy::PLAIN);
     world.sleep(ms(1_000)).await;
-    if client[0].join_group("job", keep).await.is_ok() {
+    if let Ok(next) = client[0].join_group("job", keep).await
+        && (next.id == member.id
+            || client[0].list_group(&next).await.is_ok_and(|it| !it.parcels.is_empty()))
+    {
         world.fail("guessed", "a join believes a node that has not caught up".into());
     }
 }

@@ -92,6 +92,12 @@ impl Oracle {
         })
     }
 
+    /// From when a parcel must be gone. Wardens that have forgotten a close may let its group go on.
+    pub fn gone_at(&self, parcel: &Parcel) -> Time {
+        let closed_at = Some(self.runs[&parcel.group].closed_at).filter(|at| parcel.sealed.0 < *at);
+        parcel.freed.1.min(closed_at.unwrap_or(NEVER))
+    }
+
     fn may_have_ended(&self, group: GroupId) -> bool {
         let run = &self.runs[&group];
         let is_forgotten =
@@ -128,10 +134,12 @@ impl Oracle {
         verdict
     }
 
-    /// A seal or a list that began at `began` has succeeded.
-    pub fn lived(&self, group: GroupId, began: Time) -> Result<(), String> {
+    /// A list or a seal that began at `began` has succeeded. A seal asks no warden, so only a close
+    /// that has been confirmed must stop it.
+    pub fn lived(&self, group: GroupId, began: Time, is_seal: bool) -> Result<(), String> {
         let run = &self.runs[&group];
-        let is_lawful = began <= run.end.1 || run.may_be_forgotten;
+        let is_lawful =
+            began <= if is_seal { run.closed_at } else { run.end.1 } || run.may_be_forgotten;
         is_lawful.then_some(()).ok_or(format!("{run:?} is used after its end"))
     }
 
@@ -147,14 +155,14 @@ impl Oracle {
     }
 
     pub fn listed(&self, group: GroupId, began: Time, listing: &Listing) -> Result<(), String> {
-        self.lived(group, began)?;
+        self.lived(group, began, false)?;
         let run = &self.runs[&group];
         let number = |key: &[u8]| key.try_into().map_or(usize::MAX, usize::from_le_bytes);
         let listed = BTreeSet::from_iter(listing.parcels.iter().map(|it| number(&it.key)));
         let is_right = |key: &[u8], reference| {
             self.parcels.get(number(key)).is_some_and(|it| {
                 let is_same = it.reference.is_none_or(|known| known == reference);
-                it.group == group && it.freed.1.min(run.closed_at) >= began && is_same
+                it.group == group && self.gone_at(it) >= began && is_same
             })
         };
         let is_damaged = |it: &Parcel| it.servers.iter().any(|at| self.damaged.contains(at));
@@ -172,7 +180,9 @@ impl Oracle {
             Some(_) if run.may_be_forgotten && run.end.0 < NEVER => return Ok(()),
             _ if self.untouched(group, began).any(|it| lacks(&it)) => "lacks a parcel",
             None if must_warn => "hides a loss",
-            Some(ParcelError::PartlyLost { .. }) if run.may_be_partly_lost || self.is_in_doubt => return Ok(()),
+            Some(ParcelError::PartlyLost { .. }) if run.may_be_partly_lost || self.is_in_doubt => {
+                return Ok(());
+            }
             Some(ParcelError::Corrupt { server }) if self.damaged.contains(&server) => {
                 return Ok(());
             }

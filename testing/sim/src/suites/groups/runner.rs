@@ -139,7 +139,7 @@ impl Runner {
         let outcome = self.client().parcels.seal(member, &key, contents, self.until()).await;
         let reference = self.note(member, outcome)?;
         if !self.client().process.life.is_dead() {
-            self.judge(self.stage.oracle().lived(member.id, began));
+            self.judge(self.stage.oracle().lived(member.id, began, true));
             let parcel = &mut self.stage.oracle().parcels[number];
             parcel.reference = Some(reference);
             parcel.sealed.confirm(self.now());
@@ -184,9 +184,7 @@ impl Runner {
             .map(|it| u64::from_le_bytes(*it.first_chunk().expect("a page")));
         let complaint = match is_there {
             true if !words.eq(parcel.words.iter().copied()) => Some("gives other bytes"),
-            true if parcel.freed.1.min(oracle.runs[&parcel.group].closed_at) < began => {
-                Some("is read after its end")
-            }
+            true if oracle.gone_at(&parcel) < began => Some("is read after its end"),
             false if oracle.kept(parcel.group, began).any(|it| it.0 == number) => Some("is gone"),
             _ => None,
         };
