@@ -157,10 +157,11 @@ pub fn judge(history: &[Call]) -> Vec<String> {
             _ => {}
         }
     }
-    history
-        .iter()
-        .filter_map(|call| Some(format!("{}: {call:?}", facts.complaint(call)?)))
-        .collect()
+    let describe = |call: &Call| {
+        let text = format!("{}: {call:?}", facts.complaint(call)?);
+        Some(text.chars().take(200).collect())
+    };
+    history.iter().filter_map(describe).collect()
 }
 
 #[cfg(test)]

@@ -355,7 +355,10 @@ async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
         |it: Listing| it.loss.is_some() || it.parcels.iter().any(|it| it.reference == parcel);
     match (list.await.map(is_right), variant == 0) {
         (Some(false), false) => world.fail("guessed", "a list leaves out a healthy server".into()),
-        (None, true) => world.fail("stuck", "a list fails for a server that is blank".into()),
+        // Wardens that know of the share wait for its server to be formatted.
+        (None, true) if !keeps_disks => {
+            world.fail("stuck", "a list fails for a server that is blank".into())
+        }
         _ => {}
     }
 }
