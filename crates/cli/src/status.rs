@@ -1,10 +1,17 @@
 //! `keelring status` shows the servers and the clients once.
 
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
+use keelring::admin::{self, WardenReport};
 
 use crate::flags::PoolFile;
 use crate::output::{grouped, say, table};
-use crate::view::{ClientView, GroupView, PoolView, ServerView};
+use crate::view::{ClientView, GroupView, PoolView, ServerView, TeamView};
+
+/// For how long the wardens may hold the command up.
+const PATIENCE: Duration = Duration::from_millis(1_500);
 
 #[derive(clap::Args)]
 #[command(
@@ -20,7 +27,17 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let now = args.pool.configuration()?;
-    let (view, strangers) = (PoolView::take(&now), args.pool.strangers(&now)?);
+    let ((sender, records), pool, began) = (mpsc::channel(), now.pool.clone(), Instant::now());
+    std::thread::Builder::new().spawn(move || {
+        let wardens = admin::wardens(&pool).ok()?;
+        wardens.iter().find(|(_, report)| matches!(report, Ok(WardenReport::Leads(_))))?;
+        sender.send(admin::groups(&pool).ok()?).ok()
+    })?;
+    let (mut view, strangers) = (PoolView::take(&now), args.pool.strangers(&now)?);
+    view.add_records(
+        records.recv_timeout(PATIENCE.saturating_sub(began.elapsed())).unwrap_or_default(),
+    );
+    view.add_teams(&now.settings);
     if args.json {
         say(serde_json::to_string(&view)?);
     } else {
@@ -46,8 +63,12 @@ fn print(view: &PoolView) {
         say("\nNo clients.");
     }
     if !view.groups.is_empty() {
-        let header = ["GROUP", "KEPT FOR", "PAGES", "PARTS", "SERVERS"];
-        say(format!("\n{}", table(&header, 2, view.groups.iter().map(group_row))));
+        let header = ["GROUP", "OWNER", "KEPT FOR", "MEMBERS", "PAGES", "PARTS", "SERVERS"];
+        say(format!("\n{}", table(&header, 3, view.groups.iter().map(group_row))));
+    }
+    if !view.teams.is_empty() {
+        let row = |it: &TeamView| vec![it.pattern.clone(), grouped(it.pages), grouped(it.limit)];
+        say(format!("\n{}", table(&["TEAM", "PAGES", "LIMIT"], 1, view.teams.iter().map(row))));
     }
 }
 
@@ -63,7 +84,9 @@ fn server_row(view: &ServerView) -> Vec<String> {
 fn group_row(group: &GroupView) -> Vec<String> {
     let kept = if group.ending { "ending".into() } else { format!("{} s", grouped(group.left_s)) };
     let servers: Vec<_> = group.servers.iter().map(usize::to_string).collect();
-    vec![group.name.clone(), kept, grouped(group.pages), grouped(group.parts), servers.join(",")]
+    let members = group.members.map_or("?".into(), |count| grouped(count as u64));
+    let [pages, parts] = [group.pages, group.parts].map(grouped);
+    vec![group.name.clone(), group.owner.clone(), kept, members, pages, parts, servers.join(",")]
 }
 
 fn client_row(client: &ClientView) -> Vec<String> {

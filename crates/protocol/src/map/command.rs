@@ -47,4 +47,8 @@ pub enum Command {
     Rack { server: usize, added: Revision, rack: String },
     /// Changes the groups, and not the map. This needs no nonce.
     Groups(Change),
+    /// Sets or unsets the limit of a team.
+    TeamLimit { pattern: String, pages: Option<u64> },
+    /// Records how many pages some teams have.
+    TeamUse { counts: Vec<(String, u64)> },
 }

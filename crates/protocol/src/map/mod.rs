@@ -15,6 +15,7 @@ mod rules;
 mod servers;
 mod state;
 mod store;
+mod teams;
 mod view;
 
 pub use command::{Command, Order};
@@ -24,6 +25,7 @@ pub use servers::{ADDRESS_LEN_MAX, FormatRecord, RACK_LEN_MAX, Revision, machine
 pub use state::State;
 pub use store::{Stored, load, publish};
 pub(crate) use store::{initial, load_beside, load_news, load_testimony, mend, stamp, try_store};
+pub use teams::Team;
 pub use view::Map;
 
 #[cfg(test)]

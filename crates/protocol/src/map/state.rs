@@ -158,6 +158,12 @@ impl Map {
                 }
                 self.machine(server, added)?.rack.clone_from(rack);
             }
+            Command::TeamLimit { ref pattern, pages } => self.teams.set(pattern, pages)?,
+            Command::TeamUse { ref counts } => {
+                for (pattern, used) in counts {
+                    self.teams.0.entry(pattern.clone()).and_modify(|team| team.used = *used);
+                }
+            }
             Command::Groups(_) => {}
         }
         Ok(())

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::rules::{EVICTIONS_MAX, Evictions, Limit, Limits};
 use super::servers::{ADDRESS_LEN_MAX, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY};
+use super::teams::{Team, Teams};
 use crate::layout::{ClientId, ServerState, SettingsWord};
 use crate::{Connection, SERVERS_MAX, Unusable, planted};
 
@@ -32,6 +33,7 @@ pub struct Map {
     /// The addresses of the nodes that are being added, by the number that each is to get.
     pub(super) reserved: BTreeMap<usize, String>,
     pub(super) limits: Limits,
+    pub(super) teams: Teams,
     pub(super) evictions: Evictions,
     /// When clients were last asked to read their keys again. No key is ever stored here.
     pub(super) key_reload: Revision,
@@ -61,6 +63,11 @@ impl Map {
     /// that matches it.
     pub fn limit_of(&self, name: &str) -> Option<u64> {
         self.limits.of(name)
+    }
+
+    /// Each limit that binds the clients of a pattern together.
+    pub fn teams(&self) -> impl Iterator<Item = (&str, Team)> {
+        self.teams.0.iter().map(|(pattern, team)| (&**pattern, *team))
     }
 
     /// Whether an operator has evicted this client.
@@ -334,6 +341,7 @@ impl Map {
         let servers = self.servers.values().map(Entry::room);
         let reserved = self.reserved.values().map(|address| Entry::FIXED_LEN + address.len());
         let limits = self.limits.0.keys().map(|pattern| 12 + pattern.len());
+        let limits = limits.chain(self.teams.0.keys().map(|pattern| 21 + pattern.len()));
         let why = "the pool's map is full; unset some limits, or use shorter addresses and racks";
         (servers.chain(reserved).chain(limits).sum::<usize>() <= ROOM)
             .then_some(())

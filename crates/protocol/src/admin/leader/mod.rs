@@ -6,6 +6,7 @@
 mod groups;
 mod presence;
 mod shares;
+mod teams;
 mod tending;
 
 use std::cell::{Cell, RefCell};
@@ -63,16 +64,19 @@ pub struct Leader {
     adopted_at: Cell<Instant>,
     posts: RefCell<BTreeMap<usize, Rc<Post>>>,
     presence: RefCell<Presence>,
+    /// The pages of each team, by server.
+    team_counts: RefCell<BTreeMap<usize, BTreeMap<String, u64>>>,
 }
 
 impl Leader {
     /// A leader that does nothing until it is [run](Office::run).
     pub fn new(leadership: Rc<dyn Leadership<State>>, around: Surroundings) -> Leader {
-        let (shared_map, told, warnings, posts, presence) = Default::default();
+        let (shared_map, told, warnings, posts, presence, team_counts) = Default::default();
         Leader {
             adopted_at: Cell::new(around.runtime.now()),
             posts,
             presence,
+            team_counts,
             leadership,
             around,
             shared_map,
