@@ -35,6 +35,12 @@ pub struct Args {
     /// How much memory to offer, such as 256GiB. TCP uses what is touched; RDMA pins it all
     #[arg(long, value_name = "BYTES")]
     size: ByteSize,
+    // A page's first write is then as quick as a later one. It is off by default, because a sparse region
+    // may be larger than the machine's memory, and starts at once. Turn it on for a server that has the
+    // memory to itself. See journal/473-memory-up-front.md.
+    /// Take all of the memory at the start, also on TCP, so that first writes are not slower
+    #[arg(long)]
+    populate: bool,
     // This keeps a region's data when the kernel's count of its changes is missing. It is no gain in
     // speed, and nothing was measured. It is off by default, because an old copy would give pages two
     // holders. Turn it on for one start, if you know that the region is the latest, as after a move to
@@ -101,6 +107,7 @@ pub fn run(args: Args) -> Result<()> {
         latency: args.latency_us.map_or(defaults.latency, |us| Duration::from_micros(us.into())),
         atomics_per_s: args.atomics_per_s.unwrap_or(defaults.atomics_per_s),
         number: ServerNumber::new(args.relayed),
+        populate: args.populate,
         assume_current: args.assume_current,
         vmclock: Some(args.vmclock).filter(|path| path != "none"),
         never_restored: args.never_restored || defaults.never_restored,

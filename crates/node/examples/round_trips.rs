@@ -2,8 +2,8 @@
 //!
 //!     cargo run --release -p keelring-node --example round_trips -- CLIENTS PAUSE_MS [BYTES]
 //!
-//! Each client is a thread that posts a WRITE of BYTES (default 4096), a CAS and a READ of BYTES,
-//! waits for the reply, and pauses.
+//! Each client is a thread that posts WRITEs of BYTES in all (default 4096), a CAS and READs of as much,
+//! waits for the reply, and pauses. The verbs go to random pages of 1 GiB, so they miss every cache.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
@@ -15,6 +15,7 @@ use keelring_verbs::tcp::TcpFabric;
 use rustix::time::{ClockId, clock_gettime};
 
 const RUN: Duration = Duration::from_secs(5);
+const PAGES: u64 = 1 << 18;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let numbers: Vec<usize> =
@@ -24,14 +25,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let len = rest.first().map_or(4096, |len| len.next_multiple_of(8));
     let directory = tempfile::tempdir_in("/dev/shm")?;
-    let region_len = (clients * (len + 8)) as u64;
-    let node = Node::start(Config::new(directory.path().join("region"), region_len, KEY))?;
+    let config = Config::new(directory.path().join("region"), PAGES * 4096, KEY);
+    let node = Node::start(Config { populate: true, ..config })?;
+    let start_cpu = cpu(ClockId::ProcessCPUTime);
 
-    let threads = (0..clients).map(|index| {
-        let (address, pause) = ((index * (len + 8)) as u64, Duration::from_millis(pause_ms as u64));
-        let node = node.address().to_string();
+    let threads = (0..clients).map(|_| {
+        let (node, pause) = (node.address().to_string(), Duration::from_millis(pause_ms as u64));
         std::thread::spawn(move || {
-            let client = client(TcpFabric::new(node, KEY), address, len, pause);
+            let client = client(TcpFabric::new(node, KEY), len, pause);
             // Posting from the executor's root future would cost one more `epoll_wait` each time.
             run(async { tokio::task::spawn_local(client).await.expect("a client failed") })
         })
@@ -44,7 +45,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     times.sort_unstable();
     let count = times.len();
-    let node_cpu = cpu(ClockId::ProcessCPUTime) - clients_cpu;
+    let node_cpu = cpu(ClockId::ProcessCPUTime) - start_cpu - clients_cpu;
     println!(
         "{:.0} round trips/s, p50 {:.1?}, p99 {:.1?}; CPU for each: client {:.1?}, node {:.1?}",
         count as f64 / RUN.as_secs_f64(),
@@ -56,23 +57,21 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-async fn client(
-    fabric: TcpFabric,
-    address: u64,
-    len: usize,
-    pause: Duration,
-) -> (Vec<Duration>, Duration) {
+async fn client(fabric: TcpFabric, len: usize, pause: Duration) -> (Vec<Duration>, Duration) {
     let session = fabric.connect().await.expect("the node is up");
-    let work = work_list_of(|work| {
-        work.write(address + 8, &vec![1; len]);
-        work.cas(address, 0, 0);
-        work.read(address + 8, len)
-    });
+    let bytes = vec![1; len];
+    tokio::time::sleep(pause.mul_f64(fastrand::f64())).await;
     let (start, mut times) = (Instant::now(), Vec::new());
     while start.elapsed() < RUN {
+        let page = || 4096 * fastrand::u64(..PAGES);
+        let work = work_list_of(|work| {
+            bytes.chunks(4096).for_each(|piece| work.write(page(), piece));
+            work.cas(page(), 0, 0);
+            bytes.chunks(4096).for_each(|piece| _ = work.read(page(), piece.len()));
+        });
         let posted = Instant::now();
         session.ack(session.token());
-        session.post(work.clone()).await.expect("the node stays up");
+        session.post(work).await.expect("the node stays up");
         times.push(posted.elapsed());
         if !pause.is_zero() {
             tokio::time::sleep(pause).await;

@@ -46,6 +46,12 @@ pub struct Config {
     pub region_path: PathBuf,
     /// The region's size in bytes. Only what is touched takes memory.
     pub region_len: u64,
+    /// Whether a TCP node takes all of the region's memory when it starts, as an RDMA node does.
+    ///
+    /// A page's first write is then as quick as a later one. It is off by default, because a sparse region may
+    /// be larger than the machine's memory, and starts at once. Turn it on for a server that has the memory
+    /// to itself. See `journal/473-memory-up-front.md`.
+    pub populate: bool,
     /// Whether to serve a region although nothing shows that it is no old copy. See
     /// [`Error::AgeUnknown`].
     ///
@@ -93,6 +99,7 @@ impl Config {
         Self {
             region_path: region_path.into(),
             region_len,
+            populate: false,
             assume_current: false,
             vmclock: Some(Self::VMCLOCK.into()),
             never_restored: std::env::var_os("KEELRING_NEVER_RESTORED").is_some_and(|it| it == "1"),
@@ -179,9 +186,9 @@ pub enum Error {
     /// The region's files could not be used.
     #[error("cannot use {0}: {1}; name a file in a directory that this user can write to")]
     File(PathBuf, io::Error),
-    /// The region must be pinned, and its file system cannot hold all of it.
+    /// The region must have all of its memory, and its file system cannot hold all of it.
     #[error(
-        "RDMA pins all of {path}, and its file system lacks {missing} bytes for that; enlarge the \
+        "this node takes all of {path} when it starts, and its file system lacks {missing} bytes for that; enlarge the \
          file system (`mount -o remount,size=...`), or ask for a smaller region"
     )]
     Cramped {

@@ -43,6 +43,8 @@ mod session;
 mod silence;
 #[cfg(feature = "tcp")]
 pub mod tcp;
+#[cfg(feature = "tcp")]
+pub mod timers;
 mod work_list;
 
 #[cfg(feature = "tcp")]

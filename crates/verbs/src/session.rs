@@ -18,8 +18,8 @@ pub const KEEP_ALIVE: Duration = Duration::from_secs(3);
 /// long. Time in which the client itself was not running does not count.
 pub const SILENCE_MAX: Duration = Duration::from_secs(1);
 
-/// On RDMA with the keep-alive on, a verb succeeds only if it was posted at most this long after a ping
-/// that the node answered. A node whose process has stopped is unreachable from then on, although its
+/// On RDMA with the keep-alive on, a verb succeeds only if it was posted at most this long after the node
+/// showed that it runs. A node whose process has stopped is unreachable from then on, although its
 /// device is still working.
 pub const VOUCHED: Duration = Duration::from_millis(250);
 
@@ -67,7 +67,7 @@ pub trait Session {
         false
     }
 
-    /// The newest timestamp that the node has sent. It may be 100 ms older than the newest reply.
+    /// The newest timestamp that the node has sent. It may be [`VOUCHED`] older than the newest reply.
     fn token(&self) -> KeepAliveToken;
 
     /// Extends the session's life to [`KEEP_ALIVE`] after the node issued `token`. The ack leaves

@@ -17,9 +17,9 @@ use futures_util::future::{Either, select};
 use keelring_protocol::Instant;
 use keelring_protocol::client::cache::{Cache, Platform, Refusal};
 use keelring_protocol::client::parcels::{Failure, Member, Parcels};
+use keelring_verbs::timers::sleep_until;
 use tokio::task::spawn_local;
 
-use super::timers::sleep_until;
 use crate::ServerSet;
 use crate::os::clock;
 use crate::os::lock::lock;
@@ -82,7 +82,7 @@ impl Calls {
         call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
     ) -> Result<T, Failure> {
         let outcome = self.finish_until(until, async move |context| {
-            match select(sleep_until(until + GRACE), pin!(call(context))).await {
+            match select(sleep_until((until + GRACE).0), pin!(call(context))).await {
                 Either::Left(_) => None,
                 Either::Right((outcome, _)) => Some(outcome),
             }

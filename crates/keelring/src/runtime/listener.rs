@@ -3,7 +3,6 @@
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
-use std::time::Duration;
 
 use keelring_protocol::client::cache::Reserved;
 use keelring_protocol::client::cache::{PageListener, Platform};
@@ -14,9 +13,6 @@ use super::thread_times::ThreadTimes;
 use crate::options::OnRefill;
 use crate::os::clock;
 use crate::shared::Shared;
-
-/// The least time between two readings of the thread's times. Each reading opens a file.
-const THREAD_TIMES_PERIOD: Duration = Duration::from_secs(2);
 
 /// Tells the hook in the [`Options`](crate::Options) which pages are about to enter a reserve.
 pub(super) struct RefillHook {
@@ -54,10 +50,10 @@ struct LastRenewal {
 
 impl ServerListener {
     pub fn new(shared: Arc<Shared>, server: ServerId) -> ServerListener {
-        let thread_times = ThreadTimes::now();
+        let now = clock::now();
         let last_renewal = RefCell::new(LastRenewal {
-            posted_at: thread_times.at,
-            thread_times,
+            posted_at: now,
+            thread_times: ThreadTimes::near(now),
             session_end: None,
             retries: 0,
         });
@@ -87,9 +83,7 @@ impl SessionListener for ServerListener {
     fn renewed(&self, posted_at: Instant) {
         let mut last = self.last_renewal.borrow_mut();
         (last.posted_at, last.session_end, last.retries) = (posted_at, None, 0);
-        if posted_at >= last.thread_times.at + THREAD_TIMES_PERIOD {
-            last.thread_times = ThreadTimes::now();
-        }
+        last.thread_times = ThreadTimes::near(posted_at);
         self.note_tried();
     }
 

@@ -8,7 +8,6 @@ mod keys;
 mod listener;
 mod priority;
 mod thread_times;
-mod timers;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -15,7 +15,11 @@ thread_local! {
     static AWAKE_FOR: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     /// When this thread's event loop last woke up.
     static WOKE_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+    static LAST_READING: Cell<Option<ThreadTimes>> = const { Cell::new(None) };
 }
+
+/// A reading opens a file, which costs as much as a round trip. So one serves all servers for this long.
+const READING_AGE_MAX: Duration = Duration::from_secs(4);
 
 /// The event loop calls this when it has found work.
 pub(super) fn note_waking() {
@@ -34,7 +38,7 @@ fn awake_for(now: Instant) -> Duration {
 /// The calling thread's totals at one moment.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ThreadTimes {
-    pub at: Instant,
+    at: Instant,
     /// The time in which the event loop had work, whether or not the thread was running.
     awake: Duration,
     /// The time on a processor, and the time in the queue for one, if the kernel tells.
@@ -42,7 +46,16 @@ pub(super) struct ThreadTimes {
 }
 
 impl ThreadTimes {
-    pub fn now() -> ThreadTimes {
+    /// A reading from after `time`, or from shortly before.
+    pub fn near(time: Instant) -> ThreadTimes {
+        let last = LAST_READING.get().filter(|last| time < last.at + READING_AGE_MAX);
+        let reading = last.unwrap_or_else(ThreadTimes::now);
+        LAST_READING.set(Some(reading));
+        reading
+    }
+
+    #[cold]
+    fn now() -> ThreadTimes {
         let at = clock::now();
         ThreadTimes { at, awake: awake_for(at), scheduled: read_schedstat() }
     }

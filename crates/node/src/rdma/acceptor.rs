@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use keelring_verbs::channel::CHANNELS_MAX;
 use keelring_verbs::handshake::{self, Purpose, Verdict};
-use keelring_verbs::ibverbs::wire::{BEHIND_PERIOD, Message, MessageKind, Traffic, receive};
+use keelring_verbs::ibverbs::wire::{BEHIND_PERIOD, Message, MessageKind, Offer, Traffic, receive};
 use keelring_verbs::ibverbs::{self, QueuePair};
 use keelring_verbs::keep_alive::{SessionDeadline, SessionTable, now};
 use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, ServerHello};
@@ -34,7 +34,7 @@ use super::revoker::Revoker;
 use crate::admission::shortage::Shortage;
 use crate::{Admitted, Credential, Error, Listener};
 
-/// How often the node looks for sessions to end.
+/// How often the node looks for sessions to end, and stores its beat.
 const ROUND: Duration = Duration::from_millis(25);
 
 /// The fields drop in an order that first takes the region away from all queue pairs at once.
@@ -54,6 +54,9 @@ pub(super) struct RdmaAcceptor {
 struct RdmaClient {
     deadline: SessionDeadline,
     credential: Credential,
+    /// The session's word on the board, and the ack that was last seen there.
+    ack_address: Option<u32>,
+    ack: Cell<KeepAliveToken>,
     /// By the client's numbers for them.
     pairs: RefCell<HashMap<u32, Pair>>,
     /// How often the session's channels have lapsed, and the time by which those count as overdue.
@@ -133,9 +136,13 @@ impl RdmaAcceptor {
 
     async fn do_rounds(&self) -> Infallible {
         loop {
+            let time = now();
             self.end_overdue();
             // The device does not tell us when it writes, so we assume that it always does.
             self.responder.region.note_change();
+            if self.revoker.is_clear(time) {
+                self.responder.board.beat(time);
+            }
             sleep(ROUND).await;
         }
     }
@@ -168,6 +175,11 @@ impl RdmaAcceptor {
     fn end_overdue(&self) {
         let horizon = now() + 2 * ROUND.as_nanos() as u64;
         self.sessions.borrow_mut().retain(|session| {
+            if let Some(ack) = session.ack_address.map(|at| self.responder.board.ack(at))
+                && session.ack.replace(ack) != ack
+            {
+                session.deadline.ack(ack, now());
+            }
             let is_over = session.deadline.deadline() <= horizon || session.credential.is_revoked();
             if !is_over && session.deadline.channel_deadline() <= horizon {
                 self.lapse(session);
@@ -224,14 +236,19 @@ impl RdmaAcceptor {
         let session = Rc::new(RdmaClient {
             deadline: SessionDeadline::new(token, self.server_hello.keep_alive),
             credential,
+            ack_address: self.responder.board.lend(),
+            ack: Cell::default(),
             pairs: RefCell::default(),
             lapses: Cell::default(),
             revoked_by: Cell::new(None),
             has_ended: Notify::new(),
             answers,
         });
+        let take_word_back =
+            || session.ack_address.inspect(|&at| self.responder.board.take_back(at));
         let Some(replaced) = self.sessions.borrow_mut().admit(hello.session, session.clone())
         else {
+            take_word_back();
             _ = handshake::answer(&mut stream, &seal, Verdict::Stale).await;
             return;
         };
@@ -244,7 +261,8 @@ impl RdmaAcceptor {
             }
             let server_hello = crate::region::with_clocks(self.server_hello, self.started);
             handshake::answer(&mut stream, &seal, Verdict::Welcome(server_hello, token)).await?;
-            stream.write_all(self.responder.offer.as_bytes()).await?;
+            let ack_address = session.ack_address.unwrap_or(0).into();
+            stream.write_all(Offer { ack_address, ..self.responder.offer }.as_bytes()).await?;
             self.converse(&mut stream, &session, answers_to_send).await
         };
         tokio::select! {
@@ -252,7 +270,10 @@ impl RdmaAcceptor {
             () = session.has_ended.notified() => {}
             Err(error) = converse => log::debug!("a session ended: {error}"),
         }
-        self.end(&session);
+        let due = self.end(&session);
+        drop(stream);
+        self.revoker.until_clear(due).await;
+        take_word_back();
     }
 
     async fn converse(

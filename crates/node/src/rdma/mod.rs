@@ -3,6 +3,7 @@
 
 mod acceptor;
 mod admission;
+mod board;
 mod connector;
 mod responder;
 mod revoker;

@@ -1,16 +1,13 @@
 //! The memory that the node offers through its device.
 
-use std::fs::File;
-use std::io::{self, Write};
 use std::ptr::NonNull;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use keelring_verbs::ibverbs::wire::{Offer, SCRATCH_COUNTER_START, SCRATCH_LEN};
+use keelring_verbs::ibverbs::wire::Offer;
 use keelring_verbs::ibverbs::{Access, MemoryRegion, Nic};
-use memmap2::MmapRaw;
-use rustix::fs::{MemfdFlags, memfd_create};
 
+use super::board::Board;
 use crate::{Error, Region};
 
 /// A device that serves a region. The registrations drop before the memory that they pin.
@@ -19,37 +16,29 @@ pub(super) struct Responder {
     pub offer: Offer,
     _registrations: [MemoryRegion; 2],
     pub region: Rc<Region>,
-    _scratch: (File, MmapRaw),
+    pub board: Board,
 }
 
 impl Responder {
     pub fn new(nic: Arc<Nic>, region: Rc<Region>, on_demand: bool) -> Result<Self, Error> {
-        let scratch = map_scratch()?;
+        let board = Board::new()?;
         let register = |start: *mut u8, len: usize, access| {
             let start = NonNull::new(start).expect("mapped memory is not at address zero");
-            // SAFETY: both outlive their registrations, and this process does not look into them.
+            // SAFETY: both outlive their registrations, and this process uses only atomics on them.
             unsafe { MemoryRegion::new(&nic, NonNull::slice_from_raw_parts(start, len), access) }
         };
         let access = if on_demand { Access::RemoteOnDemand } else { Access::Remote };
         let registrations = [
             register(region.as_ptr(), region.len() as usize, access)?,
-            register(scratch.1.as_mut_ptr(), SCRATCH_LEN, Access::Remote)?,
+            register(board.map.as_mut_ptr(), board.map.len(), Access::Remote)?,
         ];
         let offer = Offer {
             region: registrations[0].window(),
             scratch: registrations[1].window(),
             page_len: region.page_len().into(),
+            ack_address: 0.into(),
         };
         log::info!("serving through {nic}, on pages of {} KiB", offer.page_len.get() >> 10);
-        Ok(Self { nic, offer, _registrations: registrations, region, _scratch: scratch })
+        Ok(Self { nic, offer, _registrations: registrations, region, board })
     }
-}
-
-/// The scratch memory is a mapping of its own, so that peers reach nothing else of this process.
-fn map_scratch() -> io::Result<(File, MmapRaw)> {
-    let mut file = File::from(memfd_create("keelring-scratch", MemfdFlags::CLOEXEC)?);
-    file.write_all(&SCRATCH_COUNTER_START.to_le_bytes())?;
-    file.set_len(SCRATCH_LEN as u64)?;
-    let map = MmapRaw::map_raw(&file)?;
-    Ok((file, map))
 }

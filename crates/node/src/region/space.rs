@@ -111,7 +111,6 @@ impl Space {
 
     /// Provides memory for the whole file, with a thread for each core. Gives how many bytes the
     /// file system lacks for that, in which case nothing is done.
-    #[cfg(feature = "ibverbs")]
     pub(crate) fn allocate_all(&self, map: &MmapRaw) -> io::Result<u64> {
         self.ballast.write().unwrap_or_else(PoisonError::into_inner).take();
         let (allocated, available) = self.usage()?;
@@ -131,6 +130,7 @@ impl Space {
             (threads.into_iter())
                 .try_for_each(|thread| thread?.join().expect("populating does not panic"))
         })?;
+        words(&self.allocated).iter().for_each(|bits| bits.store(u64::MAX, Release));
         Ok(0)
     }
 

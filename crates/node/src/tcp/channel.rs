@@ -102,7 +102,7 @@ impl ChannelSocket {
             let goes_on = match self.phase {
                 Phase::ChannelHead => self.receive_head(turn.machine)?,
                 Phase::Storing => self.store(turn)?,
-                Phase::Discarding(left) => self.discard(left, turn.scratch)?,
+                Phase::Discarding(left) => self.discard(left)?,
                 Phase::Waiting => self.wait(),
                 Phase::Replying => return self.reply(turn),
             };
@@ -174,10 +174,13 @@ impl ChannelSocket {
     }
 
     /// Closing a socket that has unread bytes would reset it, and the refusal would be lost.
-    fn discard(&mut self, left: usize, scratch: &mut [u8]) -> Result<bool, Close> {
+    #[cold]
+    #[inline(never)]
+    fn discard(&mut self, left: usize) -> Result<bool, Close> {
+        let mut sink = [0; 16 << 10];
         self.vectors.clear();
-        self.vectors.push(scratch.as_mut_ptr(), left.min(scratch.len()));
-        // SAFETY: the vectors point into `scratch`.
+        self.vectors.push(sink.as_mut_ptr(), left.min(sink.len()));
+        // SAFETY: the vectors point into `sink`.
         let moved = unsafe { self.vectors.receive(self.socket.as_fd()) }?;
         match left - self.vectors.moved() {
             0 => self.begin_reply(Err(WireFault::NoSpace)),

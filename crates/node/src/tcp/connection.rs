@@ -1,7 +1,9 @@
-//! A session's own socket: requests come in, wait until the NIC model says so, and are executed.
+//! A session's own socket: requests come in, are executed, and are answered when the NIC model says so.
+//!
+//! A request that is due within [`SPIN_NS_MAX`] is executed at once, and only its reply waits. So the
+//! work of executing it is part of the modelled latency, as on a NIC, and does not come on top.
 
 use std::collections::VecDeque;
-use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
 
@@ -10,22 +12,20 @@ use keelring_verbs::handshake::Signer;
 use keelring_verbs::keep_alive::now;
 use keelring_verbs::tcp::WireFault;
 use keelring_verbs::tcp::wire::{self, ReplyHeader, Request};
+use rustix::buffer::spare_capacity;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, recv, send};
 
 use crate::Credential;
 use crate::tcp::barrier::AdmittedSession;
+use crate::tcp::buffers::{SocketBuffer, TURN_BYTES};
 use crate::tcp::execute::{Reads, allocate, execute};
-use crate::tcp::peer::{Close, Peer, Turn};
+use crate::tcp::peer::{Close, Peer, SPIN_NS_MAX, Turn};
 use crate::tcp::relayed::RelayedSession;
-
-/// A connection moves about this much each way before the worker's other connections get a turn.
-pub(crate) const TURN_BYTES: usize = 128 << 10;
 
 /// We stop reading while this much is waiting its turn, so a client that floods us fills only its
 /// own socket.
 const WAITING_BYTES_MAX: usize = 256 << 10;
-
-/// A drained buffer keeps at most this much memory beyond the worker's next sweep.
-const IDLE_BYTES_MAX: usize = 4 << 10;
 
 pub(crate) struct SessionSocket {
     socket: Arc<TcpStream>,
@@ -39,6 +39,8 @@ pub(crate) struct SessionSocket {
     waiting: VecDeque<u64>,
     waiting_len: usize,
     outbound: SocketBuffer,
+    /// When the newest reply may leave, if none may leave yet.
+    held_until: Option<u64>,
     executed: u64,
 }
 
@@ -61,6 +63,7 @@ impl SessionSocket {
             waiting,
             waiting_len: 0,
             outbound,
+            held_until: None,
             executed: 0,
         }
     }
@@ -68,6 +71,50 @@ impl SessionSocket {
     /// How many bytes come in front of each request.
     fn signature_len(&self) -> usize {
         if self.signer.is_some() { Signer::LEN } else { 0 }
+    }
+
+    /// Executes a turn's worth of the requests that are due by about `time`.
+    fn execute_due(&mut self, turn: &mut Turn<'_>, time: u64) -> Result<(), Close> {
+        let machine = turn.machine;
+        if machine.lag.is_shut(time) {
+            log::error!("the listener is stuck, so a session is ended; restart this node");
+            return Err(WireFault::Dead.into());
+        }
+        // A stream of requests must not hold back the replies that are ready.
+        let horizon = if self.outbound.pending().is_empty() { time + SPIN_NS_MAX } else { time };
+        while self.outbound.pending().len() < TURN_BYTES
+            && let Some(due) = self.waiting.pop_front_if(|due| *due <= horizon)
+        {
+            let bytes = &self.inbound.pending()[self.signature_len()..];
+            let request =
+                Request::parse(bytes, machine.region.len())?.expect("a waiting request is whole");
+            let writes = request.atomics > 0 || !request.payload.is_empty();
+            if writes && !self.credential.may_write(&machine.region) {
+                return Err(WireFault::Dead.into());
+            }
+            if let Some(channel) = request.revoke {
+                self.session.revoke(channel);
+            }
+            allocate(&request, &machine.region).map_err(|_| WireFault::NoSpace)?;
+            let replies = self.outbound.append(turn.spares);
+            self.executed += 1;
+            let reads = Reads::of_request(self.executed);
+            let header = ReplyHeader {
+                token: KeepAliveToken(time),
+                len: request.reply_len,
+                is_node_behind: machine.lag.is_behind(time),
+            };
+            let reply = || {
+                replies.extend(header.encode());
+                execute(&request, reads, &machine.region, replies);
+            };
+            machine.barrier.pass(turn.worker, &self.session, reply).ok_or(WireFault::Dead)?;
+            let len = self.signature_len() + request.wire_len();
+            self.inbound.consume(len, turn.spares);
+            self.waiting_len -= len;
+            self.held_until = self.held_until.max(Some(due));
+        }
+        Ok(())
     }
 }
 
@@ -81,18 +128,21 @@ impl Peer for SessionSocket {
     }
 
     fn wants_to_write(&self) -> bool {
-        !self.outbound.pending().is_empty()
+        self.held_until.is_none() && !self.outbound.pending().is_empty()
     }
 
     /// When to call [`Self::respond`], unless the socket has to take the last replies first.
     fn due(&self) -> Option<u64> {
-        self.waiting.front().copied().filter(|_| !self.wants_to_write())
+        self.held_until.or(self.waiting.front().copied()).filter(|_| !self.wants_to_write())
     }
 
     /// Reads once, and queues the requests that are now whole.
-    fn receive(&mut self, Turn { machine, scratch, .. }: &mut Turn<'_>) -> Result<(), Close> {
-        let Some(len) = transferred(self.socket().read(scratch))? else { return Ok(()) };
-        self.inbound.append().extend_from_slice(&scratch[..len]);
+    fn receive(&mut self, turn: &mut Turn<'_>) -> Result<(), Close> {
+        let (machine, inbound) = (turn.machine, self.inbound.append(turn.spares));
+        inbound.reserve(TURN_BYTES / 2);
+        transferred(
+            recv(&*self.socket, spare_capacity(inbound), RecvFlags::empty()).map(|it| it.0),
+        )?;
         let arrival = now();
         while let Some((signature, bytes)) =
             self.inbound.pending()[self.waiting_len..].split_at_checked(self.signature_len())
@@ -109,62 +159,27 @@ impl Peer for SessionSocket {
             self.waiting.push_back(machine.nic.due(arrival, request.atomics));
             self.waiting_len += signature.len() + bytes.len();
         }
-        Ok(())
+        self.execute_due(turn, arrival)
     }
 
-    /// Executes a turn's worth of the requests that are due, and writes once.
-    fn respond(&mut self, &mut Turn { machine, worker, .. }: &mut Turn<'_>) -> Result<(), Close> {
+    /// Executes what is due, and writes once unless a reply must still wait.
+    fn respond(&mut self, turn: &mut Turn<'_>) -> Result<(), Close> {
         let time = now();
-        if machine.lag.is_shut(time) {
-            log::error!("the listener is stuck, so a session is ended; restart this node");
-            return Err(WireFault::Dead.into());
+        if self.held_until.is_none() {
+            self.execute_due(turn, time)?;
         }
-        while self.outbound.pending().len() < TURN_BYTES
-            && self.waiting.front().is_some_and(|due| *due <= time)
-        {
-            let bytes = &self.inbound.pending()[self.signature_len()..];
-            let request =
-                Request::parse(bytes, machine.region.len())?.expect("a waiting request is whole");
-            let writes = request.atomics > 0 || !request.payload.is_empty();
-            if writes && !self.credential.may_write(&machine.region) {
-                return Err(WireFault::Dead.into());
-            }
-            if let Some(channel) = request.revoke {
-                self.session.revoke(channel);
-            }
-            allocate(&request, &machine.region).map_err(|_| WireFault::NoSpace)?;
-            let replies = self.outbound.append();
-            self.executed += 1;
-            let reads = Reads::of_request(self.executed);
-            let header = ReplyHeader {
-                token: KeepAliveToken(time),
-                len: request.reply_len,
-                is_node_behind: machine.lag.is_behind(time),
-            };
-            let reply = || {
-                replies.extend(header.encode());
-                execute(&request, reads, &machine.region, replies);
-            };
-            machine.barrier.pass(worker, &self.session, reply).ok_or(WireFault::Dead)?;
-            let len = self.signature_len() + request.wire_len();
-            self.inbound.consume(len);
-            self.waiting_len -= len;
-            self.waiting.pop_front();
-        }
+        self.held_until.take_if(|until| *until <= time);
         let pending = self.outbound.pending();
-        let turn = &pending[..pending.len().min(2 * TURN_BYTES)];
-        if !turn.is_empty()
-            && let Some(len) = transferred(self.socket().write(turn))?
-        {
-            self.outbound.consume(len);
+        let bytes = &pending[..pending.len().min(2 * TURN_BYTES)];
+        if self.wants_to_write() {
+            let len = transferred(send(&*self.socket, bytes, SendFlags::NOSIGNAL))?;
+            self.outbound.consume(len, turn.spares);
         }
         Ok(())
     }
 
-    /// Housekeeping: notices a dead session that has fallen silent, and frees idle buffers.
+    /// Housekeeping: notices a dead session that has fallen silent.
     fn sweep(&mut self, now: u64) -> Result<(), Close> {
-        self.inbound.shrink();
-        self.outbound.shrink();
         // Until a request comes, nothing shows that the welcome has got past the relay.
         let is_unused = self.executed == 0 && self.waiting.is_empty();
         let is_over = self.session.session_deadline.is_dead(now)
@@ -174,53 +189,22 @@ impl Peer for SessionSocket {
     }
 
     /// Ends the session, and so its channels.
-    fn close(mut self: Box<Self>, why: Close) {
+    fn close(self: Box<Self>, why: Close) {
         self.session.session_deadline.cut();
         why.log(&self.socket);
         if let Close::Refused(fault) = why {
-            self.outbound.append().extend(wire::refusal(fault));
+            let last = [self.outbound.pending(), &wire::refusal(fault)].concat();
             // A courtesy: the client learns of the end from the closed socket in any case.
-            let _ = self.socket().write(self.outbound.pending());
+            _ = send(&*self.socket, &last, SendFlags::NOSIGNAL);
         }
     }
 }
 
-/// How many bytes a read or write moved, or `None` if the socket was not ready.
-fn transferred(result: io::Result<usize>) -> Result<Option<usize>, Close> {
+/// How many bytes a read or write moved, which is zero if the socket was not ready.
+fn transferred(result: Result<usize, Errno>) -> Result<usize, Close> {
     match result {
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+        Err(Errno::WOULDBLOCK) => Ok(0),
         Ok(0) | Err(_) => Err(Close::Gone),
-        Ok(len) => Ok(Some(len)),
-    }
-}
-
-/// Bytes that are appended at one end and consumed at the other.
-#[derive(Default)]
-struct SocketBuffer {
-    bytes: Vec<u8>,
-    consumed: usize,
-}
-
-impl SocketBuffer {
-    fn pending(&self) -> &[u8] {
-        &self.bytes[self.consumed..]
-    }
-
-    fn append(&mut self) -> &mut Vec<u8> {
-        &mut self.bytes
-    }
-
-    /// Moves the rest to the front only when that copies less than was consumed.
-    fn consume(&mut self, len: usize) {
-        self.consumed += len;
-        if self.consumed >= self.pending().len() {
-            self.bytes.drain(..std::mem::take(&mut self.consumed));
-        }
-    }
-
-    fn shrink(&mut self) {
-        if self.bytes.is_empty() && self.bytes.capacity() > IDLE_BYTES_MAX {
-            self.bytes = Vec::new();
-        }
+        Ok(len) => Ok(len),
     }
 }

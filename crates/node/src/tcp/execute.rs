@@ -26,10 +26,13 @@ impl Reads {
 
 /// Gets memory for all that a request may change, so that it runs either whole or not at all.
 pub(crate) fn allocate(request: &Request<'_>, region: &Region) -> Result<(), NoSpace> {
-    request.verbs().try_for_each(|Verb { address, op, .. }| match op {
-        Op::Read { .. } => Ok(()),
-        Op::Write { len } => region.allocate(address, len as usize, RangeUse::Metadata),
-        Op::Cas { .. } | Op::Faa { .. } => region.allocate(address, 8, RangeUse::Metadata),
+    request.verbs().try_for_each(|Verb { address, op, .. }| {
+        let len = if let Op::Write { len } = op { len as usize } else { op.reply_len() };
+        region.prefetch((address..address + len as u64).step_by(4096));
+        match op {
+            Op::Read { .. } => Ok(()),
+            _ => region.allocate(address, len, RangeUse::Metadata),
+        }
     })
 }
 

@@ -2,6 +2,7 @@
 
 pub mod acceptor;
 mod barrier;
+mod buffers;
 mod channel;
 mod connection;
 mod execute;

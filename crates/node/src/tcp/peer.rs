@@ -5,6 +5,7 @@ use std::net::TcpStream;
 
 use keelring_verbs::tcp::WireFault;
 
+use crate::tcp::buffers::Spares;
 use crate::tcp::machine::EmulatedServer;
 
 /// Sleeping and waking costs more than a wait this short, and would overshoot it.
@@ -38,7 +39,7 @@ pub(crate) struct Turn<'a> {
     pub machine: &'a EmulatedServer,
     /// The worker's place in the execution barrier.
     pub worker: usize,
-    pub scratch: &'a mut [u8],
+    pub spares: &'a mut Spares,
 }
 
 /// Why a connection ends.

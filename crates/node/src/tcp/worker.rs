@@ -19,7 +19,7 @@ use rustix::time::{
 };
 use slab::Slab;
 
-use crate::tcp::connection::TURN_BYTES;
+use crate::tcp::buffers::Spares;
 use crate::tcp::machine::EmulatedServer;
 use crate::tcp::peer::{Close, Peer, SPIN_NS_MAX, Turn};
 
@@ -58,9 +58,9 @@ impl Worker {
             set_timer(&check_in, now())?;
         }
         let (sender, arrivals) = mpsc::channel();
-        let (watched, agenda, scratch) = (Slab::new(), BinaryHeap::new(), vec![0; TURN_BYTES]);
+        let (watched, agenda, spares) = Default::default();
         let state =
-            Loop { index, machine, epoll, timer, alarm: 0, check_in, watched, agenda, scratch };
+            Loop { index, machine, epoll, timer, alarm: 0, check_in, watched, agenda, spares };
         let thread = thread::Builder::new().name(format!("memnode-{index}")).spawn(move || {
             state.run(&arrivals).expect("epoll and timerfd accept valid arguments");
         })?;
@@ -108,7 +108,7 @@ struct Loop {
     watched: Slab<Watched>,
     /// When which connection has a request due. An entry may have outlived its connection.
     agenda: BinaryHeap<Reverse<(u64, usize)>>,
-    scratch: Vec<u8>,
+    spares: Spares,
 }
 
 impl Loop {
@@ -219,7 +219,7 @@ impl Loop {
             return;
         };
         let mut turn =
-            Turn { machine: &self.machine, worker: self.index, scratch: &mut self.scratch };
+            Turn { machine: &self.machine, worker: self.index, spares: &mut self.spares };
         let outcome = act(&mut **connection, &mut turn).and_then(|()| {
             if let Some(due) = connection.due()
                 && booked.replace(due) != Some(due)

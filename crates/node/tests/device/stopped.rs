@@ -33,6 +33,44 @@ fn without_the_keep_alive_only_new_sessions_need_the_node() {
     });
 }
 
+/// For how long no TCP socket of this process has sent anything to that address.
+fn quiet_time(address: &str) -> Duration {
+    let peer = rustix::net::SocketAddrAny::from(address.parse::<std::net::SocketAddr>().unwrap());
+    let times = std::fs::read_dir("/proc/self/fd").unwrap().filter_map(|entry| {
+        let fd = entry.ok()?.file_name().to_str()?.parse().ok()?;
+        // SAFETY: a descriptor that has been closed only makes these calls fail, and the report is plain numbers.
+        unsafe {
+            let found = rustix::net::getpeername(std::os::fd::BorrowedFd::borrow_raw(fd));
+            let (mut info, mut len): (libc::tcp_info, _) =
+                (std::mem::zeroed(), size_of::<libc::tcp_info>() as u32);
+            libc::getsockopt(
+                fd,
+                libc::IPPROTO_TCP,
+                libc::TCP_INFO,
+                (&raw mut info).cast(),
+                &raw mut len,
+            );
+            (found.ok()?? == peer).then_some(info.tcpi_last_data_sent)
+        }
+    });
+    Duration::from_millis(times.min().expect("the session has a socket").into())
+}
+
+#[test]
+fn the_keep_alive_seldom_needs_a_message_to_the_nodes_processor() {
+    let node = NodeProcess::start(true);
+    run(async {
+        let session = node.fabric().connect().await.unwrap();
+        let (began, mut longest) = (Instant::now(), Duration::ZERO);
+        while began.elapsed() < 2 * KEEP_ALIVE {
+            load(&*session, 0).await.unwrap();
+            sleep(Duration::from_millis(50)).await;
+            longest = longest.max(quiet_time(&node.address));
+        }
+        assert!(longest > KEEP_ALIVE / 4, "there were pings every {longest:?}");
+    });
+}
+
 /// The node cannot end the session of a client that froze, so no other client may get as far as
 /// reclaiming that one's seat. That would be a second after the session fell due, at the earliest.
 #[test]

@@ -7,6 +7,8 @@ mod queueing;
 mod restarts;
 mod strangers;
 
+use std::os::unix::fs::MetadataExt;
+
 use keelring_conformance::{Fixture, KEY, REGION_LEN};
 use keelring_node::{Config, Node};
 use keelring_verbs::tcp::TcpFabric;
@@ -49,6 +51,15 @@ impl Fixture for TcpFixture {
 
     fn resume(&mut self) {
         self.node = Some(Node::start(self.config.clone()).unwrap());
+    }
+}
+
+#[test]
+fn only_a_node_that_is_told_to_takes_its_memory_at_the_start() {
+    for populate in [false, true] {
+        let fixture = TcpFixture::with(|config| config.populate = populate);
+        let blocks = fixture.config.region_path.metadata().unwrap().blocks();
+        assert_eq!(512 * blocks >= REGION_LEN, populate);
     }
 }
 

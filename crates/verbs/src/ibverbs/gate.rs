@@ -7,6 +7,7 @@
 //! still took WRITEs. So with the keep-alive on, the node answers a ping only after it has revoked
 //! every overdue session. That answer *vouches* for the verbs that were posted up to [`VOUCHED`] after
 //! the ping, and a session hands over no reply until the node has vouched for its work list.
+//! Nearly always, a READ of the node's [beat](super::clock_map) stands in for the ping.
 //!
 //! Whoever takes over from a silent holder begins with a CAS, and does more only when it has the reply.
 //! It posts that CAS a whole lease after the last renewal, which is more than
@@ -62,9 +63,12 @@ impl Gate {
         self.lapses.load(SeqCst)
     }
 
-    /// Takes in the answer to a ping that was sent at `pinged_at`.
-    pub fn vouch(&self, pinged_at: u64, lapses: u32) {
+    pub fn note_lapses(&self, lapses: u32) {
         self.lapses.store(lapses, SeqCst);
+    }
+
+    /// Takes in the answer to a ping that was sent at `pinged_at`, or a beat from after that time.
+    pub fn vouch(&self, pinged_at: u64) {
         self.vouched_until.fetch_max(pinged_at + VOUCHED.as_nanos() as u64, SeqCst);
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A session is one TCP stream, one reliable connection for the allocator's verbs, and one more
 //! for each [channel](crate::channel). The stream carries the handshake, the queue pairs' addresses
-//! and the keep-alive, and never a verb. [`RdmaFabric`] is the client's end. A memory node builds
+//! and a few pings, and never a verb. [`RdmaFabric`] is the client's end. A memory node builds
 //! its end from the other public types here.
 //!
 //! libibverbs is loaded at run time, so the same program still runs where there is none.
@@ -25,6 +25,7 @@ pub mod wire;
 
 // The client's end.
 mod channel;
+mod clock_map;
 mod domain;
 mod driver_thread;
 mod fabric;

@@ -4,28 +4,38 @@ use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
+use std::pin::pin;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, Either, select};
 use futures_util::stream::FuturesUnordered;
 use rustix::io::Errno;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 use zerocopy::IntoBytes;
 
+use super::clock_map::ClockMap;
 use super::error::Error;
 use super::gate::Gate;
 use super::wire::{BEHIND_PERIOD, Endpoint, Message, MessageKind, receive};
-use crate::KeptSocket;
-use crate::{KeepAliveToken, VOUCHED, keep_alive};
+use crate::timers::sleep_until;
+use crate::{KEEP_ALIVE, KeepAliveToken, KeptSocket, VOUCHED, keep_alive};
 
 const PING_PERIOD: Duration = Duration::from_millis(100);
+
+/// A READ of the beat that takes longer than this has met a queue or a lost packet. A ping passes both.
+const BEAT_WAIT_MAX: Duration = Duration::from_millis(20);
+
+/// Sends an ack by a WRITE, and gives the node's beat.
+pub(super) trait Exchange: AsyncFn(KeepAliveToken) -> Option<KeepAliveToken> {}
+
+impl<F: AsyncFn(KeepAliveToken) -> Option<KeepAliveToken>> Exchange for F {}
 
 /// The node counts as behind for this long after it has said so.
 const BEHIND_FOR: Duration = BEHIND_PERIOD.saturating_mul(5);
@@ -150,7 +160,8 @@ pub(super) struct NodeStream {
     /// When the unanswered pings and guesses were sent, and when the last guess was, on the clock of
     /// [`keep_alive::now`].
     pinged_at: RefCell<VecDeque<(MessageKind, u64)>>,
-    guessed_at: Cell<u64>,
+    guessed_at: Cell<Option<u64>>,
+    clocks: Cell<Option<ClockMap>>,
     ponged: Notify,
     said_behind_at: Cell<Option<Instant>>,
     /// Who waits for the answer with each number.
@@ -179,7 +190,8 @@ impl NodeStream {
             ack_is_due: Notify::new(),
             hurried_at: Cell::new(None),
             pinged_at: RefCell::default(),
-            guessed_at: Cell::new(0),
+            guessed_at: Cell::new(None),
+            clocks: Cell::new(None),
             ponged: Notify::new(),
             said_behind_at: Cell::new(None),
             askers: RefCell::default(),
@@ -189,12 +201,17 @@ impl NodeStream {
 
     /// Talks to the node until the stream fails. `on_answer` is called whenever the gate may have
     /// opened.
-    pub async fn run(&self, mut socket: Socket, on_answer: impl Fn()) -> io::Result<Infallible> {
+    pub async fn run(
+        &self,
+        mut socket: Socket,
+        on_answer: impl Fn(),
+        exchange: impl Exchange,
+    ) -> io::Result<Infallible> {
         let (reader, writer) = socket.stream.split();
         tokio::select! {
             failure = self.read(reader, &on_answer) => failure,
             failure = self.write(writer, &mut socket.requests) => failure,
-            never = self.ping() => Ok(never),
+            never = self.keep_vouched(exchange) => Ok(never),
             never = run_tasks(&mut socket.tasks, &on_answer) => Ok(never),
         }
     }
@@ -218,13 +235,14 @@ impl NodeStream {
 
     /// Sends a guess at once. The node answers it as it does a ping.
     pub fn guess(&self, guess: KeepAliveToken) {
-        self.guessed_at.set(self.send_ping(MessageKind::Guess, guess));
+        self.guessed_at.set(Some(self.send_ping(MessageKind::Guess, guess)));
     }
 
     /// The time for which the node must have vouched, before a work list that is posted now is answered.
     /// No ping from before the last guess is enough.
     pub fn time_to_vouch_for(&self) -> u64 {
-        keep_alive::now().max(self.guessed_at.get() + VOUCHED.as_nanos() as u64 - 1)
+        keep_alive::now()
+            .max(self.guessed_at.get().map_or(0, |at| at + VOUCHED.as_nanos() as u64 - 1))
     }
 
     /// Whether the session may post. After a pause of this process, no ping is overdue.
@@ -248,16 +266,37 @@ impl NodeStream {
         self.askers.take();
     }
 
-    /// Without the keep-alive, the pings stop once the session has been let in. The node need not
-    /// run after that, and the stream only tells when the node has exited.
-    async fn ping(&self) -> Infallible {
+    /// Acks, and has the node vouch, once in each period. Without the keep-alive, that stops once the
+    /// session has been let in. The node need not run after that, and the stream only tells when it has exited.
+    async fn keep_vouched(&self, exchange: impl Exchange) -> Infallible {
+        // A process's sessions share their wake-ups, and different processes' do not.
+        static PHASE: LazyLock<u64> = LazyLock::new(|| u32::from_le_bytes(crate::random()).into());
         while self.keep_alive || self.is_waiting.get() {
-            let next = Instant::now() + PING_PERIOD;
-            self.send_ping(MessageKind::Ping, self.ack.get());
-            self.ponged.notified().await;
-            _ = timeout_at(next, self.ack_is_due.notified()).await;
+            let (now, period) = (keep_alive::now(), PING_PERIOD.as_nanos() as u64);
+            if self.vouch_by_beat(&exchange, now).await.is_none() {
+                self.send_ping(MessageKind::Ping, self.ack.get());
+                self.ponged.notified().await;
+            }
+            let next = now + period - (now + *PHASE) % period;
+            select(pin!(self.ack_is_due.notified()), sleep_until(next)).await;
         }
         std::future::pending().await
+    }
+
+    /// Does what a ping does, with verbs alone. Gives `None` if a ping is needed all the same.
+    async fn vouch_by_beat(&self, exchange: &impl Exchange, asked_at: u64) -> Option<()> {
+        // Only a pong tells of lapses, which can follow a guess for as long as that extends the session.
+        let lapses_until =
+            self.guessed_at.get().map_or(0, |at| at + 2 * KEEP_ALIVE.as_nanos() as u64);
+        let is_usual =
+            !self.is_waiting.get() && self.handle.gate.is_open() && asked_at > lapses_until;
+        let clocks = self.clocks.get().filter(|_| is_usual)?;
+        let patience = sleep_until(asked_at + BEAT_WAIT_MAX.as_nanos() as u64);
+        let exchanged = pin!(exchange(self.ack.get()));
+        let Either::Left((beat, _)) = select(exchanged, patience).await else { return None };
+        self.handle.gate.vouch(clocks.time_before(beat?, asked_at, keep_alive::now())?);
+        self.token.set(self.token.get().max(beat?));
+        Some(())
     }
 
     async fn write(
@@ -285,8 +324,11 @@ impl NodeStream {
                 MessageKind::Pong => {
                     let asked = self.pinged_at.borrow_mut().pop_front();
                     let (kind, pinged_at) = asked.ok_or_else(unasked)?;
-                    gate.vouch(pinged_at, message.number.get());
-                    self.token.set(KeepAliveToken(message.value.get()));
+                    let heard = KeepAliveToken(message.value.get());
+                    gate.note_lapses(message.number.get());
+                    gate.vouch(pinged_at);
+                    self.clocks.set(Some(ClockMap { pinged_at, heard }));
+                    self.token.set(self.token.get().max(heard));
                     // Such a session is harmless, and must outlast the node's queue.
                     if self.is_waiting.get() {
                         self.ack.set(self.token.get());

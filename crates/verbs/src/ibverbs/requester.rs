@@ -7,6 +7,10 @@ use super::error::Error;
 use super::send_queue::SendQueue;
 use super::wire::RemoteMemory;
 use super::work_lists::{DEPTH, PIECE_LEN_MAX, WorkLists};
+use crate::Verb;
+
+/// Marks an address of the scratch memory. No region is that large.
+pub(super) const IN_SCRATCH: u64 = 1 << 63;
 
 /// The size of the bounce buffer that a [`Requester`]'s send queue must have.
 pub(super) const BUFFER_LEN: usize = DEPTH * PIECE_LEN_MAX;
@@ -15,6 +19,7 @@ pub(super) struct Requester {
     pub queue: DriverOwned<SendQueue>,
     /// Where the verbs go.
     pub window: RemoteMemory,
+    scratch: RemoteMemory,
     /// How many pieces have completed in all.
     pub progress: usize,
     /// What [`post`](Self::post) has yet to hand to the device, and what has not completed.
@@ -22,10 +27,10 @@ pub(super) struct Requester {
 }
 
 impl Requester {
-    /// Takes over a connected send queue of [`DEPTH`] verbs and [`BUFFER_LEN`] bytes.
-    pub fn new(queue: DriverOwned<SendQueue>, window: RemoteMemory) -> Self {
+    /// Takes over a connected send queue of [`DEPTH`] verbs and [`BUFFER_LEN`] bytes. Its verbs go to `scratch` at first.
+    pub fn new(queue: DriverOwned<SendQueue>, scratch: RemoteMemory) -> Self {
         assert_eq!(queue.buffer.memory.len(), BUFFER_LEN);
-        Self { queue, window, progress: 0, lists: WorkLists::default() }
+        Self { queue, window: scratch, scratch, progress: 0, lists: WorkLists::default() }
     }
 
     /// Hands the device as many pieces as there are buffers for.
@@ -34,11 +39,13 @@ impl Requester {
         let can_fence = self.queue.completions().channel.nic.resends_fenced;
         while let Some((piece, number)) = self.lists.next(can_fence) {
             let buffer = self.buffer(number);
+            let window = if piece.address & IN_SCRATCH == 0 { self.window } else { self.scratch };
+            let piece = Verb { address: piece.address & !IN_SCRATCH, ..piece };
             // SAFETY: `lists` gives out a buffer only when its last piece has completed, and
             // leaves the buffer alone until this piece has.
             unsafe {
                 self.lists.fill(piece, slice::from_raw_parts_mut(buffer, PIECE_LEN_MAX));
-                self.queue.add(piece, self.window, buffer, local_key);
+                self.queue.add(piece, window, buffer, local_key);
             }
         }
         self.queue.post()

@@ -27,8 +27,8 @@ use super::driver_thread::{DriverOwned, DriverThread};
 use super::error::Error;
 use super::node_stream::{NodeStream, Socket};
 use super::opener::RdmaOpener;
-use super::requester::Requester;
-use super::wire::{Offer, RemoteMemory};
+use super::requester::{IN_SCRATCH, Requester};
+use super::wire::{BEAT_ADDRESS, Offer, RemoteMemory};
 use crate::channel::ChannelOpener;
 use crate::tcp::wire::check;
 use crate::{
@@ -125,9 +125,10 @@ impl RdmaSession {
         let (unattended, silences, keep_alive) = (Notify::new(), Cell::new(0), opener.keep_alive);
         let shared = Rc::new(SessionCore { node, state, unattended, silences, keep_alive });
         let (driven, driver) = (shared.clone(), opener.driver.clone());
+        let ack_address = offer.ack_address.get().into();
         let task = spawn_local(async move {
             let Err(why) = tokio::select! {
-                why = driven.node.run(socket, || driven.resume()) => why.map_err(hung_up),
+                why = driven.node.run(socket, || driven.resume(), async |ack| driven.exchange(ack_address, ack).await) => why.map_err(hung_up),
                 why = driven.await_completions(&driver) => why,
             };
             driven.end(why);
@@ -167,7 +168,9 @@ impl RdmaSession {
 
     /// Posts a work list whose addresses have been checked.
     pub fn post_checked(&self, work: &WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
-        let replies = if self.has_connection() { self.shared.push(work) } else { Err(silent()) };
+        let vouch_for = self.shared.node.time_to_vouch_for();
+        let replies =
+            if self.has_connection() { self.shared.push(work, vouch_for) } else { Err(silent()) };
         let replies = replies.inspect_err(|why| self.end_because(why.clone()));
         Box::pin(async move {
             self.shared.wait_for(replies?).await.inspect_err(|why| self.end_because(why.clone()))
@@ -197,9 +200,9 @@ impl SessionCore {
         }
     }
 
-    fn push(&self, work: &WorkList) -> Result<oneshot::Receiver<Replies>, InDoubt> {
+    fn push(&self, work: &WorkList, vouch_for: u64) -> Result<oneshot::Receiver<Replies>, InDoubt> {
         self.with(|requester| {
-            let replies = requester.lists.push(work, self.node.time_to_vouch_for());
+            let replies = requester.lists.push(work, vouch_for);
             self.post_backlog(requester)?;
             // The caller may drop its result, and the verbs must leave all the same.
             if requester.lists.has_backlog() {
@@ -207,6 +210,24 @@ impl SessionCore {
             }
             Ok(replies)
         })
+    }
+
+    /// WRITEs an ack to the node's scratch memory, and READs its beat. That needs nobody to vouch for it.
+    async fn exchange(&self, ack_address: u64, ack: KeepAliveToken) -> Option<KeepAliveToken> {
+        if ack_address == 0 {
+            return None;
+        }
+        let mut work = WorkList::new();
+        work.write(IN_SCRATCH | ack_address, &ack.0.to_le_bytes());
+        let beat = work.read_word(IN_SCRATCH | BEAT_ADDRESS);
+        match async { self.wait_for(self.push(&work, 0)?).await }.await {
+            Ok(replies) => Some(KeepAliveToken(replies.word(beat))),
+            Err(why) => {
+                self.end(why);
+                self.unattended.notify_one();
+                None
+            }
+        }
     }
 
     fn post_backlog(&self, requester: &mut Requester) -> Result<(), Error> {

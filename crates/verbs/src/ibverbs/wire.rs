@@ -21,8 +21,11 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromZeros, Immutable, IntoBytes, TryFromBytes};
 
-/// The size of a node's scratch memory.
+/// How much of a node's scratch memory clients may try their devices on.
 pub const SCRATCH_LEN: usize = 256 << 10;
+
+/// The word of the scratch memory that has the node's *beat*: the latest time for which it could have sent a `Pong`.
+pub const BEAT_ADDRESS: u64 = SCRATCH_LEN as u64;
 
 /// What the first word of the scratch memory starts as. Its bytes differ, so that a swap shows.
 pub const SCRATCH_COUNTER_START: u64 = 0x0102_0304_0506_0708;
@@ -40,6 +43,8 @@ pub struct Offer {
     pub scratch: RemoteMemory,
     /// The size of the pages behind the region, in bytes.
     pub page_len: U64,
+    /// The word of the scratch memory to which the session WRITEs its acks, or zero if it has none.
+    pub ack_address: U32,
 }
 
 /// How verbs name a node's registered memory.

@@ -1,6 +1,8 @@
 //! What must hold for any bytes on the wire. The tests below and `fuzz/` both feed it.
 
 use std::cell::Cell;
+use std::io::Read;
+use std::task::Waker;
 
 use super::channel_wire::{self, ChannelHead};
 use super::pipeline::Outstanding;
@@ -68,13 +70,18 @@ pub fn replies(bytes: &[u8]) -> usize {
         let posted = [8, 0, 20].map(|len| {
             let mut work = WorkList::new();
             work.read(0, len);
-            (len, pipeline.post(vec![0], work))
+            (len, pipeline.post(work, KeepAliveToken(0)))
         });
-        pipeline.mark_sent(posted.len());
-        let outcome =
-            bytes.chunks(piece_len).try_for_each(|piece| pipeline.receive(piece, &newest));
-        let answers = posted.into_iter().filter_map(|(len, mut result)| {
-            result.try_recv().ok().inspect(|replies| assert_eq!(replies.0.len(), len))
+        pipeline.mark_sent(pipeline.unsent().map(<[u8]>::len).sum());
+        let outcome = bytes.chunks(piece_len).try_for_each(|mut piece| {
+            while !piece.is_empty() {
+                let len = pipeline.fill(30, |places| piece.read_vectored(places)).unwrap();
+                pipeline.mark_received(len, &newest)?;
+            }
+            Ok::<_, crate::InDoubt>(())
+        });
+        let answers = posted.into_iter().filter_map(|(len, key)| {
+            pipeline.take(key, Waker::noop()).inspect(|replies| assert_eq!(replies.0.len(), len))
         });
         (answers.collect::<Vec<_>>(), outcome)
     };

@@ -18,8 +18,10 @@ pub mod vectored;
 pub mod wire;
 
 use std::cell::{Cell, RefCell};
+use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use tokio::task::{AbortHandle, spawn_local};
 
@@ -99,7 +101,35 @@ impl TcpSessionCore {
     fn end(&self, why: InDoubt) {
         self.ended.borrow_mut().get_or_insert(why);
         self.channels.end();
-        self.pipeline.take();
+        self.pipeline.borrow_mut().end();
+    }
+}
+
+/// The result of a work list that has been posted.
+struct Answer<'a> {
+    shared: &'a TcpSessionCore,
+    key: usize,
+}
+
+impl Future for Answer<'_> {
+    type Output = Result<Replies, InDoubt>;
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        match self.shared.pipeline.borrow_mut().take(self.key, cx.waker()) {
+            Some(replies) => Poll::Ready(Ok(replies)),
+            None => self
+                .shared
+                .ended
+                .borrow()
+                .clone()
+                .map_or(Poll::Pending, |why| Poll::Ready(Err(why))),
+        }
+    }
+}
+
+impl Drop for Answer<'_> {
+    fn drop(&mut self) {
+        self.shared.pipeline.borrow_mut().forget(self.key);
     }
 }
 
@@ -117,25 +147,17 @@ impl Session for TcpSession {
 
     fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
         let shared = &*self.shared;
-        let head = wire::request_head(&work, self.ack.get())
-            .inspect_err(|fault| self.end_because(format!("the client posted {fault}")));
-        let replies = head.ok().filter(|_| shared.ended.borrow().is_none()).map(|head| {
-            let mut pipeline = shared.pipeline.borrow_mut();
-            for channel in
-                shared.channels.revocations.unsent(&mut self.revocations_sent.borrow_mut())
-            {
-                drop(pipeline.post(wire::revoke_request(channel), WorkList::new()));
-            }
-            pipeline.post(head, work)
-        });
-        Box::pin(async move {
-            if let Some(replies) = replies
-                && let Ok(replies) = replies.await
-            {
-                return Ok(replies);
-            }
-            Err(shared.ended.borrow().clone().expect("only an ended session drops a work list"))
-        })
+        if let Err(fault) = wire::check_size(&work) {
+            self.end_because(format!("the client posted {fault}"));
+        }
+        if let Some(why) = shared.ended.borrow().clone() {
+            return Box::pin(async { Err(why) });
+        }
+        let mut pipeline = shared.pipeline.borrow_mut();
+        for channel in shared.channels.revocations.unsent(&mut self.revocations_sent.borrow_mut()) {
+            pipeline.tell(wire::revoke_request(channel));
+        }
+        Box::pin(Answer { shared, key: pipeline.post(work, self.ack.get()) })
     }
 
     fn channels(&self) -> Option<Arc<dyn ChannelOpener>> {
@@ -160,9 +182,7 @@ impl Session for TcpSession {
 
     fn guess(&self, guess: KeepAliveToken) {
         if self.shared.ended.borrow().is_none() {
-            drop(
-                self.shared.pipeline.borrow_mut().post(wire::guess_request(guess), WorkList::new()),
-            );
+            self.shared.pipeline.borrow_mut().tell(wire::guess_request(guess));
         }
     }
 

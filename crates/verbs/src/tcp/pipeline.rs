@@ -1,25 +1,35 @@
 //! One session's outstanding work lists: which bytes go out next, and whose bytes come in. No I/O.
+//!
+//! The length of every reply is known, so the kernel puts its bytes straight where they stay.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::io::IoSliceMut;
 use std::task::Waker;
 
-use tokio::sync::oneshot;
+use slab::Slab;
 
-use super::wire::{HEADER_LEN, ReplyHeader};
+use super::wire::{self, HEADER_LEN, ReplyHeader};
 use crate::handshake::Signer;
 use crate::{InDoubt, KeepAliveToken, Replies, WorkList};
 
+/// The most replies that one read takes in.
+const REPLIES_MAX: usize = 8;
+
 #[derive(Default)]
 pub(super) struct Outstanding {
-    /// Heads and their work lists, which hold the payloads. These are the last of `awaited`.
-    unsent: VecDeque<(Vec<u8>, WorkList)>,
+    /// The heads of the unsent requests, one after another.
+    heads: Vec<u8>,
+    /// The lengths of those heads, and the lists that hold their payloads. These are the last of `awaited`.
+    unsent: VecDeque<(usize, WorkList)>,
     /// How much of the first unsent request has left.
     sent: usize,
-    awaited: VecDeque<(usize, oneshot::Sender<Replies>)>,
-    /// What has come of the first awaited reply.
-    header: Vec<u8>,
-    body: Vec<u8>,
+    awaited: VecDeque<Reply>,
+    /// How much has come of the first awaited reply.
+    received: usize,
+    /// The header of a reply that is not owed, such as a refusal, and how much has come of it.
+    unasked: ([u8; HEADER_LEN], usize),
+    answers: Slab<Answer>,
     /// What the latest reply said.
     pub(super) is_node_behind: bool,
     /// Wakes the socket's task.
@@ -27,22 +37,79 @@ pub(super) struct Outstanding {
     signer: Option<Signer>,
 }
 
+#[derive(Default)]
+struct Reply {
+    /// Its place among the answers, if it has a poster.
+    key: Option<usize>,
+    len: usize,
+    header: [u8; HEADER_LEN],
+    /// This is empty until the reply's turn is near.
+    body: Replies,
+}
+
+/// What the poster of a work list will find.
+enum Answer {
+    Awaited(Waker),
+    /// The poster has dropped its result before the reply came.
+    Unwanted,
+    Come(Option<Replies>),
+}
+
 impl Outstanding {
     pub(super) fn new(signer: Option<Signer>) -> Self {
         Self { signer, ..Self::default() }
     }
 
-    pub(super) fn post(&mut self, mut head: Vec<u8>, work: WorkList) -> oneshot::Receiver<Replies> {
+    /// Queues a work list. Gives the key for [`take`](Self::take), which lasts until [`forget`](Self::forget).
+    pub(super) fn post(&mut self, work: WorkList, ack: KeepAliveToken) -> usize {
+        let (start, key) =
+            (self.heads.len(), self.answers.insert(Answer::Awaited(Waker::noop().clone())));
+        wire::put_head(&mut self.heads, &work, ack);
+        self.queue(start, work, Some(key));
+        key
+    }
+
+    /// Queues a request that has no verbs, and whose reply nobody waits for.
+    pub(super) fn tell(&mut self, request: [u8; HEADER_LEN]) {
+        self.heads.extend(request);
+        self.queue(self.heads.len() - HEADER_LEN, WorkList::new(), None);
+    }
+
+    fn queue(&mut self, start: usize, work: WorkList, key: Option<usize>) {
         if let Some(signer) = &mut self.signer {
-            head.splice(..0, signer.sign(&[&head, work.payload()]));
+            let signature = signer.sign(&[&self.heads[start..], work.payload()]);
+            self.heads.splice(start..start, signature);
         }
-        let (sender, receiver) = oneshot::channel();
-        self.awaited.push_back((work.reply_len(), sender));
-        self.unsent.push_back((head, work));
-        if let Some(pump) = self.pump.take() {
-            pump.wake();
+        self.awaited.push_back(Reply { key, len: work.reply_len(), ..Reply::default() });
+        self.unsent.push_back((self.heads.len() - start, work));
+        self.pump.iter().for_each(Waker::wake_by_ref);
+    }
+
+    /// A work list's replies, if they have come. If not, `waker` hears of them, or of the session's end.
+    pub(super) fn take(&mut self, key: usize, waker: &Waker) -> Option<Replies> {
+        match &mut self.answers[key] {
+            Answer::Come(replies) => return replies.take(),
+            Answer::Awaited(known) => known.clone_from(waker),
+            Answer::Unwanted => {}
         }
-        receiver
+        None
+    }
+
+    pub(super) fn forget(&mut self, key: usize) {
+        match &mut self.answers[key] {
+            Answer::Come(_) => drop(self.answers.remove(key)),
+            answer => *answer = Answer::Unwanted,
+        }
+    }
+
+    /// Drops all requests. The replies that have come can still be taken.
+    pub(super) fn end(&mut self) {
+        for (_, answer) in &self.answers {
+            if let Answer::Awaited(waker) = answer {
+                waker.wake_by_ref();
+            }
+        }
+        *self = Self { answers: std::mem::take(&mut self.answers), ..Self::default() };
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -60,8 +127,10 @@ impl Outstanding {
 
     /// The bytes that are to leave, in order and in pieces that are not empty.
     pub(super) fn unsent(&self) -> impl Iterator<Item = &[u8]> {
-        let mut gone = self.sent;
-        let pieces = self.unsent.iter().flat_map(|(head, work)| [head, work.payload()]);
+        let (mut gone, mut heads) = (self.sent, &self.heads[..]);
+        let pieces = self.unsent.iter().flat_map(move |(len, work)| {
+            [heads.split_off(..*len).expect("each request has a head"), work.payload()]
+        });
         pieces.filter_map(move |piece| {
             let skip = gone.min(piece.len());
             gone -= skip;
@@ -71,48 +140,83 @@ impl Outstanding {
 
     pub(super) fn mark_sent(&mut self, len: usize) {
         self.sent += len;
-        while let Some((head, work)) = self.unsent.front()
-            && let Some(beyond) = self.sent.checked_sub(head.len() + work.payload().len())
+        let mut heads_len = 0;
+        while let Some((head_len, work)) = self.unsent.front()
+            && let Some(beyond) = self.sent.checked_sub(head_len + work.payload().len())
         {
-            self.sent = beyond;
+            (self.sent, heads_len) = (beyond, heads_len + head_len);
             self.unsent.pop_front();
         }
+        self.heads.drain(..heads_len);
     }
 
-    /// Takes in bytes from the node, and completes the work lists that they answer.
-    pub(super) fn receive(
+    /// Lets `read` fill the places of about the next `len` bytes from the node. If all replies that are
+    /// owed fit, there is room for more.
+    pub(super) fn fill<T>(
         &mut self,
-        mut bytes: &[u8],
+        len: usize,
+        read: impl FnOnce(&mut [IoSliceMut<'_>]) -> T,
+    ) -> T {
+        let mut places = [(); 2 * REPLIES_MAX + 1].map(|()| IoSliceMut::new(&mut []));
+        let (unasked, unasked_len) = &mut self.unasked;
+        let owed = if *unasked_len > 0 { 0 } else { self.awaited.len() - self.unsent.len() };
+        let (mut count, mut room) = (0, 0);
+        for reply in self.awaited.iter_mut().take(owed.min(REPLIES_MAX)) {
+            if reply.body.0.len() < reply.len {
+                reply.body = Replies(vec![0; reply.len]);
+            }
+            places[count] = IoSliceMut::new(&mut reply.header);
+            places[count + 1] = IoSliceMut::new(&mut reply.body.0);
+            (count, room) = (count + 2, room + HEADER_LEN + reply.len);
+            if room >= self.received + len {
+                break;
+            }
+        }
+        if count == 2 * owed {
+            places[count] = IoSliceMut::new(&mut unasked[*unasked_len..]);
+            count += 1;
+        }
+        let mut places = &mut places[..count];
+        IoSliceMut::advance_slices(&mut places, self.received);
+        read(places)
+    }
+
+    /// Takes in the `len` bytes of the last [`fill`](Self::fill), and completes the lists that they answer.
+    pub(super) fn mark_received(
+        &mut self,
+        len: usize,
         newest: &Cell<KeepAliveToken>,
     ) -> Result<(), InDoubt> {
-        while !bytes.is_empty() {
-            fill(&mut self.header, HEADER_LEN, &mut bytes);
-            let Some(header) = self.header.first_chunk() else { break };
-            let ReplyHeader { token, len, is_node_behind } = ReplyHeader::decode(header)
-                .map_err(|fault| InDoubt(format!("the memory node refused {fault}")))?;
-            if !self.is_owed_a_reply() || len != self.awaited[0].0 {
-                return Err(InDoubt("the memory node sent a reply that fits no request".into()));
+        self.received += len;
+        while self.unasked.1 == 0 && self.is_owed_a_reply() {
+            if self.received < HEADER_LEN {
+                return Ok(());
             }
-            newest.set(newest.get().max(token));
-            self.is_node_behind = is_node_behind;
-            fill(&mut self.body, len, &mut bytes);
-            if self.body.len() == len
-                && let Some((_, sender)) = self.awaited.pop_front()
-            {
-                self.header.clear();
-                // The poster may have dropped its result.
-                let _ = sender.send(Replies(std::mem::take(&mut self.body)));
+            let Reply { len, header, .. } = &self.awaited[0];
+            let header = checked(header, Some(*len))?;
+            newest.set(newest.get().max(header.token));
+            self.is_node_behind = header.is_node_behind;
+            let Some(beyond) = self.received.checked_sub(HEADER_LEN + len) else { return Ok(()) };
+            self.received = beyond;
+            if let Some(Reply { key: Some(key), body, .. }) = self.awaited.pop_front() {
+                match std::mem::replace(&mut self.answers[key], Answer::Come(Some(body))) {
+                    Answer::Awaited(waker) => waker.wake(),
+                    _ => drop(self.answers.remove(key)),
+                }
             }
+        }
+        self.unasked.1 += std::mem::take(&mut self.received);
+        if self.unasked.1 == HEADER_LEN {
+            checked(&self.unasked.0, None)?;
         }
         Ok(())
     }
 }
 
-/// Moves bytes from `source` until `buffer` has `len` of them.
-fn fill(buffer: &mut Vec<u8>, len: usize, source: &mut &[u8]) {
-    let missing = len - buffer.len();
-    let (taken, rest) = source.split_at(missing.min(source.len()));
-    buffer.reserve_exact(missing);
-    buffer.extend_from_slice(taken);
-    *source = rest;
+fn checked(header: &[u8; HEADER_LEN], owed_len: Option<usize>) -> Result<ReplyHeader, InDoubt> {
+    match ReplyHeader::decode(header) {
+        Ok(header) if Some(header.len) == owed_len => Ok(header),
+        Ok(_) => Err(InDoubt("the memory node sent a reply that fits no request".into())),
+        Err(fault) => Err(InDoubt(format!("the memory node refused {fault}"))),
+    }
 }

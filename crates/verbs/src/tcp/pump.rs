@@ -3,11 +3,12 @@
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use rustix::net::{RecvFlags, SendAncillaryBuffer, SendFlags, recv, sendmsg};
-use tokio::io::{AsyncRead, Interest, ReadBuf};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvFlags, SendAncillaryBuffer, SendFlags, recv, recvmsg, sendmsg,
+};
+use tokio::io::Interest;
 use tokio::net::TcpStream;
 
 use super::pipeline::Outstanding;
@@ -16,12 +17,7 @@ use crate::{InDoubt, KeepAliveToken, KeptSocket, SILENCE_MAX};
 
 /// A session moves this much each way before the thread's other tasks get a turn.
 const TURN_BYTES: usize = 128 << 10;
-const TURN_PIECES: usize = 64;
-
-thread_local! {
-    /// All sockets of a thread read into this, so an idle one has no buffer.
-    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; TURN_BYTES]);
-}
+const TURN_PIECES: usize = 32;
 
 /// Runs until the connection breaks, and says why it did.
 pub(super) async fn run(
@@ -29,7 +25,7 @@ pub(super) async fn run(
     pipeline: &RefCell<Outstanding>,
     token: &Cell<KeepAliveToken>,
 ) -> InDoubt {
-    let mut pump = Pump { stream, token, silence: SilenceTimer::new() };
+    let mut pump = Pump { stream, token, silence: SilenceTimer::default() };
     loop {
         if let Err(why) = poll_fn(|cx| pump.turn(&mut pipeline.borrow_mut(), cx)).await {
             return why;
@@ -52,12 +48,12 @@ impl Pump<'_> {
         cx: &mut Context<'_>,
     ) -> Poll<Result<(), InDoubt>> {
         let sent = self.send(pipeline, cx)?;
-        let received = SCRATCH.with_borrow_mut(|scratch| self.receive(pipeline, scratch, cx))?;
+        let received = self.receive(pipeline, cx)?;
         if sent.max(received) >= TURN_BYTES {
             return Poll::Ready(Ok(()));
         }
         if pipeline.is_idle() {
-            self.silence.stop();
+            self.silence.reset();
         } else if self.silence.is_too_long(cx) {
             // Just after a pause the runtime may not know yet what the socket holds.
             if recv(&*self.stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT).is_err() {
@@ -65,7 +61,7 @@ impl Pump<'_> {
             }
             return Poll::Ready(Ok(()));
         }
-        pipeline.pump = Some(cx.waker().clone());
+        pipeline.pump.get_or_insert_with(|| cx.waker().clone());
         Poll::Pending
     }
 
@@ -91,26 +87,39 @@ impl Pump<'_> {
         Ok(total)
     }
 
-    /// A short read tells the runtime that the socket is drained, so the loop's second round
-    /// makes no system call.
     fn receive(
         &mut self,
         pipeline: &mut Outstanding,
-        scratch: &mut [u8],
         cx: &mut Context<'_>,
     ) -> Result<usize, InDoubt> {
         let mut total = 0;
-        while total < TURN_BYTES {
-            let mut buffer = ReadBuf::new(scratch);
-            if Pin::new(&mut *self.stream).poll_read(cx, &mut buffer).map_err(broke)?.is_pending() {
-                break;
+        while total < TURN_BYTES && self.stream.poll_read_ready(cx).map_err(broke)?.is_ready() {
+            let mut len = None;
+            let outcome = self.stream.try_io(Interest::READABLE, || {
+                pipeline.fill(TURN_BYTES, |places| {
+                    let room = places.iter().map(|place| place.len()).sum();
+                    let control = &mut RecvAncillaryBuffer::default();
+                    let read = recvmsg(&*self.stream, places, control, RecvFlags::empty())?.bytes;
+                    // A short read shows that the socket is drained, with no further system call.
+                    if *len.insert(read) < room {
+                        Err(io::ErrorKind::WouldBlock.into())
+                    } else {
+                        Ok(())
+                    }
+                })
+            });
+            match (len, outcome) {
+                (Some(0), _) => return Err(InDoubt("the memory node hung up".into())),
+                (Some(len), _) => {
+                    self.silence.reset();
+                    pipeline.mark_received(len, self.token)?;
+                    total += len;
+                }
+                (None, Err(error)) if error.kind() != io::ErrorKind::WouldBlock => {
+                    return Err(broke(error));
+                }
+                (None, _) => {}
             }
-            if buffer.filled().is_empty() {
-                return Err(InDoubt("the memory node hung up".into()));
-            }
-            self.silence.reset();
-            pipeline.receive(buffer.filled(), self.token)?;
-            total += buffer.filled().len();
         }
         Ok(total)
     }

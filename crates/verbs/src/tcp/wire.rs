@@ -39,9 +39,14 @@ pub fn check(work: &WorkList, region_len: u64) -> Result<(), WireFault> {
 
 /// A request without its payload, which the sender takes straight from the work list.
 pub fn request_head(work: &WorkList, ack: KeepAliveToken) -> Result<Vec<u8>, WireFault> {
-    check_size(work)?;
-    let mut head = Vec::with_capacity(HEADER_LEN + work.verbs().len() * VERB_LEN_MAX);
-    head.resize(HEADER_LEN, 0);
+    let mut head = Vec::new();
+    check_size(work).map(|()| put_head(&mut head, work, ack)).map(|()| head)
+}
+
+/// Appends the same, for a list that has passed [`check_size`].
+pub(super) fn put_head(head: &mut Vec<u8>, work: &WorkList, ack: KeepAliveToken) {
+    let start = head.len();
+    head.extend([0; HEADER_LEN]);
     for verb in work.verbs() {
         let mut put = |tag: u8, operand: &[u8]| {
             head.push(if verb.fenced { tag | FENCED } else { tag });
@@ -55,19 +60,18 @@ pub fn request_head(work: &WorkList, ack: KeepAliveToken) -> Result<Vec<u8>, Wir
             Op::Faa { add } => put(3, &add.to_le_bytes()),
         }
     }
-    let header = pack(ack, (head.len() - HEADER_LEN) as u32, work.payload().len() as u32);
-    head[..HEADER_LEN].copy_from_slice(&header);
-    Ok(head)
+    let header = pack(ack, (head.len() - start - HEADER_LEN) as u32, work.payload().len() as u32);
+    head[start..][..HEADER_LEN].copy_from_slice(&header);
 }
 
 /// A request that revokes a channel of the session. Its reply is empty.
-pub fn revoke_request(channel: ChannelId) -> Vec<u8> {
-    pack(KeepAliveToken(channel.0), REVOKE, 0).to_vec()
+pub fn revoke_request(channel: ChannelId) -> [u8; HEADER_LEN] {
+    pack(KeepAliveToken(channel.0), REVOKE, 0)
 }
 
 /// A request that carries a guess at the node's clock. Its reply is empty.
-pub fn guess_request(guess: KeepAliveToken) -> Vec<u8> {
-    pack(guess, GUESS, 0).to_vec()
+pub fn guess_request(guess: KeepAliveToken) -> [u8; HEADER_LEN] {
+    pack(guess, GUESS, 0)
 }
 
 /// A whole request, every verb of which is fit to execute.
@@ -183,7 +187,7 @@ pub fn refusal(fault: WireFault) -> [u8; HEADER_LEN] {
     pack(KeepAliveToken::default(), 0, fault as u32)
 }
 
-fn check_size(work: &WorkList) -> Result<(), WireFault> {
+pub(super) fn check_size(work: &WorkList) -> Result<(), WireFault> {
     let bytes = work.payload().len().max(work.reply_len());
     if work.verbs().len() > WORK_LIST_VERBS_MAX || bytes > WORK_LIST_BYTES_MAX {
         return Err(WireFault::TooLarge);
