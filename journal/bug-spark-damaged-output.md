@@ -9,5 +9,4 @@ Dropping only the one output would be cheaper, but four damaged outputs on one b
 
 **The test.** `scripts/spark check damage` fails without the fix.
 
-**One run is not explained.** Two checks read corrupt blocks although no damage was injected. The client was of commit 82097943, and the nodes and the format were of an earlier build.
-Later clients passed on those same nodes and on their own, and 27,136 parcels of random sizes read back right from twelve threads on crowded cores.
+**One run read corrupt blocks although no damage was injected.** [Two builds had different layouts under one version](bug-two-layouts-under-one-version.md).

@@ -3,8 +3,7 @@ package org.apache.spark.shuffle.keelring
 import java.util.UUID
 
 import scala.collection.concurrent.TrieMap
-import scala.concurrent.{ExecutionContext, Future}
-import scala.util.Success
+import scala.concurrent.Future
 
 import org.apache.spark.{MapOutputTrackerMaster, SparkConf, SparkContext, SparkEnv}
 import org.apache.spark.internal.Logging
@@ -13,8 +12,9 @@ import org.apache.spark.scheduler.KeelringTasks
 import org.apache.spark.shuffle.api.ShuffleDriverComponents
 import org.apache.spark.shuffle.sort.io.{LocalDiskShuffleDataIO, LocalDiskShuffleDriverComponents}
 import org.apache.spark.storage.BlockManagerId
+import org.apache.spark.util.ThreadUtils
 
-/** The value of `spark.shuffle.sort.io.plugin.class`. Executors write their files as usual. */
+/** The value of `spark.shuffle.sort.io.plugin.class`. Files are written as usual. */
 class KeelringShuffleDataIO(conf: SparkConf) extends LocalDiskShuffleDataIO(conf) {
   Pool.checkSettings(conf)
 
@@ -62,7 +62,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
 
   /** With a shuffle service, files outlive executors. */
   private lazy val localFiles =
-    Option.unless(env.blockManager.externalShuffleServiceEnabled)(new LocalFiles(sc, tracker, tasks))
+    if (env.blockManager.externalShuffleServiceEnabled) None else Some(new LocalFiles(sc, tracker, tasks))
 
   override def supportsReliableStorage() = true
 
@@ -114,10 +114,9 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
       if Location.isInPool(at) && at != Location.Empty && !except(at.executorId)
     } yield (task, shuffle, at)
     val oldest = outputs.groupBy(_._3.executorId).values.map(_.minBy(_._1)).toSeq
-    pool.read(oldest.map(it => Extent(it._3, 0, 1))).transform { outcome =>
-      val failed = outcome.failed.toOption.toSeq.collect { case Lost(parcels) => parcels.map(_._1) }.flatten
-      Success(for ((_, shuffle, at) <- oldest if failed.contains(at)) yield shuffle -> at)
-    }(ExecutionContext.parasitic)
+    pool.probe(oldest.map(_._3)).map { failed =>
+      for ((_, shuffle, at) <- oldest if failed.exists(_._1 == at)) yield shuffle -> at
+    }(ThreadUtils.sameThread)
   }
 
   /** What an executor's [[Pool.answeringDespiteFailure]] gave. */
@@ -129,7 +128,9 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
   private class Endpoint(val rpcEnv: RpcEnv) extends RpcEndpoint {
     override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
       // Any executor may get any reduce task, so one that is cut off keeps all outputs in files.
-      case Driver.MayUsePool => context.reply(cutOff.filterInPlace((id, _) => tasks.isAlive(id)).isEmpty)
+      case Driver.MayUsePool =>
+        cutOff --= cutOff.keys.filterNot(tasks.isAlive)
+        context.reply(cutOff.isEmpty)
       case (Driver.InFile, shuffle: Int, task: Long, executor: BlockManagerId) =>
         if (!dropped.get(shuffle).exists(task < _)) localFiles.foreach(_.written(shuffle, executor))
         context.reply(true)
@@ -147,8 +148,8 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
             val more = others.collect { case (at, place) if outputsInPool(at).contains(place) => place.executorId }
             val all = if (lost.isEmpty) more else lost ++ missed ++ more
             all.distinct.foreach(tracker.removeOutputsOnExecutor)
-          }.onComplete(_ => context.reply(true))(ExecutionContext.parasitic)
-        }(ExecutionContext.parasitic)
+          }.onComplete(_ => context.reply(true))(ThreadUtils.sameThread)
+        }(ThreadUtils.sameThread)
       case (Driver.Silent, executor: String, reached: Reached @unchecked) =>
         if (missedBy(reached).isEmpty) cutOff -= executor
         context.reply(true)

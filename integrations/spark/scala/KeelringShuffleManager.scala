@@ -1,26 +1,30 @@
 package org.apache.spark.shuffle.keelring
 
+import java.util.concurrent.ConcurrentHashMap
+
 import scala.concurrent.duration.Duration
 import scala.util.Try
 
-import org.apache.spark.{SparkConf, SparkEnv, TaskContext}
+import org.apache.spark.{ShuffleDependency, SparkConf, SparkEnv, TaskContext}
 import org.apache.spark.network.buffer.ManagedBuffer
 import org.apache.spark.scheduler.MapStatus
 import org.apache.spark.shuffle._
 import org.apache.spark.shuffle.sort.SortShuffleManager
 import org.apache.spark.storage.{BlockId, BlockManagerId}
 import org.apache.spark.util.{RpcUtils, ThreadUtils}
+import org.apache.spark.util.collection.OpenHashSet
 
 /**
- * The value of `spark.shuffle.manager`. Spark's own writers and reader do the work. A finished map
- * output moves from its file into a parcel, and stays in the file if the pool does not take it.
+ * The value of `spark.shuffle.manager`. SQL's rows go straight to the pool, and have their own reader. For
+ * other shuffles Spark's own writers and reader do the work, and a finished output moves from its file into a
+ * parcel. An output that the pool does not take is a file of Spark's.
  */
 class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShuffleManager(conf) {
   Pool.checkSettings(conf)
   if (isDriver) Driver.nameGroup(conf)
 
   // An executor connects while it starts. The driver needs this connection only if it runs tasks.
-  private var connection = Option.unless(isDriver)(connect())
+  private var connection = if (isDriver) None else Some(connect())
   private def pool: Pool = synchronized {
     if (connection.isEmpty) connection = Some(connect())
     connection.get
@@ -48,7 +52,10 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
   /** The blocks of the reader that this thread is starting. Spark takes them for local ones. */
   private val starting = ThreadLocal.withInitial[Option[PoolBlocks]](() => None)
 
-  override val shuffleBlockResolver: IndexShuffleBlockResolver = new IndexShuffleBlockResolver(conf) {
+  /** For each shuffle, the files that a decommissioned executor has sent. Only our resolver knows of them. */
+  private val migrated = new ConcurrentHashMap[Int, OpenHashSet[Long]]
+
+  override val shuffleBlockResolver: IndexShuffleBlockResolver = new IndexShuffleBlockResolver(conf, null, migrated) {
     override def getBlockData(block: BlockId, dirs: Option[Array[String]]): ManagedBuffer =
       starting.get.flatMap(_.buffer(block)).getOrElse(super.getBlockData(block, dirs))
   }
@@ -58,22 +65,21 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
       map: Long,
       context: TaskContext,
       metrics: ShuffleWriteMetricsReporter): ShuffleWriter[K, V] = {
-    val writer = super.getWriter[K, V](handle, map, context, metrics)
-    if (isPushed(handle)) writer
-    else new ShuffleWriter[K, V] {
-      private val mayUsePool = driver.ask[Boolean](Driver.MayUsePool)
+    def sparks() = super.getWriter[K, V](handle, map, context, metrics)
+    if (isPushed(handle)) return sparks()
+    val (shuffle, task) = (handle.shuffleId, context.taskAttemptId())
+    // A stage that is run for the third time must not depend on a pool that keeps failing.
+    val answer = if (context.stageAttemptNumber() < 2) Some(driver.ask[Boolean](Driver.MayUsePool)) else None
+    def mayUsePool = answer.exists(ThreadUtils.awaitResult(_, Duration.Inf))
+
+    /** Spark's own writer, whose file `move` may put into the pool. */
+    class FileWriter(move: Array[Long] => Option[BlockManagerId]) extends ShuffleWriter[K, V] {
+      private val writer = sparks()
       override def write(rows: Iterator[Product2[K, V]]): Unit = writer.write(rows)
       override def getPartitionLengths(): Array[Long] = writer.getPartitionLengths()
       override def stop(success: Boolean): Option[MapStatus] = writer.stop(success).map { status =>
-        val (began, lengths, shuffle) = (System.nanoTime, getPartitionLengths(), handle.shuffleId)
-        val task = context.taskAttemptId()
-        val place =
-          if (lengths.sum == 0) Some(Location.Empty)
-          else if (!ThreadUtils.awaitResult(mayUsePool, Duration.Inf)) None
-          // A stage that is run for the third time must not depend on a pool that keeps failing.
-          else if (context.stageAttemptNumber() >= 2) None
-          else pool.put(shuffle, task, shuffleBlockResolver.getDataFile(shuffle, map), lengths)
-        place match {
+        val (began, lengths) = (System.nanoTime, getPartitionLengths())
+        (if (lengths.sum == 0) Some(Location.Empty) else move(lengths)) match {
           case Some(at) =>
             status.updateLocation(at)
             shuffleBlockResolver.removeDataByMap(shuffle, map)
@@ -82,6 +88,18 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
         metrics.incWriteTime(System.nanoTime - began)
         status
       }
+    }
+
+    def toFile() = new FileWriter(_ => None)
+    RowShuffle.of(dependency(handle), conf) match {
+      // The pool may lose what a task has sent, and a task's third attempt must not depend on it either.
+      case Some(_) if answer.isEmpty || context.attemptNumber() >= 2 || !pool.mayHaveRoom => toFile()
+      case Some(rows) => new RowWriter(rows, map, new Upload(pool, shuffle, task, mayUsePool), context, metrics, () => toFile())
+      case None => new FileWriter(lengths => {
+        val index = new Index(map, lengths.length)
+        for (partition <- lengths.indices) index.add(partition, lengths(partition))
+        if (mayUsePool) pool.put(shuffle, task, shuffleBlockResolver.getDataFile(shuffle, map), index) else None
+      })
     }
   }
 
@@ -97,28 +115,38 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
       return super.getReader(handle, firstMap, endMap, firstPartition, endPartition, context, metrics)
     }
     val env = SparkEnv.get
-    val shuffle = handle.asInstanceOf[BaseShuffleHandle[K, _, C]]
     val (inPool, onDisk) = env.mapOutputTracker
       .getMapSizesByExecutorId(handle.shuffleId, firstMap, endMap, firstPartition, endPartition)
-      .toVector.partition(output => Location.isInPool(output._1))
+      .toArray.partition(output => Location.isInPool(output._1))
     // Rows come in the order of the map tasks, as they do from the files of a single executor.
-    val outputs = inPool.sortBy { case (_, blocks) => blocks.head._3 }
-    val all = onDisk.iterator ++ outputs.map { case (_, blocks) => (env.blockManager.blockManagerId, blocks) }
-    val isBatched = SortShuffleManager.canUseBatchFetch(firstPartition, endPartition, context)
-    val reader = new BlockStoreShuffleReader(shuffle, all, context, metrics, shouldBatchFetch = isBatched)
+    val maps = inPool.map { case (at, blocks) => new MapOutput(at, blocks) }
+    java.util.Arrays.sort(maps, (one: MapOutput, other: MapOutput) => Integer.compare(one.index, other.index))
+
+    def sparks(also: Array[MapOutput]) = {
+      val blocks = onDisk.iterator ++ also.iterator.map(map => (env.blockManager.blockManagerId, map.blocks))
+      val isBatched = SortShuffleManager.canUseBatchFetch(firstPartition, endPartition, context)
+      val shuffle = handle.asInstanceOf[BaseShuffleHandle[K, _, C]]
+      new BlockStoreShuffleReader(shuffle, blocks, context, metrics, shouldBatchFetch = isBatched).read()
+    }
     def giveUp(parcels: Array[BlockManagerId]) =
       tellSilent((Driver.ReadFailed, handle.shuffleId, parcels, env.executorId, _))
-    () => {
-      val blocks = Option.when(outputs.nonEmpty)(new PoolBlocks(pool, shuffle, outputs, metrics, giveUp))
-      for (them <- blocks) context.addTaskFailureListener((failed: TaskContext, _: Throwable) => them.takeBlame(failed))
-      starting.set(blocks)
-      try reader.read() finally starting.remove()
+    () => if (maps.isEmpty) sparks(maps) else {
+      val outputs = new PoolOutputs(pool, dependency(handle), maps, context, metrics, giveUp)
+      RowShuffle.of(dependency(handle), conf) match {
+        case Some(shuffle) =>
+          val rows = shuffle.read(outputs, context, metrics).asInstanceOf[Iterator[Product2[K, C]]]
+          if (onDisk.isEmpty) rows else sparks(Array.empty) ++ rows
+        case None =>
+          val blocks = new PoolBlocks(handle.shuffleId, outputs)
+          context.addTaskFailureListener((failed: TaskContext, _: Throwable) => blocks.takeBlame(failed))
+          starting.set(Some(blocks))
+          try sparks(maps) finally starting.remove()
+      }
     }
   }
 
   override def unregisterShuffle(shuffle: Int): Boolean = {
-    // These are files that a decommissioned executor has sent, which only our resolver knows of.
-    for (maps <- Option(shuffleBlockResolver.taskIdMapsForShuffle.remove(shuffle))) {
+    for (maps <- Option(migrated.remove(shuffle))) {
       maps.synchronized(maps.iterator.foreach(shuffleBlockResolver.removeDataByMap(shuffle, _)))
     }
     super.unregisterShuffle(shuffle)
@@ -130,6 +158,8 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
   }
 
   /** Spark's push-based shuffle needs the files. */
-  private def isPushed(handle: ShuffleHandle) =
-    handle.asInstanceOf[BaseShuffleHandle[_, _, _]].dependency.shuffleMergeAllowed
+  private def isPushed(handle: ShuffleHandle) = dependency(handle).shuffleMergeAllowed
+
+  private def dependency(handle: ShuffleHandle): ShuffleDependency[_, _, _] =
+    handle.asInstanceOf[BaseShuffleHandle[_, _, _]].dependency
 }

@@ -1,6 +1,6 @@
 package org.apache.spark.shuffle.keelring
 
-import java.io.File
+import java.io.{ByteArrayOutputStream, File}
 import java.nio.ByteBuffer
 import java.nio.file.{Files, StandardCopyOption}
 import java.util.Base64
@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit.SECONDS
 
 import scala.collection.concurrent.TrieMap
 import scala.concurrent.Future
-import scala.util.Using
+import scala.util.Success
 import scala.util.control.NonFatal
 
 import org.apache.spark.SparkConf
@@ -20,8 +20,13 @@ import org.apache.spark.util.ThreadUtils
 private class Native {
   @native def open(poolFile: String, group: String, keepMs: Long, readMs: Long, writeMs: Long): Long
   @native def join(id: Long): Unit
-  @native def put(id: Long, shuffle: Int, task: Long, path: String, index: Array[Byte]): Array[Byte]
-  @native def read(id: Long, parcels: Array[Byte], ranges: Array[Long], errors: Array[String]): Array[Byte]
+  @native def expectRoom(id: Long): Unit
+  @native def putFile(id: Long, shuffle: Int, task: Long, path: String, index: Array[Byte]): Array[Byte]
+  @native def putBuffer(id: Long, shuffle: Int, task: Long, buffer: ByteBuffer, length: Int): Array[Byte]
+  @native def append(id: Long, task: Long, buffer: ByteBuffer, length: Int): Boolean
+  @native def seal(id: Long, shuffle: Int, task: Long): Array[Byte]
+  @native def abandon(id: Long, task: Long): Unit
+  @native def read(id: Long, parcels: Array[Byte], ranges: Array[Long], into: ByteBuffer, errors: Array[String]): Boolean
   @native def free(id: Long, parcels: Array[Byte]): Unit
   @native def sweep(id: Long, dropped: Array[Long]): Unit
   @native def answering(id: Long): Array[Int]
@@ -36,7 +41,7 @@ private object Native extends Native {
   try {
     val library = Option(getClass.getResourceAsStream(name))
       .getOrElse(throw new UnsatisfiedLinkError(s"The jar has no $name; build it on such a machine"))
-    Using.resource(library)(Files.copy(_, copy, StandardCopyOption.REPLACE_EXISTING))
+    try Files.copy(library, copy, StandardCopyOption.REPLACE_EXISTING) finally library.close()
     System.load(copy.toString)
   } finally Files.delete(copy)
 }
@@ -51,15 +56,21 @@ private object Location {
   /** An output without rows needs no parcel, and nothing can lose it. */
   val Empty: BlockManagerId = BlockManagerId(Prefix + "none", Prefix + "none", 1)
 
-  def apply(server: Int, parcel: Array[Byte]): BlockManagerId =
-    BlockManagerId(Prefix + server, Prefix + server, 1, Some(Base64.getEncoder.encodeToString(parcel)))
+  /** The native library gives a parcel's reference, and then its server. */
+  def apply(reply: Array[Byte]): BlockManagerId = {
+    val name = Prefix + ByteBuffer.wrap(reply).getInt(reply.length - 4)
+    BlockManagerId(name, name, 1, Some(Base64.getEncoder.encodeToString(reply.dropRight(4))))
+  }
 
   def executors(servers: Set[Int]): Seq[String] = servers.toSeq.sorted.map(Prefix + _)
 
   def isInPool(at: BlockManagerId): Boolean = at.executorId.startsWith(Prefix)
 
-  def parcels(places: Iterable[BlockManagerId]): Array[Byte] =
-    Array.concat(places.iterator.flatMap(_.topologyInfo).map(Base64.getDecoder.decode(_)).toSeq: _*)
+  def parcels(places: Iterator[BlockManagerId]): Array[Byte] = {
+    val all = new ByteArrayOutputStream
+    for (at <- places; text <- at.topologyInfo) all.writeBytes(Base64.getDecoder.decode(text))
+    all.toByteArray
+  }
 }
 
 /** Some bytes of a parcel. A negative offset counts from the parcel's end. */
@@ -92,28 +103,56 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
   /** Runs `work` in the background every few seconds. */
   def regularly(work: => Unit): Unit = timer.scheduleWithFixedDelay(() => work, 2, 2, SECONDS)
 
-  /** Stores a map task's file, and then the offset of each partition and of the file's end. */
-  def put(shuffle: Int, task: Long, file: File, lengths: Array[Long]): Option[BlockManagerId] = {
-    val index = ByteBuffer.allocate(8 * (lengths.length + 1))
-    index.asLongBuffer.put(lengths.scanLeft(0L)(_ + _))
-    firstJoin.get()
-    attempt("take a map output, which stays on local disk") {
-      Native.put(id, shuffle, task, file.getPath, index.array)
-    }.map(reply => Location(ByteBuffer.wrap(reply.takeRight(4)).getInt, reply.dropRight(4)))
+  /** False if the pool is known to take no output now. */
+  def mayHaveRoom: Boolean = !firstJoin.isDone || attempt(Pool.TakeOutput)(Native.expectRoom(id)).nonEmpty
+
+  /** Stores a map task's file, and then its index. */
+  def put(shuffle: Int, task: Long, file: File, index: Index): Option[BlockManagerId] = {
+    val bytes = new ByteArrayOutputStream
+    index.writeTo(bytes)
+    store(Location(Native.putFile(id, shuffle, task, file.getPath, bytes.toByteArray)))
   }
 
-  /** Reads the extents into one array, end to end, or fails with [[Lost]]. */
-  def read(extents: Seq[Extent]): Future[Array[Byte]] = Future {
-    firstJoin.get()
-    val errors = new Array[String](extents.size)
-    val ranges = extents.flatMap(it => Seq(it.offset, it.length)).toArray
-    Option(Native.read(id, Location.parcels(extents.map(_.at)), ranges, errors))
-      .getOrElse(throw Lost(extents.map(_.at).zip(errors).filter(_._2 != null)))
+  /** Stores a whole output, which ends at the buffer's position. */
+  def put(shuffle: Int, task: Long, buffer: ByteBuffer): Option[BlockManagerId] =
+    store(Location(Native.putBuffer(id, shuffle, task, buffer, buffer.position())))
+
+  /** Sends more of an output. The task must then [[seal]] or [[abandon]] it. */
+  def append(task: Long, buffer: ByteBuffer): Future[Pool.Answer] = Future {
+    store(Native.append(id, task, buffer, buffer.position())).fold[Pool.Answer](Pool.Failed)(if (_) Pool.Taken else Pool.Full)
   }(Pool.threads)
+
+  def seal(shuffle: Int, task: Long): Option[BlockManagerId] = store(Location(Native.seal(id, shuffle, task)))
+
+  def abandon(task: Long): Unit = attempt("free a task's pages")(Native.abandon(id, task))
+
+  private def store[T](call: => T): Option[T] = {
+    firstJoin.get()
+    attempt(Pool.TakeOutput)(call)
+  }
+
+  /** Reads the extents into a direct buffer, end to end, or fails with [[Lost]]. */
+  def read(extents: collection.IndexedSeq[Extent], into: ByteBuffer): Future[Unit] = Future {
+    firstJoin.get()
+    val (errors, ranges) = (new Array[String](extents.size), new Array[Long](2 * extents.size))
+    for (at <- extents.indices) {
+      ranges(2 * at) = extents(at).offset
+      ranges(2 * at + 1) = extents(at).length
+    }
+    if (!Native.read(id, Location.parcels(extents.iterator.map(_.at)), ranges, into, errors)) {
+      throw Lost(extents.toVector.map(_.at).zip(errors).filter(_._2 != null))
+    }
+  }(Pool.threads)
+
+  /** Reads a byte of each parcel, and gives a parcel and a reason for each server that fails. */
+  def probe(places: Seq[BlockManagerId]): Future[Seq[(BlockManagerId, String)]] =
+    read(places.toVector.map(Extent(_, 0, 1)), ByteBuffer.allocateDirect(1 + places.size)).transform { outcome =>
+      Success(outcome.failed.toOption.toSeq.collect { case Lost(parcels) => parcels }.flatten)
+    }(ThreadUtils.sameThread)
 
   /** Frees parcels in the background. Each server has its own call, so a silent one delays no other. */
   def free(places: Seq[BlockManagerId]): Unit = for (some <- places.groupBy(_.executorId).values) {
-    Pool.threads.execute(() => attempt("free a shuffle yet")(Native.free(id, Location.parcels(some))))
+    Pool.threads.execute(() => attempt("free a shuffle yet")(Native.free(id, Location.parcels(some.iterator))))
   }
 
   /** Frees each shuffle's parcels from the tasks before the given one, and says whether that worked. */
@@ -148,6 +187,14 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
 
 private object Pool {
   val FileKey = "spark.keelring.pool"
+
+  /** What has become of an append. A full pool still has the earlier bytes. */
+  sealed trait Answer
+  case object Taken extends Answer
+  case object Full extends Answer
+  case object Failed extends Answer
+
+  private val TakeOutput = "take a map output, which goes to local disk"
 
   private val threads =
     scala.concurrent.ExecutionContext.fromExecutor(ThreadUtils.newDaemonCachedThreadPool("keelring"))

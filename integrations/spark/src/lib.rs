@@ -3,14 +3,17 @@
 mod session;
 
 use std::collections::{BTreeMap, HashSet};
+use std::fs::File;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use jni::errors::ThrowRuntimeExAndDefault;
-use jni::objects::{JByteArray, JIntArray, JLongArray, JObject, JObjectArray, JString};
+use jni::objects::{
+    JByteArray, JByteBuffer, JIntArray, JLongArray, JObject, JObjectArray, JString,
+};
 use jni::{Env, EnvUnowned};
 use keelring::ParcelRef;
 use session::{Range, Session, Settings};
@@ -38,6 +41,24 @@ fn numbers(env: &Env, array: &JLongArray) -> Result<Vec<i64>> {
     let mut numbers = vec![0; array.len(env)?];
     array.get_region(env, 0, &mut numbers)?;
     Ok(numbers)
+}
+
+/// The first `len` bytes of a direct buffer.
+///
+/// # Safety
+///
+/// No other thread may use those bytes until the native method returns.
+unsafe fn contents<'a>(env: &Env, buffer: &'a mut JByteBuffer, len: usize) -> Result<&'a mut [u8]> {
+    ensure!(len <= env.get_direct_buffer_capacity(buffer)?, "the buffer is too small");
+    let address = env.get_direct_buffer_address(buffer)?;
+    // SAFETY: the bytes are inside the buffer, which Java cannot collect while `buffer` refers to it.
+    Ok(unsafe { std::slice::from_raw_parts_mut(address, len) })
+}
+
+/// The parcel's reference, followed by its server as a big-endian `int`.
+fn location<'a>(env: &mut Env<'a>, parcel: ParcelRef) -> Result<JByteArray<'a>> {
+    let server = i32::try_from(parcel.server())?.to_be_bytes();
+    Ok(env.byte_array_from_slice(&[&parcel.to_bytes()[..], &server].concat())?)
 }
 
 fn server_array<'a>(env: &mut Env<'a>, servers: HashSet<usize>) -> Result<JIntArray<'a>> {
@@ -77,9 +98,13 @@ extern "system" fn join(env: EnvUnowned, _: JObject, id: i64) {
     run(env, |_| session(id)?.join())
 }
 
-/// Gives the parcel's reference, followed by its server as a big-endian `int`.
-#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_put")]
-extern "system" fn put<'a>(
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_expectRoom")]
+extern "system" fn expect_room(env: EnvUnowned, _: JObject, id: i64) {
+    run(env, |_| session(id)?.group_with_room().map(drop))
+}
+
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_putFile")]
+extern "system" fn put_file<'a>(
     env: EnvUnowned<'a>,
     _: JObject,
     id: i64,
@@ -89,39 +114,88 @@ extern "system" fn put<'a>(
     index: JByteArray,
 ) -> JByteArray<'a> {
     run(env, |env| {
-        let (path, index) = (path.try_to_string(env)?, env.convert_byte_array(index)?);
-        let parcel = session(id)?.put(shuffle.into(), task, &path, &index)?;
-        let server = i32::try_from(parcel.server())?.to_be_bytes();
-        Ok(env.byte_array_from_slice(&[&parcel.to_bytes()[..], &server].concat())?)
+        let (file, index) = (File::open(path.try_to_string(env)?)?, env.convert_byte_array(index)?);
+        // SAFETY: the file is the finished output of the calling task, and nobody changes it.
+        let data = unsafe { memmap2::MmapOptions::new().populate().map(&file)? };
+        location(env, session(id)?.put(shuffle.into(), task, &[&data, &index])?)
     })
 }
 
-/// `ranges` has an offset and a length for each parcel. If any read fails, the result is null, and
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_putBuffer")]
+extern "system" fn put_buffer<'a>(
+    env: EnvUnowned<'a>,
+    _: JObject,
+    id: i64,
+    shuffle: i32,
+    task: i64,
+    mut buffer: JByteBuffer,
+    len: i32,
+) -> JByteArray<'a> {
+    run(env, |env| {
+        // SAFETY: an upload uses its buffer again only after this call.
+        let bytes = unsafe { contents(env, &mut buffer, len.try_into()?)? };
+        location(env, session(id)?.put(shuffle.into(), task, &[bytes])?)
+    })
+}
+
+/// Gives false if the pool is full.
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_append")]
+extern "system" fn append(
+    env: EnvUnowned,
+    _: JObject,
+    id: i64,
+    task: i64,
+    mut buffer: JByteBuffer,
+    len: i32,
+) -> bool {
+    run(env, |env| {
+        // SAFETY: an upload uses its buffer again only after this call.
+        session(id)?.append(task, unsafe { contents(env, &mut buffer, len.try_into()?)? })
+    })
+}
+
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_seal")]
+extern "system" fn seal<'a>(
+    env: EnvUnowned<'a>,
+    _: JObject,
+    id: i64,
+    shuffle: i32,
+    task: i64,
+) -> JByteArray<'a> {
+    run(env, |env| location(env, session(id)?.seal_appended(shuffle.into(), task)?))
+}
+
+#[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_abandon")]
+extern "system" fn abandon(env: EnvUnowned, _: JObject, id: i64, task: i64) {
+    run(env, |_| session(id).map(|session| drop(session.take_upload(task))))
+}
+
+/// `ranges` has an offset and a length for each parcel. If any read fails, the result is false, and
 /// `errors` has the reason for one range of each server that failed.
 #[unsafe(export_name = "Java_org_apache_spark_shuffle_keelring_Native_read")]
-extern "system" fn read<'a>(
-    env: EnvUnowned<'a>,
+extern "system" fn read(
+    env: EnvUnowned,
     _: JObject,
     id: i64,
     parcels: JByteArray,
     ranges: JLongArray,
+    mut into: JByteBuffer,
     errors: JObjectArray<JString>,
-) -> JByteArray<'a> {
+) -> bool {
     run(env, |env| {
         let numbers = numbers(env, &ranges)?;
         let ranges = references(env, &parcels)?.into_iter().zip(numbers.chunks(2));
-        let ranges =
-            ranges.map(|(parcel, at)| Range { parcel, offset: at[0], len: at[1] as usize });
-        match session(id)?.read(&ranges.collect::<Vec<_>>()) {
-            Ok(bytes) => Ok(env.byte_array_from_slice(&bytes)?),
-            Err(failures) => {
-                for (at, why) in failures.into_values() {
-                    let why = env.new_string(why)?;
-                    errors.set_element(env, at, why)?;
-                }
-                Ok(JByteArray::default())
-            }
+        let ranges: Vec<_> = ranges
+            .map(|(parcel, at)| Range { parcel, offset: at[0], len: at[1] as usize })
+            .collect();
+        // SAFETY: Java looks at the buffer, or passes it on, only after this call.
+        let into = unsafe { contents(env, &mut into, ranges.iter().map(|range| range.len).sum())? };
+        let failures = session(id)?.read(&ranges, into);
+        for (at, why) in failures.values() {
+            let why = env.new_string(why)?;
+            errors.set_element(env, *at, why)?;
         }
+        Ok(failures.is_empty())
     })
 }
 

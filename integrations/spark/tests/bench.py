@@ -1,29 +1,33 @@
 """Times Spark's own shuffle and Keelring's in turn, each time in a new application.
 
-plain     shuffles 60% of the pool's size
-filling   does so again while the first shuffle is kept, so that the pool runs full
-full      does so once more, and nearly nothing fits
-small     has 100 map tasks and 200 reduce tasks; a local pool is then a millisecond away
-killed    is like plain, but an executor is ended when 90% of the map tasks have finished
-tpch      runs the 22 queries, if --tpch is given
+large     16 maps by 16 reducers, 2 GiB
+medium    200 by 200, 1 GiB
+small     1,000 by 1,000, 1 GiB
+sort      32 by 32, 2 GiB, and each partition is sorted
+packed    like large, but the rows shrink to under half when they are compressed
+tpch      the 22 queries, after a round that is not timed
+full      like large, three times without a drop, so that the pool runs full
+killed    like large, but an executor is ended when 90% of the map tasks have finished
 """
 
 import argparse
 import contextlib
-import json
+import mmap
 import signal
 import statistics
-import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import tpch
 from harness import (
-    PAGE_SIZE,
+    Application,
     Pool,
+    TaskEnd,
     application,
     bytes_written,
     eventually,
@@ -31,157 +35,157 @@ from harness import (
     keelring_settings,
 )
 
-ROW_BYTES = 72
+ROW_BYTES = 84  # Nine numbers, a word of null bits and a length.
+SHAPES = {
+    "large": (2048, 16, 16),
+    "medium": (1024, 200, 200),
+    "small": (1024, 1000, 1000),
+    "sort": (2048, 32, 32),
+    "packed": (2048, 16, 16),
+}
+CASES = [*SHAPES, "tpch", "full", "killed"]
+Result = tuple[str, float, Any, str]
 
 
-def shuffle(spark, rows, maps, reducers):
-    """The rows cannot be compressed, and the answer depends on every byte."""
-    table = spark.range(0, rows, 1, maps).selectExpr("id", "unhex(sha2(string(id), 512)) AS text")
+def shuffle(app: Application, case: str, share: float) -> Any:
+    """The answer depends on every byte."""
+    mib, maps, reducers = SHAPES[case]
+    rows = app.spark.range(0, int(share * (mib << 20) / ROW_BYTES), 1, int(maps * min(share, 1)))
+    column = "xxhash64(id, {0}) % 100 c{0}" if case == "packed" else "xxhash64(id, {0}) c{0}"
+    rows = rows.selectExpr("id", *map(column.format, range(8))).repartition(reducers, "id")
+    if case == "sort":
+        # The position makes the answer depend on the order, so the sort is not optimised away.
+        rows = rows.sortWithinPartitions("c0").selectExpr("*", "monotonically_increasing_id() at")
+    return rows.selectExpr("bit_xor(xxhash64(*))", "count(*)").collect()
+
+
+def with_a_kill(app: Application, job: Callable[[], Any]) -> Any:
+    with ThreadPoolExecutor() as threads:
+        known, running = max(app.shuffles(), default=-1), threads.submit(job)
+        mapped, most = app.tracker.getNumAvailableOutputs, 0.9 * SHAPES["large"][1]
+        while not any(mapped(each) >= most for each in app.shuffles() if each > known):
+            assert not running.done(), "the job ended before the kill; use a larger --size"
+            time.sleep(0.02)
+        app.scala.killAndReplaceExecutor(app.executors()[0])
+        return running.result()
+
+
+def describe(ends: list[TaskEnd]) -> str:
+    """What the tasks have done, in seconds summed over them all."""
+    metrics = [end["Task Metrics"] for end in ends if "Task Metrics" in end]
+    running = sum(each["Executor Run Time"] for each in metrics) / 1e3
+    writing = sum(each["Shuffle Write Metrics"]["Shuffle Write Time"] for each in metrics) / 1e9
+    waiting = sum(each["Shuffle Read Metrics"]["Fetch Wait Time"] for each in metrics) / 1e3
     return (
-        table.repartition(reducers, "id").selectExpr("bit_xor(xxhash64(*))", "count(*)").collect()
+        f"{bytes_written(ends) >> 20} MiB, {len(finished_maps(ends))} maps; "
+        f"tasks run {running:.1f} s, write {writing:.1f} s, wait {waiting:.1f} s"
     )
 
 
-def stages(ends):
-    """How long the map and reduce stages took, and how long their tasks wrote and waited for blocks."""
-    first = min(end["Stage ID"] for end in ends)
-    maps, reduces = ([end for end in ends if end["Stage ID"] == at] for at in (first, first + 1))
+def run(app: Application, args: argparse.Namespace) -> Iterator[Result]:
+    """Yields each job's name, seconds, answer, and what Spark did."""
 
-    def span(tasks):
-        infos = [task["Task Info"] for task in tasks]
-        return (
-            max(at["Finish Time"] for at in infos) - min(at["Launch Time"] for at in infos)
-        ) / 1e3
-
-    def mean(tasks, kind, key):
-        return statistics.mean(
-            task["Task Metrics"][f"Shuffle {kind} Metrics"][key] for task in tasks
-        )
-
-    writing = mean(maps, "Write", "Shuffle Write Time") / 1e6
-    waiting = mean(reduces, "Read", "Fetch Wait Time")
-    return (
-        f"maps {span(maps):.2f} s (each writes {writing:.0f} ms), "
-        f"reduces {span(reduces):.2f} s (each waits {waiting:.0f} ms)"
-    )
-
-
-def run(app, args, pool_bytes, set_latency):
-    """Yields each case's name, seconds, answer, and what Spark did."""
-    spark, rows = app.spark, int(0.6 * pool_bytes / ROW_BYTES)
-    eventually(lambda: len(app.executors()) >= args.executors, "the executors run")
-    tasks = 4 * app.sc.defaultParallelism
-
-    def drop_shuffles(pause=0.5):
+    def drop_shuffles(pause: float = 0.4) -> None:
         for each in app.shuffles():
             app.scala.shuffleDriverComponents().removeShuffle(each, True)
         time.sleep(pause)
 
-    def timed(name, job):
+    def timed(name: str, job: Callable[[], Any]) -> Result:
         app.task_ends()
-        known = app.shuffles()
-        began = time.monotonic()
+        known, began = set(app.shuffles()), time.monotonic()
         answer = job()
-        seconds, ends = time.monotonic() - began, app.task_ends()
-        note = f"{bytes_written(ends) >> 20} MiB, {len(finished_maps(ends))} maps"
-        if name != "tpch":
-            places = app.servers(min(set(app.shuffles()) - set(known)))
-            note += f", {100 - 100 * places.count(None) // len(places)}% in the pool"
-        if name not in ("tpch", "killed"):
-            note += f"; {stages(ends)}"
-        return name, seconds, answer, note
+        seconds, note = time.monotonic() - began, describe(app.task_ends())
+        places = [at for each in set(app.shuffles()) - known for at in app.servers(each)]
+        return name, seconds, answer, f"{note}; {places.count(None)} outputs in files"
 
-    def plain():
-        return shuffle(spark, rows, tasks, tasks)
+    def large() -> Any:
+        return shuffle(app, "large", args.size)
 
-    def small():
-        return shuffle(spark, 1_000_000, 100, 200)
-
-    def killed():
-        with ThreadPoolExecutor() as threads:
-            known, job = max(app.shuffles(), default=-1), threads.submit(plain)
-            mapped = app.tracker.getNumAvailableOutputs
-            while not any(mapped(each) >= 0.9 * tasks for each in app.shuffles() if each > known):
-                assert not job.done(), "the job ended before the kill; use a larger pool"
-                time.sleep(0.02)
-            app.scala.killAndReplaceExecutor(app.executors()[0])
-            return job.result()
-
-    def queries():
-        return [spark.sql(query).collect() for query in tpch.queries(args.built)]
-
-    spark.conf.set("spark.sql.adaptive.enabled", "false")
-    shuffle(spark, rows // 2, tasks, tasks), small()
-    drop_shuffles()
-    yield from (timed(name, plain) for name in ("plain", "filling", "full"))
-    # Executors look for room in a full pool every two seconds.
-    drop_shuffles(pause=3)
-    set_latency(1000)
-    yield timed("small", small)
-    set_latency(args.latency_us)
-    if args.tpch:
-        spark.conf.set("spark.sql.adaptive.enabled", "true")
-        tpch.open_tables(spark, args.tables)
-        yield timed("tpch", queries)
-        spark.conf.set("spark.sql.adaptive.enabled", "false")
-    drop_shuffles()
-    yield timed("killed", killed)
+    eventually(lambda: len(app.executors()) >= args.executors, "the executors run")
+    for case in args.cases:
+        app.spark.conf.set("spark.sql.adaptive.enabled", case == "tpch")
+        if case == "tpch":
+            tpch.open_tables(app.spark, args.tables)
+            for is_timed in False, True:
+                for number, query in enumerate(tpch.queries(args.built), 1):
+                    result = timed(f"q{number}", lambda: app.spark.sql(query).collect())
+                    yield from [result] * is_timed
+                    drop_shuffles(0)
+            continue
+        shuffle(app, case if case in SHAPES else "large", args.size / 4)
+        drop_shuffles()
+        if case == "full":
+            yield from (timed(name, large) for name in ("roomy", "filling", "full"))
+        elif case == "killed":
+            yield timed(case, lambda: with_a_kill(app, large))
+        else:
+            yield timed(case, lambda: shuffle(app, case, args.size))
+        # Executors look for room in a full pool every two seconds.
+        drop_shuffles(3 if case == "full" else 0.4)
 
 
-def main():
+@contextlib.contextmanager
+def local_pool(args: argparse.Namespace) -> Iterator[Path]:
+    with Pool(args.pool_mib // 4, "/dev/shm") as pool:
+        # A server that has run for a while has all its memory. Its first page faults are not the job's.
+        for server in range(4):
+            pool.start_node(server)
+            pool.kill(server)
+            with open(Path(pool.folder.name, str(server)), "r+b") as file:
+                with mmap.mmap(file.fileno(), 0) as region:
+                    region[::4096] = region[::4096]
+        pool.start("--latency-us", args.latency_us)
+        yield pool.file
+
+
+def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("built", type=Path, help="the folder with the jar (scripts/spark gives it)")
-    parser.add_argument("--master", help="a Spark master (default: executors on this machine)")
-    parser.add_argument("--executors", type=int, default=4, help="how many there are (default 4)")
-    parser.add_argument("--cores", type=int, default=4, help="of each local executor (default 4)")
-    parser.add_argument("--pool", help="a pool file that every node has (default: a local pool)")
-    parser.add_argument(
-        "--pool-mib", type=int, default=3072, help="a local pool's size (default 3072)"
-    )
-    parser.add_argument("--latency-us", type=int, default=3, help="of a local pool (default 3)")
-    parser.add_argument("--tpch", type=float, metavar="SCALE", help="only with local executors")
-    parser.add_argument("--repeats", type=int, default=3, help="runs of each shuffle (default 3)")
-    parser.add_argument(
-        "--conf", action="append", default=[], metavar="KEY=VALUE", help="for Spark"
-    )
-    args = parser.parse_args()
+    add = parser.add_argument
+    add("built", type=Path, help="the folder with the jar (scripts/spark gives it)")
+    add("--cases", nargs="+", choices=CASES, default=list(SHAPES), help="(default: the first five)")
+    add("--size", type=float, default=1, help="a factor for the shuffles' bytes (default 1)")
+    add("--scale", type=float, default=2, help="of TPC-H, only with local executors (default 2)")
+    add("--master", help="a Spark master (default: executors on this machine)")
+    add("--executors", type=int, default=2, help="how many there are (default 2)")
+    add("--cores", type=int, default=2, help="of each local executor (default 2)")
+    add("--pool", type=Path, help="a pool file that every node has (default: a local pool)")
+    add("--pool-mib", type=int, default=3600, help="a local pool's size (default 3600)")
+    add("--latency-us", type=int, default=3, help="of a local pool (default 3)")
+    add("--repeats", type=int, default=3, help="runs of each shuffle (default 3)")
+    add("--conf", action="append", default=[], metavar="KEY=VALUE", help="for Spark")
+    return parser.parse_args()
+
+
+def main() -> None:
+    args = parse()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    master = args.master or f"local-cluster[{args.executors},{args.cores},4096]"
-    settings = {"spark.executor.memory": "4g", "spark.cleaner.referenceTracking": "false"}
+    master = args.master or f"local-cluster[{args.executors},{args.cores},3072]"
+    settings = {"spark.executor.memory": "3g", "spark.cleaner.referenceTracking": "false"}
     settings |= dict(each.split("=", 1) for each in args.conf)
+    times: dict[str, dict[str, list[float]]] = {}
+    answers: dict[str, Any] = {}
 
     with contextlib.ExitStack() as stack:
-        pool = None if args.pool else stack.enter_context(Pool(args.pool_mib // 4))
-        if pool:
-            pool.start()
-        if args.tpch:
+        file = args.pool or stack.enter_context(local_pool(args))
+        if "tpch" in args.cases:
             args.tables = stack.enter_context(tempfile.TemporaryDirectory())
-            tpch.make_tables(args.tables, args.tpch)
-
-        def set_latency(us):
-            for server in range(4) if pool else ():
-                pool.kill(server)
-                pool.start_node(server, "--latency-us", us)
-            time.sleep(2 if pool else 0)
-
-        set_latency(args.latency_us)
-        file = Path(args.pool or pool.file).absolute()
-        audit = subprocess.run(
-            ["keelring", "audit", "--json", "--pool", file], stdout=subprocess.PIPE
-        )
-        size = PAGE_SIZE * sum(server["pages"] for server in json.loads(audit.stdout)["servers"])
-        ours = keelring_settings(args.built.absolute() / "keelring-spark.jar", file)
-        times, answers = {}, {}
+            tpch.make_tables(args.tables, args.scale)
+        ours = keelring_settings(args.built.absolute() / "keelring-spark.jar", file.absolute())
         for _ in range(args.repeats):
             for kind, extra in ("own", {}), ("keelring", ours):
                 with application(master, settings | extra) as app:
-                    for name, seconds, answer, note in run(app, args, size, set_latency):
+                    for name, seconds, answer, note in run(app, args):
                         assert answers.setdefault(name, answer) == answer, f"{name}: other rows"
                         times.setdefault(name, {}).setdefault(kind, []).append(seconds)
                         print(f"{kind:9}{name:8}{seconds:6.2f} s  {note}", flush=True)
 
+    if "tpch" in args.cases:
+        queries = [kinds for name, kinds in times.items() if name.startswith("q")]
+        times["tpch"] = {
+            kind: [*map(sum, zip(*(at[kind] for at in queries)))] for kind in queries[0]
+        }
     width = 7 * args.repeats
     print(f"\n{'seconds':8}{'own':>{width}}  {'keelring':>{width}}  ratio of medians")
     for name, kinds in times.items():

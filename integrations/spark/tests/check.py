@@ -2,25 +2,28 @@
 
 import contextlib
 import doctest
-import gc
 import hashlib
-import mmap
 import os
-import re
 import signal
 import subprocess
 import sys
 import tempfile
 import threading
 import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import numpy
-import pyspark.core.rdd
+import pyspark
+import row_checks
 import tpch
 from harness import (
+    IS_SPARK_3,
+    Application,
     Pool,
+    TaskEnd,
     application,
     bytes_written,
     eventually,
@@ -28,39 +31,32 @@ from harness import (
     finished_maps,
     keelring_settings,
 )
+from pyspark.sql import DataFrame, SparkSession
+from scenario import (
+    BRIEF,
+    BUILT,
+    KEEP_SHUFFLES,
+    drop_shuffles,
+    forget_indexes,
+    kill_executors,
+    on,
+    say,
+)
 
-BUILT = Path(sys.argv[1])
 MAPS = 24
 EVERY_MAP = list(range(MAPS))
-# These JVMs live too briefly to gain from the optimising compiler, which would take half of two cores.
-BRIEF = {
-    f"spark.{jvm}.extraJavaOptions": "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC"
-    for jvm in ("driver", "executor")
-}
 FOUR_TABLES = """select /*+ merge(a, b, c, d) */ count(*)
     from range(0, 5000, 1, 2) a, range(0, 5000, 1, 2) b, range(0, 5000, 1, 2) c, range(0, 5000, 1, 2) d
     where a.id = b.id and a.id = c.id and a.id + 1 = d.id"""
-KEEP_SHUFFLES = {"spark.cleaner.referenceTracking": "false"}
 
 
-def on(pool, settings, cores=1):
-    ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
-    # Unless a scenario says otherwise, the group outlasts it. So only freeing brings pages back.
-    ours["spark.keelring.keepTime"] = "1h"
-    return application(f"local-cluster[2,{cores},1024]", ours | BRIEF | settings)
-
-
-def say(text):
-    print(f"  {text}", flush=True)
-
-
-def check_all_went_through(pool, app):
+def check_all_went_through(pool: Pool, app: Application) -> str:
     written, sealed = bytes_written(app.task_ends()), pool.sealed_bytes()
     assert sealed >= written > 0, f"Spark wrote {written} bytes, and the pool has {sealed}"
     return f"all {written:,} bytes of map output were in the pool"
 
 
-def joins_of_some_maps(spark):
+def joins_of_some_maps(spark: SparkSession) -> Iterator[Any]:
     """Adaptive execution can give a task the blocks of only some map tasks, in two ways."""
     for key, value in {
         "skewJoin.skewedPartitionThresholdInBytes": "10k",
@@ -77,8 +73,8 @@ def joins_of_some_maps(spark):
         assert read in digest._jdf.queryExecution().executedPlan().toString(), read
 
 
-def queries():
-    def answers(app):
+def queries() -> None:
+    def answers(app: Application) -> list[Any]:
         tpch.open_tables(app.spark, tables)
         rows = [app.spark.sql(query).collect() for query in tpch.queries(BUILT)]
         return rows + list(joins_of_some_maps(app.spark))
@@ -99,7 +95,7 @@ def queries():
     say(f"TPC-H, a skewed join and a local read give the rows of Spark's own shuffle; {used}")
 
 
-def examples():
+def examples() -> None:
     numpy.set_printoptions(legacy="1.25")
     # The examples are written for four task slots. They also show that encryption works.
     settings = {"spark.default.parallelism": 4, "spark.io.encryption.enabled": "true"}
@@ -107,7 +103,7 @@ def examples():
         pool.start()
         with on(pool, KEEP_SHUFFLES | settings, cores=2) as app:
             app.sc.setCheckpointDir(folder)
-            module = pyspark.core.rdd
+            module = sys.modules[pyspark.RDD.__module__]
             names = vars(module) | {"sc": app.sc}
             failed, tried = doctest.testmod(module, globs=names, optionflags=doctest.ELLIPSIS)
             assert failed == 0 and tried > 300, f"{failed} of {tried} examples failed"
@@ -117,24 +113,24 @@ def examples():
 class Shuffle:
     """A shuffle whose every row is compared, and whose tasks can be held in mid-stage."""
 
-    def __init__(self, app, mib=48):
+    def __init__(self, app: Application, mib: int = 48) -> None:
         self.app, self.rows, self.folder = app, mib * 256, tempfile.TemporaryDirectory()
         folder = Path(self.folder.name)
 
-        def gate(name):
+        def gate(name: str) -> None:
             (folder / f"at-{name}").touch()
             while (folder / name).exists():
                 time.sleep(0.02)
 
-        def payload(key):
+        def payload(key: int) -> bytes:
             return hashlib.shake_128(str(key).encode()).digest(4096)
 
-        def make(index, keys):
+        def make(index: int, keys: Iterable[int]) -> Iterator[tuple[int, bytes]]:
             if index >= MAPS // 2:
                 gate("map")
             return ((key, payload(key)) for key in keys)
 
-        def compare(rows):
+        def compare(rows: Iterable[tuple[int, bytes]]) -> Iterator[int]:
             for count, (key, value) in enumerate(rows):
                 assert value == payload(key), f"row {key} is wrong"
                 if count == 0:
@@ -144,12 +140,12 @@ class Shuffle:
         keys = app.sc.range(self.rows, numSlices=MAPS)
         self.rdd = keys.mapPartitionsWithIndex(make).partitionBy(3, int).mapPartitions(compare)
 
-    def run(self):
+    def run(self) -> list[TaskEnd]:
         """Gives the ends of the tasks. A later run uses the map outputs that Spark still has."""
         assert sorted(self.rdd.collect()) == list(range(self.rows)), "rows are missing or repeated"
         return self.app.task_ends()
 
-    def run_with(self, fault, stage):
+    def run_with(self, fault: Callable[..., object], stage: str) -> list[TaskEnd]:
         """Half the map tasks have finished at the fault, or a reduce task has read its first row."""
         gate, waiting = (Path(self.folder.name, name) for name in (stage, f"at-{stage}"))
         gate.touch()
@@ -166,39 +162,12 @@ class Shuffle:
             return job.result()
 
 
-def kill_executors(app, least=2):
-    """Kills every executor of this application. Their workers start new ones."""
-    eventually(lambda: len(app.executors()) >= least, "the executors run")
-    threads = Path(f"/proc/{app.sc._gateway.proc.pid}/task")
-    children = []
-    for file in threads.glob("*/children"):
-        with contextlib.suppress(OSError):
-            children += file.read_text().split()
-    victims = [
-        pid for pid in children if b"ExecutorBackend" in Path(f"/proc/{pid}/cmdline").read_bytes()
-    ]
-    assert len(victims) >= least, victims
-    for pid in victims:
-        os.kill(int(pid), signal.SIGKILL)
-
-
-def drop_shuffles(app, pool):
-    """Spark drops a shuffle when the driver has collected the last reference to it."""
-
-    def are_back():
-        gc.collect()
-        app.sc._jvm.System.gc()
-        return not app.shuffles() and pool.sealed_bytes() == 0
-
-    eventually(are_back, "the dropped shuffles have no pages")
-
-
-def is_used(app):
+def is_used(app: Application) -> bool:
     shuffle = Shuffle(app, 1)
-    return shuffle.run() and None not in app.servers()
+    return bool(shuffle.run()) and None not in app.servers()
 
 
-def executors():
+def executors() -> None:
     with Pool(128) as pool:
         pool.start()
         with on(pool, {"spark.keelring.keepTime": "10s"}) as app:
@@ -239,19 +208,19 @@ def executors():
             )
 
 
-def servers():
-    def start_nodes():
+def servers() -> None:
+    def start_nodes() -> None:
         for server in range(4):
             pool.start_node(server)
 
-    def restart_nodes():
+    def restart_nodes() -> None:
         """The tasks go on at once, and so meet the outage."""
         for server in range(4):
             pool.kill(server)
         restarts.append(threading.Timer(3, start_nodes))
         restarts[-1].start()
 
-    def lose(fault, victims=None):
+    def lose(fault: Callable[..., object], victims: Sequence[int] | None = None) -> tuple[int, str]:
         """Runs a new shuffle, whose fullest server, or `victims`, fail under the reduce tasks."""
         shuffle = Shuffle(app)
         assert finished_maps(shuffle.run()) == EVERY_MAP
@@ -294,7 +263,7 @@ def servers():
         pool.check_all_back()
 
 
-def fallback():
+def fallback() -> None:
     settings = {
         "spark.dynamicAllocation.enabled": "true",
         "spark.dynamicAllocation.shuffleTracking.enabled": "false",
@@ -336,7 +305,7 @@ def fallback():
         say("those executors were killed: only the outputs in their files were made again")
 
 
-def room():
+def room() -> None:
     with Pool(16) as pool:
         pool.start()
         ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
@@ -361,10 +330,10 @@ def room():
             say("a shuffle that was dropped and run again keeps its new outputs")
 
 
-def stall():
+def stall() -> None:
     """The nodes stop for longer than the write timeout, while other tasks than the first still seal."""
 
-    def signal_nodes(number):
+    def signal_nodes(number: int) -> None:
         for server in range(4):
             pool.processes[server].send_signal(number)
 
@@ -388,10 +357,10 @@ def stall():
     say(f"a stall left {in_files} outputs in files, and their seals left no page behind")
 
 
-def wide():
+def wide() -> None:
     """One stage reads many shuffles of one output each, so a reader meets only one lost server."""
 
-    def table(number):
+    def table(number: int) -> DataFrame:
         rows = app.spark.range(100 + number, numPartitions=1)
         return rows.selectExpr("id + 0 as key", f"id * {number} as value{number}")
 
@@ -411,10 +380,10 @@ def wide():
     say("a join of 24 tables outlasted the loss of all four servers, and then their silence")
 
 
-def order():
+def order() -> None:
     """An output that goes while the scheduler adds up a stage's sizes would count as empty."""
 
-    def lose_while_the_scheduler_is_busy():
+    def lose_while_the_scheduler_is_busy() -> None:
         scheduler.suspend()
         name = app.tracker.shuffleStatuses().apply(0).mapStatuses()[0].location().executorId()
         removal = app.sc._jvm.org.apache.spark.scheduler.SparkListenerExecutorRemoved(0, name, "")
@@ -425,7 +394,7 @@ def order():
             pool.replace(server)
         threading.Timer(10, count_and_resume).start()
 
-    def count_and_resume():
+    def count_and_resume() -> None:
         counts.append(app.tracker.getNumAvailableOutputs(0))
         scheduler.resume()
 
@@ -441,7 +410,7 @@ def order():
     say("lost outputs are removed only between the scheduler's own steps")
 
 
-def pause():
+def pause() -> None:
     """Nobody but the driver keeps the group while an application has no executors."""
     with Pool(16) as pool:
         pool.start()
@@ -457,16 +426,8 @@ def pause():
     say("a driver that was paused until its group ended keeps a new one")
 
 
-def damage():
+def damage() -> None:
     """Only Spark's reader can notice a flipped bit, since a task reads just a part of a parcel."""
-
-    def flip(server, pattern, offset):
-        with open(Path(pool.folder.name, str(server)), "r+b") as file:
-            with mmap.mmap(file.fileno(), 0) as region:
-                found = [match.start() for match in re.finditer(re.escape(pattern), region)]
-                for at in found:
-                    region[at + offset] ^= 0x40
-        assert found, "the server has no such bytes"
 
     with Pool(16) as pool:
         pool.start()
@@ -477,21 +438,22 @@ def damage():
                 first = next(end for end in shuffle.run() if finished_maps([end]) == [0])
                 places = app.servers()
                 if part == "blocks":
-                    flip(places[0], b"LZ4Block", 40)
+                    pool.flip(places[0], b"LZ4Block", 40)
                 else:
-                    flip(places[0], bytes_written([first]).to_bytes(8), 0)
+                    pool.flip(places[0], bytes_written([first]).to_bytes(8), 0)
+                    forget_indexes(app)
                 repeated = finished_maps(shuffle.run())
                 assert repeated == [at for at in EVERY_MAP if places[at] == places[0]], repeated
     say("damaged blocks, and damaged offsets, cost only the map tasks of their server")
 
 
-def early():
+def early() -> None:
     """Spark starts executors before the plug-in's driver, and here one gets ahead."""
 
-    def make_context_slowly(sc, conf):
+    def make_context_slowly(sc: pyspark.SparkContext, conf: Any) -> Any:
         gate = sc._jvm.Gate()
 
-        def hold():
+        def hold() -> None:
             try:
                 eventually(gate.isReached, "the driver is held")
                 # An executor makes such a folder once it has copied the driver's settings.
@@ -511,19 +473,20 @@ def early():
     with Pool(16) as pool, tempfile.TemporaryDirectory() as classes:
         pool.start()
         subprocess.run(["javac", "-d", classes, Path(__file__).with_name("Gate.java")], check=True)
-        with on(pool, {"spark.driver.extraClassPath": classes}) as app:
+        path = f"{classes}:{BUILT}/keelring-spark.jar" if IS_SPARK_3 else classes
+        with on(pool, {"spark.driver.extraClassPath": path}) as app:
             eventually(lambda: is_used(app), "the pool is used")
             eventually(lambda: len(app.executors()) == 2, "both executors run")
             assert sorted(app.executors()) == ["0", "1"], "an executor has been replaced"
     say("an executor that starts before the driver is ready uses the pool")
 
 
-def settings():
+def settings() -> None:
     ours = keelring_settings(BUILT / "keelring-spark.jar", "absent.toml")
     with application("local[1]", ours | BRIEF) as app:
         Shuffle(app, 1).run()
         app.sc.stop()
-        for key in list(ours)[1:]:
+        for key in list(ours)[-3:]:
             conf = pyspark.SparkConf()
             conf._jconf.remove(key)
             try:
@@ -535,7 +498,7 @@ def settings():
     say("a missing pool file falls back to files, and a missing setting is named")
 
 
-def run_apart(name):
+def run_apart(name: str) -> bool:
     """Shows Spark's log only if the scenario fails."""
     command = [sys.executable, __file__, BUILT, "--here", name]
     # Spark's example of `lookup` hashes a string in the driver, which must agree with the executors.
@@ -558,8 +521,8 @@ def run_apart(name):
     return process.returncode == 0
 
 
-def main(names):
-    every = [queries, examples, servers, executors, fallback]
+def main(names: list[str]) -> None:
+    every = [queries, examples, servers, executors, fallback, *row_checks.SCENARIOS]
     every += [room, stall, wide, order, pause, damage, early, settings]
     scenarios = {each.__name__: each for each in every}
     if names == ["--list"]:

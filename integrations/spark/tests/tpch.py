@@ -2,7 +2,10 @@
 
 import re
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
+
+from pyspark.sql import SparkSession
 
 PARAMETERS = """
 90
@@ -30,17 +33,17 @@ SAUDI ARABIA
 """
 
 
-def make_tables(folder, scale):
+def make_tables(folder: str, scale: float) -> None:
     options = f"--scale-factor={scale} --parts=4 --quiet --output-dir".split()
     subprocess.run(["tpchgen-cli", "parquet", *options, folder], check=True)
 
 
-def open_tables(spark, folder):
+def open_tables(spark: SparkSession, folder: str) -> None:
     for table in Path(folder).iterdir():
         spark.read.parquet(str(table)).createOrReplaceTempView(table.stem)
 
 
-def queries(built):
+def queries(built: Path) -> Iterator[str]:
     templates = Path(built, "queries.txt").read_text().split("\f")[:-1]
     for template, values in zip(templates, PARAMETERS.strip().splitlines(), strict=True):
         text = re.sub(r":(\d+)", lambda at: values.split(",")[int(at[1]) - 1], template)

@@ -1,0 +1,98 @@
+package org.apache.spark.shuffle.keelring
+
+import java.io.{IOException, InputStream}
+import java.nio.ByteBuffer
+
+import scala.collection.mutable
+import scala.collection.mutable.ArrayBuffer
+import scala.concurrent.Future
+
+import org.apache.spark.util.ThreadUtils
+
+/**
+ * Extents of parcels, end to end. They are read in windows of one buffer, a few ahead of the caller.
+ *
+ * @param await waits for a window, and turns its failure into the caller's exception
+ */
+private class Download(pool: Pool, extents: Iterator[Extent], await: Future[Unit] => Unit) extends InputStream {
+  import Download._
+
+  /** Where each window begins, and the extents that fill it. */
+  private val starts = ArrayBuffer.empty[Long]
+  private val windows = ArrayBuffer.empty[ArrayBuffer[Extent]]
+
+  val length: Long = extents.foldLeft(0L) { (start, extent) =>
+    var done = 0L
+    while (done < extent.length) {
+      if (starts.isEmpty || start + done == starts.last + Buffers.Bytes || windows.last.size == ExtentsMax) {
+        starts += start + done
+        windows += ArrayBuffer.empty[Extent]
+      }
+      val some = math.min(extent.length - done, starts.last + Buffers.Bytes - start - done)
+      windows.last += Extent(extent.at, extent.offset + done, some)
+      done += some
+    }
+    start + done
+  }
+  starts += length
+
+  private val reads = mutable.Map.empty[Int, (ByteBuffer, Future[Unit])]
+  private var isClosed = false
+  private var position = 0L
+
+  /** The window that was read last, and those of its bytes that follow `position`. */
+  private var window = 0
+  private var rest = Nothing
+  fetch(0)
+
+  def seek(to: Long): Unit = if (to != position) {
+    position = to
+    rest = Nothing
+  }
+
+  override def read(into: Array[Byte], at: Int, most: Int): Int = if (position == length) -1 else {
+    if (!rest.hasRemaining) load()
+    val count = math.min(most, rest.remaining)
+    rest.get(into, at, count)
+    position += count
+    if (position == length) fetch(windows.size)
+    count
+  }
+
+  override def read(): Int = {
+    val one = new Array[Byte](1)
+    if (read(one, 0, 1) < 0) -1 else one(0) & 255
+  }
+
+  override def close(): Unit = synchronized {
+    fetch(windows.size)
+    isClosed = true
+  }
+
+  private def load(): Unit = {
+    while (starts(window) > position) window -= 1
+    while (starts(window + 1) <= position) window += 1
+    val (buffer, read) = fetch(window).getOrElse(throw new IOException("the task has ended"))
+    await(read)
+    rest = buffer.slice((position - starts(window)).toInt, (starts(window + 1) - position).toInt)
+  }
+
+  /** Keeps or begins the reads of this window and those ahead, and gives the buffers of the others back. */
+  private def fetch(first: Int): Option[(ByteBuffer, Future[Unit])] = synchronized {
+    val wanted = first until math.min(first + 1 + WindowsAhead, if (isClosed) 0 else windows.size)
+    for (at <- reads.keys.toList if !wanted.contains(at); (buffer, read) <- reads.remove(at)) {
+      read.onComplete(_ => Buffers.give(buffer))(ThreadUtils.sameThread)
+    }
+    for (at <- wanted if !reads.contains(at); buffer = Buffers.take()) {
+      reads(at) = (buffer, pool.read(windows(at), buffer))
+    }
+    rest = Nothing
+    reads.get(first)
+  }
+}
+
+private object Download {
+  val ExtentsMax = 4096
+  private val WindowsAhead = 3
+  private val Nothing = ByteBuffer.allocate(0)
+}

@@ -1,0 +1,106 @@
+package org.apache.spark.shuffle.keelring
+
+import java.io.{InputStream, OutputStream, SequenceInputStream}
+import java.nio.ByteBuffer
+
+import scala.collection.mutable.ArrayBuffer
+import scala.concurrent.{Await, Future}
+import scala.concurrent.duration.Duration
+
+import org.apache.spark.TaskKilledException
+import org.apache.spark.storage.BlockManagerId
+import org.apache.spark.util.{ByteBufferInputStream, ThreadUtils}
+
+/**
+ * A map task's output on its way into a parcel. One buffer travels while the task fills the next.
+ * Once the pool has refused a buffer, the rest is kept here, and the task takes all its bytes back.
+ */
+private class Upload(pool: Pool, shuffle: Int, task: Long, mayUsePool: => Boolean) extends OutputStream {
+  private var filling = Buffers.take()
+  private var travelling = Option.empty[(ByteBuffer, Future[Pool.Answer])]
+  private val kept = ArrayBuffer.empty[ByteBuffer]
+  private var answer: Pool.Answer = Pool.Taken
+
+  /** How many bytes have been written, and how many of them the pool has taken. */
+  private var written, taken = 0L
+
+  /** The parcel from which those bytes come back. */
+  private var returning = Option.empty[(BlockManagerId, Download)]
+
+  def length: Long = written
+
+  def isRefused: Boolean = answer != Pool.Taken
+
+  override def write(bytes: Array[Byte], from: Int, count: Int): Unit = {
+    var done = 0
+    while (done < count) {
+      if (!filling.hasRemaining) send()
+      val some = math.min(count - done, filling.remaining)
+      filling.put(bytes, from + done, some)
+      done += some
+    }
+    written += count
+  }
+
+  override def write(byte: Int): Unit = write(Array(byte.toByte), 0, 1)
+
+  /** Gives the output's place, unless the pool refuses it. */
+  def seal(): Option[BlockManagerId] =
+    if (written <= Buffers.Bytes) {
+      if (mayUsePool) pool.put(shuffle, task, filling) else None
+    } else {
+      send()
+      settle()
+      if (isRefused) None else Some(pool.seal(shuffle, task).getOrElse(throw Upload.lost))
+    }
+
+  /** All that was written, after a refusal. Only a parcel can be read, so the pool's share is sealed first. */
+  def takeBack(): InputStream = {
+    if (taken > 0) {
+      val at = (if (answer == Pool.Full) pool.seal(shuffle, task) else None).getOrElse(throw Upload.lost)
+      def await(read: Future[Unit]) = try Await.result(read, Duration.Inf) catch { case _: Lost => throw Upload.lost }
+      returning = Some(at -> new Download(pool, Iterator(Extent(at, 0, taken)), await))
+    }
+    val here = (kept :+ filling).map(buffer => new ByteBufferInputStream(buffer.duplicate().flip()))
+    val all = new java.util.Vector[InputStream]
+    (returning.map(_._2).toSeq ++ here).foreach(all.add)
+    new SequenceInputStream(all.elements)
+  }
+
+  /** Gives back the buffers, and all pages but those of a finished output. */
+  override def close(): Unit = if (filling != null) {
+    val buffers = kept ++ travelling.map(_._1) :+ filling
+    filling = null
+    travelling.fold(Future.successful(answer))(_._2).onComplete { _ =>
+      if (written > Buffers.Bytes) pool.abandon(task)
+      buffers.foreach(Buffers.give)
+    }(ThreadUtils.sameThread)
+    for ((at, download) <- returning) {
+      download.close()
+      pool.free(Seq(at))
+    }
+  }
+
+  private def send(): Unit = {
+    settle()
+    if (taken == 0 && !mayUsePool) answer = Pool.Failed
+    val full = filling
+    filling = Buffers.take()
+    if (isRefused) kept += full else travelling = Some(full -> pool.append(task, full))
+  }
+
+  private def settle(): Unit = for ((buffer, appended) <- travelling) {
+    answer = Await.result(appended, Duration.Inf)
+    travelling = None
+    if (isRefused) kept += buffer
+    else {
+      taken += buffer.position()
+      Buffers.give(buffer)
+    }
+  }
+}
+
+private object Upload {
+  /** Spark runs a killed task again, and does not count that as one of the task's few failures. */
+  def lost = new TaskKilledException("Keelring has lost what this task had sent")
+}
