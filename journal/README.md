@@ -411,6 +411,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [On a narrow link, a searcher starved the client's calls](bug-searcher-starved-the-calls.md)
 - [One cut link split a job](bug-cut-link-splits-a-job.md)
 - [An early executor killed a starting Spark application](bug-spark-early-executor.md)
+- [Two builds had different layouts under one version, and a warden wrote into pages](bug-two-layouts-under-one-version.md)
 - [One damaged output aborted a Spark job](bug-spark-damaged-output.md)
 - [One missing key rounded the large ids of a Dask join](bug-dask-missing-category-rounded-ids.md)
 - [One panic of the application's logger cost a client its pages, and nobody told it](bug-logger-panic-ends-a-driver.md)
