@@ -2,7 +2,7 @@
 
 **Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
 
-**Status:** adopted, in `client/parcels`. [The guide](../docs/parcels.md#a-groups-identity) has the six rules. Two limits are [left](#what-is-left).
+**Status:** adopted, in `client/parcels`. [The guide](../docs/parcels.md#a-groups-life) has the six rules. Two limits are [left](#what-is-left).
 
 ## How it showed
 

@@ -91,7 +91,11 @@ pub fn run(args: Args) -> Result<()> {
     let default = default.first().and_then(|(_, pages)| *pages);
     if args.json {
         let exceptions: BTreeMap<_, _> = exceptions.into_iter().collect();
-        say(serde_json::json!({ "default": default, "exceptions": exceptions, "teams": teams }));
+        let mut all = serde_json::json!({ "default": default, "exceptions": exceptions });
+        if !teams.is_empty() {
+            all["teams"] = serde_json::json!(teams);
+        }
+        say(all);
     } else {
         let rows = [("(default)", default)]
             .into_iter()

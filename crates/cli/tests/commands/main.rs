@@ -5,6 +5,7 @@ mod changing;
 mod exhaustion;
 mod fixture;
 mod full_file_system;
+mod groups;
 mod intruders;
 mod memnode;
 mod restarting;

@@ -181,6 +181,3 @@ impl Groups {
         self.living.values().filter_map(due).min()
     }
 }
-
-#[cfg(test)]
-mod tests;
