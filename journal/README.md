@@ -166,6 +166,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 371 | [Every start of a warden is a new member, with an empty log](371-every-start-is-a-new-member.md) | stands |
 | 372 | [Wardens enrol themselves, through a roll on each server](372-wardens-enrol-through-the-servers.md) | stands |
 | 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | stands |
+| 400 | [The wardens decide about groups](400-the-wardens-decide-about-groups.md) | stands |
+| 401 | [One limit for a team](401-one-limit-for-a-team.md) | stands |
 
 ## C and Python
 

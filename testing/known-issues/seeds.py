@@ -14,18 +14,6 @@ def require_seed(suite, seed):
     verdict = [line for line in done.stdout.splitlines() if " checker " in line][-1:]
     require(not done.returncode, " ".join(verdict))
 
-@expected_to_fail(r"late_reclaim: \d+ expired groups are left")
-def many_groups_expire_under_a_narrow_warden():
-    """The only watcher has 1 Mbit/s, and the member of 2,000 groups dies. They must be gone 5 s after their keep
-    time. This seed runs the script `run_expiring`."""
-    require_seed("groups", 2000000300)
-
-@expected_to_fail(r"late_reclaim: 1 pages are sealed")
-def short_lived_clients_end_a_group_late():
-    """No warden runs, and four clients at a time live for 1.6 s each. A group's pages must still be back 5 s
-    after its keep time of 200 s. This seed runs the script `watch_briefly`."""
-    require_seed("groups", 2000000002)
-
 @expected_to_fail(r"starved: client \d+ got no page in 5 s")
 def crowd_of_distant_callers_at_a_tiny_ring():
     """Sixteen callers that are 300 ms away share a ring whose lanes have seven slots. Each must get every
@@ -73,18 +61,6 @@ def dead_givers_block_the_ring():
     """On a node without the keep-alive, three clients a second die as they commit a return. Another client's
     returns must still take under a second. This seed runs the script `givers_die_in_mid_commit`."""
     require_seed("leases", 2000000003)
-
-@expected_to_fail(r"late_reclaim: 1 groups and 1 pages")
-def group_ends_late_beside_a_silent_server():
-    """A server restarts late in a group's keep time, and another is then silent. The pages must be back 5 s
-    after the keep time and the outage. This seed runs the script `expire_beside_a_silent_server`."""
-    require_seed("groups", 2000000100)
-
-@expected_to_fail(r"late_reclaim: 1 groups and 1 pages")
-def removal_of_an_unwatched_server_puts_a_groups_end_off():
-    """A server that nobody has watched is removed late in a group's keep time. The pages on another server must
-    be back 5 s after that time. This seed runs the script `remove_an_unwatched_server`."""
-    require_seed("groups", 2000000101)
 
 @expected_to_fail(r"late_return: a return took")
 def return_waits_for_a_paused_servers_turn():

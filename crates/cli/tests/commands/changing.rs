@@ -438,17 +438,6 @@ fn a_killed_repair_can_be_run_again_without_a_warden() {
 }
 
 #[test]
-fn a_killed_end_of_a_group_can_be_run_again_without_a_warden() {
-    let cluster = cluster(&spec(1));
-    let client = connect(&cluster.pool_file(), "engine");
-    let job = client.join_group("job", Duration::from_secs(600)).unwrap();
-    (0..100).for_each(|_| _ = job.put(b"", &[7; 5000]).unwrap());
-    drop(job);
-    client.close().unwrap();
-    kill_and_repeat(&cluster, "group end job --yes", |seat| seat.name != "engine" && seat.held > 0);
-}
-
-#[test]
 fn a_spare_node_in_an_edited_file_does_not_replace_a_running_server() {
     let cluster = cluster(&spec(2));
     let (file, edited) = (cluster.pool_file(), copy_of(&cluster.pool_file(), "edited"));

@@ -227,9 +227,14 @@ fn a_restored_server_gives_no_list_from_before_a_free_and_a_seal() {
 
 #[test]
 fn a_restored_server_does_not_bring_back_a_group_that_a_command_has_ended() {
-    undo_a_change_to_a_group(|guests, _| {
-        (0..2).for_each(|server| _ = admin::end_group(&guests.0.pool, server, "job").unwrap());
-    });
+    let mut guests = Guests::start(true);
+    let (old, snapshot) = (guests.job(seal_on_the_second_server), guests.snapshot());
+    assert!(admin::end_group(&guests.0.pool, 0, "job").unwrap());
+    guests.restore(&snapshot);
+    let next = Client::connect(&guests.0.pool, Options::default()).unwrap();
+    assert_eq!(next.join_group("job", KEEP).unwrap().list().unwrap(), []);
+    assert!(next.read_parcel(&old, 0, &mut [0; 8]).is_err());
+    guests.assert_stopped_for_good();
 }
 
 /// Each node gets processors with these flags, and no firmware, whatever this machine is.
