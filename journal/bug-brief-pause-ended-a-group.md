@@ -20,7 +20,7 @@ But a join could miss a server in three ways that the watcher took for good serv
 
 We did not remove the rule itself. Without it, one dead server would keep every group on the other servers from ending.
 
-**The tests** are `join_in_a_pause` and `join_after_a_return`, in [`pauses.rs`](../testing/sim/src/suites/groups/pauses.rs). Their planted bugs are
+**The tests** are `join_in_a_pause` and `join_after_a_return`, in `pauses.rs`. Their planted bugs are
 `brief-pause-counts-as-service`, `join-skips-a-lapsed-server` and `members-return-at-once`.
 
 **The cost.** A group [whose time is up while another server is silent](bug-end-waits-for-a-silent-server.md) can end 2 s later than before. It also waits for a keep time after any hiccup of its own server.

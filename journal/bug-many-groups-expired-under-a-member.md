@@ -14,7 +14,7 @@ A third lost 250 groups on a distant link of 125 kbit/s, because [the fix for tr
 
 The change shifted seed 60 of `leases` into an older fault. The window for READs grew to its maximum on a link of 10 Mbit/s, because a probe that had waited behind a commit was taken for the link's distance. The guard against that now holds on every link, and not only on narrow ones.
 
-**The tests.** `renew_many` and `renew_many_through`, in [`far_members.rs`](../testing/sim/src/suites/groups/far_members.rs), with the planted bugs `long-renewals-on-a-narrow-link`, `one-slow-turn-narrows-the-link` and `groups-expire-between-rounds`. No test fails if the lists go one by one again, since the longer keep time then covers for that.
+**The tests.** `renew_many` and `renew_many_through`, in `far_members.rs`, with the planted bugs `long-renewals-on-a-narrow-link`, `one-slow-turn-narrows-the-link` and `groups-expire-between-rounds`. No test fails if the lists go one by one again, since the longer keep time then covers for that.
 
 **The cost.** Such groups keep the longer time for good. It is about 30 s for 700 groups on 125 kbit/s, and 6 s or more for a member that is 0.5 s away.
 A link that narrows so suddenly that one round outlasts the keep time has cut the member off for that time, and groups are then lost as the documents say.

@@ -11,7 +11,7 @@
 | A member was paused while every server was replaced under its old number. It renewed nothing afterwards, and a fellow's parcel expired. | No record had any of its tokens left. | Such a member renews the name's group without linking it, and never closes it. At worst, another run's group ends late. |
 | [A later tester](runs/attack-on-three-late-fixes.md) lost that parcel again, when the member woke beside a silent server. | The member renewed the name's group only once its own seemed to have ended, and a silent server kept it from that verdict. | It renews as soon as its retired tokens lead to none of the entries that it finds. The test is the seed `BESIDE_SILENCE`. |
 
-**The tests.** The scripts in [`replacements.rs`](../testing/sim/src/suites/groups/replacements.rs), with the planted bugs `added-servers-outvote-an-idle-group`, `removals-leave-a-group-a-minority`, `removal-ends-a-whole-group`, `member-misses-the-heirs`, `member-without-tokens-renews-nothing` and `member-misses-a-silent-heir`.
+**The tests.** The scripts in `replacements.rs`, with the planted bugs `added-servers-outvote-an-idle-group`, `removals-leave-a-group-a-minority`, `removal-ends-a-whole-group`, `member-misses-the-heirs`, `member-without-tokens-renews-nothing` and `member-misses-a-silent-heir`.
 Two older scripts made a twin by growing a pool. They now erase the mark, so that they still try the rules for a twin.
 
 **The cost.** More servers get the mark, which lasts until they are formatted again. A pool of three with a marked server starts no new job while another server is silent. So replace servers while no group is idle, if you can.
@@ -22,7 +22,7 @@ A removal is refused if it has a group's last entry, and no other server has roo
 Another independent tester added two former servers at once to a pool of one, and lost the parcel of the first case again. Each addition had found the group on every member, so neither marked its server. One had to be run again, and kept its first format.
 
 An addition now counts the servers for which others have reserved a number. If it has left the mark out and then meets a new reservation, it must be run again. A repeated addition formats its server anew if that needs the mark.
-The tests are in [`overlaps.rs`](../testing/sim/src/suites/groups/overlaps.rs). The cost is that two additions at once are refused more often. While an abandoned addition holds a number, every server that is added beside a group gets the mark.
+The tests are in `overlaps.rs`. The cost is that two additions at once are refused more often. While an abandoned addition holds a number, every server that is added beside a group gets the mark.
 
 ## A member that could not tell gave up
 

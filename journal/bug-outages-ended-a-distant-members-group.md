@@ -17,7 +17,7 @@ A watcher that does not read every seat cannot know the farthest client, and tak
 A second independent tester found two faults in the first version. A new watcher took the node's uptime for time without an outage, so brief watchers still ended the group. And the quickest scan was never forgotten, so nobody was reclaimed on a server that had become 0.5 s slower.
 A watcher now counts only its own session, and its quickest scan rises by 1% of the time that passes.
 
-**The tests.** `outlast_restarts`, `outlast_pauses`, `die_after_restarts`, `outlast_resets_among_brief_watchers` and `die_on_a_slow_server`, in [`far_members.rs`](../testing/sim/src/suites/groups/far_members.rs). Their planted bugs are `restarts-end-a-distant-members-group`,
+**The tests.** `outlast_restarts`, `outlast_pauses`, `die_after_restarts`, `outlast_resets_among_brief_watchers` and `die_on_a_slow_server`, in `far_members.rs`. Their planted bugs are `restarts-end-a-distant-members-group`,
 `brief-sessions-add-up-against-a-group`, `unseen-members-are-near`, `old-node-has-had-no-outage`, `slow-server-stalls-for-ever` and `stall*`.
 
 **The cost.** A group whose time is up just after an outage ends up to 8 s after that outage if a client is 0.5 s away, or if the fleet is large and has no warden. While outages keep coming more often than that, it does not end.

@@ -8,7 +8,7 @@ The job's next run got a new group. Its lists gave an error, but nobody renewed 
 **The fix.** A format asks the other servers for a living group that names this server and lacks another. If it finds one, or a server does not answer, it says so in the header.
 No new group then starts with that server while it and the silent servers together are more than half of the pool.
 
-**The test.** [`wiped.rs`](../testing/sim/src/suites/groups/wiped.rs) runs the case on three, four and five servers, with the planted bug `wiped-server-votes-for-a-new-group`.
+**The test.** `wiped.rs` runs the case on three, four and five servers, with the planted bug `wiped-server-votes-for-a-new-group`.
 
 **The cost.** A format opens one more session with each other server, and reads its groups' records. The header has one more field.
 After such a format, a pool of three starts no job while another server is silent, until the marked server is formatted again. A pool of four is as available as before.

@@ -19,7 +19,8 @@ mod teams;
 mod view;
 
 pub use command::{Command, Order};
-pub(crate) use request::{Reply, Request};
+pub(crate) use request::Reply;
+pub use request::Request;
 pub use rules::{EVICTIONS_MAX, LIMITS_MAX, Limit, check_limits};
 pub use servers::{ADDRESS_LEN_MAX, FormatRecord, RACK_LEN_MAX, Revision, machine_at};
 pub use state::State;

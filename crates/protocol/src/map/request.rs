@@ -9,20 +9,20 @@ use crate::layout::GroupId;
 
 /// Each kind has its own kind of reply. Any request may arrive again, and much later.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Request {
-    /// Asks for a [`Reply`] with every change that was confirmed before.
+pub enum Request {
+    /// Asks for a `Reply` with every change that was confirmed before.
     Read,
-    /// Asks for a [`Reply`] with this change too.
+    /// Asks for a `Reply` with this change too.
     Commit(Box<Order>),
     /// Asks for the bytes with which a format begins a server's roll.
     Roll,
-    /// Gets an [`Attended`](super::groups::Attended).
+    /// Gets an `Attended`.
     Attend(Attendance),
-    /// Opens a group's share of a server, and gets an [`Entered`](super::groups::Entered).
+    /// Opens a group's share of a server, and gets an `Entered`.
     Enter(GroupId, usize),
-    /// Gets the [`Records`](super::groups::Records) of one group, or of all.
+    /// Gets the `Records` of one group, or of all.
     Describe(Option<GroupId>),
-    /// Ends a group, and gets a [`Closed`](super::groups::Closed).
+    /// Ends a group, and gets a `Closed`.
     Close(GroupId),
 }
 

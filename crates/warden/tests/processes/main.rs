@@ -4,5 +4,6 @@ mod council;
 mod faults;
 #[path = "../ledger/mod.rs"]
 mod ledger;
+mod members;
 mod speed;
 mod strangers;

@@ -132,13 +132,13 @@ impl Groups {
     /// sessions, and the wardens' last word stands for the others.
     pub async fn size(&self, member: &Member) -> u64 {
         let has_all = self.sessions.pool().all(|server| self.sessions.conn(server).is_some());
-        if !has_all && member.sizes.borrow().0.is_none_or(|at| self.now() > at + SIZE_AGE_MAX) {
-            member.sizes.borrow_mut().0 = Some(self.now());
+        if !has_all && member.sized_at.get().is_none_or(|at| self.now() > at + SIZE_AGE_MAX) {
+            member.sized_at.set(Some(self.now()));
             let request = Request::Describe(Some(member.id));
             if let Ok(Records { mut groups, .. }) =
                 self.ask(&request, self.now() + SIZE_PATIENCE).await
             {
-                member.sizes.borrow_mut().1 = groups.pop().map(|it| it.shares).unwrap_or_default();
+                *member.sizes.borrow_mut() = groups.pop().map(|it| it.shares).unwrap_or_default();
             }
         }
         let count = async |conn: Rc<Connection>| {
@@ -149,7 +149,7 @@ impl Groups {
             Some((conn.server, read_place(&conn, share.place).await.ok()?.pages()))
         };
         let counted = join_all(self.sessions.known.sessions().map(count)).await;
-        let told = &member.sizes.borrow().1;
+        let told = member.sizes.borrow();
         let told = told.iter().map(|(share, pages)| (share.server, *pages));
         let sizes = BTreeMap::from_iter(told.chain(counted.into_iter().flatten()));
         sizes.into_values().fold(0, u64::saturating_add)

@@ -24,7 +24,8 @@ pub struct Member {
     /// One seal at a time looks for the share of a server.
     pub(super) lookups: RefCell<BTreeMap<usize, Rc<Turns>>>,
     /// When we last asked the wardens for the group's shares, and each one's pages then.
-    pub(super) sizes: RefCell<(Option<Instant>, Vec<(Share, u64)>)>,
+    pub(super) sized_at: Cell<Option<Instant>>,
+    pub(super) sizes: RefCell<Vec<(Share, u64)>>,
     departures: Rc<Departures>,
 }
 
@@ -38,8 +39,8 @@ pub(super) struct Departures {
 
 impl Member {
     pub(super) fn new(id: GroupId, name: &str, departures: Rc<Departures>) -> Member {
-        let (has_ended, shares, lookups, sizes) = Default::default();
-        Member { id, name: name.into(), has_ended, shares, lookups, sizes, departures }
+        let (has_ended, shares, lookups, sized_at, sizes) = Default::default();
+        Member { id, name: name.into(), has_ended, shares, lookups, sized_at, sizes, departures }
     }
 
     /// The share that we last had on a server. The server may have been formatted since.
