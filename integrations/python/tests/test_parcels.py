@@ -282,6 +282,6 @@ def test_without_a_warden_parcels_are_read_and_a_join_says_how_to_start_one(pool
         reference = group.put(b"sorted rows")
         pool.stop_warden()
         assert client.read_parcel(reference) == b"sorted rows"
-        for call in group.list, lambda: client.join_group("other"), group.close:
+        for call in group.parcels, lambda: client.join_group("other"), group.close:
             with pytest.raises(keelring.BusyError, match="keelring warden"):
                 call()

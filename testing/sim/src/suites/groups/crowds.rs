@@ -115,3 +115,13 @@ async fn crowd(stage: &Rc<Stage>) {
     all("$X crash").await;
     stage.play("back 9s; living 0").await;
 }
+
+// A team's limit counts the parcels of clients that have left, and holds against one client's many groups.
+play!("groups/team-of-the-departed", "2 servers, steady:
+    team 8; wait 1s; a join 1h; a seal 0*6; a exit; wait 3s; b start; b join 1h; b may within 3s seal 0*6; at-most 8");
+
+play!(
+    "groups/team-of-one",
+    "1 server, 96 slots, steady:
+    team 8; wait 1s; 20 times a:job% join 1h then a:job% may within 3s seal 0*2; at-most 16"
+);

@@ -34,6 +34,10 @@ impl Stage {
         let job = || job.expect("somebody has joined the job");
         match verb {
             "sealed" => self.expect_sealed(words.number() as u64),
+            "at-most" => {
+                let most = words.number() as u64;
+                self.expect_count("over_limit", "pages are sealed", self.sealed().max(most), most);
+            }
             "counted" => {
                 let counted = self.pool.iter().filter_map(snapshot).map(|it| it.sealed).sum();
                 self.expect_count("corrupt", "pages are counted", counted, words.number() as u64);

@@ -94,9 +94,9 @@ play!("groups/overtaken-call", "2 servers, steady: a join 1h; b join 1h; b seal 
     a may [list|close|leave]; wait 10ms; await; wait 6s; c join 1h; c tidy");
 
 // The same between any two verbs of a seal.
-play!("groups/seal-across-a-close", "2 servers, steady: a join 1h; b join 1h; a grab 0,1;
-    & at verb a [0|1] [#12] [pause 700ms|stall 1500ms|pause 5s|crash 0s] seal then b close then c join 1h then c seal 0,1;
-    a may seal; await; wait 10s; c join 1h; c tidy");
+play!("groups/seal-across-a-close", "2 servers, steady: a join 1h; b join 1h; [let S 0 P 0,1|let S 1 P 0,1|let S 0 P 0]; a grab $P;
+    & at verb a $S [#12] [pause 700ms|stall 1500ms|pause 5s|crash 0s] seal then b close then c join 1h then c seal 0,1;
+    a may seal; a may read 0; await; wait 10s; c join 1h; c tidy");
 
 // Members that are near and far start one job at once, each cut off from some servers.
 play!("groups/racing-creators", "[3|5] servers: let K [4s|1h];

@@ -68,7 +68,7 @@ play!(
 
 // No job can join while every server is away, so that time does not count.
 play!("groups/outage-of-all-servers", "2 servers: a join 20s; a seal 0; a seal 1; a leave; wait 16s; a join 20s;
-    [down 0,1 40s|freeze 0,1 40s|freeze 0,1 40s; wardens pause 40s]; [a crash; wait 41s|wait 40s; a pause 10s; wait 20s; a list];
+    [down 0,1 40s|freeze 0,1 40s|freeze 0,1 40s; wardens pause 40s]; [a crash; wait 41s|a leave; wait 41s|wait 40s; a pause 10s; wait 20s; a list];
     b start; b join 20s; b list");
 
 // Neither does the time in which a restarted node cannot catch up, for want of wardens.
@@ -144,6 +144,6 @@ play!(
 );
 
 // Running clients hold every seat, so a member has none, and neither has whoever ends its group.
-play!("groups/no-seat", "1 server, 3 seats: b:other join 1h; c join 4s; 8 times a join 4s then a seal 0*2; b:other seal 0;
+play!("groups/no-seat", "1 server, 3 seats, steady: b:other join 1h; c join 4s; 8 times a join 4s then a seal 0*2; b:other seal 0;
     d start; d join 4s; a leave; c leave; wait 20s; a join 4s; a list; a leave; [d leave; lapsing; wait 4s|c join 4s; & c close];
     wait 5s; sealed 1; b:other list; a exit");

@@ -61,7 +61,7 @@ play!(
 
 play!(
     "groups/damaged-root",
-    "2 servers: a join 1h; a seal 0; a seal 1; damage 1 root; a list; a exit; wait 1s; repair 1;
+    "2 servers: a join 1h; a seal 0; a seal 1; damage 1 root; a list; a exit; wait 1s; repair 1; [wait 0s|replace 1];
     b start; b join 1h; b list"
 );
 

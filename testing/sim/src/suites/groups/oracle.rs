@@ -48,6 +48,7 @@ pub(super) struct Parcel {
 pub(super) struct Run {
     pub name: String,
     pub keep: Duration,
+    /// When its last join began.
     pub joined_at: Time,
     /// When a member last left, or died.
     pub left_at: Time,
@@ -107,12 +108,12 @@ impl Oracle {
 
     /// A join that began at `began` has given this group.
     pub fn joined(&mut self, group: GroupId, run: Run, began: Time) -> Result<(), String> {
-        let (now, keep) = (run.joined_at, run.keep);
+        let (now, keep) = (run.left_at, run.keep);
         if let Some(known) = self.runs.get_mut(&group) {
             if known.end.1 < began && !known.may_be_forgotten {
                 return Err(format!("a join gives {known:?}, which had ended"));
             }
-            (known.keep, known.joined_at) = (known.keep.max(keep), now);
+            (known.keep, known.joined_at) = (known.keep.max(keep), began);
             known.may_have_expired = false;
             return Ok(());
         }

@@ -69,7 +69,7 @@ impl Runner {
         let run = Run {
             name: self.name.clone(),
             keep: keep.max(self.stage.world().scenario.geometry.lease),
-            joined_at: self.now(),
+            joined_at: began,
             left_at: self.now(),
             end: Event::NONE,
             closed_at: Time::MAX,

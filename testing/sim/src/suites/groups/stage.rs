@@ -231,7 +231,14 @@ async fn make_call(mut runner: Runner, text: &str) {
         if let Some(servers) = &servers {
             runner.prepare(servers).await?;
         }
-        match (verb, runner.member(), chosen.or(runner.newest())) {
+        match (
+            verb,
+            runner.member(),
+            runner
+                .newest()
+                .and(chosen.or(runner.newest()))
+                .filter(|&it| runner.stage.oracle().parcels[it].reference.is_some()),
+        ) {
             ("join", ..) => runner.join(keep.expect("it was read")).await,
             ("visit", ..) => runner.join(keep.expect("it was read")).await.map(|()| runner.leave()),
             ("leave", ..) => Ok(runner.leave()),

@@ -187,6 +187,13 @@ impl Stage {
                     );
                 }
             }
+            "team" => {
+                let pages = Some(words.number() as u64);
+                insist(&self.pool, async move |it: &Operator| {
+                    it.set_team_limit("client*", pages).await
+                })
+                .await;
+            }
             "end" => {
                 let group = self.oracle().named["job"];
                 self.oracle().run(group).end.begin(world.now());

@@ -1,5 +1,7 @@
 //! The wardens fail: they lose their majority, their leader acts on when it is deposed, or their disks go back.
 
+use super::stage::{HOUR, perform};
+
 // Parcels are still read, freed and sealed where the group has a share. Keep times stand still.
 play!("groups/no-majority", "2 servers, steady: a join 4s; a seal 0; a seal 0; b join 4s; a:other join 4s; a:other seal 1; a:other leave;
     leader [killed|deposed] 60s; a free; b seal 0; c read; c cannot join 4s; a cannot list; a cannot seal 1; a [leave|crash]; b crash;
@@ -65,7 +67,7 @@ play!("groups/old-disks", "3 servers, steady: [wait 0s|wardens saved]; a join 1h
     [wait 0s|down 2 10s|wipe 2]; wardens restored 1s; b start; 4 times b may within 3s join 1h then b may within 1s list; wait 10s; b join 1h; b list");
 
 // They have forgotten a member, or a longer keep time, or that a group was closed and its name used again.
-play!("groups/forgotten-member", "2 servers, steady: [wait 0s|b join 4s; b seal 0; wardens saved]; a join 4s; a seal [0|1]; b crash;
+play!("groups/forgotten-member", "2 servers, steady: [wait 0s|b join 4s; b seal 0; wardens saved]; a join 4s; a seal [0|1]; b crash; wait 4s;
     wardens restored 1s; wait 90s; a list; a crash; expires");
 
 play!(
@@ -88,3 +90,32 @@ play!(
     "groups/found-group-expires",
     "2 servers, steady: a join 4s; a seal 0; a crash; wardens restored 1s; expires after 33s"
 );
+
+// The one server that could have shown what they have forgotten loses its memory first.
+play!(
+    "groups/evidence-is-lost",
+    "3 servers, steady: a join 1h; a seal 0; wardens saved; a seal 2; a exit; wait 4s; down 2 4s;
+    wardens restored 1s; wait 3s; [wipe 2|abandon 2]; b start; b join 1h; b list"
+);
+
+// A member's departure is held up for so long that it has joined again.
+play!("groups/late-leave", "1 server, steady: a join 20s; a seal 0; wait 4s; & at point [#4] 12s then wait 12s; a leave; wait 1ms;
+    a join 20s; await; wait 60s; a list");
+
+// The wardens lose their disks just when a late WRITE has spoiled a group's label. The job's next run cannot
+// get that group, and must be told.
+scene!("groups/spoiled-label", 0..2, |seed, traced| {
+    let text = "2 servers: a join 1h; a seal 0; a exit; wait 4s";
+    perform(text.into(), seed, traced, false, async |stage| {
+        let node = &stage.world().node;
+        node.set_word(node.layout.group_label(0), 0);
+        stage.play("wardens restored 1s; b start").await;
+        let runner = stage.runner("b");
+        let member = runner.client().join_group("job", HOUR).await.expect("a warden leads");
+        let listing = runner.client().list_group(&member).await.expect("both servers answer");
+        if listing.loss.is_none() && listing.parcels.is_empty() {
+            stage.world().fail("parcel_gone", "a job gets an empty group, and no warning".into());
+        }
+        stage.play("end").await;
+    })
+});
