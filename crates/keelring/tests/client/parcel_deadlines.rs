@@ -59,8 +59,35 @@ fn no_call_outlasts_its_deadline_for_a_silent_server() {
                 let took = began.elapsed();
                 assert!(took < DEADLINE + Duration::from_millis(900), "the {name} took {took:?}");
                 let is_explained = matches!(outcome, Err(Error::Busy(Busy::Unreachable(_))));
-                assert!(is_explained, "the {name} gave {outcome:?}");
+                let needs_no_server = name == "join" && outcome.is_ok();
+                assert!(is_explained || needs_no_server, "the {name} gave {outcome:?}");
             });
         }
     });
+}
+
+#[test]
+fn without_a_warden_only_the_calls_that_need_one_fail_and_in_time() {
+    const DEADLINE: Duration = Duration::from_secs(1);
+    let mut fixture = Fixture::new(1, small(100)).governed();
+    let options = Options::default().with_transfer_deadline(DEADLINE);
+    let client = Client::connect(&fixture.pool, options).unwrap();
+    let [group, empty] = ["job", "empty"].map(|it| eventually(|| client.join_group(it, HOUR).ok()));
+    let first = eventually(|| group.put(b"", b"rows").ok());
+    fixture.warden = None;
+    let second = eventually(|| group.put(b"", b"more").ok());
+    eventually(|| client.free_parcels(&[first]).ok());
+    let calls: [(&str, &dyn Fn() -> Result<()>); 4] = [
+        ("first put", &|| empty.put(b"", b"").map(drop)),
+        ("list", &|| group.list().map(drop)),
+        ("join", &|| client.join_group("other", HOUR).map(drop)),
+        ("close", &|| group.close()),
+    ];
+    for (name, call) in calls {
+        let (began, outcome) = (Instant::now(), call());
+        let took = began.elapsed();
+        assert!(took < DEADLINE + Duration::from_millis(900), "the {name} took {took:?}");
+        assert!(matches!(outcome, Err(Error::Busy(Busy::NoWarden))), "the {name} gave {outcome:?}");
+    }
+    eventually(|| client.read_parcel(&second, 0, &mut [0; 4]).ok());
 }

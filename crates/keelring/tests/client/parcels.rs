@@ -164,12 +164,12 @@ fn bad_input_and_a_full_table_are_refused_and_lose_no_page() {
     assert!(is(group.put(&[0; 65], b"").unwrap_err(), Invalid::ParcelKey { len: 65 }));
     let short = group.seal(b"", &mut vec![client.grab().unwrap()], 0).unwrap_err();
     assert!(is(short, Invalid::ParcelLength { len: 0, pages: 1 }));
-    let other = client.join_group("other", HOUR);
-    assert!(matches!(other, Err(Error::Parcel(ParcelError::TooManyGroups { server: 0 }))));
 
     // Four parts fit, but not their root as well. They are freed again.
     let is_full = |outcome| matches!(outcome, Err(Error::Parcel(ParcelError::TableFull { .. })));
     assert!(is_full(group.put(b"", &bytes(0, 4 << 20))));
+    let other = client.join_group("other", HOUR).unwrap().put(b"", b"rows");
+    assert!(matches!(other, Err(Error::Parcel(ParcelError::TooManyGroups { server: 0 }))));
     let kept: Vec<_> = (0..4).map(|seed| group.put(b"", &bytes(seed, 100)).unwrap()).collect();
     assert!(is_full(group.put(b"", b"one more")));
     assert!(matches!(
@@ -262,7 +262,7 @@ fn a_group_without_members_ends_and_one_with_a_member_does_not() {
 }
 
 #[test]
-fn a_lost_server_gives_errors_and_a_group_that_had_no_other_is_joined_anew_after_a_format() {
+fn a_lost_server_gives_errors_and_after_a_format_its_groups_say_what_they_have_lost() {
     let mut fixture = Fixture::new(1, small(1_000)).governed();
     let options = Options::default().with_transfer_deadline(Duration::from_secs(2));
     let client = Client::connect(&fixture.pool, options).unwrap();
@@ -276,14 +276,17 @@ fn a_lost_server_gives_errors_and_a_group_that_had_no_other_is_joined_anew_after
     assert_eq!(eventually(|| read(&client, &reference).ok()), b"rows");
 
     fixture.format(0, true).unwrap();
-    let has_ended = |error| matches!(error, Error::Parcel(ParcelError::GroupEnded { server: 0 }));
-    eventually(|| has_ended(group.put(b"", b"lost").unwrap_err()).then_some(()));
+    eventually(|| (client.stats().leases_lost == 1).then_some(()));
+    let later = eventually(|| group.put(b"", b"more").ok());
     let next = eventually(|| client.join_group("job", HOUR).ok());
-    let later = eventually(|| next.put(b"", b"more").ok());
     assert!(is_gone(read(&client, &reference)) && is_gone(opened.read_at(0, &mut [0; 4])));
     assert_eq!(read(&client, &later).unwrap(), b"more");
-    assert!(has_ended(group.list().unwrap_err()) && has_ended(group.list_surviving().unwrap_err()));
-    assert!(next.list().unwrap().iter().map(|at| at.reference).eq([later]));
+    for member in [&group, &next] {
+        assert!(matches!(member.list(), Err(Error::Parcel(ParcelError::PartlyLost { server: 0 }))));
+        assert!(member.list_surviving().unwrap().iter().map(|at| at.reference).eq([later]));
+    }
+    next.close().unwrap();
+    assert!(client.join_group("job", HOUR).unwrap().list().unwrap().is_empty());
 }
 
 #[test]
@@ -404,6 +407,8 @@ fn calls_report_a_lost_lease(begin_while_cut: bool) {
     let silent: Vec<_> = std::thread::scope(|scope| {
         let threads = members.each_ref().map(|(name, call, relay, _, client, group, parcel)| {
             let (witness, mut into) = (&witness, [0; 4]);
+            // These two wait for no server, so nothing comes to light during them.
+            let begin_while_cut = begin_while_cut && !["join", "close"].contains(name);
             scope.spawn(move || {
                 if begin_while_cut {
                     scope.spawn(|| {
