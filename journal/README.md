@@ -166,6 +166,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 371 | [Every start of a warden is a new member, with an empty log](371-every-start-is-a-new-member.md) | stands |
 | 372 | [Wardens enrol themselves, through a roll on each server](372-wardens-enrol-through-the-servers.md) | stands |
 | 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | stands |
+| 400 | [The wardens decide about groups](400-the-wardens-decide-about-groups.md) | stands |
+| 401 | [One limit for a team](401-one-limit-for-a-team.md) | stands |
 
 ## C and Python
 
@@ -411,6 +413,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [On a narrow link, a searcher starved the client's calls](bug-searcher-starved-the-calls.md)
 - [One cut link split a job](bug-cut-link-splits-a-job.md)
 - [An early executor killed a starting Spark application](bug-spark-early-executor.md)
+- [Two builds had different layouts under one version, and a warden wrote into pages](bug-two-layouts-under-one-version.md)
 - [One damaged output aborted a Spark job](bug-spark-damaged-output.md)
 - [One missing key rounded the large ids of a Dask join](bug-dask-missing-category-rounded-ids.md)
 - [One panic of the application's logger cost a client its pages, and nobody told it](bug-logger-panic-ends-a-driver.md)
