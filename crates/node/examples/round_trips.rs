@@ -8,9 +8,10 @@
 use std::error::Error;
 use std::time::{Duration, Instant};
 
-use keelring_conformance::{KEY, run, work_list_of};
+use keelring_conformance::{KEY, work_list_of};
 use keelring_node::{Config, Node};
 use keelring_verbs::Fabric;
+use keelring_verbs::event_loop::{EventLoop, sleep};
 use keelring_verbs::tcp::TcpFabric;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -33,8 +34,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (node, pause) = (node.address().to_string(), Duration::from_millis(pause_ms as u64));
         std::thread::spawn(move || {
             let client = client(TcpFabric::new(node, KEY), len, pause);
-            // Posting from the executor's root future would cost one more `epoll_wait` each time.
-            run(async { tokio::task::spawn_local(client).await.expect("a client failed") })
+            EventLoop::new().expect("there are files enough").block_on(client)
         })
     });
     let (mut times, mut clients_cpu) = (Vec::new(), Duration::ZERO);
@@ -60,7 +60,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 async fn client(fabric: TcpFabric, len: usize, pause: Duration) -> (Vec<Duration>, Duration) {
     let session = fabric.connect().await.expect("the node is up");
     let bytes = vec![1; len];
-    tokio::time::sleep(pause.mul_f64(fastrand::f64())).await;
+    sleep(pause.mul_f64(fastrand::f64())).await;
     let (start, mut times) = (Instant::now(), Vec::new());
     while start.elapsed() < RUN {
         let page = || 4096 * fastrand::u64(..PAGES);
@@ -74,7 +74,7 @@ async fn client(fabric: TcpFabric, len: usize, pause: Duration) -> (Vec<Duration
         session.post(work).await.expect("the node stays up");
         times.push(posted.elapsed());
         if !pause.is_zero() {
-            tokio::time::sleep(pause).await;
+            sleep(pause).await;
         }
     }
     (times, cpu(ClockId::ThreadCPUTime))

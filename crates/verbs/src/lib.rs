@@ -31,6 +31,8 @@
 
 pub mod channel;
 #[cfg(feature = "tcp")]
+pub mod event_loop;
+#[cfg(feature = "tcp")]
 pub mod handshake;
 #[cfg(feature = "ibverbs")]
 pub mod ibverbs;
@@ -43,8 +45,6 @@ mod session;
 mod silence;
 #[cfg(feature = "tcp")]
 pub mod tcp;
-#[cfg(feature = "tcp")]
-pub mod timers;
 mod work_list;
 
 #[cfg(feature = "tcp")]

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use crate::event_loop::with_tokio;
 use crate::handshake::{self, Hello, Opening, Purpose, Signer};
 use crate::{ConnectError, Dialer, KeptSocket, Key, Keyring, patiently};
 
@@ -38,6 +39,10 @@ impl Line {
     ///
     /// Fails if the connection breaks, or if no warden with one of our keys answers.
     pub async fn send(&self, request: &[u8]) -> Result<Vec<u8>, ConnectError> {
+        with_tokio(self.send_on_any(request)).await
+    }
+
+    async fn send_on_any(&self, request: &[u8]) -> Result<Vec<u8>, ConnectError> {
         let idle = self.idle.borrow_mut().pop();
         if let Some(connection) = idle {
             match self.exchange(connection, request).await {

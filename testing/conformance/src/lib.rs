@@ -10,6 +10,7 @@ pub mod ordering;
 
 use std::rc::Rc;
 
+use keelring_verbs::event_loop::{EventLoop, with_tokio};
 use keelring_verbs::{Fabric, InDoubt, Key, Session, WorkList};
 
 /// The size of the region that a fixture's node offers.
@@ -35,8 +36,7 @@ pub trait Fixture {
 
 /// Runs a case on the kind of executor that fabrics need.
 pub fn run<T>(case: impl Future<Output = T>) -> T {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    tokio::task::LocalSet::new().block_on(&runtime, case)
+    EventLoop::new().unwrap().block_on(with_tokio(case))
 }
 
 /// A session of a new client.

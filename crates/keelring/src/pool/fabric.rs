@@ -10,7 +10,7 @@ use keelring_verbs::{ConnectError, Pending, RdmaDevice, Session};
 use super::{Pool, Transport};
 
 impl Pool {
-    /// The transport to one server. It must be used inside a Tokio `LocalSet`.
+    /// The transport to one server. It must be used inside an event loop of `keelring_verbs`.
     #[doc(hidden)]
     pub fn fabric(&self, server: usize) -> Box<dyn Fabric> {
         let (address, key) = (self.servers[server].clone(), self.keyring());

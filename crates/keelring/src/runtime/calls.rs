@@ -17,8 +17,7 @@ use futures_util::future::{Either, select};
 use keelring_protocol::Instant;
 use keelring_protocol::client::cache::{Cache, Platform, Refusal};
 use keelring_protocol::client::parcels::{Failure, Member, Parcels};
-use keelring_verbs::timers::sleep_until;
-use tokio::task::spawn_local;
+use keelring_verbs::event_loop::{sleep_until, spawn};
 
 use crate::ServerSet;
 use crate::os::clock;
@@ -57,7 +56,7 @@ impl Calls {
 
     /// Starts a call, and does not wait for it. If the background thread has ended, it is dropped.
     pub fn post(&self, call: impl AsyncFnOnce(&Context) + Send + 'static) {
-        let start = |context: Rc<Context>| drop(spawn_local(async move { call(&context).await }));
+        let start = |context: Rc<Context>| spawn(async move { call(&context).await });
         lock(&self.queue).push(Box::new(start));
         self.has_calls.store(true, SeqCst);
         self.cache.platform().wake_background();

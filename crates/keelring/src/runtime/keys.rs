@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use keelring_protocol::Background;
+use keelring_verbs::event_loop::sleep;
 use keelring_verbs::{Dialer, shield_log};
 use tokio::sync::oneshot;
 
@@ -37,7 +38,7 @@ pub(super) async fn follow(shared: Arc<Shared>, background: Background) {
             });
         }
         _ = ended.await;
-        tokio::time::sleep(RELOAD_GAP).await;
+        sleep(RELOAD_GAP).await;
     }
 }
 

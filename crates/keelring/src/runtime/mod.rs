@@ -11,7 +11,7 @@ mod thread_times;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, resume_unwind};
+use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -22,8 +22,9 @@ use futures_util::future::{Either, FutureExt, join_all, select};
 use keelring_protocol::base::timing::{CLOSE_SILENCE, CLOSE_STALL};
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::{Background, ClientConfig};
+use keelring_verbs::event_loop::{Watched, sleep, spawn};
 use keelring_verbs::shield_log;
-use tokio::task::spawn_local;
+use tokio::sync::oneshot;
 
 use event_loop::random;
 pub(crate) use event_loop::{OsRuntime, machine, server};
@@ -51,7 +52,7 @@ pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<
 }
 
 async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
-    let wake_ups = shared.cache.platform().background.listen();
+    let wake_ups = Watched::new(&shared.cache.platform().background);
     let wake_ups = wake_ups.map_err(Error::io("listen to an eventfd"))?;
     let hook = RefillHook { shared: shared.clone(), hook: options.on_refill.clone() };
     let (phase, observer) = (random(), shared.clone());
@@ -86,10 +87,8 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     spawn_vital(&shared, starter);
 
     spawn_vital(&shared, background.clone().run_timers());
-    while !shared.cache.is_closing()
-        && let Ok(mut ready) = wake_ups.readable().await
-    {
-        ready.clear_ready();
+    while !shared.cache.is_closing() {
+        wake_ups.next_edge().await;
         shared.calls.start(&context);
         background.review();
     }
@@ -120,15 +119,16 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
 fn spawn_vital(
     shared: &Arc<Shared>,
     task: impl Future<Output = ()> + 'static,
-) -> tokio::task::JoinHandle<()> {
-    let shared = shared.clone();
-    spawn_local(AssertUnwindSafe(task).catch_unwind().map(move |outcome| {
-        if let Err(panic) = outcome {
+) -> oneshot::Receiver<()> {
+    let (shared, (succeeded, outcome)) = (shared.clone(), oneshot::channel());
+    spawn(AssertUnwindSafe(task).catch_unwind().map(move |outcome| match outcome {
+        Ok(()) => _ = succeeded.send(()),
+        Err(_) => {
             shared.close();
             shield_log(|| log::error!("a background task has panicked, so the client closes"));
-            resume_unwind(panic);
         }
-    }))
+    }));
+    outcome
 }
 
 /// How a close went on one server.
@@ -143,7 +143,7 @@ enum Ending {
 async fn patience(counters: &ServerCounters) -> Ending {
     let (mut answered, mut moved, mut seen) = (clock::now(), clock::now(), 0);
     loop {
-        tokio::time::sleep(CLOSE_SILENCE / 10).await;
+        sleep(CLOSE_SILENCE / 10).await;
         let (now, releasing) = (clock::now(), counters.releasing.get());
         if counters.problem.load().is_none() {
             answered = now;

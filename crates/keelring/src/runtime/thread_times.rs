@@ -7,40 +7,23 @@ use std::io::Read;
 use std::time::Duration;
 
 use keelring_protocol::Instant;
+use keelring_verbs::event_loop::time_asleep;
 
 use crate::os::clock;
 
 thread_local! {
-    /// For how long this thread had been awake when it last fell asleep.
-    static AWAKE_FOR: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-    /// When this thread's event loop last woke up.
-    static WOKE_AT: Cell<Option<Instant>> = const { Cell::new(None) };
     static LAST_READING: Cell<Option<ThreadTimes>> = const { Cell::new(None) };
 }
 
 /// A reading opens a file, which costs as much as a round trip. So one serves all servers for this long.
 const READING_AGE_MAX: Duration = Duration::from_secs(4);
 
-/// The event loop calls this when it has found work.
-pub(super) fn note_waking() {
-    WOKE_AT.set(Some(clock::now()));
-}
-
-/// The event loop calls this before it waits for work.
-pub(super) fn note_sleeping() {
-    AWAKE_FOR.set(awake_for(clock::now()));
-}
-
-fn awake_for(now: Instant) -> Duration {
-    AWAKE_FOR.get() + WOKE_AT.get().map_or(Duration::ZERO, |woke_at| now - woke_at)
-}
-
 /// The calling thread's totals at one moment.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ThreadTimes {
     at: Instant,
-    /// The time in which the event loop had work, whether or not the thread was running.
-    awake: Duration,
+    /// The time in which the event loop had no work.
+    asleep: Duration,
     /// The time on a processor, and the time in the queue for one, if the kernel tells.
     scheduled: Option<[Duration; 2]>,
 }
@@ -56,14 +39,14 @@ impl ThreadTimes {
 
     #[cold]
     fn now() -> ThreadTimes {
-        let at = clock::now();
-        ThreadTimes { at, awake: awake_for(at), scheduled: read_schedstat() }
+        ThreadTimes { at: clock::now(), asleep: time_asleep(), scheduled: read_schedstat() }
     }
 
     /// Describes the time from then until now.
     pub fn elapsed(&self) -> impl fmt::Display {
         let now = ThreadTimes::now();
-        let (span, awake) = (now.at - self.at, now.awake.saturating_sub(self.awake));
+        let span = now.at - self.at;
+        let awake = span.saturating_sub(now.asleep.saturating_sub(self.asleep));
         let mut text =
             format!("In the last {span:.1?}, the background thread had work for {awake:.1?}");
         if let Some((before, after)) = self.scheduled.zip(now.scheduled) {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use keelring::Options;
 use keelring_harness::intercept::{Interceptor, intercepted};
+use keelring_verbs::event_loop::sleep;
 use keelring_verbs::{ConnectError, InDoubt, Pending, Replies, Session, WorkList};
-use tokio::time::sleep;
 
 /// Longer than a closing client waits for a silent server, as a close with many pages is.
 const SLOW_CLOSE: Duration = Duration::from_millis(1_200);

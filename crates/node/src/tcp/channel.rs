@@ -100,7 +100,7 @@ impl ChannelSocket {
     fn serve(&mut self, turn: &mut Turn<'_>) -> Result<(), Close> {
         loop {
             let goes_on = match self.phase {
-                Phase::ChannelHead => self.receive_head(turn.machine)?,
+                Phase::ChannelHead => self.receive_head(turn)?,
                 Phase::Storing => self.store(turn)?,
                 Phase::Discarding(left) => self.discard(left)?,
                 Phase::Waiting => self.wait(),
@@ -112,7 +112,7 @@ impl ChannelSocket {
         }
     }
 
-    fn receive_head(&mut self, machine: &EmulatedServer) -> Result<bool, Close> {
+    fn receive_head(&mut self, &Turn { machine, woke_at, .. }: &Turn<'_>) -> Result<bool, Close> {
         // SAFETY: the vectors point into `signature` and `head`.
         unsafe { self.vectors.receive(self.socket.as_fd()) }?;
         if !self.vectors.is_done() {
@@ -135,7 +135,7 @@ impl ChannelSocket {
             self.expect_head();
             return Ok(true);
         };
-        (self.id, self.len, self.due) = (head.channel, head.len, machine.nic.due(now(), 0));
+        (self.id, self.len, self.due) = (head.channel, head.len, machine.nic.due(woke_at, 0));
         match direction {
             Direction::Read => self.begin_read(machine),
             Direction::Write if self.credential.may_write(&machine.region) => {

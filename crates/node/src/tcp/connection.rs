@@ -143,7 +143,7 @@ impl Peer for SessionSocket {
         transferred(
             recv(&*self.socket, spare_capacity(inbound), RecvFlags::empty()).map(|it| it.0),
         )?;
-        let arrival = now();
+        let (arrival, mut first_arrival) = (now(), Some(turn.woke_at));
         while let Some((signature, bytes)) =
             self.inbound.pending()[self.waiting_len..].split_at_checked(self.signature_len())
             && let Some(request) = Request::parse(bytes, machine.region.len())?
@@ -156,7 +156,9 @@ impl Peer for SessionSocket {
             request.guess.inspect(|guess| self.session.session_deadline.guess(*guess, arrival));
             let heard = request.guess.unwrap_or(request.ack);
             self.relayed.iter().for_each(|relayed| relayed.ack(heard, arrival));
-            self.waiting.push_back(machine.nic.due(arrival, request.atomics));
+            self.waiting.push_back(
+                machine.nic.due(first_arrival.take().unwrap_or(arrival), request.atomics),
+            );
             self.waiting_len += signature.len() + bytes.len();
         }
         self.execute_due(turn, arrival)

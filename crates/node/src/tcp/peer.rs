@@ -39,6 +39,8 @@ pub(crate) struct Turn<'a> {
     pub machine: &'a EmulatedServer,
     /// The worker's place in the execution barrier.
     pub worker: usize,
+    /// When the worker learnt which sockets are readable. The first unread request of each had arrived by then.
+    pub woke_at: u64,
     pub spares: &'a mut Spares,
 }
 

@@ -58,9 +58,19 @@ impl Worker {
             set_timer(&check_in, now())?;
         }
         let (sender, arrivals) = mpsc::channel();
-        let (watched, agenda, spares) = Default::default();
-        let state =
-            Loop { index, machine, epoll, timer, alarm: 0, check_in, watched, agenda, spares };
+        let (watched, agenda, spares, woke_at) = Default::default();
+        let state = Loop {
+            index,
+            machine,
+            epoll,
+            timer,
+            alarm: 0,
+            check_in,
+            watched,
+            agenda,
+            spares,
+            woke_at,
+        };
         let thread = thread::Builder::new().name(format!("memnode-{index}")).spawn(move || {
             state.run(&arrivals).expect("epoll and timerfd accept valid arguments");
         })?;
@@ -109,6 +119,7 @@ struct Loop {
     /// When which connection has a request due. An entry may have outlived its connection.
     agenda: BinaryHeap<Reverse<(u64, usize)>>,
     spares: Spares,
+    woke_at: u64,
 }
 
 impl Loop {
@@ -117,6 +128,7 @@ impl Loop {
         let mut sweep_at = now() + SWEEP_NS;
         loop {
             self.wait(&mut events, sweep_at)?;
+            self.woke_at = now();
             for event in events.drain(..) {
                 match event.data.u64() {
                     WAKE_UP => loop {
@@ -218,8 +230,12 @@ impl Loop {
         let Some(Watched { connection, interest, booked }) = self.watched.get_mut(token) else {
             return;
         };
-        let mut turn =
-            Turn { machine: &self.machine, worker: self.index, spares: &mut self.spares };
+        let mut turn = Turn {
+            machine: &self.machine,
+            worker: self.index,
+            woke_at: self.woke_at,
+            spares: &mut self.spares,
+        };
         let outcome = act(&mut **connection, &mut turn).and_then(|()| {
             if let Some(due) = connection.due()
                 && booked.replace(due) != Some(due)

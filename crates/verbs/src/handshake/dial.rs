@@ -18,6 +18,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::{sleep, timeout};
 
+use crate::event_loop::with_tokio;
 use crate::handshake::kept_socket::{KeptSocket, Spare};
 use crate::handshake::{
     self, ClientSocket, Greeting, Hello, Purpose, ServerName, SessionId, Signer,
@@ -140,6 +141,7 @@ impl Dialer {
 
     /// Connects and shakes hands. The session gets the name `session`, unless the node first
     /// answers the handshake of an earlier call. All calls must therefore have the same purpose.
+    /// The call and its stream need [Tokio](with_tokio).
     ///
     /// # Errors
     ///
@@ -222,6 +224,10 @@ impl Dialer {
     ///
     /// Fails as [`dial`](Self::dial) does.
     pub async fn report(&self) -> Result<NodeReport, ConnectError> {
+        with_tokio(self.ask_for_report()).await
+    }
+
+    async fn ask_for_report(&self) -> Result<NodeReport, ConnectError> {
         let mut stream = self.connect().await?;
         let server = self.server_name(&stream)?;
         let hello = Hello { purpose: Purpose::Report, session: self.newest.get(), server };

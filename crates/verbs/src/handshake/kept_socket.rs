@@ -8,12 +8,14 @@
 use std::io;
 use std::net::{Shutdown, SocketAddr};
 use std::ops::{Deref, DerefMut};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rustix::io::Errno;
 use rustix::net::{connect, connect_unspec};
 use tokio::net::TcpStream;
+
+use crate::event_loop::Watched;
 
 /// The socket of a dialer's last connection once that has ended, and the address that it reached.
 #[derive(Clone, Debug, Default)]
@@ -74,9 +76,41 @@ impl DerefMut for KeptSocket {
     }
 }
 
+impl KeptSocket {
+    /// Moves the connection from Tokio to the current event loop.
+    pub(crate) fn watch(mut self) -> io::Result<Watched<BareSocket>> {
+        Watched::new(self.take_bare().expect("only the drop takes the stream")?)
+    }
+
+    fn take_bare(&mut self) -> Option<io::Result<BareSocket>> {
+        let (socket, peer) = (self.stream.take()?.into_std(), self.peer);
+        Some(socket.map(|it| BareSocket { socket: Some(it), peer, spare: self.spare.clone() }))
+    }
+}
+
 impl Drop for KeptSocket {
     fn drop(&mut self) {
-        let Some(Ok(socket)) = self.stream.take().map(TcpStream::into_std) else { return };
+        self.take_bare();
+    }
+}
+
+/// A [`KeptSocket`] that Tokio does not watch.
+pub(crate) struct BareSocket {
+    /// This is `None` only during the drop.
+    socket: Option<std::net::TcpStream>,
+    peer: SocketAddr,
+    spare: Spare,
+}
+
+impl AsFd for BareSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_ref().expect("only the drop takes the socket").as_fd()
+    }
+}
+
+impl Drop for BareSocket {
+    fn drop(&mut self) {
+        let Some(socket) = self.socket.take() else { return };
         // A socket that reached itself must let go of the node's port at once.
         if socket.local_addr().is_ok_and(|local| local == self.peer) {
             _ = connect_unspec(&socket);

@@ -18,6 +18,7 @@ use super::requester::Requester;
 use super::send_queue::{RETRIES, SendQueue};
 use super::session::{KeptConnection, RdmaSession};
 use super::wire::{Offer, receive};
+use crate::event_loop::with_tokio;
 use crate::handshake::Purpose;
 use crate::{
     ConnectError, Dialer, Fabric, Keyring, Pending, RdmaDevice, SILENCE_MAX, Session, WorkList,
@@ -29,7 +30,7 @@ use crate::{
 /// is short of queue pairs needs several rounds of [`SHORTAGE_MAX`](crate::SHORTAGE_MAX) for its queue.
 const QUEUE_PERIODS_MAX: u32 = 60;
 
-/// The way to one memory node over RDMA. It must be used inside a [`tokio::task::LocalSet`]. It
+/// The way to one memory node over RDMA. It must be used inside an [`EventLoop`](crate::event_loop::EventLoop). It
 /// has one thread while it is calling the driver, and one while it is pinning the user's buffers.
 pub struct RdmaFabric {
     dialer: Dialer,
@@ -70,6 +71,10 @@ impl RdmaFabric {
     }
 
     pub(super) async fn open(&self) -> Result<RdmaSession, ConnectError> {
+        with_tokio(self.open_on_tokio()).await
+    }
+
+    async fn open_on_tokio(&self) -> Result<RdmaSession, ConnectError> {
         // A missing device matters more than a node that is down. Later on, a device may be missing
         // for a moment while its driver is reloaded.
         if !self.has_found_device.get() {
@@ -83,7 +88,7 @@ impl RdmaFabric {
         let offer: Offer = patiently(receive(&mut *stream)).await??;
         let (domain, mut queue) = self.send_queue(stream.local_addr()?.ip()).await?;
 
-        let (node, socket) = NodeStream::new(stream, server_hello.keep_alive, token);
+        let (node, socket) = NodeStream::new(stream.watch()?, server_hello.keep_alive, token);
         let (_, answer) = node.handle.request_pair(queue.pair.endpoint());
         let opener = RdmaOpener {
             domain,

@@ -8,24 +8,23 @@ use std::pin::pin;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::future::{BoxFuture, Either, select};
 use futures_util::stream::FuturesUnordered;
 use rustix::io::Errno;
 use tokio::io::{AsyncWriteExt, BufReader};
-use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::Instant;
 use zerocopy::IntoBytes;
 
 use super::clock_map::ClockMap;
 use super::error::Error;
 use super::gate::Gate;
 use super::wire::{BEHIND_PERIOD, Endpoint, Message, MessageKind, receive};
-use crate::timers::sleep_until;
-use crate::{KEEP_ALIVE, KeepAliveToken, KeptSocket, VOUCHED, keep_alive};
+use crate::event_loop::{Watched, sleep_until};
+use crate::handshake::kept_socket::BareSocket;
+use crate::{KEEP_ALIVE, KeepAliveToken, VOUCHED, keep_alive};
 
 const PING_PERIOD: Duration = Duration::from_millis(100);
 
@@ -170,13 +169,17 @@ pub(super) struct NodeStream {
 
 /// The stream, the requests that are to be written to it, and the tasks that are to be started.
 pub(super) struct Socket {
-    stream: KeptSocket,
+    stream: Watched<BareSocket>,
     requests: mpsc::UnboundedReceiver<Question>,
     tasks: mpsc::UnboundedReceiver<BoxFuture<'static, ()>>,
 }
 
 impl NodeStream {
-    pub fn new(stream: KeptSocket, keep_alive: bool, token: KeepAliveToken) -> (Self, Socket) {
+    pub fn new(
+        stream: Watched<BareSocket>,
+        keep_alive: bool,
+        token: KeepAliveToken,
+    ) -> (Self, Socket) {
         let (sender, requests) = mpsc::unbounded_channel();
         let (spawner, tasks) = mpsc::unbounded_channel();
         let gate = Gate::new(keep_alive);
@@ -207,10 +210,9 @@ impl NodeStream {
         on_answer: impl Fn(),
         exchange: impl Exchange,
     ) -> io::Result<Infallible> {
-        let (reader, writer) = socket.stream.split();
         tokio::select! {
-            failure = self.read(reader, &on_answer) => failure,
-            failure = self.write(writer, &mut socket.requests) => failure,
+            failure = self.read(&socket.stream, &on_answer) => failure,
+            failure = self.write(&socket.stream, &mut socket.requests) => failure,
             never = self.keep_vouched(exchange) => Ok(never),
             never = run_tasks(&mut socket.tasks, &on_answer) => Ok(never),
         }
@@ -301,7 +303,7 @@ impl NodeStream {
 
     async fn write(
         &self,
-        mut writer: WriteHalf<'_>,
+        mut writer: &Watched<BareSocket>,
         requests: &mut mpsc::UnboundedReceiver<Question>,
     ) -> io::Result<Infallible> {
         loop {
@@ -315,7 +317,11 @@ impl NodeStream {
         }
     }
 
-    async fn read(&self, reader: ReadHalf<'_>, on_answer: impl Fn()) -> io::Result<Infallible> {
+    async fn read(
+        &self,
+        reader: &Watched<BareSocket>,
+        on_answer: impl Fn(),
+    ) -> io::Result<Infallible> {
         let unasked = || io::Error::other("the memory node answered what was not asked");
         let (mut reader, gate) = (BufReader::with_capacity(512, reader), &self.handle.gate);
         loop {

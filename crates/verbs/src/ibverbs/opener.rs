@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use crossbeam_queue::SegQueue;
 use rustix::event::{EventfdFlags, eventfd};
-use tokio::time::sleep;
 
 use super::domain::Domain;
 use super::driver_thread::{DriverOwned, DriverThread};
@@ -17,6 +16,7 @@ use super::node_stream::{NodeHandle, RemotePair};
 use super::send_queue::{RETRIES, SendQueue};
 use super::wire::RemoteMemory;
 use crate::channel::Class;
+use crate::event_loop::sleep;
 
 /// How often the verbs of a dropped channel are polled.
 const DRAIN_PERIOD: Duration = Duration::from_millis(1);

@@ -6,20 +6,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
-use std::future::poll_fn;
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::{Duration, Instant};
-use std::{hint, io, mem};
+use std::{hint, io};
 
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use futures_util::future::{AbortHandle, abortable};
 use tokio::sync::Notify;
 use tokio::sync::oneshot::{self, error::TryRecvError};
-use tokio::task::{AbortHandle, spawn_local};
-use tokio::time::sleep;
 
 use super::channel::RdmaChannels;
 use super::completion::{EventChannel, SPIN};
@@ -30,6 +25,7 @@ use super::opener::RdmaOpener;
 use super::requester::{IN_SCRATCH, Requester};
 use super::wire::{BEAT_ADDRESS, Offer, RemoteMemory};
 use crate::channel::ChannelOpener;
+use crate::event_loop::{Watched, sleep, spawn, yield_to_tasks};
 use crate::tcp::wire::check;
 use crate::{
     InDoubt, KeepAliveToken, Pending, Replies, SILENCE_MAX, ServerHello, Session, Silence, WorkList,
@@ -126,14 +122,15 @@ impl RdmaSession {
         let shared = Rc::new(SessionCore { node, state, unattended, silences, keep_alive });
         let (driven, driver) = (shared.clone(), opener.driver.clone());
         let ack_address = offer.ack_address.get().into();
-        let task = spawn_local(async move {
+        let (task, abort) = abortable(async move {
             let Err(why) = tokio::select! {
                 why = driven.node.run(socket, || driven.resume(), async |ack| driven.exchange(ack_address, ack).await) => why.map_err(hung_up),
                 why = driven.await_completions(&driver) => why,
             };
             driven.end(why);
         });
-        let task = Rc::new(SessionTask(shared.clone(), task.abort_handle()));
+        spawn(task);
+        let task = Rc::new(SessionTask(shared.clone(), abort));
         Self { offer, opener, channels: None, server_hello, shared, task, silences: Some(0) }
     }
 
@@ -279,10 +276,7 @@ impl SessionCore {
     async fn await_completions(&self, driver: &DriverThread) -> Result<Infallible, InDoubt> {
         self.unattended.notified().await;
         let events = self.with(|requester| Ok(requester.queue.completions().channel.clone()))?;
-        let events = WatchedEvents(driver.own(events));
-        // SAFETY: the channel keeps its descriptor open, and the same, until it is dropped.
-        let events = unsafe { AsyncFd::register_with_interest(events, Interest::READABLE) };
-        let events = events.map_err(|error| hung_up(error.into()))?;
+        let events = Watched::new(WatchedEvents(driver.own(events))).map_err(hung_up)?;
         loop {
             self.await_idle(&events).await?;
             self.unattended.notified().await;
@@ -291,7 +285,7 @@ impl SessionCore {
 
     /// Devices round their retry timers up, some by a lot, and verbs that wait at the gate have no
     /// timer at all. So silence is timed here.
-    async fn await_idle(&self, events: &AsyncFd<WatchedEvents>) -> Result<(), InDoubt> {
+    async fn await_idle(&self, events: &Watched<WatchedEvents>) -> Result<(), InDoubt> {
         let (mut silence, mut seen) = (Silence::new(Instant::now(), TICK), None);
         loop {
             self.with(|requester| requester.queue.completions().arm())?;
@@ -313,7 +307,7 @@ impl SessionCore {
                 silence.reset(Instant::now());
             }
             tokio::select! {
-                ready = events.readable() => ready.map_err(hung_up)?.clear_ready(),
+                () = events.next_edge() => {}
                 () = self.unattended.notified() => {}
                 () = sleep(silence.nap(SILENCE_MAX)) => {}
             }
@@ -333,23 +327,10 @@ impl SessionCore {
 /// The descriptor on which the session's task sleeps.
 struct WatchedEvents(DriverOwned<Arc<EventChannel>>);
 
-impl AsRawFd for WatchedEvents {
-    fn as_raw_fd(&self) -> RawFd {
-        self.0.as_fd().as_raw_fd()
+impl AsFd for WatchedEvents {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
     }
-}
-
-/// Lets the thread's other tasks run. Unlike Tokio's `yield_now`, this makes no system call.
-async fn yield_to_tasks() {
-    let mut has_yielded = false;
-    poll_fn(|context| {
-        if mem::replace(&mut has_yielded, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await
 }
 
 fn silent() -> InDoubt {

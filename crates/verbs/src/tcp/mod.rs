@@ -23,9 +23,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use tokio::task::{AbortHandle, spawn_local};
+use futures_util::future::{AbortHandle, abortable};
 
 use crate::channel::ChannelOpener;
+use crate::event_loop::{spawn, with_tokio};
 use crate::handshake::Purpose;
 use crate::{
     ConnectError, Dialed, Dialer, Fabric, InDoubt, KeepAliveToken, Keyring, Pending, Replies,
@@ -35,7 +36,7 @@ use channel::{Opener, SessionChannels};
 pub use fault::WireFault;
 use pipeline::Outstanding;
 
-/// The way to one memory node over TCP. It must be used inside a [`tokio::task::LocalSet`].
+/// The way to one memory node over TCP. It must be used inside an [`EventLoop`](crate::event_loop::EventLoop).
 pub struct TcpFabric(Dialer);
 
 impl TcpFabric {
@@ -61,7 +62,7 @@ impl Fabric for TcpFabric {
     fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
         Box::pin(async {
             let Dialed { stream, session: id, server_hello, token, signer } =
-                self.0.dial(Purpose::TcpControl, self.0.next_session()).await?;
+                with_tokio(self.0.dial(Purpose::TcpControl, self.0.next_session())).await?;
             let channels = Arc::new(SessionChannels::new(
                 self.0.server_name(&stream)?,
                 self.0.keyring().clone(),
@@ -70,12 +71,12 @@ impl Fabric for TcpFabric {
             let (pipeline, ended) = (RefCell::new(Outstanding::new(signer)), RefCell::default());
             let shared =
                 Rc::new(TcpSessionCore { channels, pipeline, token: Cell::new(token), ended });
-            let pumped = shared.clone();
-            let pump = spawn_local(async move {
+            let (pumped, stream) = (shared.clone(), stream.watch()?);
+            let (task, pump) = abortable(async move {
                 pumped.end(pump::run(stream, &pumped.pipeline, &pumped.token).await);
             });
-            let (pump, ack, revocations_sent) =
-                (pump.abort_handle(), Cell::default(), RefCell::new(0));
+            spawn(task);
+            let (ack, revocations_sent) = Default::default();
             Ok(Rc::new(TcpSession { server_hello, ack, revocations_sent, shared, pump }) as _)
         })
     }

@@ -5,15 +5,18 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::task::{Context, Poll};
 
+use rustix::io::Errno;
 use rustix::net::{
     RecvAncillaryBuffer, RecvFlags, SendAncillaryBuffer, SendFlags, recv, recvmsg, sendmsg,
 };
-use tokio::io::Interest;
-use tokio::net::TcpStream;
 
 use super::pipeline::Outstanding;
 use super::silence::SilenceTimer;
-use crate::{InDoubt, KeepAliveToken, KeptSocket, SILENCE_MAX};
+use crate::event_loop::{Watched, yield_now};
+use crate::handshake::kept_socket::BareSocket;
+use crate::{InDoubt, KeepAliveToken, SILENCE_MAX};
+
+type Socket = Watched<BareSocket>;
 
 /// A session moves this much each way before the thread's other tasks get a turn.
 const TURN_BYTES: usize = 128 << 10;
@@ -21,7 +24,7 @@ const TURN_PIECES: usize = 32;
 
 /// Runs until the connection breaks, and says why it did.
 pub(super) async fn run(
-    stream: KeptSocket,
+    stream: Socket,
     pipeline: &RefCell<Outstanding>,
     token: &Cell<KeepAliveToken>,
 ) -> InDoubt {
@@ -30,12 +33,12 @@ pub(super) async fn run(
         if let Err(why) = poll_fn(|cx| pump.turn(&mut pipeline.borrow_mut(), cx)).await {
             return why;
         }
-        tokio::task::yield_now().await;
+        yield_now().await;
     }
 }
 
 struct Pump<'a> {
-    stream: KeptSocket,
+    stream: Socket,
     token: &'a Cell<KeepAliveToken>,
     silence: SilenceTimer,
 }
@@ -55,8 +58,8 @@ impl Pump<'_> {
         if pipeline.is_idle() {
             self.silence.reset();
         } else if self.silence.is_too_long(cx) {
-            // Just after a pause the runtime may not know yet what the socket holds.
-            if recv(&*self.stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT).is_err() {
+            // Just after a pause the loop may not know yet what the socket holds.
+            if recv(&self.stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT).is_err() {
                 return Poll::Ready(Err(InDoubt(format!("no answer within {SILENCE_MAX:?}"))));
             }
             return Poll::Ready(Ok(()));
@@ -66,23 +69,18 @@ impl Pump<'_> {
     }
 
     fn send(&mut self, pipeline: &mut Outstanding, cx: &mut Context<'_>) -> Result<usize, InDoubt> {
-        let mut total = 0;
+        let (stream, mut total) = (&self.stream, 0);
         while total < TURN_BYTES
             && pipeline.has_unsent()
-            && self.stream.poll_write_ready(cx).map_err(broke)?.is_ready()
+            && let Poll::Ready(len) =
+                stream.poll_write_with(cx, || send_some(stream, pipeline)).map_err(broke)?
         {
-            match self.stream.try_io(Interest::WRITABLE, || send_some(&self.stream, pipeline)) {
-                Ok(len) => {
-                    // Our own kernel accepts later requests whether or not the node is there.
-                    if !pipeline.is_owed_a_reply() {
-                        self.silence.reset();
-                    }
-                    pipeline.mark_sent(len);
-                    total += len;
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                Err(error) => return Err(broke(error)),
+            // Our own kernel accepts later requests whether or not the node is there.
+            if !pipeline.is_owed_a_reply() {
+                self.silence.reset();
             }
+            pipeline.mark_sent(len);
+            total += len;
         }
         Ok(total)
     }
@@ -92,41 +90,33 @@ impl Pump<'_> {
         pipeline: &mut Outstanding,
         cx: &mut Context<'_>,
     ) -> Result<usize, InDoubt> {
-        let mut total = 0;
-        while total < TURN_BYTES && self.stream.poll_read_ready(cx).map_err(broke)?.is_ready() {
-            let mut len = None;
-            let outcome = self.stream.try_io(Interest::READABLE, || {
-                pipeline.fill(TURN_BYTES, |places| {
-                    let room = places.iter().map(|place| place.len()).sum();
-                    let control = &mut RecvAncillaryBuffer::default();
-                    let read = recvmsg(&*self.stream, places, control, RecvFlags::empty())?.bytes;
-                    // A short read shows that the socket is drained, with no further system call.
-                    if *len.insert(read) < room {
-                        Err(io::ErrorKind::WouldBlock.into())
-                    } else {
-                        Ok(())
-                    }
-                })
-            });
-            match (len, outcome) {
-                (Some(0), _) => return Err(InDoubt("the memory node hung up".into())),
-                (Some(len), _) => {
-                    self.silence.reset();
-                    pipeline.mark_received(len, self.token)?;
-                    total += len;
-                }
-                (None, Err(error)) if error.kind() != io::ErrorKind::WouldBlock => {
-                    return Err(broke(error));
-                }
-                (None, _) => {}
+        let (stream, mut total) = (&self.stream, 0);
+        while total < TURN_BYTES
+            && let Poll::Ready(len) =
+                stream.poll_read_with(cx, || receive_some(stream, pipeline)).map_err(broke)?
+        {
+            if len == 0 {
+                return Err(InDoubt("the memory node hung up".into()));
             }
+            self.silence.reset();
+            pipeline.mark_received(len, self.token)?;
+            total += len;
         }
         Ok(total)
     }
 }
 
+/// One `recvmsg`. Gives how many bytes it read, and how many it had room for.
+fn receive_some(stream: &Socket, pipeline: &mut Outstanding) -> Result<(usize, usize), Errno> {
+    pipeline.fill(TURN_BYTES, |places| {
+        let read =
+            recvmsg(stream, places, &mut RecvAncillaryBuffer::default(), RecvFlags::empty())?;
+        Ok((read.bytes, places.iter().map(|place| place.len()).sum()))
+    })
+}
+
 /// One `sendmsg`. A plain `writev` would raise SIGPIPE in a host that does not ignore it.
-fn send_some(stream: &TcpStream, pipeline: &Outstanding) -> io::Result<usize> {
+fn send_some(stream: &Socket, pipeline: &Outstanding) -> Result<usize, Errno> {
     let mut pieces = [IoSlice::new(&[]); TURN_PIECES];
     let (mut count, mut room) = (0, TURN_BYTES);
     for piece in pipeline.unsent().take(TURN_PIECES) {
@@ -135,7 +125,7 @@ fn send_some(stream: &TcpStream, pipeline: &Outstanding) -> io::Result<usize> {
         count += 1;
         room -= piece.len();
     }
-    Ok(sendmsg(stream, &pieces[..count], &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
+    sendmsg(stream, &pieces[..count], &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)
 }
 
 fn broke(error: io::Error) -> InDoubt {

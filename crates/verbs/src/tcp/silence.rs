@@ -4,8 +4,8 @@ use std::pin::Pin;
 use std::task::Context;
 use std::time::Duration;
 
+use crate::event_loop::{Sleep, sleep_until};
 use crate::keep_alive::now;
-use crate::timers::{Sleep, sleep_until};
 use crate::{SILENCE_MAX, Silence};
 
 /// How far ahead the timer is set. A pause of this process shows as a timer that fires late, so no
