@@ -19,9 +19,11 @@ use crate::Pending;
 /// The number of the future that the loop was asked to run.
 const ROOT: usize = 0;
 
+type Task = (Pending<'static, ()>, Waker);
+
 pub(super) struct Tasks {
     /// A task is taken out of its place while it runs. The root's place is always empty.
-    places: RefCell<Slab<Option<(Pending<'static, ()>, Waker)>>>,
+    places: RefCell<Slab<Option<Task>>>,
     words: RefCell<Vec<Arc<Word>>>,
     root: Waker,
     bell: Arc<Bell>,
