@@ -21,7 +21,7 @@ use crate::{Options, Pool, Result};
 ///
 /// Fails if this machine has no file descriptor to spare.
 pub fn run_event_loop<T>(task: impl Future<Output = T>) -> Result<T> {
-    Ok(OsRuntime::new()?.block_on(task))
+    Ok(OsRuntime::new()?.block_on(keelring_verbs::event_loop::with_tokio(task)))
 }
 
 /// A [`Caller`] for a pool. It must be used inside one of this crate's event loops.

@@ -118,7 +118,7 @@ impl Holder {
         let frozen = Arc::<AtomicBool>::default();
         let flag = frozen.clone();
         let intercept = Arc::new(move |_, fabric| {
-            tokio::task::spawn_local(stall_while(flag.clone()));
+            keelring_verbs::event_loop::spawn(stall_while(flag.clone()));
             fabric
         });
         let policy = Policy::PLAIN;
@@ -152,7 +152,7 @@ impl Drop for Holder {
 async fn stall_while(frozen: Arc<AtomicBool>) {
     let moment = Duration::from_millis(10);
     loop {
-        tokio::time::sleep(moment).await;
+        keelring_verbs::event_loop::sleep(moment).await;
         while frozen.load(Relaxed) {
             std::thread::sleep(moment);
         }

@@ -32,7 +32,7 @@ impl Interceptor for SlowTable {
         self.0.fetch_add(1, Relaxed);
         let replies = inner.post(work);
         Box::pin(async {
-            tokio::time::sleep(DELAY).await;
+            keelring_verbs::event_loop::sleep(DELAY).await;
             replies.await
         })
     }

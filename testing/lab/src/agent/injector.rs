@@ -125,7 +125,7 @@ impl Link {
     }
 
     async fn sleep_until(&self, moment: f64) {
-        tokio::time::sleep(self.agent.clock().until(moment)).await;
+        keelring_verbs::event_loop::sleep(self.agent.clock().until(moment)).await;
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use keelring::Pool;
 use keelring_check::Span;
+use keelring_verbs::event_loop::{EventLoop, sleep};
 use serde::{Deserialize, Serialize};
 
 use super::Share;
@@ -102,11 +103,7 @@ fn ping(
     gap: Duration,
     observations: &Weak<Mutex<Observations>>,
 ) {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()
-        .expect("a runtime starts");
-    tokio::task::LocalSet::new().block_on(&runtime, async {
+    EventLoop::new().expect("an event loop starts").block_on(async {
         let fabric = pool.fabric(server);
         loop {
             let asked = clock.now();
@@ -126,7 +123,7 @@ fn ping(
                 return;
             }
             // Machines that were started together must not go on asking together.
-            tokio::time::sleep(gap.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
+            sleep(gap.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
         }
     });
 }
