@@ -46,3 +46,19 @@ The replays of the old scenes' faults, by somebody who had not written the code,
 - **Late ends.** A dead member came back with the stale seat of a server that had been down. Only a word that moves, or a call, now brings a member back.
   We also credited the time since a seatless member's last call, which ended a group early after a pause, so that went again.
 - The task of a removed machine took its successor's session off the leader's list, and 6,400 seals at once each asked for the same share.
+
+## What it costs a warden
+
+One warden, 64 servers of 4,096 seats, and 10,240 members in 1,024 groups, each with four seats. The members are stand-ins whose lease words one task keeps moving, and the jobs come from one real client.
+All ran in one process on five busy cores, in the tests' build, with the log on tmpfs. The figures are shares of a core over 10 s.
+
+| Load | The leader's thread | Its disk thread | Its 64 failure detectors |
+|---|---|---|---|
+| No group | 2% | 0% | 9% |
+| The members are idle | 9% | 0% | 12% |
+| 100 jobs a second each join, seal and close (three runs) | 35%, 35%, 48% | 9 to 13% | 9 to 13% |
+| The same while a team has a limit | 54% | 13% | 15% |
+
+All members joined within 1.0 s. These servers have small parcel tables. At 256 GiB each round of closes on a server READs a table of 2.4 MB, which we have not measured here.
+
+    cargo test -p keelring-warden --test processes members -- --ignored --nocapture
