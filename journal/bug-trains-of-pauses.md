@@ -13,7 +13,7 @@
 **The fix.** After a prompt renewal that follows an absence, a client posts a probe that carries the acknowledgement. It does not rest after a reply that took over a second.
 A member that was held up between its READ and its CAS tries every age that the word may have, and begins its next round at once.
 
-**The test** is `pause_often`, in [`pauses.rs`](../testing/sim/src/suites/groups/pauses.rs). Its planted bugs are `ack-waits-for-a-request`, `paused-client-rests` and `paused-member-takes-its-time`.
+**The test** is `pause_often`, in `pauses.rs`. Its planted bugs are `ack-waits-for-a-request`, `paused-client-rests` and `paused-member-takes-its-time`.
 
 **The cost.** Each absence costs one more READ. After a pause, a member posts up to 26 CASes for a group, and up to 512 for all of them together.
 
