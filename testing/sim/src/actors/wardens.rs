@@ -16,12 +16,16 @@ use crate::base::executor::ms;
 use crate::base::trace::trace;
 use crate::fabric;
 use crate::machines::direct::{Direct, at_once};
-use crate::machines::process::Process;
+use crate::machines::process::{LEADER, Process};
 use crate::world::World;
 use crate::world::council::Sitting;
+use crate::world::injection::{Injection, Kind};
 
 /// How long a command waits for a leader.
 pub(super) const PATIENCE: Duration = ms(10_000);
+
+/// From a leader's death to the next one's first commit.
+const ELECTION: Duration = ms(1_500);
 
 /// What a cold start adds to each keep time.
 const COLD_START_GRACE: Duration = ms(5_000);
@@ -43,7 +47,10 @@ pub(crate) fn address(world: &World) -> String {
 
 /// A new process at which no fault is aimed, as each of these servers sees it.
 pub(crate) fn new_facets(pool: &[Rc<World>]) -> Vec<Rc<Process>> {
-    let first = pool[0].new_operator();
+    with_facets(pool, pool[0].new_operator())
+}
+
+fn with_facets(pool: &[Rc<World>], first: Rc<Process>) -> Vec<Rc<Process>> {
     let others = Vec::from_iter(pool[1..].iter().map(|world| world.new_facet(&first)));
     [vec![first], others].concat()
 }
@@ -105,7 +112,7 @@ pub(crate) fn start(world: &World) {
         return;
     }
     council.term.update(|term| term + 1);
-    let (term, facets) = (council.term.get(), new_facets(&pool));
+    let (term, facets) = (council.term.get(), with_facets(&pool, pool[0].new_process(LEADER)));
     let (own, machines, first) = (facets.clone(), pool.clone(), pool[0].clone());
     let dial = move |server: usize, at: &str| {
         let machine = machines.iter().position(|it| address(it) == at).unwrap_or(server);
@@ -167,6 +174,17 @@ pub(crate) fn depose(world: &Rc<World>, span: Duration) {
         later.sleep(span).await;
         start(&later);
     });
+}
+
+/// Hears that a fault has struck a leader. The others elect another if it is dead, or sleeps for long.
+pub(crate) fn struck(world: &Rc<World>, Injection { kind, span }: Injection) {
+    stand_still(world, span + ELECTION);
+    match kind {
+        _ if world.council.is_scripted.get() => {}
+        Kind::Crash => kill(world, ELECTION),
+        Kind::Pause if span > ELECTION => depose(world, ELECTION),
+        _ => {}
+    }
 }
 
 /// Kills every warden, between whichever verbs. They start again after `span`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use keelring_protocol::base::timing::RENEWAL;
 use keelring_verbs::{SHORTAGE_MAX, SILENCE_MAX};
 
-use crate::actors::fleet;
+use crate::actors::{fleet, wardens};
 use crate::base::executor::{extend, ms};
 use crate::base::trace::trace;
 use crate::machines::link::Queue;
@@ -33,6 +33,9 @@ pub(crate) fn inject(world: &World, injection: Injection, victim: &Rc<Process>) 
             victim.facets().iter().for_each(|facet| land(&world.of(facet), injection, facet));
         }
         _ => land(&world.of(victim), injection, victim),
+    }
+    if victim.is_leader() {
+        wardens::struck(&world.of(victim), injection);
     }
 }
 

@@ -110,7 +110,8 @@ async fn require_lists_in_turn(client: &Client, member: &Member, count: usize) {
         require_list(client, member, count).await;
         world.now() - began
     };
-    let took = congested(client, join_all((0..8).map(list))).await;
+    let mut took = congested(client, join_all((0..8).map(list))).await;
+    took.sort_unstable();
     require(world, 2 * took[0] < took[7], format!("large lists ended after {took:?}"));
 }
 

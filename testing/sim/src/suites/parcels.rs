@@ -18,11 +18,8 @@ use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
 use crate::run::lifecycle;
 use crate::world::World;
-use crate::world::failpoints::{Failpoint, PARCEL_STEPS};
+use crate::world::failpoints::{ENDING_STEPS, Failpoint, PARCEL_STEPS};
 use crate::world::injection::{Injection, Kind};
-
-/// The steps that the end of a group takes besides its own.
-const ENDING_STEPS: [&str; 5] = ["join", "adopt.close", "give.commit", "give.finish", "vacate"];
 
 /// Storms on one to three servers, with further faults aimed at the steps of groups and parcels.
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {

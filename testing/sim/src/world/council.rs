@@ -24,6 +24,8 @@ pub(crate) struct Council {
     pub leaders: RefCell<Vec<Sitting>>,
     /// Until when each client cannot reach the wardens.
     pub cuts: RefCell<BTreeMap<ClientId, Time>>,
+    /// Whether a script says what follows each fault of a leader.
+    pub is_scripted: Cell<bool>,
     pub trap: RefCell<Option<Rc<Trap>>>,
 }
 

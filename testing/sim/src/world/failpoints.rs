@@ -49,6 +49,10 @@ pub const PARCEL_STEPS: [&str; 9] = [
     "take.finish",
 ];
 
+/// The steps that the end of a group takes besides its own.
+pub(crate) const ENDING_STEPS: [&str; 5] =
+    ["join", "adopt.close", "give.commit", "give.finish", "vacate"];
+
 /// An injection that waits for a certain verb.
 pub(crate) struct Failpoint {
     /// The step whose next work list chooses the victim, and starts the count.
@@ -151,7 +155,10 @@ impl Failpoints {
             return None;
         }
         // A fault strikes an operator only if it is aimed at that very operator.
-        let may_strike = |it: &Failpoint| it.victim.is_some() || !process.is_operator();
+        let is_for_groups = |step| PARCEL_STEPS.contains(step) || ENDING_STEPS.contains(step);
+        let is_exposed = process.is_leader() && work.labels().iter().any(is_for_groups);
+        let may_strike =
+            |it: &Failpoint| it.victim.is_some() || !process.is_operator() || is_exposed;
         let index = armed.iter_mut().position(|it| may_strike(it) && it.springs(process, work))?;
         let failpoint = armed.remove(index);
         failpoint.sprung.raise();

@@ -1,5 +1,17 @@
 //! A list reports each loss of a parcel, and no other. No server's answer stands for another's.
 
+use std::rc::Rc;
+
+use keelring_protocol::admin::{Format, Operator};
+use keelring_protocol::{Event, Instant, Runtime, Server};
+use keelring_verbs::Pending;
+
+use super::stage::{Stage, perform};
+use crate::actors::operator;
+use crate::base::executor::ms;
+use crate::run::faults::restart_blank;
+use crate::run::lifecycle;
+
 // The loss shows to a running member and to a new one, with all that is left.
 play!("groups/lost-server", "3 servers: [let L 0 K 1|let L 1 K 0]; [wait 0s|down $L 1s|down $K 1s];
     a join 1h; a seal 0; a seal 1; [wait 0s|a leave|a exit]; [wipe $L|reformat $L|abandon $L; add $L]; wait 4s;
@@ -73,3 +85,66 @@ play!("groups/lost-root", "2 servers, [16|3] seats: b:other visit 1h; c:other vi
 // removed, or may serve an earlier region, so no call takes its word.
 play!("groups/node-in-doubt", "3 servers, steady: a join 1h; a seal 0; a seal 0; a free; wait 1s; leader killed 20s; down 1,2 20s;
     down 0 100ms; b start; let X [a|b]; $X cannot join 1h; $X cannot free 1; $X cannot read 1; b cannot read; wait 20s; $X join 1h; $X list");
+
+// A formatter draws an id that has the same short hash as the lost or the retired format's, as one in 65,535 does.
+scene!("groups/lookalike-format", 0..2, |seed, traced| {
+    perform("2 servers:".into(), seed, traced, false, async move |stage| {
+        format_with_draw(stage, 0).await;
+        if seed % 2 == 1 {
+            stage.play("replace 1").await;
+            format_with_draw(stage, LOOKALIKE_DRAW).await;
+        }
+        stage.play("a start; a join 1h; a seal 0; a seal 1,0; a exit; wait 1s").await;
+        format_with_draw(stage, [LOOKALIKE_DRAW, 0][seed as usize % 2]).await;
+        stage
+            .play("wait 5s; sealed 1; b start; b join 1h; b seal 1,0; b read 1; b free 1; b list")
+            .await;
+    })
+});
+
+/// This draw gives a format the same short hash as a draw of zero does.
+const LOOKALIKE_DRAW: u64 = 137_131;
+
+/// Server 1 loses its memory, and is formatted by somebody who draws this random number.
+async fn format_with_draw(stage: &Stage, draw: u64) {
+    let shape = Format { force: false, ..lifecycle::shape(&stage.pool[1]) };
+    stage.oracle().lose(1, stage.world().now());
+    restart_blank(&stage.pool[1], ms(100));
+    let format = async move |it: &Operator| {
+        let dial = |number, address: &str| {
+            let node = (it.dial)(number, address);
+            Server { runtime: Rc::new(FixedDraw(node.runtime, draw)), ..node }
+        };
+        Operator { dial: &dial, ..*it }.format(1, &shape, &[].into()).await
+    };
+    operator::until_done(&stage.pool, format).await;
+}
+
+/// A runtime whose every random number is the same.
+struct FixedDraw(Rc<dyn Runtime>, u64);
+
+impl Runtime for FixedDraw {
+    fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> Pending<'_, ()> {
+        self.0.sleep_until(deadline)
+    }
+
+    fn yield_now(&self) -> Pending<'_, ()> {
+        self.0.yield_now()
+    }
+
+    fn random(&self, bound: u64) -> u64 {
+        self.1 % bound
+    }
+
+    fn phase(&self) -> u64 {
+        self.0.phase()
+    }
+
+    fn report(&self, event: Event) {
+        self.0.report(event);
+    }
+}

@@ -68,6 +68,7 @@ impl Stage {
     /// Starts the wardens, and their restlessness.
     pub fn open(self: &Rc<Self>) {
         self.saved.borrow_mut().reclaimers = self.pool.iter().map(fleet::start_warden).collect();
+        self.world().council.is_scripted.set(true);
         wardens::start(self.world());
         let (stage, world) = (self.clone(), self.world().clone());
         self.world().spawn(async move {
@@ -189,6 +190,8 @@ impl Stage {
             }
             "team" => {
                 let pages = Some(words.number() as u64);
+                // Any one of its clients may be left no page at all.
+                world.orders.limits_ordered.borrow_mut().push((0, None));
                 insist(&self.pool, async move |it: &Operator| {
                     it.set_team_limit("client*", pages).await
                 })
