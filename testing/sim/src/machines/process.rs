@@ -21,6 +21,9 @@ use crate::machines::network::Network;
 /// The role of a process that runs an operator's command. No fault is aimed at such a process.
 pub(crate) const OPERATOR: &str = "operator";
 
+/// The role of the wardens' leader. Faults are aimed only at its work for groups.
+pub(crate) const LEADER: &str = "operator in office";
+
 /// The least time that a process takes to wake, so that a busy loop moves the clock.
 const WAKE: Duration = Duration::from_nanos(100);
 
@@ -162,6 +165,10 @@ impl Process {
 
     pub fn is_operator(&self) -> bool {
         self.name.starts_with(OPERATOR)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.name.starts_with(LEADER)
     }
 
     /// Whether an operator has begun to evict the process.
