@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::base::timing::{LEASE, RENEWAL};
 use crate::layout::{HolderWord, LeaseWord, SeatState};
 use crate::map::groups::{Groups, Tick};
-use crate::{Instant, ServerSet, planted};
+use crate::{Connection, Instant, ServerSet, planted};
 
 /// How often the leader reads the seats, and counts time.
 pub(super) const PERIOD: Duration = RENEWAL;
@@ -54,8 +54,8 @@ struct Sighting {
     /// By when it last renewed any seat, and when we last saw a seat's word move.
     renewed_at: Instant,
     moved_at: Option<Instant>,
-    /// Whether it has lost a seat since then.
-    has_lapsed: bool,
+    /// The lease of a seat that it has lost since then.
+    lapse: Option<Duration>,
 }
 
 impl Presence {
@@ -68,8 +68,7 @@ impl Presence {
     ) -> Vec<usize> {
         let sighting = self.sightings.entry(client).or_default();
         if call > sighting.calls {
-            (sighting.calls, sighting.call, sighting.has_lapsed) =
-                (call, Some((now, homes)), false);
+            (sighting.calls, sighting.call, sighting.lapse) = (call, Some((now, homes)), None);
         }
         let answers =
             |server: &usize| self.scans.get(server).is_some_and(|it| now < it.at + SCAN_AGE_MAX);
@@ -79,11 +78,12 @@ impl Presence {
     /// Hears the words of a server's seats. In the first scan of a session, a word that has moved proves no life.
     pub fn see(
         &mut self,
-        (server, is_first): (usize, bool),
+        (conn, is_first): (&Connection, bool),
         words: Vec<(LeaseWord, HolderWord)>,
         groups: &Groups,
         now: Instant,
     ) {
+        let server = conn.server;
         let before = self.scans.remove(&server).map(|it| it.words).unwrap_or_default();
         let here = ServerSet::only(server);
         for (_, holder) in before.iter().filter(|(word, _)| word.state.is_clients()) {
@@ -104,15 +104,19 @@ impl Presence {
                 sighting.seats |= here;
                 let has_moved = earlier.map(beat) != Some(beat(word));
                 if has_moved && !is_first {
-                    (sighting.moved_at, sighting.has_lapsed) = (Some(now), false);
+                    (sighting.moved_at, sighting.lapse) = (Some(now), None);
                 }
-                if has_moved && !sighting.has_lapsed || sighting.renewed_at == Instant::default() {
+                if has_moved && sighting.lapse.is_none()
+                    || sighting.renewed_at == Instant::default()
+                {
                     sighting.renewed_at = now;
                 }
             } else {
                 // A seat that was lost before we looked says nothing of what its client has done since.
                 let was_held = |word: &LeaseWord| word.state.is_clients();
-                sighting.has_lapsed |= earlier.map_or(planted!("old-loss-is-a-death"), was_held);
+                if earlier.map_or(planted!("old-loss-is-a-death"), was_held) {
+                    sighting.lapse = sighting.lapse.max(Some(conn.layout.geometry.lease));
+                }
             }
         }
         self.scans.insert(server, Scan { at: now, words });
@@ -134,7 +138,7 @@ impl Presence {
         let silent = pool.without(answering);
         // Members may be on the other side of a cut, and no job can find the wardens without the servers.
         let counts = answering.len() >= silent.len() || planted!("time-runs-in-an-outage");
-        let last = self.counted.0.replace(now).unwrap_or(now);
+        let last = self.counted.0.replace(now).unwrap_or(since);
         if !counts {
             return None;
         }
@@ -146,11 +150,11 @@ impl Presence {
             let seen = self.sightings.get(&id).unwrap_or(&unseen);
             let called_at = seen.call.map(|(at, _)| at);
             let has_called = called_at.is_some_and(|at| now < at + CALL_AGE_MAX);
-            let is_dead = seen.has_lapsed && answering.len() > silent.len();
+            let is_dead = seen.lapse.is_some() && answering.len() > silent.len();
             if client.is_absent() {
                 // A seat that nobody has fenced may only have been out of sight.
                 let has_moved =
-                    !seen.has_lapsed && seen.moved_at.is_some_and(|at| now < at + SCAN_AGE_MAX);
+                    seen.lapse.is_none() && seen.moved_at.is_some_and(|at| now < at + SCAN_AGE_MAX);
                 let is_back = has_called || has_moved && !seen.seats.is_empty();
                 tick.back.extend((is_back && !planted!("absent-for-good")).then_some(id));
                 continue;
@@ -165,12 +169,10 @@ impl Presence {
             };
             let is_in_doubt =
                 !is_dead && silent.iter().any(may_sit_on) && !planted!("silent-homes-are-absence");
-            // A new leader has yet to hear from the members that have no seat.
-            let is_new = !seen.has_lapsed && now < since + CALL_AGE_MAX;
-            if !is_in_doubt && !is_new {
+            if !is_in_doubt {
                 // A fence proves a lease of silence, which counts towards the keep time.
-                let silence = (now - seen.renewed_at.max(called_at.unwrap_or(since))).min(LEASE);
-                let silence = if seen.has_lapsed { silence } else { Duration::ZERO };
+                let silence = now - seen.renewed_at.max(called_at.unwrap_or(since));
+                let silence = silence.min(seen.lapse.unwrap_or_default());
                 tick.absent.push((id, silence.saturating_sub(RENEWAL_AGE_MAX)));
             }
         }

@@ -89,7 +89,7 @@ impl Leader {
                 let holders = conn.read_holders(steps::PRESENCE, words.len()).await?;
                 let seats = words.iter().copied().zip(holders).collect();
                 self.presence.borrow_mut().see(
-                    (conn.server, std::mem::take(&mut is_first)),
+                    (conn, std::mem::take(&mut is_first)),
                     seats,
                     self.leadership.state().groups(),
                     self.now(),
