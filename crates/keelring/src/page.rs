@@ -4,7 +4,7 @@ use std::fmt;
 use std::mem::ManuallyDrop;
 
 use keelring_protocol::HeldPage;
-use keelring_protocol::client::cache::{Handle, Platform, Pushed, ReturnSet, Returned};
+use keelring_protocol::client::cache::{Handle, Platform, Pushed, ReturnSet};
 
 use crate::data::transfer::run;
 use crate::os::platform::thread_hint;
@@ -153,7 +153,7 @@ impl Drop for Page {
     #[inline]
     fn drop(&mut self) {
         if let Some(returns) = registry::return_set(self.lease()) {
-            push(returns, self.0.into());
+            push(returns, self.0);
         }
     }
 }
@@ -167,11 +167,11 @@ impl Drop for Page {
 #[inline(always)]
 pub unsafe fn return_if(raw: u128, claim: impl FnOnce() -> bool) -> bool {
     let returns = registry::return_set(handle(raw).lease()).filter(|_| claim());
-    returns.map(|returns| push(returns, handle(raw).into())).is_some()
+    returns.map(|returns| push(returns, handle(raw))).is_some()
 }
 
 #[inline(always)]
-fn push(returns: &ReturnSet, page: Returned) {
+fn push(returns: &ReturnSet, page: Handle) {
     match returns.push(page, thread_hint()) {
         Pushed::Done => {}
         pushed => finish_return(page, pushed),
@@ -180,7 +180,7 @@ fn push(returns: &ReturnSet, page: Returned) {
 
 /// Does what a return needs the client for.
 #[cold]
-fn finish_return(page: Returned, pushed: Pushed) {
+fn finish_return(page: Handle, pushed: Pushed) {
     match client_of(page.lease()) {
         Ok(shared) if pushed == Pushed::Full => shared.cache.give_back(page),
         Ok(shared) => shared.cache.platform().wake_background(),

@@ -71,6 +71,7 @@ fn the_return_set() {
         returns::no_return_is_left_behind_by_a_sleeper,
         returns::a_return_brings_its_workers_writes,
         returns::workers_that_share_a_cursor_lose_no_page,
+        returns::an_index_stays_with_its_page,
         returns::a_return_set_grows_under_a_worker
     );
 }

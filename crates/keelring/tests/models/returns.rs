@@ -4,12 +4,12 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::flushes::Flushes;
-use crate::handle::Returned;
-use crate::id;
+use crate::handle::Handle;
 use crate::lease_state::LeaseState;
 use crate::on;
 use crate::return_set::{Pushed, ReturnSet};
 use crate::sync::AtomicU64;
+use crate::{HeldPage, id};
 
 fn with_room(pages: usize) -> ReturnSet {
     let set = ReturnSet::default();
@@ -17,15 +17,23 @@ fn with_room(pages: usize) -> ReturnSet {
     set
 }
 
+/// A page whose index and position are both `number`.
+fn handle(number: u64) -> Handle {
+    Handle::new(id(0), HeldPage::new(number as u32, number as u32))
+}
+
 fn push(set: &ReturnSet, page: u64) -> Pushed {
-    let pushed = set.push(Returned(page), 0);
+    let pushed = set.push(handle(page), 0);
     assert_ne!(pushed, Pushed::Full, "room was provided");
     pushed
 }
 
 fn drain(set: &ReturnSet) -> Vec<u64> {
     let mut pages = Vec::new();
-    set.drain(|page| pages.push(page.0));
+    set.drain(|_, position, index| {
+        assert_eq!(index.unwrap_or(position), position, "the index of another page");
+        pages.push(position.into());
+    });
     pages
 }
 
@@ -52,7 +60,7 @@ pub fn a_return_brings_its_workers_writes() {
         push(set, 1)
     });
     let (set, mark) = &*shared;
-    set.drain(|page| assert!(mark.load(Relaxed) >= page.0));
+    set.drain(|_, position, _| assert!(mark.load(Relaxed) >= position.into()));
 }
 
 /// Both workers want the same cell, and the loser needs another chunk.
@@ -70,15 +78,35 @@ pub fn workers_that_share_a_cursor_lose_no_page() {
     assert_eq!(pages, [1, 2, 3]);
 }
 
+/// A drain comes between a worker's key and its index, or that worker fills a cell just drained.
+pub fn an_index_stays_with_its_page() {
+    let set = Rc::new(with_room(6));
+    _ = push(&set, 1);
+    let worker = on(&set, |set| push(set, 2));
+    let mut pages = drain(&set);
+    for page in 3..=4 {
+        _ = push(&set, page);
+    }
+    pages.extend(drain(&set));
+
+    _ = worker.join().unwrap();
+    set.drain(|_, position, index| {
+        assert_eq!(index, Some(position), "every push has ended");
+        pages.push(position.into());
+    });
+    pages.sort();
+    assert_eq!(pages, [1, 2, 3, 4]);
+}
+
 /// The first level is full, so the worker finds room only in a level that is being added.
 pub fn a_return_set_grows_under_a_worker() {
     let set = Rc::new(with_room(2));
     (1..=4).for_each(|page| _ = push(&set, page));
-    let worker = on(&set, |set| set.push(Returned(5), 0));
+    let worker = on(&set, |set| set.push(handle(5), 0));
     set.provide(4);
 
     if worker.join().unwrap() == Pushed::Full {
-        assert!((0..3).any(|_| set.push(Returned(5), 0) != Pushed::Full));
+        assert!((0..3).any(|_| set.push(handle(5), 0) != Pushed::Full));
     }
     assert_eq!(drain(&set), [1, 2, 3, 4, 5]);
 }

@@ -4,7 +4,12 @@
 //! again at the first row when they reach a third more positions than there are pages. So a
 //! refill touches memory in order, and the high positions of a seat that once held much die out.
 
+use std::hint::black_box;
+
 use crate::HeldPage;
+
+/// More cache misses than a core can have outstanding.
+const LOADED_TOGETHER: usize = 256;
 
 /// The positions in a row.
 pub(super) const ROW_LEN: usize = u64::BITS as usize;
@@ -84,12 +89,19 @@ impl Positions {
     }
 
     /// Vacates those of these positions that have pages.
-    pub fn vacate(&mut self, positions: impl Iterator<Item = u32>) {
-        let (rows, mut vacated) = (&mut self.rows[..], 0);
-        for position in positions.map(|position| position as usize) {
-            if let Some(row) = rows.get_mut(position / ROW_LEN) {
-                vacated += (*row >> (position % ROW_LEN) & 1) as usize;
-                *row &= !(1 << (position % ROW_LEN));
+    ///
+    /// Their rows are seldom in the cache. Misses overlap only in a loop that does nothing but load.
+    pub fn vacate(&mut self, mut positions: impl ExactSizeIterator<Item = u32>) {
+        let (rows, mut vacated, mut chunk) = (&mut self.rows[..], 0, [0; LOADED_TOGETHER]);
+        while positions.len() > 0 {
+            let chunk = &mut chunk[..positions.len().min(LOADED_TOGETHER)];
+            chunk.iter_mut().zip(&mut positions).for_each(|(to, from)| *to = from as usize);
+            black_box(chunk.iter().fold(0, |any, at| any | rows.get(at / ROW_LEN).unwrap_or(&0)));
+            for position in chunk.iter() {
+                if let Some(row) = rows.get_mut(position / ROW_LEN) {
+                    vacated += (*row >> (position % ROW_LEN) & 1) as usize;
+                    *row &= !(1 << (position % ROW_LEN));
+                }
             }
         }
         self.len -= vacated;

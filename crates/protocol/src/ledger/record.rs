@@ -124,7 +124,7 @@ impl<'a> Record<'a> {
     }
 
     /// The positions that the record lists as given.
-    pub fn gives(&self) -> impl Iterator<Item = u32> {
+    pub fn gives(&self) -> impl ExactSizeIterator<Item = u32> {
         let (rest, width) = (self.rest, self.width);
         (0..self.gives).map(move |at| match rest[width * at..].first_chunk() {
             Some(&bytes) => u32::from_le_bytes(bytes) & u32::MAX >> (32 - 8 * width),

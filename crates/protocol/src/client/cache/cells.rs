@@ -20,9 +20,6 @@ use crate::{HeldPage, LeaseId, planted};
 const FIRST_LEN: usize = 1 << 12;
 const LEVELS: usize = 19;
 
-/// More cache misses than a core can have outstanding.
-const LOADED_TOGETHER: usize = 64;
-
 // A cell has the lease's serial number in bits 63..44, the page's index in 43..15, and then these.
 /// A write has found the cell claimed.
 const CONTENDED: u64 = 1 << 14;
@@ -102,20 +99,9 @@ impl Cells {
         }
     }
 
-    /// Fills in the index of each page, of which only the position is known.
-    ///
-    /// Each cell is a cache miss. Those overlap only in a loop that does nothing but load.
-    pub(super) fn look_up(&self, pages: &mut [HeldPage]) {
-        for pages in pages.chunks_mut(LOADED_TOGETHER) {
-            let mut words = [self.word(pages[0].position()); LOADED_TOGETHER];
-            for (word, page) in words.iter_mut().zip(&*pages) {
-                *word = self.word(page.position());
-            }
-            for (page, word) in pages.iter_mut().zip(&words) {
-                let index = (word.load(Relaxed) >> INDEX_SHIFT) as u32 % Geometry::PAGES_MAX;
-                *page = HeldPage::new(index, page.position());
-            }
-        }
+    /// The index of the page at a position, which costs a cache miss.
+    pub(super) fn index_at(&self, position: u32) -> u32 {
+        (self.word(position).load(Relaxed) >> INDEX_SHIFT) as u32 % Geometry::PAGES_MAX
     }
 }
 

@@ -1,13 +1,12 @@
 //! The name of a page inside a client.
 //!
-//! A [`Handle`] has three numbers. Each hand-off between threads needs only two of them, and so moves
-//! a page in one atomic word.
+//! A [`Handle`] has three numbers.
 //!
-//! | Number | Meaning | [`HeldPage`] | [`Returned`] |
-//! |---|---|---|---|
-//! | lease | the client, the server, and which of their leases | the reserve's | yes |
-//! | index | the page's number on its server | yes | in the cell |
-//! | position | the page's place in the ledger, and among the server's [`Cells`](super::Cells) | yes | yes |
+//! | Number | Meaning |
+//! |---|---|
+//! | lease | the client, the server, and which of their leases |
+//! | index | the page's number on its server |
+//! | position | the page's place in the ledger, and among the server's [`Cells`](super::Cells) |
 //!
 //! Handles are copied freely. So whatever changes while a page is held is in the page's cell.
 
@@ -56,36 +55,5 @@ impl Handle {
     #[inline]
     pub fn server(self) -> ServerId {
         self.lease.server_id()
-    }
-}
-
-/// A page in the return set. The high half is its lease, and the low half is its position.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Returned(pub(super) u64);
-
-impl Returned {
-    /// The id of the page's lease.
-    #[inline]
-    pub fn lease(self) -> LeaseId {
-        LeaseId::from_raw((self.0 >> 32) as u32)
-    }
-
-    /// The position of the page's cell.
-    #[inline]
-    pub fn position(self) -> u32 {
-        self.0 as u32
-    }
-
-    /// The number of the page's server.
-    #[inline]
-    pub fn server(self) -> ServerId {
-        self.lease().server_id()
-    }
-}
-
-impl From<Handle> for Returned {
-    #[inline]
-    fn from(page: Handle) -> Returned {
-        Returned(u64::from(page.lease.to_raw()) << 32 | u64::from(page.position))
     }
 }

@@ -42,7 +42,7 @@ pub use counters::{Counter, Counters, ServerLevels};
 pub use flush::Flush;
 pub(crate) use grab::GiveUp;
 pub use grab::{Grab, Refusal, Sink, Step};
-pub use handle::{Handle, Returned};
+pub use handle::Handle;
 pub use platform::Platform;
 pub use refiller::{PageListener, Plan, Refiller};
 pub use return_set::{Pushed, ReturnSet};

@@ -1,30 +1,42 @@
 //! Where workers leave returned pages for the background thread.
 //!
-//! The order of returns does not matter, so this is a set and not a queue. A worker puts a handle
-//! in any vacant cell with one CAS. No cell is ever claimed but unfilled, so a worker that stalls
-//! hides no other worker's page.
+//! The order of returns does not matter, so this is a set and not a queue. A worker puts a page's
+//! lease and position in any vacant cell with one CAS. That much names the page, so a worker that stalls
+//! hides no page.
+//!
+//! The worker then stores the page's index beside them, which spares the background thread a cache
+//! miss. A cell is used again only when that store has landed.
 //!
 //! Before the background thread lets workers have a page, it provides a cell for that page's
 //! return. So a return allocates nothing, touches no fresh memory, and finds room even if the
 //! process returns all that it holds at once.
 
-use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::hint::black_box;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
 use crossbeam_utils::CachePadded;
 
-use super::handle::Returned;
+use super::handle::Handle;
 use super::sync::{
-    AtomicU64, AtomicUsize, CHUNK_LEN, CURSORS, FIRST_WORDS, OnceLock, WORD_CHUNKS, fence, zeroed,
+    AtomicU32, AtomicU64, AtomicUsize, CHUNK_LEN, CURSORS, FIRST_WORDS, OnceLock, WORD_CHUNKS,
+    fence, zeroed,
 };
+use crate::{LeaseId, planted};
 
 /// Enough levels for all the pages of the largest pool.
 const LEVELS: usize = 19;
 /// The chunks in the first level. Returns reach the other levels only in bursts.
 const FIRST_CHUNKS: usize = FIRST_WORDS * WORD_CHUNKS;
-/// The cells in a cache line.
+/// The keys in a cache line.
 const LINE_LEN: usize = 8;
-/// A cell stores its handle inverted. No page has the highest position, so zero is free to mean this.
+/// A cell's key has the lease in its high half, and the inverted position in its low half. No page has
+/// one of the two highest positions, so these are free to mean something else.
 const VACANT: u64 = 0;
+/// The cell's page has been drained, and its worker had not stored the index by then.
+const SPENT: u64 = 1;
+
+/// Some cells' keys, and their inverted indices or else zeros.
+type Chunk = ([AtomicU64; CHUNK_LEN], [AtomicU32; CHUNK_LEN]);
 
 /// A set of returned pages, which any thread adds to and one thread drains.
 pub struct ReturnSet {
@@ -42,7 +54,7 @@ pub struct ReturnSet {
 
 /// A range of chunks. The dirty map of level `n` has `FIRST_WORDS << n` words.
 struct Level {
-    cells: Box<[AtomicU64]>,
+    chunks: Box<[Chunk]>,
     /// A bit for each chunk that may have handles.
     dirty: Box<[AtomicU64]>,
 }
@@ -77,10 +89,11 @@ impl Default for ReturnSet {
 impl Level {
     /// The cells of a chunk that begins are seldom in the processor's cache, and each CAS would wait
     /// for its own cache line. Plain loads wait for all of those lines together.
-    fn fetch_chunk_and_put(&self, page: Returned, at: usize) -> Option<bool> {
+    fn fetch_chunk_and_put(&self, page: Handle, at: usize) -> Option<bool> {
         if at.is_multiple_of(CHUNK_LEN) {
-            let lines = self.cells.get(at..at + CHUNK_LEN)?.iter().step_by(LINE_LEN).skip(1);
-            lines.for_each(|cell| _ = std::hint::black_box(cell.load(Relaxed)));
+            let (keys, indices) = self.chunks.get(at / CHUNK_LEN)?;
+            keys.iter().step_by(LINE_LEN).for_each(|it| _ = black_box(it.load(Relaxed)));
+            indices.iter().step_by(2 * LINE_LEN).for_each(|it| _ = black_box(it.load(Relaxed)));
         }
         self.put(page, at)
     }
@@ -88,9 +101,12 @@ impl Level {
     /// Fills a cell if this level has it and it is vacant, and says whether its chunk is dirty.
     /// If not, the caller must [`mark`](Self::mark) it.
     #[inline(always)]
-    fn put(&self, page: Returned, at: usize) -> Option<bool> {
-        self.cells.get(at)?.compare_exchange(VACANT, !page.0, SeqCst, Relaxed).ok()?;
-        let chunk = at / CHUNK_LEN;
+    fn put(&self, page: Handle, at: usize) -> Option<bool> {
+        let (chunk, cell) = (at / CHUNK_LEN, at % CHUNK_LEN);
+        let (keys, indices) = self.chunks.get(chunk)?;
+        let key = u64::from(page.lease().to_raw()) << 32 | u64::from(!page.position());
+        keys[cell].compare_exchange(VACANT, key, SeqCst, Relaxed).ok()?;
+        indices[cell].store(!page.index(), Relaxed);
         // Pairs with the fence in `drain`: either that drain sees the cell, or we see that it has
         // cleared the bit. A stall just here delays only our own page, whose return has not ended.
         let dirty = self.dirty.get(chunk / WORD_CHUNKS).map_or(0, |dirty| dirty.load(SeqCst));
@@ -107,7 +123,7 @@ impl Level {
 impl ReturnSet {
     /// Adds a page. `thread_hint` should differ between threads that run at the same time.
     #[inline(always)]
-    pub fn push(&self, page: Returned, thread_hint: usize) -> Pushed {
+    pub fn push(&self, page: Handle, thread_hint: usize) -> Pushed {
         let cursor = &self.cursors[thread_hint % CURSORS];
         let position = cursor.load(Relaxed);
         if !position.is_multiple_of(CHUNK_LEN)
@@ -123,7 +139,7 @@ impl ReturnSet {
     /// Looks for a vacant cell in the rest of the cursor's chunk, and then in further chunks.
     #[cold]
     #[inline(never)]
-    fn push_elsewhere(&self, page: Returned, cursor: &AtomicUsize, mut position: usize) -> Pushed {
+    fn push_elsewhere(&self, page: Handle, cursor: &AtomicUsize, mut position: usize) -> Pushed {
         let mut has_wrapped = false;
         loop {
             if position.is_multiple_of(CHUNK_LEN) {
@@ -166,31 +182,46 @@ impl ReturnSet {
         let (have, need) = (self.chunks.load(Relaxed), pages.div_ceil(CHUNK_LEN) + CURSORS);
         for (level, chunk) in (have..need).map(locate) {
             let level = self.levels[level].get_or_init(|| Level {
-                cells: zeroed((FIRST_WORDS * WORD_CHUNKS * CHUNK_LEN) << level),
+                chunks: zeroed(FIRST_CHUNKS << level),
                 dirty: zeroed(FIRST_WORDS << level),
             });
             // These writes change nothing, but take the page faults that a worker would get.
-            for word in
-                [&level.cells[(chunk + 1) * CHUNK_LEN - 1], &level.dirty[chunk / WORD_CHUNKS]]
-            {
+            let (keys, indices) = &level.chunks[chunk];
+            for word in [&keys[0], &keys[CHUNK_LEN - 1], &level.dirty[chunk / WORD_CHUNKS]] {
+                _ = word.compare_exchange(0, 0, Relaxed, Relaxed);
+            }
+            for word in [&indices[0], &indices[CHUNK_LEN - 1]] {
                 _ = word.compare_exchange(0, 0, Relaxed, Relaxed);
             }
         }
         self.chunks.store(have.max(need), Relaxed);
     }
 
-    /// Removes at least the pages whose pushes have ended. Only one thread may drain.
-    pub fn drain(&self, mut receive: impl FnMut(Returned)) {
-        for (dirty, cells) in self.words().filter(|(dirty, _)| dirty.load(Relaxed) != 0) {
+    /// Removes at least the pages whose pushes have ended, and gives each one's lease, position and
+    /// index. The index may be missing if the push has not ended. Only one thread may drain.
+    pub fn drain(&self, mut receive: impl FnMut(LeaseId, u32, Option<u32>)) {
+        for (dirty, chunks) in self.words().filter(|(dirty, _)| dirty.load(Relaxed) != 0) {
             let mut bits = dirty.swap(0, Relaxed);
             fence(SeqCst);
             while bits != 0 {
-                for cell in &cells[bits.trailing_zeros() as usize * CHUNK_LEN..][..CHUNK_LEN] {
+                let (keys, indices) = &chunks[bits.trailing_zeros() as usize];
+                for (cell, index) in keys.iter().zip(indices) {
                     // Pairs with the CAS in `put`: we see what the worker did before its return.
-                    let value = cell.load(Acquire);
-                    if value != VACANT {
-                        cell.store(VACANT, Relaxed);
-                        receive(Returned(!value));
+                    let key = cell.load(Acquire);
+                    if key == VACANT {
+                        continue;
+                    }
+                    let found = Some(!index.load(Relaxed)).filter(|&index| index != u32::MAX);
+                    if found.is_some() || planted!("late-index-names-the-next-page") {
+                        index.store(0, Relaxed);
+                        // Pairs with the CAS in `put`, whose index then comes after that zero.
+                        cell.store(VACANT, Release);
+                    } else {
+                        std::hint::cold_path();
+                        cell.store(SPENT, Relaxed);
+                    }
+                    if key != SPENT {
+                        receive(LeaseId::from_raw((key >> 32) as u32), !(key as u32), found);
                     }
                 }
                 bits &= bits - 1;
@@ -209,11 +240,11 @@ impl ReturnSet {
         chunks == 0 && self.words().any(|(dirty, _)| dirty.load(Relaxed) != 0)
     }
 
-    /// Each word of the dirty maps that is in use, with the cells that it covers.
-    fn words(&self) -> impl Iterator<Item = (&AtomicU64, &[AtomicU64])> {
+    /// Each word of the dirty maps that is in use, with the chunks that it covers.
+    fn words(&self) -> impl Iterator<Item = (&AtomicU64, &[Chunk])> {
         let levels = self.levels.iter().map_while(OnceLock::get);
         levels
-            .flat_map(|level| level.dirty.iter().zip(level.cells.chunks(WORD_CHUNKS * CHUNK_LEN)))
+            .flat_map(|level| level.dirty.iter().zip(level.chunks.chunks(WORD_CHUNKS)))
             .take(self.chunks.load(Relaxed).div_ceil(WORD_CHUNKS))
     }
 }

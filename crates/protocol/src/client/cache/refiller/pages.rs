@@ -39,25 +39,21 @@ impl Refiller {
                 side.outbox.borrow().pages.len(),
             ));
         }
-        cache.returns.drain(|page| {
+        cache.returns.drain(|lease, position, index| {
             // A page of any other lease belongs to somebody else by now.
-            if let Some(side) = self.servers.get(page.server().get())
+            if let Some(side) = self.servers.get(lease.server())
                 && side.has_lease.get()
-                && (side.before_gather.get().0 == page.lease()
-                    || crate::planted!("stale-return-accepted"))
+                && (side.before_gather.get().0 == lease || crate::planted!("stale-return-accepted"))
             {
-                side.outbox.borrow_mut().pages.push_back(HeldPage::new(0, page.position()));
+                let index =
+                    index.unwrap_or_else(|| cache.cells(lease.server_id()).index_at(position));
+                side.outbox.borrow_mut().pages.push_back(HeldPage::new(index, position));
             }
         });
         for (server, entry) in cache.members() {
             let (_, asked, before) = self.servers[server].before_gather.get();
             let mut outbox = self.servers[server].outbox.borrow_mut();
             let count = outbox.pages.len() - before;
-            // The new entries are positions so far.
-            let (front, back) = outbox.pages.as_mut_slices();
-            let old_in_front = before.min(front.len());
-            entry.cells.look_up(&mut front[old_in_front..]);
-            entry.cells.look_up(&mut back[before - old_in_front..]);
             entry.released.add(count);
             outbox.date(count, since);
             if outbox.is_new_flush(asked) && !crate::planted!("flush-forgets-reused") {
