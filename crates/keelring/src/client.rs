@@ -53,7 +53,8 @@ impl Client {
         Client::connect(&Pool::load(pool_file)?, Options::default())
     }
 
-    /// Connects to a pool. Servers that are down are used when they come back.
+    /// Connects to a pool. Servers that are down are used when they come back, and slow ones
+    /// when they are ready.
     ///
     /// # Errors
     ///
@@ -94,19 +95,12 @@ impl Client {
         };
         // SAFETY: dropping the client reports it closed, and only then lets go of the cache.
         unsafe { fork::opened(number, &client.cache) }?;
+        let keeps_reserve = !options.policy.reserve.is_zero();
         client.thread = Some(runtime::start(shared.clone(), options)?);
-        let events = &shared.cache.platform().workers;
-        loop {
-            let seen = events.count();
-            if shared.stopped.load(Acquire) {
-                return client.stop().and(Err(Error::Closed));
-            }
-            let is_tried = |server: usize| shared.servers[server].is_tried.load(Acquire);
-            // A driver names the servers that were added before it counts as having tried its own.
-            if pool.numbers().all(is_tried) && shared.pool.load().numbers().all(is_tried) {
-                return client.first_complaint().map_or(Ok(client), Err);
-            }
-            events.wait(seen, Duration::MAX);
+        shared.await_homes(keeps_reserve);
+        match shared.stopped.load(Acquire) {
+            true => client.stop().and(Err(Error::Closed)),
+            false => client.first_complaint().map_or(Ok(client), Err),
         }
     }
 

@@ -9,7 +9,7 @@ use keelring_protocol::client::cache::Reserved;
 
 use crate::{LeaseId, Policy};
 
-/// Wraps the way to each server. It is called once for each, on the thread that will use it, with
+/// Wraps the way to each server. It is called each time that one is opened, on the thread that will use it, with
 /// the server's place in the pool file. Tests use it to cut a link, or to stop between two verbs.
 #[cfg(feature = "testing")]
 #[doc(hidden)]
@@ -30,6 +30,10 @@ pub(crate) type OnRefill = std::sync::Arc<dyn Fn(LeaseId, &[Reserved]) + Send + 
 pub struct Options {
     /// What `keelring status` calls this client. By default, its program, process id and host.
     pub name: String,
+    /// The job that this client works for. The clients of a small job keep their pages on the same two
+    /// servers, so that few failures hit the job. By default it is `$KEELRING_JOB`. Without one, the client
+    /// is a job of its own.
+    pub job: Option<String>,
     /// How long [`Client::grab`](crate::Client::grab) may take. By default, 5 ms.
     pub deadline: Duration,
     /// How long a read or a write may take, if the call has no deadline of its own. By default,
@@ -56,6 +60,12 @@ impl Options {
     #[must_use]
     pub fn with_name(self, name: impl Into<String>) -> Options {
         Options { name: name.into(), ..self }
+    }
+
+    /// Sets the [`job`](Self::job).
+    #[must_use]
+    pub fn with_job(self, job: impl Into<String>) -> Options {
+        Options { job: Some(job.into()), ..self }
     }
 
     /// Sets the [`deadline`](Self::deadline).
@@ -104,6 +114,7 @@ impl fmt::Debug for Options {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.debug_struct("Options")
             .field("name", &self.name)
+            .field("job", &self.job)
             .field("deadline", &self.deadline)
             .field("transfer_deadline", &self.transfer_deadline)
             .field("channels", &self.channels)
@@ -120,6 +131,7 @@ impl Default for Options {
         let host = machine.nodename().to_string_lossy();
         Options {
             name: format!("{program}[{}]@{host}", std::process::id()),
+            job: std::env::var("KEELRING_JOB").ok().filter(|job| !job.is_empty()),
             deadline: Duration::from_millis(5),
             transfer_deadline: Duration::from_secs(30),
             channels: None,

@@ -4,10 +4,12 @@ use std::cell::UnsafeCell;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, PoisonError, RwLock};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
+use keelring_protocol::client::SMALL_POOL;
 use keelring_protocol::client::cache::{Cache, Refusal};
-use keelring_protocol::{Fault, ServerId, ServerTable, Unusable};
+use keelring_protocol::{Fault, Instant, ServerId, ServerTable, Unusable};
 
 use crate::io::Io;
 use crate::os::platform::{self, Os};
@@ -17,6 +19,15 @@ use crate::os::{clock, fork};
 use crate::runtime::calls::Calls;
 use crate::stats::ServerCounters;
 use crate::{Busy, Error, Invalid, LeaseId, Options, Pool, Result, ServerStats, Stats};
+
+/// Once one home is ready, a new client waits this much longer for the others.
+const OTHER_HOMES: Duration = Duration::from_millis(200);
+
+/// Once one home has failed, it waits this much longer for any to be ready. A silent one fails after a second.
+const ANY_HOME: Duration = Duration::from_millis(850);
+
+/// It waits at most this long for its first reserve.
+const FIRST_RESERVE: Duration = Duration::from_millis(50);
 
 /// The open clients, by number. Only opening and closing a client write here.
 static CLIENTS: [Entry; LeaseId::CLIENTS_MAX] =
@@ -109,6 +120,40 @@ impl Shared {
             self.servers[server].is_tried.store(false, Release);
         }
         self.pool.store(Arc::new(now));
+    }
+
+    /// Waits until a new client's homes are ready or have failed, but not for a slow one beside one that is ready.
+    pub fn await_homes(&self, keeps_reserve: bool) {
+        let (began, homes) = (clock::now(), || self.cache.server_numbers());
+        let is_tried = |server: ServerId| self.servers[server].is_tried.load(Acquire);
+        let is_ready = || homes().any(|server| self.cache.is_valid(server, clock::now()));
+        // A driver names the homes that take its place, or that were added, before it counts as having tried.
+        let is_any_tried = || self.servers.values().any(|server| server.is_tried.load(Acquire));
+        self.wait(Instant::NEVER, is_any_tried);
+        let is_settled = || homes().all(is_tried);
+        // In a small pool, the homes that have not failed yet are the last hope, however slow they are.
+        let is_small = self.pool.load().numbers().count() <= SMALL_POOL;
+        let until = if is_small { Instant::NEVER } else { clock::now() + ANY_HOME };
+        self.wait(until, || is_ready() || is_settled());
+        if is_ready() {
+            self.wait(clock::now() + OTHER_HOMES, is_settled);
+        }
+        // A first grab would otherwise be cold. A take needs fewer round trips than connecting did.
+        if keeps_reserve && is_ready() {
+            let until = clock::now() + FIRST_RESERVE.min(2 * (clock::now() - began));
+            self.wait(until, || homes().any(|server| self.cache.levels(server).reserved > 0));
+        }
+    }
+
+    fn wait(&self, until: Instant, is_done: impl Fn() -> bool) {
+        let events = &self.cache.platform().workers;
+        loop {
+            let seen = events.count();
+            if self.stopped.load(Acquire) || is_done() || clock::now() >= until {
+                return;
+            }
+            events.wait(seen, until - clock::now());
+        }
     }
 
     /// Ends all calls on the client and its pages, and tells the background thread to close.

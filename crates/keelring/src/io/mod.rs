@@ -90,6 +90,12 @@ impl Io {
         self.server(server).route.path.store(Some(path));
     }
 
+    /// Closes the idle channels to a server that the client has left.
+    pub fn detach(&self, server: usize) {
+        let pools = self.servers.get(server).and_then(|io| io.get()?.pools.get());
+        pools.into_iter().flatten().for_each(ChannelPool::close_idle);
+    }
+
     /// Runs jobs on the calling thread, and takes their extents. It fails with the first server on
     /// which a job failed, and returns only when each list has completed or been revoked.
     ///

@@ -69,7 +69,8 @@ pub struct Stats {
 pub struct ServerStats {
     /// The server's address, which is empty if no server has this number.
     pub address: String,
-    /// Whether the server has answered lately and may be used.
+    /// Whether the server has answered lately and may be used. In a pool of over four servers, a client
+    /// leaves most alone. Those are not reachable, and have no problem.
     pub reachable: bool,
     /// If not, the last thing that went wrong.
     pub problem: Option<String>,
@@ -142,6 +143,14 @@ impl ServerCounters {
             (Some(Fault::Unreachable(_)), Some(Fault::Unreachable(_))) => {}
             (_, Some(fault)) => shield_log(|| log::warn!("server {server}: {fault}")),
             (None, None) => {}
+        }
+    }
+
+    /// Notes that the client has left the server, and so knows nothing of it.
+    pub fn forget_problem(&self) {
+        if self.problem.load().is_some() {
+            self.is_unusable.store(false, Release);
+            self.problem.store(None);
         }
     }
 

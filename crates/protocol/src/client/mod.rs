@@ -6,26 +6,35 @@
 //! | `servers` | the record of each server that drivers and parcels share |
 //! | `policy` | how many pages a client takes from which server, and when it gives |
 //! | [`cache`] | the reserves and outboxes between the workers and the background thread |
+//! | `board` | what wardens tell clients of each server's spare pages |
+//! | `homes` | the few servers that a client uses |
 //! | [`transfer`] | reading and writing the contents of pages |
 //! | [`parcels`] | groups, and the pages that are sealed into them |
 //! | [`store`] | how parcels and streams get pages, and wait for their servers |
 //! | `driver` | one client's whole life on one server |
 
+mod board;
 pub mod cache;
 pub(crate) mod driver;
+mod homes;
 pub mod parcels;
 pub(crate) mod policy;
 mod servers;
 pub mod store;
 pub mod transfer;
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use futures_util::future::select;
+
+pub use self::board::{SMALL_POOL, Survey};
 use self::cache::{Cache, PageListener, Platform, Refiller};
 use self::driver::{AddressListener, Driver, Membership, SessionListener};
+use self::homes::Homes;
 use self::parcels::Parcels;
-use self::servers::KnownPool;
+use self::servers::{KnownPool, Need};
 use crate::layout::ClientId;
 use crate::{Policy, Runtime, Server, ServerId};
 
@@ -35,6 +44,8 @@ pub struct ClientConfig {
     pub name: String,
     /// Tells the client apart from others of that name.
     pub id: ClientId,
+    /// The clients of one job prefer the same servers. Without a name, the client is a job of its own.
+    pub job: Option<String>,
     /// The pool file's addresses, by server number. An unused number has an empty address.
     pub addresses: Vec<String>,
     /// The number and the machine of each server that the pool file says was added. A machine may be
@@ -70,6 +81,7 @@ impl Background {
         let ClientConfig {
             name,
             id,
+            job,
             addresses,
             added,
             policy,
@@ -85,9 +97,11 @@ impl Background {
             pool.servers[server].added_in_file.set(Some(machine));
         }
         let parcels = Rc::new(Parcels::new(id, pool.clone(), refiller.clone(), runtime.clone()));
+        let homes =
+            Homes::new((id, job.as_deref()), pool.clone(), refiller.clone(), runtime.clone());
         let membership = Membership::new(
-            name,
-            id,
+            (name, id),
+            homes,
             addresses,
             refiller.clone(),
             parcels.clone(),
@@ -102,18 +116,23 @@ impl Background {
         &self.parcels
     }
 
+    /// Keeps a seat on every server from now on, as a client that uses groups must.
+    pub fn use_all_servers(&self) {
+        self.membership.everywhere.get_or_init(|| self.membership.pool.want_all(Need::Seat));
+    }
+
     /// Gathers the workers' returns, and wakes the drivers that have work.
     pub fn review(&self) {
         self.refiller.review();
     }
 
-    /// Reviews the levels whenever a timer calls for that, until the client is closing.
+    /// Reviews the levels and the homes whenever a timer calls for that, until the client is closing.
     pub async fn run_timers(self) {
-        self.refiller.run(&*self.runtime).await;
+        select(pin!(self.refiller.run(&*self.runtime)), pin!(self.membership.homes.run())).await;
     }
 
-    /// Calls `start` at once for each server of the pool. The future, which never ends, does the
-    /// same for each server that is added later.
+    /// Calls `start` at once for each of the client's homes. The future, which never ends, does the
+    /// same for each server that the client needs later.
     pub fn start_drivers<F: Fn(UndrivenServer)>(
         self,
         start: F,
@@ -127,7 +146,7 @@ impl Background {
         start_all();
         async move {
             loop {
-                membership.undriven().await;
+                membership.pool.undriven.notified().await;
                 start_all();
             }
         }
@@ -153,8 +172,8 @@ impl UndrivenServer {
         self.number
     }
 
-    /// Serves the workers from this server until the client has closed or is evicted, or until the
-    /// server is removed. Dropping the future is a crash.
+    /// Serves the workers from this server until the client has closed, is evicted or no longer needs
+    /// the server, or until that is removed. Dropping the future is a crash.
     pub async fn drive(self, server: Server, listener: Rc<dyn SessionListener>) {
         let Background { refiller, membership, .. } = self.client;
         let (address, prober) = (self.address, Default::default());

@@ -6,6 +6,12 @@ impl Layout {
     /// The address of the word by which the founders of a pool agree on its founding's id.
     pub const FOUNDING_WORD: u64 = Self::LEASE_WORDS / 2 - 16;
 
+    /// The address of the count of the clients' asks for a newer board. Any value is safe.
+    pub const BOARD_ASKS: u64 = 2816;
+
+    /// The address of the board of spare pages. It is the same in any geometry, so a late WRITE hits nothing else.
+    pub const BOARD: u64 = Self::BOARD_ASKS + 8;
+
     /// The address of the [`CaughtUpWord`](super::CaughtUpWord), which names the last start of the node that is known
     /// to have missed no removal.
     pub fn caught_up(&self) -> u64 {

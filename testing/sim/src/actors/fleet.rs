@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use keelring_protocol::base::timing::LINGER_MAX;
-use keelring_protocol::{Policy, run_warden};
+use keelring_protocol::{Policy, Survey, run_warden};
 
 use crate::actors::client::Client;
 use crate::actors::shipper::Shipper;
@@ -16,7 +16,18 @@ use crate::world::World;
 
 /// Starts a process that only watches.
 pub(crate) fn start_warden(world: &Rc<World>) -> Rc<Process> {
-    let process = world.new_process("warden");
+    watch(world, world.new_process("warden"), Rc::default())
+}
+
+/// Starts one such process for the whole pool. In a large pool it writes the board.
+pub(crate) fn start_pool_warden(pool: &[Rc<World>]) -> Vec<Rc<Process>> {
+    let (first, survey) = (pool[0].new_process("warden"), Rc::<Survey>::default());
+    let others = Vec::from_iter(pool[1..].iter().map(|world| world.new_facet(&first)));
+    let facets = pool.iter().zip([vec![first], others].concat());
+    facets.map(|(world, process)| watch(world, process, survey.clone())).collect()
+}
+
+fn watch(world: &Rc<World>, process: Rc<Process>, survey: Rc<Survey>) -> Rc<Process> {
     let server = fabric::server(world, &process);
     // Only groups depend on a warden to catch a node up.
     if world.scenario.geometry.parcel_slots > 0 {
@@ -25,7 +36,7 @@ pub(crate) fn start_warden(world: &Rc<World>) -> Rc<Process> {
     let world = world.clone();
     let dial =
         move |other| world.pool().get(other).map(|at| fabric::server(at, &at.new_operator()));
-    process.start(async move { match run_warden(&server, dial, |_| {}, |_| {}).await {} });
+    process.start(async move { match run_warden(&server, &survey, dial, |_| {}, |_| {}).await {} });
     process
 }
 

@@ -141,7 +141,9 @@ impl Checker {
             Refusal::Busy if env.now() >= began + REFUSAL_LIMIT => {
                 let healed_at = who.troubled_until().max(env.node.troubled_until());
                 let settled_at = healed_at + RETURN;
-                let is_seated = client.opened_at.get().is_some_and(|at| at <= began);
+                // In a large pool, a client that has no seat here has a second to come and take one.
+                let is_seated = client.opened_at.get().is_some_and(|at| at <= began)
+                    || env.is_open_to_all() && env.now() >= began + RETURN;
                 let mut owed = self.overdue(env, began).filter(|at| at.2.promise != "false_empty");
                 match owed.next().filter(|_| is_seated && settled_at <= began) {
                     Some((id, page, due)) => {

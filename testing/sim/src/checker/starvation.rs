@@ -160,7 +160,8 @@ impl DemandLog {
         let reaches = |facet: &&Rc<ClientView>| {
             let env = facet.env();
             let lends_since = env.lends_since.get().map(|at| at.saturating_add(NOTICE));
-            let has_seat = facet.opened_at.get().is_some_and(|at| at <= from);
+            let has_seat =
+                facet.opened_at.get().is_some_and(|at| at <= from) || env.is_open_to_all();
             has_seat && lends_since <= Some(from) && is_untroubled(&facet.process, from)
         };
         let reached: Vec<usize> = facets.iter().filter(reaches).map(|it| it.env().index).collect();

@@ -115,6 +115,14 @@ impl Environment {
         self.executor.now()
     }
 
+    /// Whether clients take a seat here only when they need one, and always find one. A node that has
+    /// restarted may have yet to catch up.
+    pub fn is_open_to_all(&self) -> bool {
+        self.servers > keelring_protocol::client::SMALL_POOL
+            && self.scenario.geometry.seats >= 64
+            && self.node.incarnation.get() == 1
+    }
+
     /// Whether an operator has begun to drain the server, and it does not lend again yet.
     pub fn is_withdrawn(&self) -> bool {
         self.lends_since.get() == Some(Time::MAX)

@@ -7,6 +7,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use keelring_protocol::base::timing::BROKEN_COMMITS_FREE;
+use keelring_protocol::client::SMALL_POOL;
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::{Event, Instant, Runtime};
 use keelring_verbs::Pending;
@@ -180,6 +181,10 @@ impl Process {
             main.await;
             trace!(process.env, process, "ends");
             process.leave();
+            if process.env.servers > SMALL_POOL {
+                // A client that leaves its last server may be about to open another.
+                process.yield_now().await;
+            }
             let facets = process.facets();
             if !facets.iter().any(Process::is_listed) {
                 facets.iter().for_each(|facet| facet.env.executor.kill(&facet.life));

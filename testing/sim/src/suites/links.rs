@@ -7,14 +7,16 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all, select};
 use keelring_protocol::base::timing::{LEASE, SILENT_AFTER, VALIDITY_WINDOW};
+use keelring_protocol::client::SMALL_POOL;
 use keelring_protocol::client::cache::Handle;
+use keelring_protocol::client::store::StoreOptions;
 use keelring_protocol::client::transfer::{Awaited, ChannelPool, JobError, Pipeline};
 use keelring_protocol::layout::PAGE_SIZE;
 use keelring_protocol::{Policy, Runtime, ServerId};
 use keelring_verbs::channel::{Class, Direction};
 
 use crate::Outcome;
-use crate::actors::client::Client;
+use crate::actors::client::{Client, Storer};
 use crate::actors::route::Request;
 use crate::base::executor::{Time, ms, us};
 use crate::base::rng::Rng;
@@ -86,6 +88,13 @@ impl Holder {
         let facets = Client::start_on(pool, Policy::default());
         pool[0].sleep(ms(3_000) + pool[0].rng.up_to(ms(500))).await;
         let mut holders = Vec::new();
+        // In a large pool, a client borrows from any other server than its homes only when it is asked to.
+        for client in facets.iter().filter(|_| pool.len() > SMALL_POOL) {
+            let (storer, server) = (Storer::new(&facets), Some(client.world().id()));
+            let mut store =
+                storer.store(StoreOptions::default().with_one_server(true)).after(server);
+            holders.push(Holder(client.clone(), store.grab(1).await.expect("it has pages")[0]));
+        }
         while let Some(client) = facets.get(holders.len()) {
             let pages = facets[0].grab_anywhere(1..=1, REFUSAL_LIMIT).await.unwrap_or_default();
             match pages.into_iter().find(|page| page.server().get() == holders.len()) {

@@ -25,7 +25,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     storms::run_beside(pools::scenarios(seed, &rng), &rng, traced, operate)
 }
 
-async fn operate(pool: &[Rc<World>], length: Duration) {
+pub(super) async fn operate(pool: &[Rc<World>], length: Duration) {
     let (world, last) = (&pool[0], &pool[pool.len() - 1]);
     if world.rng.percent(30) {
         // The pool begins without its last server, and no pool file ever lists that one.

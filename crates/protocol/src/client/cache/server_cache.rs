@@ -45,8 +45,10 @@ pub(super) struct ServerCache {
     pub dry_until: AtomicU64,
     /// When a search last found no batch, whatever has happened since.
     pub dry_at: AtomicU64,
-    /// Whether the server is in the pool and is not being drained.
+    /// Whether the client borrows from the server.
     pub lends: AtomicBool,
+    /// Whether it does not, although it could.
+    pub is_passed_over: AtomicBool,
     /// The size of the server in pages, or zero before the first session.
     pub pages: Counter,
     pub flushes: Flushes,

@@ -7,29 +7,41 @@ use futures_util::future::select;
 use super::Driver;
 use super::catch_up::CatchUp;
 use super::serve::Service;
+use crate::base::notify::Notify;
 use crate::base::timing::{SCAN_PERIOD, VALIDITY_WINDOW};
+use crate::client::servers::Need;
 use crate::layout::ServerState;
 use crate::lease::Seat;
 use crate::{Branch, Connection, Fault, Unusable};
 
 impl Driver {
-    /// Gets the seat, and serves the workers from it.
+    /// Gets the seat, and serves the workers from it. `wants_seat` hears when the session is for more
+    /// than some calls' verbs.
     pub(super) async fn hold(
         &self,
         conn: &Connection,
         seat: &mut Option<Seat>,
         resumes: bool,
         catch_up: &CatchUp,
+        wants_seat: &Notify,
     ) -> Result<(), Fault> {
         // While we have no seat, the failure detector goes on, and may free one.
         while seat.is_none() && !self.refiller.cache().is_closing() {
+            match self.record().need.get() {
+                None => return Ok(()),
+                // This keeps the session alive, and shows a change of the map.
+                Some(Need::Session) => conn.read_counters().await?,
+                Some(Need::Seat) => wants_seat.notify(),
+            }
             let retry_at = conn.runtime.next_tick(conn.now(), SCAN_PERIOD);
-            let retry = select(catch_up.proved(), conn.runtime.sleep_until(retry_at));
+            let news = select(catch_up.proved(), self.record().directed.notified());
+            let retry = select(news, conn.runtime.sleep_until(retry_at));
             select(pin!(self.refiller.closing(self.number())), retry).await;
             *seat = self.try_to_join(conn, catch_up).await?;
         }
         let kept = seat;
         let Some(seat) = kept else { return Ok(()) };
+        wants_seat.notify();
         if resumes {
             let may_have_left = seat.may_have_left();
             match conn.with_probes(seat.resume(conn)).await {
@@ -49,7 +61,21 @@ impl Driver {
         if self.refiller.cache().is_closing() {
             return seat.release(conn).await;
         }
-        Err(self.leave_draining(conn, kept.take().expect("we have just served from it")).await)
+        let mut seat = kept.take().expect("we have just served from it");
+        if self.record().need.get().is_some() && !self.membership.pool.lends(self.number()) {
+            return Err(self.leave_draining(conn, seat).await);
+        }
+        // If the release fails, the empty seat is left to a failure detector.
+        self.leave();
+        _ = seat.release(conn).await;
+        Ok(())
+    }
+
+    /// Whether the client has a use for its seat, even if it holds no page.
+    pub(super) fn keeps_seat(&self, conn: &Connection) -> bool {
+        let pool = &self.membership.pool;
+        (self.record().need.get().is_some() || crate::planted!("seats-are-never-left"))
+            && (pool.lends(self.number()) || pool.may_have_parts(conn))
     }
 
     /// Releases an empty seat on a draining server, and says why the session ends. If the release
@@ -59,18 +85,19 @@ impl Driver {
         seat.release(conn).await.err().unwrap_or(Unusable::Draining.into())
     }
 
-    /// Takes a seat, unless none is free, the server is draining or has not caught up, or the
-    /// client is closing.
+    /// Takes a seat, unless none is needed or free, the server is draining or has not caught up, or
+    /// the client is closing.
     pub(super) async fn try_to_join(
         &self,
         conn: &Connection,
         catch_up: &CatchUp,
     ) -> Result<Option<Seat>, Fault> {
-        if self.refiller.cache().is_closing() || !catch_up.is_member() {
+        let is_needed = self.record().need.get() == Some(Need::Seat);
+        if !is_needed || self.refiller.cache().is_closing() || !catch_up.is_member() {
             return Ok(None);
         }
         // Reading and freeing parcels needs a seat, even on a server that lends nothing.
-        let lends = self.membership.lends(self.number());
+        let lends = self.membership.pool.lends(self.number());
         if !lends && !self.membership.pool.may_have_parts(conn) {
             self.shut(&Unusable::Draining.into());
             return Ok(None);

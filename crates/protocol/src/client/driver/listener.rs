@@ -16,6 +16,9 @@ pub trait SessionListener {
     /// The server cannot be used for now.
     fn shut(&self, why: &Fault);
 
+    /// The client holds nothing on the server, and has no use for it for now.
+    fn left(&self);
+
     /// Every page of this server is gone. Workers are told just after this call.
     fn lease_lost(&self);
 }

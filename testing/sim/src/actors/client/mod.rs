@@ -67,8 +67,13 @@ impl Client {
         Client::start_on(std::slice::from_ref(world), policy).remove(0)
     }
 
-    /// Starts a client with a driver for each of these servers.
+    /// Starts a client that may use each of these servers.
     pub fn start_on(worlds: &[Rc<World>], policy: Policy) -> Vec<Rc<Client>> {
+        Client::start_for(None, worlds, policy)
+    }
+
+    /// The same, for a job.
+    pub fn start_for(job: Option<&str>, worlds: &[Rc<World>], policy: Policy) -> Vec<Rc<Client>> {
         let first = worlds[0].new_process("client");
         #[expect(clippy::arc_with_non_send_sync, reason = "the shipped cache is shared by an Arc")]
         let cache = Arc::new(Cache::new(Simulated::new(first.clone()), Arc::default()));
@@ -76,6 +81,7 @@ impl Client {
         let background = Background::new(ClientConfig {
             name: first.name().into(),
             id: first.id(),
+            job: job.map(String::from),
             addresses: operator::pool_file(worlds),
             added: Vec::new(),
             policy,
@@ -85,6 +91,9 @@ impl Client {
             on_addresses: Box::new(|_| {}),
         });
 
+        if worlds[0].scenario.geometry.parcel_slots > 0 {
+            background.use_all_servers();
+        }
         first.spawn(background.clone().run_timers());
         let (woken, shared, world) = (background.clone(), cache.clone(), first.env.clone());
         first.spawn(async move {
@@ -197,10 +206,10 @@ impl Client {
             let pages = if facet.world.index == self.world.index { &returned[..] } else { &[] };
             facet.checker(|checker, this| checker.confirms(this, pages));
         }
-        let lease = self.lease();
+        let Some(lease) = self.cache.lease(self.world().id()) else { return };
         let flush = Flush::new(&*self.cache, [lease], Instant::NEVER);
         match self.cache.platform().block_on(|| flush.poll()).await {
-            Ok(()) if lease != self.lease() => {
+            Ok(()) if self.cache.lease(self.world().id()).is_some_and(|now| now != lease) => {
                 self.world().fail("guessed", format!("{} flushed a lost lease", self.process));
             }
             Ok(()) => self.checker(|checker, this| checker.flushed(this, &returned, began)),

@@ -9,7 +9,7 @@ use crate::client::cache::server_cache::Availability;
 use crate::{Instant, ServerId};
 
 impl Refiller {
-    /// Adds a server to the pool. It lends pages once its driver has a session.
+    /// Begins to use a server. It lends pages once its driver has a session.
     pub fn add_server(&self, server: ServerId) {
         let entry = &self.cache.servers[server];
         assert!(self.cache.lease(server).is_none(), "server {server} is in the pool already");
@@ -17,7 +17,20 @@ impl Refiller {
             entry.lease.begin(self.cache.platform().next_lease(server));
         }
         entry.lends.store(true, Relaxed);
+        self.reach.departed.update(|pages| pages - entry.handed_out());
         self.cache.members.insert(server);
+    }
+
+    /// Undoes that, for a server on which the client has no seat. Fails until a caller has heard of a lost lease.
+    pub(crate) fn remove_server(&self, server: ServerId) -> bool {
+        let entry = &self.cache.servers[server];
+        if self.cache.members.contains(server) && entry.lease.settled().is_some() {
+            self.reach.departed.update(|pages| pages + entry.handed_out());
+            self.cache.members.remove(server);
+            // That ends the flushes which wait for this server.
+            self.cache.platform().wake_workers();
+        }
+        !self.cache.members.contains(server)
     }
 
     /// Makes a server lend no more pages and give its reserve back, or undoes that.

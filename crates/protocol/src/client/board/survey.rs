@@ -1,0 +1,137 @@
+//! A warden's side of the board: it looks at each server, and writes there what it knows of all.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use keelring_verbs::WorkList;
+
+use super::hint::{Hint, Level};
+use super::{LOOK, Posting, SMALL_POOL};
+use crate::base::timing::{RENEWAL, TICK};
+use crate::layout::{Layout, ServerState};
+use crate::ring::{Finding, Sweeper};
+use crate::{Connection, Fault, Instant, planted};
+
+/// A warden that has not seen a server for this long says that it knows nothing of it.
+const ENTRY_AGE_MAX: Duration = Duration::from_millis(400);
+
+/// Gives count as a server's flow for this long.
+const FLOW_MEMORY: Duration = Duration::from_millis(500);
+
+/// What one warden has last seen of each server. All its threads share one survey, and one clock.
+#[derive(Debug, Default)]
+pub struct Survey(Mutex<BTreeMap<usize, Entry>>);
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    hint: Hint,
+    format_id: u64,
+    /// When the look began.
+    at: Instant,
+}
+
+/// One session's memory of its ring.
+#[derive(Default)]
+struct Looks {
+    sweeper: Sweeper,
+    /// The sums of the heads and of the tails at recent looks, oldest first.
+    counters: VecDeque<(Instant, [u64; 2])>,
+}
+
+impl Survey {
+    fn entries(&self) -> MutexGuard<'_, BTreeMap<usize, Entry>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Notes that the warden watches a server, and knows nothing of it for now.
+    pub(crate) fn forget(&self, server: usize) {
+        let unknown = Entry { hint: Hint::Unknown, format_id: 0, at: Instant::default() };
+        self.entries().insert(server, unknown);
+    }
+
+    /// Keeps one server's entry and its board up to date, until the session fails.
+    pub(crate) async fn run(&self, conn: &Connection) -> Result<Infallible, Fault> {
+        while self.entries().len() <= SMALL_POOL {
+            conn.runtime.sleep_until(conn.runtime.next_tick(conn.now(), RENEWAL)).await;
+        }
+        let (mut looks, mut serial) = (Looks::default(), conn.pick(1 << 16) as u16);
+        // The counter's values, each with a time at which it had been read.
+        let mut asks = VecDeque::<(Instant, u64)>::new();
+        loop {
+            serial = serial.wrapping_add(1);
+            // A WRITE that lands late, or is torn by a crash, leaves a board that is old or fails its checksum.
+            let mut work = WorkList::labelled("board");
+            work.write(
+                Layout::BOARD,
+                &self.posting(conn.now(), serial, &asks).encode(&conn.layout),
+            );
+            let count = work.read_word(Layout::BOARD_ASKS);
+            let count = conn.post_and_read_counters(work).await?.word(count);
+            let at = conn.now();
+            while asks.pop_front_if(|(then, _)| at > *then + 2 * ENTRY_AGE_MAX).is_some() {}
+            let is_asked = asks.front().is_some_and(|&(_, before)| before != count);
+            asks.push_back((at, count));
+
+            let hint = looks.look(conn).await?;
+            self.entries()
+                .insert(conn.server, Entry { hint, format_id: conn.layout.format_id, at });
+            let is_calm = matches!(hint, Hint::Spare { .. } | Hint::Unknown) && !is_asked;
+            let period = if is_calm { TICK } else { LOOK };
+            conn.runtime.sleep_until(conn.runtime.next_tick(conn.now(), period)).await;
+        }
+    }
+
+    fn posting(&self, now: Instant, serial: u16, asks: &VecDeque<(Instant, u64)>) -> Posting {
+        let (mut posting, mut oldest) = (Posting { serial, ..Posting::default() }, now);
+        let is_recent =
+            |entry: &Entry| now < entry.at + ENTRY_AGE_MAX || planted!("old-hints-stay");
+        for (&server, entry) in self.entries().iter().filter(|(_, entry)| is_recent(entry)) {
+            posting.hints.resize(server, Hint::Unknown.encode());
+            posting.hints.push(entry.hint.encode());
+            if let Hint::Empty { .. } = entry.hint {
+                posting.formats = posting.formats.wrapping_add(entry.format_id);
+                oldest = oldest.min(entry.at);
+            }
+        }
+        let is_earlier = |&&(at, _): &&_| at <= oldest;
+        Posting { answers: asks.iter().rfind(is_earlier).map(|&(_, count)| count), ..posting }
+    }
+}
+
+impl Looks {
+    /// Judges the ring by the counters that were just read. It is swept only if it stands still.
+    async fn look(&mut self, conn: &Connection) -> Result<Hint, Fault> {
+        let (now, level) = (conn.now(), Level::of(conn));
+        let tails = conn.lanes().iter().fold(0, |sum, lane| lane.tail.wrapping_add(sum));
+        let counters = [conn.taken(), tails];
+        let last = self.counters.back().map_or(counters, |&(_, last)| last);
+        while self.counters.get(1).is_some_and(|&(at, _)| now > at + FLOW_MEMORY) {
+            self.counters.pop_front();
+        }
+        self.counters.push_back((now, counters));
+        let given = tails.wrapping_sub(self.counters[0].1[1]);
+        let flow = Hint::flow_of(given as f64 / (level.waiters + 1) as f64);
+
+        Ok(match level {
+            _ if !conn.has_caught_up() || conn.settings_word().state() != ServerState::Active => {
+                Hint::Unknown
+            }
+            _ if level.spare_pages() > 0 => {
+                Hint::spare(level.spare_pages() as f64 / f64::from(level.pages))
+            }
+            // Waiters that leave a batch lying have stopped.
+            Level { depth: 1.., .. } if level.depth > level.waiters || last == counters => {
+                Hint::Lying
+            }
+            _ if level.depth > 0 || last != counters => Hint::Unsure { flow },
+            _ if planted!("board-trusts-the-counters") => Hint::Empty { flow },
+            _ => match self.sweeper.sweep(conn, true).await? {
+                Finding::Empty => Hint::Empty { flow },
+                Finding::Unsure => Hint::Unsure { flow },
+                Finding::SkippedBatches(_) | Finding::Corrupt => Hint::Lying,
+            },
+        })
+    }
+}

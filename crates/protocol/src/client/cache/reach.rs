@@ -1,0 +1,49 @@
+//! The calls of the cache that concern servers beyond the client's lenders.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use super::platform::Platform;
+use super::state::Cache;
+use crate::{Instant, ServerId};
+
+impl<P: Platform + ?Sized> Cache<P> {
+    /// Has the client take a seat on a server, and keep it for about two seconds more. A worker that reads
+    /// there calls this each time, which is cheap.
+    pub fn ask_for_seat(&self, server: ServerId) {
+        if !self.elsewhere.asked_for.contains(server) {
+            self.elsewhere.asked_for.insert(server);
+            if !self.is_valid(server, self.platform().now()) {
+                self.elsewhere.is_awaited.store(true, SeqCst);
+                self.platform().wake_background();
+            }
+        }
+    }
+
+    /// Names each server that was asked for since the last call.
+    pub(crate) fn take_asked_for(&self, each: impl FnMut(ServerId)) {
+        self.elsewhere.asked_for.drain(each);
+    }
+
+    /// Hears that the pool is large, and of its size if that is known, or with `None` that it is small.
+    pub(crate) fn set_pool_pages(&self, pages: Option<Option<u64>>) {
+        self.elsewhere.pool_pages.store(pages.map_or(0, |it| it.unwrap_or(u64::MAX)), Relaxed);
+    }
+
+    /// Whether a server from which the client does not borrow may have a batch for it.
+    pub(crate) fn has_room_elsewhere(&self) -> bool {
+        self.elsewhere.has_room.load(SeqCst) && !crate::planted!("store-sees-only-its-homes")
+    }
+
+    /// Extends the finding of the `lenders` to the whole pool, or to the `only` server that a grab asks.
+    pub(super) fn empty_since(
+        &self,
+        only: Option<ServerId>,
+        now: Instant,
+        lenders: impl FnOnce() -> Option<Instant>,
+    ) -> Option<Instant> {
+        match only {
+            None => self.elsewhere.empty_since(now, lenders),
+            Some(at) => lenders().filter(|_| !self.servers[at].is_passed_over.load(SeqCst)),
+        }
+    }
+}

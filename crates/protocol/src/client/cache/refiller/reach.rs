@@ -1,0 +1,88 @@
+//! What the refiller and the client's homes tell each other.
+
+use std::cell::Cell;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use super::Refiller;
+use crate::base::notify::Notify;
+use crate::{Instant, ServerId};
+
+#[derive(Default)]
+pub(super) struct Reach {
+    /// The pages that workers have ever got from servers which the client has left.
+    pub departed: Cell<u64>,
+    /// What the last review found: whether workers lack pages, and how many servers are missed.
+    is_hungry: Cell<bool>,
+    missed: Cell<usize>,
+    alarm: Notify,
+}
+
+impl Refiller {
+    /// The pages that workers have ever taken from the reserves.
+    pub(super) fn handed_out(&self) -> u64 {
+        let each = self.cache.members().map(|(_, server)| server.handed_out());
+        self.reach.departed.get() + each.sum::<u64>()
+    }
+
+    /// Hears the result of a review.
+    pub(super) fn note_strain(&self, is_hungry: bool, now: Instant) {
+        let is_missed = |&at: &ServerId| match self.cache.servers[at].lends.load(Relaxed) {
+            true => !self.is_answering(at, now),
+            false => self.is_awaited(at),
+        };
+        let missed = self.cache.server_numbers().filter(is_missed).count();
+        let (reach, is_awaited) = (&self.reach, &self.cache.elsewhere.is_awaited);
+        if (is_hungry & !reach.is_hungry.replace(is_hungry))
+            | (reach.missed.replace(missed) != missed)
+            | (is_awaited.load(SeqCst) && is_awaited.swap(false, SeqCst))
+        {
+            reach.alarm.notify();
+        }
+    }
+
+    /// Waits until workers begin to lack pages or a seat, or until a lender begins or ceases to answer.
+    pub(crate) fn alarm(&self) -> impl Future<Output = ()> + Unpin {
+        self.reach.alarm.notified()
+    }
+
+    /// The pages that workers have ever got, those in the reserves, and whether workers lack more.
+    pub(crate) fn appetite(&self) -> (u64, u64, bool) {
+        (self.handed_out(), self.cache.reserved() as u64, self.reach.is_hungry.get())
+    }
+
+    pub(crate) fn handed_out_of(&self, server: ServerId) -> u64 {
+        self.cache.servers[server].handed_out()
+    }
+
+    /// Whether a server has answered as soon as it should have.
+    pub(crate) fn is_answering(&self, server: ServerId, now: Instant) -> bool {
+        now < self.servers[server].answers_until.get()
+    }
+
+    /// Whether a grab is waiting that takes only this server's pages.
+    pub(crate) fn is_awaited(&self, server: ServerId) -> bool {
+        self.cache.servers[server].wanted.load(SeqCst) > 0
+    }
+
+    /// Hears whether a server lends pages at all, and whether the client has chosen to borrow there.
+    pub(crate) fn set_lender(&self, server: ServerId, lends: bool, is_chosen: bool) {
+        let entry = &self.cache.servers[server];
+        if lends && !is_chosen && !entry.is_passed_over.swap(true, SeqCst) {
+            self.pass_over_more();
+        }
+        self.set_draining(server, !(lends && is_chosen));
+        entry.is_passed_over.store(lends && !is_chosen, SeqCst);
+    }
+
+    /// Voids what is known of the servers that the client passes over, since there will be more of them.
+    pub(crate) fn pass_over_more(&self) {
+        self.cache.elsewhere.grow(|| self.cache.platform().now());
+    }
+
+    /// Tells workers whether the client passes servers over, since when those are empty, and if they may have room.
+    pub(crate) fn set_elsewhere(&self, has_servers: bool, empty_at: Option<Instant>, room: bool) {
+        if self.cache.elsewhere.set(has_servers, empty_at, room) {
+            self.cache.platform().wake_workers();
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Which servers are a client's homes, and which of those lend to it.
+//!
+//! A client begins as part of a *small* job. It borrows from its job's first two servers, and its own
+//! first two stand by. Those are a random sample of the pool, so they show when the job's servers stand
+//! out as crowded, full or busy. The job is then large, and the client borrows from its own first four.
+
+use std::time::Duration;
+
+use super::HOMES;
+use super::hosts::{Appetite, Host, Hosts, Traffic, spare_share};
+use super::ranking::{Candidate, rank};
+use crate::{Instant, ServerId, planted};
+
+/// The lenders of a small job.
+const PAIR: usize = 2;
+
+/// The most seats that a client takes for any reason but hunger or a call.
+pub(super) const SEATS_MAX: usize = 12;
+
+/// A client whose lenders can spare less than this share of their pages is *low*. Its window has begun
+/// to shrink by then.
+pub(super) const LOW: f64 = 0.04;
+
+/// A job's servers are crowded with so many clients beyond twice those of the others.
+const CROWD: f64 = 8.0;
+
+/// Traffic is measured over this long. It must stand out twice in a row, so a burst spreads no job.
+const SAMPLE: Duration = Duration::from_millis(1_300);
+
+/// Servers are busy with this many times the traffic of others,
+const BUSY: f64 = 1.5;
+/// if the others have at least this share of it. Otherwise the pool is idle, and its mean says nothing.
+const IN_USE: f64 = 1.0 / 16.0;
+/// Fewer batches a second than the first of these are too few to judge. The second are many for any server.
+const TRAFFIC_MIN: f64 = 4.0;
+const TRAFFIC_MAX: f64 = 2_000.0;
+
+/// A home is slow if its round trip is this much longer than twice that of the fastest.
+const SLOW: Duration = Duration::from_millis(12);
+
+pub(super) struct Choice {
+    own_key: u64,
+    job_key: Option<u64>,
+    /// All servers that lend, as the client prefers them, and as its job does.
+    pub order: Vec<ServerId>,
+    job_order: Vec<ServerId>,
+    /// How many homes lend.
+    width: usize,
+    busy_since: Option<Instant>,
+}
+
+impl Choice {
+    /// A client without a job is a job of its own.
+    pub fn new(own_key: u64, job_key: Option<u64>) -> Choice {
+        let (order, job_order) = Default::default();
+        let width = if planted!("small-job-is-spread") { HOMES } else { PAIR };
+        Choice { own_key, job_key, order, job_order, width, busy_since: None }
+    }
+
+    pub fn rank(&mut self, candidates: &[Candidate]) {
+        self.order = rank(self.own_key, candidates);
+        self.job_order = self.job_key.map(|key| rank(key, candidates)).unwrap_or_default();
+    }
+
+    /// Marks the homes and their lenders.
+    pub fn choose(&mut self, hosts: &mut Hosts, appetite: Appetite) {
+        hosts.0.values_mut().for_each(|host| measure(host, appetite.now));
+        self.fit_width(hosts, appetite);
+
+        let trips = hosts.homes().filter_map(|host| Some(host.seen?.round_trip));
+        let slow = trips.min().map_or(Duration::MAX, |fastest| 2 * fastest + SLOW);
+        hosts.0.values_mut().for_each(|host| (host.is_home, host.is_lender) = (false, false));
+        let (mut homes, mut seats) = (0, 0);
+        let for_job = if self.width == PAIR { PAIR } else { 0 };
+        for (order, wanted) in [(&self.job_order, for_job), (&self.order, self.width.max(HOMES))] {
+            for &server in order {
+                if homes >= wanted || seats >= SEATS_MAX {
+                    break;
+                }
+                let host = hosts.entry(server);
+                if std::mem::replace(&mut host.is_home, true) {
+                    continue;
+                }
+                // A home that does not count is kept all the same, so that its recovery is seen.
+                let is_slow = host.seen.is_some_and(|seen| seen.round_trip > slow);
+                let counts = !host.is_down && !is_slow || planted!("lost-home-is-not-replaced");
+                host.is_lender = homes < self.width && !is_slow;
+                homes += usize::from(counts);
+                seats += usize::from(!host.is_down);
+            }
+        }
+        if !appetite.is_idle && !planted!("nobody-stands-in") {
+            self.stand_in(hosts, appetite.now);
+        }
+    }
+
+    /// Borrows elsewhere while lenders are late, and their sessions have yet to fail. If only some are, the
+    /// other homes will do. An idle client does nothing, since its haste would only add to an overload.
+    fn stand_in(&self, hosts: &mut Hosts, now: Instant) {
+        let is_late = |host: &Host| host.seen.is_none() && !host.is_pending(now);
+        let late = hosts.homes().filter(|it| it.is_lender && !it.is_down && is_late(it)).count();
+        let is_standby = |host: &&mut Host| host.is_home && !host.is_lender && host.seen.is_some();
+        hosts.0.values_mut().filter(is_standby).take(late).for_each(|host| host.invite(now));
+        if hosts.homes().all(is_late) {
+            let is_other =
+                |at: &&ServerId| hosts.0.get(at).is_none_or(|it| !it.is_home && !it.is_down);
+            let others = Vec::from_iter(self.order.iter().filter(is_other).take(HOMES));
+            others.into_iter().for_each(|&server| hosts.entry(server).invite(now));
+        }
+    }
+
+    fn fit_width(&mut self, hosts: &Hosts, Appetite { now, is_idle, .. }: Appetite) {
+        let lenders = hosts.homes().filter(|host| host.is_lender);
+        let standbys = hosts.homes().filter(|host| !host.is_lender);
+        let load = |it: Traffic| it.all;
+        let (is_busy, must_spread) = if self.width == PAIR {
+            let clients = |host: &Host| Some(host.seen?.clients as f64);
+            let crowds =
+                per_page(lenders.clone(), clients).zip(per_page(standbys.clone(), clients));
+            let is_crowded = crowds.is_some_and(|((ours, pages), (others, _))| {
+                ours > 2.0 * others + CROWD / pages && self.job_key.is_some()
+            });
+            // A light client would spread its job, and relieve nobody.
+            let own = |host: &Host| Some(host.traffic?.own * host.seen?.clients as f64);
+            let (ours, usual) = (traffic(lenders.clone(), load), traffic(standbys.clone(), load));
+            let weighs = per_page(lenders.clone(), own)
+                .zip(ours)
+                .is_some_and(|(own, all)| own.0 >= 0.75 * all.0);
+            let enough = spare_share(standbys).filter(|_| weighs).map_or(0.0, |share| share / 2.0);
+            let is_full = spare_share(lenders).is_some_and(|share| share < enough.max(LOW));
+            (weighs && stands_out(ours, usual), is_crowded || is_full && !is_idle)
+        } else {
+            // What other clients take from our lenders is a sample of what any server carries.
+            let all = traffic(lenders.clone(), load);
+            let others = traffic(lenders, |it| (it.all - it.own).max(0.0));
+            if all.zip(others).is_some_and(|((all, _), (others, _))| all <= 1.125 * others) {
+                self.width = (self.width - PAIR).max(HOMES);
+            }
+            (stands_out(all, others), false)
+        };
+        self.busy_since = (is_busy && !is_idle).then(|| self.busy_since.unwrap_or(now));
+        let is_busy = self.busy_since.is_some_and(|since| now > since + SAMPLE + SAMPLE / 4);
+        if must_spread && !planted!("giant-job-stays-on-two")
+            || is_busy && !planted!("busy-homes-are-kept")
+        {
+            (self.width, self.busy_since) = ((self.width + PAIR).min(SEATS_MAX), None);
+        }
+    }
+}
+
+fn measure(host: &mut Host, now: Instant) {
+    let Some(seen) = host.seen else { return (host.sample, host.traffic) = (None, None) };
+    let (since, before) = *host.sample.get_or_insert((now, seen));
+    if now >= since + SAMPLE {
+        let seconds = (now - since).as_secs_f64();
+        let own = seen.grabbed.saturating_sub(before.grabbed) / u64::from(seen.level.batch);
+        let all = seen.taken.wrapping_sub(before.taken) as f64 / seconds;
+        host.traffic = Some(Traffic { all, own: own as f64 / seconds });
+        host.sample = Some((now, seen));
+    }
+}
+
+/// The sum of some figure over the sum of the servers' pages, and their mean size.
+fn per_page<'a>(
+    hosts: impl Iterator<Item = &'a Host>,
+    figure: impl Fn(&Host) -> Option<f64>,
+) -> Option<(f64, f64)> {
+    let each = hosts.filter_map(|it| Some([figure(it)?, it.seen?.level.pages.into(), 1.0]));
+    let [sum, pages, count] = each.reduce(|sums, it| [0, 1, 2].map(|at| sums[at] + it[at]))?;
+    Some((sum / pages, pages / count))
+}
+
+fn traffic<'a>(
+    hosts: impl Iterator<Item = &'a Host>,
+    part: impl Fn(Traffic) -> f64,
+) -> Option<(f64, f64)> {
+    per_page(hosts, |host| host.traffic.map(&part))
+}
+
+fn stands_out(ours: Option<(f64, f64)>, usual: Option<(f64, f64)>) -> bool {
+    ours.zip(usual).is_some_and(|((ours, pages), (usual, _))| {
+        let matters = ours * pages > if usual > IN_USE * ours { TRAFFIC_MIN } else { TRAFFIC_MAX };
+        ours > BUSY * usual && matters
+    })
+}

@@ -1,0 +1,116 @@
+//! The servers that a client has anything to do with, and what it has seen of each.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::client::board::Level;
+use crate::{Instant, ServerId};
+
+/// A server that is opening, or is suspect, is waited for this long before another stands in.
+pub(super) const LATE_MAX: Duration = Duration::from_millis(100);
+
+/// A guest lends for this long after the last reason for it. That spans two ticks.
+const VISIT: Duration = Duration::from_secs(1);
+
+/// What the session with a server that answers shows.
+#[derive(Clone, Copy)]
+pub(super) struct Seen {
+    pub level: Level,
+    pub clients: usize,
+    pub round_trip: Duration,
+    /// The batches that any client has ever taken. The count may wrap.
+    pub taken: u64,
+    /// The pages that our workers have ever got from there.
+    pub grabbed: u64,
+}
+
+/// Batches a second that are taken from a server, in all and by this client.
+#[derive(Clone, Copy)]
+pub(super) struct Traffic {
+    pub all: f64,
+    pub own: f64,
+}
+
+#[derive(Default)]
+pub(super) struct Host {
+    /// `None` unless we have a seat there, and the server lends and answers in time.
+    pub seen: Option<Seen>,
+    /// Since when that has not been so.
+    pub troubled_since: Option<Instant>,
+    /// Whether the server refuses us, or its session has failed.
+    pub is_down: bool,
+    pub has_reserve: bool,
+    pub has_returns: bool,
+    pub traffic: Option<Traffic>,
+    /// From where the next `traffic` is measured.
+    pub sample: Option<(Instant, Seen)>,
+
+    pub is_home: bool,
+    /// Whether it is a home that lends to us, and does not only stand by.
+    pub is_lender: bool,
+    /// Until when it lends to us for any other reason.
+    pub guest_until: Instant,
+    /// Until when a session is kept, and a seat, although nothing needs them.
+    pub lingers_until: [Instant; 2],
+}
+
+impl Host {
+    pub fn lends(&self, now: Instant) -> bool {
+        self.is_lender || now < self.guest_until
+    }
+
+    /// Borrows from the server for a while.
+    pub fn invite(&mut self, now: Instant) {
+        self.guest_until = now + VISIT;
+    }
+
+    /// Whether the server does not answer yet, but is still waited for.
+    pub fn is_pending(&self, now: Instant) -> bool {
+        self.seen.is_none()
+            && !self.is_down
+            && self.troubled_since.is_none_or(|since| now < since + LATE_MAX)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Hosts(pub BTreeMap<ServerId, Host>);
+
+impl Hosts {
+    pub fn entry(&mut self, server: ServerId) -> &mut Host {
+        self.0.entry(server).or_default()
+    }
+
+    pub fn lends(&self, server: ServerId, now: Instant) -> bool {
+        self.0.get(&server).is_some_and(|host| host.lends(now))
+    }
+
+    pub fn answers(&self, server: ServerId) -> bool {
+        self.0.get(&server).is_some_and(|host| host.seen.is_some())
+    }
+
+    pub fn lenders(&self, now: Instant) -> impl Iterator<Item = &Host> + Clone {
+        self.0.values().filter(move |host| host.lends(now))
+    }
+
+    pub fn homes(&self) -> impl Iterator<Item = &Host> + Clone {
+        self.0.values().filter(|host| host.is_home)
+    }
+}
+
+/// The share of their pages that those of these servers which answer can spare.
+pub(super) fn spare_share<'a>(hosts: impl Iterator<Item = &'a Host>) -> Option<f64> {
+    let levels = hosts.filter_map(|host| Some(host.seen?.level));
+    let sums = levels.map(|it| (it.spare_pages(), u64::from(it.pages)));
+    let (spare, pages) = sums.reduce(|sum, it| (sum.0 + it.0, sum.1 + it.1))?;
+    Some(spare as f64 / pages as f64)
+}
+
+/// What the client's workers are doing.
+#[derive(Clone, Copy)]
+pub(super) struct Appetite {
+    pub now: Instant,
+    /// Whether they have asked for nothing lately. A new client is not idle, since its first grabs count.
+    pub is_idle: bool,
+    /// If they lack pages, for how long the client has got none.
+    pub unserved_for: Option<Duration>,
+}

@@ -1,0 +1,288 @@
+//! The few servers with which a client has sessions, so that its cost follows its use and not the pool's size.
+//!
+//! | a server is | the client has there | module |
+//! |---|---|---|
+//! | a *home* | a seat. It borrows, or the home stands by. | `ranking`, `choice` |
+//! | a *guest* | a seat, and borrows while its homes are low, dry or late | `search` |
+//! | in [use](super::servers::Use) by a call | a session or a seat | |
+//! | none of these | a seat for as long as it holds a page there, and then nothing | |
+//!
+//! In a pool of up to [`HOMES`] servers, every server is a home that lends. `docs/homes.md` has the reasons.
+
+mod choice;
+mod hosts;
+mod ranking;
+mod search;
+
+use std::cell::{Cell, RefCell};
+use std::convert::Infallible;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::select;
+
+use self::choice::Choice;
+use self::hosts::{Appetite, Hosts, LATE_MAX, Seen};
+use self::ranking::Candidate;
+use self::search::{Findings, Scope, Search};
+use super::board::{LOOK, Level, Reader, SMALL_POOL};
+use super::cache::Refiller;
+use super::servers::{KnownPool, Need};
+use crate::base::timing::{RENEWAL, TICK};
+use crate::layout::{ClientId, ServerState};
+use crate::{Instant, Runtime, ServerId, planted};
+
+/// How many homes a client has, unless it is one of the pool's busiest.
+const HOMES: usize = SMALL_POOL;
+
+/// For how long a session or a seat outlasts its last use. A client counts as idle after as long.
+const LINGER: Duration = Duration::from_secs(2);
+
+/// Decides on which servers a client has a session or a seat, and from which it borrows.
+pub(crate) struct Homes {
+    pool: Rc<KnownPool>,
+    refiller: Rc<Refiller>,
+    runtime: Rc<dyn Runtime>,
+    reader: Reader,
+    temper: f64,
+    /// Whether the pool has more servers than a client has homes.
+    is_large: Cell<bool>,
+    state: RefCell<State>,
+}
+
+struct State {
+    hosts: Hosts,
+    choice: Choice,
+    search: Search,
+    /// The servers of the pool, and those of them that the map has never heard of.
+    listed: Vec<ServerId>,
+    strangers: Vec<ServerId>,
+    /// The pages that workers have ever got or have at hand, and when they last asked for any.
+    supplied: u64,
+    asked: (u64, Instant),
+    unserved_since: Option<Instant>,
+    /// Until when the other servers count as dry.
+    dry_until: Instant,
+}
+
+impl Homes {
+    pub fn new(
+        (id, job): (ClientId, Option<&str>),
+        pool: Rc<KnownPool>,
+        refiller: Rc<Refiller>,
+        runtime: Rc<dyn Runtime>,
+    ) -> Homes {
+        let job = job.filter(|_| !planted!("job-is-ignored")).map(ranking::key_of);
+        let (hosts, search, listed, strangers, supplied, unserved_since, dry_until) =
+            Default::default();
+        let (choice, asked) = (Choice::new(id.0, job), (0, runtime.now()));
+        let state = RefCell::new(State {
+            hosts,
+            choice,
+            search,
+            listed,
+            strangers,
+            supplied,
+            asked,
+            unserved_since,
+            dry_until,
+        });
+        let (reader, temper) = (Reader::default(), fastrand::Rng::with_seed(id.0).f64());
+        Homes { pool, refiller, runtime, reader, temper, is_large: Cell::new(false), state }
+    }
+
+    pub fn is_pool_large(&self) -> bool {
+        self.is_large.get()
+    }
+
+    /// Hears that the pool's map or its addresses have changed.
+    pub fn follow_map(&self) {
+        let (map, mut state) = (self.pool.map.borrow(), self.state.borrow_mut());
+        let servers = ServerId::all().take(self.pool.addresses.borrow().len());
+        state.listed = servers.filter(|server| self.pool.has(server.get())).collect();
+        let listed = || state.listed.iter().copied();
+        let is_in = |meant| {
+            let map = &map;
+            move |server: &ServerId| map.server_state(server.get()) == meant
+        };
+        let candidates =
+            Vec::from_iter(listed().filter(is_in(ServerState::Active)).map(|server| Candidate {
+                server,
+                pages: map.pages(server.get()),
+                rack: map.rack(server.get()),
+            }));
+        let pages =
+            listed().map(|server| map.pages(server.get()).map(u64::from)).sum::<Option<_>>();
+        self.is_large.set(state.listed.len() > HOMES);
+        self.refiller.cache().set_pool_pages(self.is_large.get().then_some(pages));
+        state.strangers = listed().filter(is_in(ServerState::Removed)).collect();
+        state.choice.rank(&candidates);
+        drop(state);
+        // A server may be new, and no finding covers that one.
+        if self.is_large.get() {
+            self.refiller.pass_over_more();
+        }
+        self.review();
+        self.pool.needs_changed.notify();
+    }
+
+    /// A server that needs a driver, and has none.
+    pub fn undriven(&self) -> Option<ServerId> {
+        let is_undriven = |&server: &ServerId| {
+            let record = &self.pool.servers[server];
+            record.need.get().is_some() && !record.is_driven.get()
+        };
+        self.state.borrow().hosts.0.keys().copied().find(is_undriven)
+    }
+
+    /// The servers that the client has anything to do with.
+    pub fn hosts(&self) -> Vec<ServerId> {
+        self.state.borrow().hosts.0.keys().copied().collect()
+    }
+
+    /// Keeps the choice up to date.
+    pub async fn run(&self) -> Infallible {
+        let reviewing = async {
+            loop {
+                let timer = self.runtime.sleep_until(self.review());
+                let alarm = self.is_large.get().then(|| self.refiller.alarm());
+                let news = self.pool.needs_changed.notified();
+                match alarm {
+                    Some(alarm) => _ = select(select(news, alarm), timer).await,
+                    None => news.await,
+                }
+            }
+        };
+        let reading = self.reader.run(&self.pool.map, &self.pool.needs_changed);
+        select(pin!(reviewing), pin!(reading)).await.factor_first().0
+    }
+
+    /// Decides, tells the cache and the drivers, and says when to do so again.
+    pub fn review(&self) -> Instant {
+        let (now, state) = (self.runtime.now(), &mut *self.state.borrow_mut());
+        if self.refiller.cache().is_closing() {
+            return Instant::NEVER;
+        }
+        self.observe(state, now);
+        let appetite = self.appetite(state, now);
+        let State { hosts, choice, search, listed, .. } = state;
+        let findings = if self.is_large.get() {
+            choice.choose(hosts, appetite);
+            let (order, sight, temper) = (&choice.order[..], self.reader.sight(now), self.temper);
+            let sight = sight.as_ref();
+            search.run(&mut Scope { hosts, order, appetite, sight, temper })
+        } else {
+            for &server in listed.iter() {
+                let host = hosts.entry(server);
+                (host.is_home, host.is_lender) = (true, true);
+            }
+            Findings::default()
+        };
+        self.enact(state, appetite, &findings);
+
+        let mut review_at = self.runtime.next_tick(now, RENEWAL);
+        if let Some(gap) = findings.board_gap {
+            let answering = state.hosts.0.iter().filter(|(_, it)| it.is_home && it.seen.is_some());
+            let answering = answering.chain(state.hosts.0.iter().filter(|it| it.1.seen.is_some()));
+            let sessions = answering.filter_map(|(at, _)| self.pool.session(at.get()));
+            let servers = self.pool.addresses.borrow().len();
+            review_at = review_at.min(self.reader.follow(sessions, servers, gap, now));
+        }
+        if let Some(span) = appetite.unserved_for {
+            review_at = review_at.min(now + (span / 2).clamp(LOOK / 8, LOOK));
+        }
+        let pending = state.hosts.0.values().filter(|it| it.is_pending(now) && !appetite.is_idle);
+        pending.map(|it| it.troubled_since.unwrap_or(now) + LATE_MAX).fold(review_at, Ord::min)
+    }
+
+    /// Brings the hosts up to date with their sessions, and with the calls that use them.
+    fn observe(&self, state: &mut State, now: Instant) {
+        let (cache, hosts, until) = (self.refiller.cache(), &mut state.hosts, now + LINGER);
+        let mut note =
+            |server, need: Need| hosts.entry(server).lingers_until[need as usize] = until;
+        self.pool.take_used(&state.listed, &mut note);
+        cache.take_asked_for(|server| note(server, Need::Seat));
+        state.strangers.iter().for_each(|&server| note(server, Need::Session));
+
+        for (&server, host) in &mut hosts.0 {
+            let (record, lends) = (&self.pool.servers[server], self.pool.lends(server));
+            let (levels, answers) = (cache.levels(server), self.refiller.is_answering(server, now));
+            let conn = self.pool.session(server.get()).filter(|_| answers && lends);
+            host.seen = conn.map(|conn| Seen {
+                level: Level::of(&conn),
+                clients: conn.peers.clients.get(),
+                round_trip: conn.round_trips.get().shortest(),
+                taken: conn.taken(),
+                grabbed: self.refiller.handed_out_of(server),
+            });
+            record.has_failed.update(|has| has && !answers);
+            host.is_down = record.has_failed.get() || !lends;
+            let is_troubled = host.seen.is_none() && record.need.get() == Some(Need::Seat);
+            host.troubled_since = is_troubled.then(|| host.troubled_since.unwrap_or(now));
+            (host.has_reserve, host.has_returns) = (levels.reserved > 0, levels.outbox > 0);
+            if self.refiller.is_awaited(server) {
+                host.invite(now);
+            }
+        }
+    }
+
+    fn appetite(&self, state: &mut State, now: Instant) -> Appetite {
+        let (grabbed, reserved, is_hungry) = self.refiller.appetite();
+        if is_hungry || grabbed != state.asked.0 {
+            state.asked = (grabbed, now);
+        }
+        let was_served =
+            grabbed + reserved > std::mem::replace(&mut state.supplied, grabbed + reserved);
+        let since = state.unserved_since.filter(|_| !was_served).unwrap_or(now);
+        state.unserved_since = is_hungry.then_some(since);
+        let unserved_for = is_hungry.then_some(now - since);
+        Appetite { now, is_idle: now >= state.asked.1 + LINGER, unserved_for }
+    }
+
+    fn enact(&self, state: &mut State, appetite: Appetite, findings: &Findings) {
+        let (now, refiller) = (appetite.now, &self.refiller);
+        let is_pressed = appetite.unserved_for.is_some()
+            || !state.hosts.0.values().any(|host| host.seen.is_some() && host.lends(now));
+        let mut lenders = 0;
+        state.hosts.0.retain(|&server, host| {
+            let (record, is_listed) = (&self.pool.servers[server], self.pool.has(server.get()));
+            let is_used = |need: Need| now < host.lingers_until[need as usize];
+            let is_called = is_used(Need::Session) || is_used(Need::Seat);
+            let need = match () {
+                () if !is_listed => None,
+                () if host.is_home || host.lends(now) || is_used(Need::Seat) => Some(Need::Seat),
+                // A seat outlasts its use by a visit, in case that use comes again.
+                () if record.has_seat.get() && now < host.guest_until + LINGER / 2 => {
+                    Some(Need::Seat)
+                }
+                () => is_called.then_some(Need::Session),
+            };
+            let is_urgent = is_called || is_pressed && host.lends(now) || !self.is_large.get();
+            if need.is_some() && refiller.cache().lease(server).is_none() {
+                refiller.add_server(server);
+            }
+            self.pool.direct(server, need, is_urgent, host.lends(now));
+            if refiller.cache().lease(server).is_some() {
+                refiller.set_lender(server, self.pool.lends(server), host.lends(now));
+            }
+            let is_ranked =
+                self.pool.map.borrow().server_state(server.get()) == ServerState::Active;
+            lenders += usize::from(is_listed && is_ranked && host.lends(now));
+            // To the cache, a server that was removed stays a server that is draining.
+            let is_over = need.is_none() && !record.is_driven.get();
+            !(is_over && (!is_listed || refiller.remove_server(server)))
+        });
+        if let Some(are_dry) = findings.are_dry {
+            state.dry_until = if are_dry { now + TICK } else { now };
+        }
+        let is_opening =
+            self.is_large.get() && state.hosts.lenders(now).any(|it| it.is_pending(now));
+        let has_others = lenders < state.choice.order.len();
+        refiller.set_elsewhere(
+            has_others,
+            findings.empty_at,
+            is_opening || has_others && now >= state.dry_until,
+        );
+    }
+}

@@ -1,0 +1,255 @@
+//! Looking for pages beyond the homes, when those are low or dry.
+//!
+//! The [board](crate::client::board) says where to look, and proves that the other servers are empty.
+//! Without a fresh board, a hungry client doubles its lenders until it has pages or has them all.
+
+use std::time::Duration;
+
+use super::HOMES;
+use super::choice::{LOW, SEATS_MAX};
+use super::hosts::{Appetite, Host, Hosts, LATE_MAX, spare_share};
+use crate::base::timing::{EMPTY_AGE_MAX, RENEWAL};
+use crate::client::board::{Board, Hint, LOOK, Sight};
+use crate::{Instant, ServerId, planted};
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A client that has got no page for this long looks elsewhere, whatever its rings show.
+const FRUITLESS: Duration = ms(150);
+
+/// A hungry client waits for up to this long for each waiter at its rings before it leaves them for a few
+/// pages elsewhere. A whole fleet would otherwise run to every batch that the board shows.
+const PATIENCE_EACH: Duration = ms(4);
+const PATIENCE_MAX: Duration = ms(1_500);
+
+/// The least time between two doublings.
+const STEP: Duration = ms(10);
+
+/// For how long a client follows the board after a refusal, so that a caller who asks seldom is told `Empty`.
+const EXPECTANT: Duration = ms(30_000);
+
+/// The longest time between two looks of a low client that has no board, and keeps finding nothing better.
+const SCOUT_GAP_MAX: Duration = ms(30_000);
+
+/// What a search has found out about the servers that do not lend to us.
+#[derive(Default)]
+pub(super) struct Findings {
+    /// All of them were empty at some moment after this.
+    pub empty_at: Option<Instant>,
+    /// Whether none of them is likely to have a batch for us, if that was asked.
+    pub are_dry: Option<bool>,
+    /// How old the board may get, if it is of use.
+    pub board_gap: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(super) struct Search {
+    /// Where in the ranking the next scout goes, and when it may.
+    cursor: usize,
+    scout_at: Instant,
+    scout_gap: Duration,
+    doubled_at: Instant,
+    /// When the client last found all its rings dry.
+    starved_at: Option<Instant>,
+    /// Since when the board has left some server's state open: it was unknown, or its proof too old.
+    unproved_since: Option<Instant>,
+}
+
+/// One review's view of the pool.
+pub(super) struct Scope<'a> {
+    pub hosts: &'a mut Hosts,
+    pub order: &'a [ServerId],
+    pub appetite: Appetite,
+    pub sight: Sight<'a>,
+    /// A number from 0 to 1 that is drawn for each client.
+    pub temper: f64,
+}
+
+impl Scope<'_> {
+    /// The servers that do not lend to us, in our order.
+    fn others(&self) -> impl Iterator<Item = ServerId> + Clone {
+        self.order.iter().copied().filter(|&at| !self.hosts.lends(at, self.appetite.now))
+    }
+
+    /// Borrows from up to `count` of the other servers. Those on which we have a seat come first.
+    fn invite(&mut self, count: usize, is_meant: impl Fn(ServerId) -> bool) -> bool {
+        let mut chosen = Vec::from_iter(self.others().filter(|&at| is_meant(at)));
+        chosen.sort_by_key(|&at| !self.hosts.answers(at));
+        chosen.truncate(count);
+        chosen.iter().for_each(|&at| self.hosts.entry(at).invite(self.appetite.now));
+        !chosen.is_empty()
+    }
+
+    /// Goes on borrowing from those servers that are still of use.
+    fn keep(&mut self, is_of_use: impl Fn(ServerId, &Host) -> bool) {
+        let now = self.appetite.now;
+        let guests = self.hosts.0.iter_mut().filter(|(_, host)| now < host.guest_until);
+        guests.filter(|(at, host)| is_of_use(**at, host)).for_each(|(_, host)| host.invite(now));
+    }
+
+    fn is_pending(&self) -> bool {
+        self.hosts.lenders(self.appetite.now).any(|host| host.is_pending(self.appetite.now))
+    }
+}
+
+impl Search {
+    pub fn run(&mut self, scope: &mut Scope) -> Findings {
+        let Appetite { now, is_idle, unserved_for } = scope.appetite;
+        let mut findings = Findings::default();
+        let levels = Vec::from_iter(scope.hosts.lenders(now).filter_map(|it| Some(it.seen?.level)));
+        let are_dry = levels.iter().all(|level| level.depth < level.waiters.max(1));
+        let is_starved = |&span: &Duration| !levels.is_empty() && (are_dry || span >= FRUITLESS);
+        let starved_for = unserved_for.filter(is_starved);
+
+        // A guest is of use while it is richer than low homes, or has pages that a grab is gathering.
+        let at_home = spare_share(scope.hosts.homes().filter(|it| it.is_lender)).unwrap_or(0.0);
+        let is_richer = |host: &Host| spare_share([host].into_iter()) > Some(at_home);
+        scope.keep(|_, host| match unserved_for {
+            _ if planted!("guests-stay-for-ever") => true,
+            Some(_) if host.has_reserve => true,
+            _ => at_home < 1.5 * LOW && !is_idle && (is_richer(host) || host.has_reserve),
+        });
+
+        if let Some(span) = starved_for {
+            let waiters = levels.iter().map(|level| level.waiters).min().unwrap_or(0);
+            let longest = PATIENCE_EACH * waiters.saturating_sub(2).min(1 << 16) as u32;
+            let patience = longest.min(PATIENCE_MAX).mul_f64(scope.temper);
+            self.starved_at = Some(now);
+            findings.board_gap = Some(longest.clamp(LOOK, LATE_MAX));
+            findings.are_dry = Some(self.feed(scope, span, patience));
+        } else if !is_idle && spare_share(scope.hosts.lenders(now)).is_some_and(|it| it < LOW) {
+            findings.board_gap = Some(RENEWAL - LATE_MAX);
+            self.provide(scope);
+        } else {
+            self.scout_gap = Duration::ZERO;
+        }
+        if starved_for.is_none() {
+            self.unproved_since = None;
+        }
+        if let Sight::Fresh(board) = scope.sight
+            && self.starved_at.is_some_and(|at| now < at + EXPECTANT)
+            && scope.others().all(|at| matches!(board.hint(at), Hint::Empty { .. }))
+        {
+            let has_returns = scope.hosts.0.values().any(|it| it.has_returns && !it.lends(now));
+            findings.empty_at = board.proved_at.filter(|_| !has_returns);
+            findings.board_gap = findings.board_gap.or(Some(LATE_MAX));
+        }
+        findings
+    }
+
+    /// Finds richer lenders before the present ones run dry.
+    fn provide(&mut self, scope: &mut Scope) {
+        let now = scope.appetite.now;
+        let guests = scope.hosts.lenders(now).filter(|host| !host.is_home).count();
+        if scope.is_pending() || guests >= HOMES || planted!("low-homes-are-awaited") {
+            return;
+        }
+        let rich = 2.0 * spare_share(scope.hosts.lenders(now)).unwrap_or(0.0);
+        let share = |at: ServerId| spare_share(scope.hosts.0.get(&at).into_iter());
+        let seated = Vec::from_iter(scope.others().filter(|&at| share(at) > Some(rich)));
+        if scope.invite(2, |at| seated.contains(&at)) || scope.hosts.0.len() >= SEATS_MAX {
+            return;
+        }
+        match scope.sight {
+            Sight::Fresh(board) => _ = invite_richest(scope, board, 2, rich),
+            Sight::Stale if now >= self.scout_at => {
+                self.scout(scope, |_| true);
+                self.scout_gap = (2 * self.scout_gap).clamp(RENEWAL / 2, SCOUT_GAP_MAX);
+                self.scout_at = now + self.scout_gap;
+            }
+            _ => {}
+        }
+    }
+
+    /// Finds pages for workers that have gone without for this `span`. Says whether the other servers are dry.
+    fn feed(&mut self, scope: &mut Scope, span: Duration, patience: Duration) -> bool {
+        let now = scope.appetite.now;
+        if !scope.is_pending() {
+            let is_at_hand = |host: &&mut Host| host.is_home || host.has_returns;
+            scope.hosts.0.values_mut().filter(is_at_hand).for_each(|host| host.invite(now));
+        }
+        let board = match scope.sight {
+            Sight::Awaited => return false,
+            Sight::Fresh(board) if !planted!("board-is-ignored") => board,
+            _ => {
+                scope.keep(|_, _| true);
+                self.double(scope, span, |_| !planted!("no-sweep-without-a-board"));
+                return false;
+            }
+        };
+        let is_unsure = |at| board.hint(at) == Hint::Unsure { flow: 0 };
+        let moves_on = scope.others().any(is_unsure);
+        scope.keep(|at, _| {
+            board.hint(at) != Hint::Empty { flow: 0 } && !(moves_on && is_unsure(at))
+        });
+
+        // The client itself must try what the wardens cannot reach, or cannot prove in time.
+        let is_unknown = |at| board.hint(at) == Hint::Unknown;
+        let is_empty = |at| matches!(board.hint(at), Hint::Empty { .. });
+        let is_too_old = board.proved_at.is_none_or(|at| now >= at + (EMPTY_AGE_MAX - LOOK));
+        let lags = is_too_old && scope.order.iter().all(|&at| is_empty(at) || is_unknown(at));
+        let is_open = lags || scope.others().any(is_unknown);
+        self.unproved_since = is_open.then(|| self.unproved_since.unwrap_or(now));
+        let open_for = self.unproved_since.map_or(Duration::ZERO, |since| now - since);
+        if lags && open_for >= RENEWAL && !planted!("late-proofs-are-awaited") {
+            scope.keep(|_, _| true);
+            self.double(scope, span, |_| true);
+        } else if open_for >= LATE_MAX && !planted!("unknown-server-is-not-tried") {
+            self.double(scope, span, is_unknown);
+        }
+
+        let has_pages = |at| board.hint(at) >= Hint::Lying;
+        let are_dry = !scope.others().any(|at| has_pages(at) || is_unknown(at));
+        let count = scope.hosts.lenders(now).filter(|host| host.has_reserve).count().max(2);
+        if scope.is_pending() || invite_richest(scope, board, count, 0.0) {
+            return false;
+        } else if span < patience || scope.invite(count, has_pages) {
+            return are_dry;
+        }
+        if span >= patience + LATE_MAX && now >= self.doubled_at + LATE_MAX + patience {
+            // Pages may pass through other rings too fast to be seen, or stay in their clients' hands.
+            self.doubled_at = now;
+            let flow = |at| board.hint(at).flow();
+            let is_ours = |&at: &ServerId| scope.hosts.lends(at, now) && scope.hosts.answers(at);
+            let ours = scope.order.iter().copied().filter(is_ours).map(flow).max().unwrap_or(0);
+            let best = scope.others().map(flow).max().unwrap_or(0);
+            let is_faster =
+                |at| flow(at) > ours + Hint::DOUBLING && flow(at) + Hint::DOUBLING >= best;
+            if !planted!("flow-is-ignored") && !scope.invite(1, is_faster) && ours == 0 {
+                self.scout(scope, is_unsure);
+            }
+        }
+        are_dry
+    }
+
+    /// Borrows from as many more servers as lend to us now.
+    fn double(&mut self, scope: &mut Scope, span: Duration, is_meant: impl Fn(ServerId) -> bool) {
+        let now = scope.appetite.now;
+        let lenders = scope.hosts.lenders(now).count();
+        let is_due = lenders <= HOMES || span >= STEP && now >= self.doubled_at + STEP;
+        if is_due && !scope.is_pending() && scope.invite(lenders, is_meant) {
+            self.doubled_at = now;
+        }
+    }
+
+    /// Borrows from the next two servers in turn.
+    fn scout(&mut self, scope: &mut Scope, is_meant: impl Fn(ServerId) -> bool) {
+        let (order, now) = (scope.order, scope.appetite.now);
+        let places = (self.cursor..self.cursor + order.len()).map(|place| place % order.len());
+        let is_new = |&at: &usize| !scope.hosts.lends(order[at], now) && is_meant(order[at]);
+        for place in Vec::from_iter(places.filter(is_new).take(2)) {
+            scope.hosts.entry(order[place]).invite(now);
+            self.cursor = place + 1;
+        }
+    }
+}
+
+/// Borrows from servers that can spare more than `share` of their pages, and half of what the richest can.
+/// Each client has its own order among those, so a fleet spreads over them.
+fn invite_richest(scope: &mut Scope, board: &Board, count: usize, share: f64) -> bool {
+    let spare = |at| board.hint(at).spare_share();
+    let richest = scope.others().map(spare).fold(0.0, f64::max);
+    scope.invite(count, |at| spare(at) > share.max(richest / 2.0))
+}

@@ -1,0 +1,217 @@
+//! An exhausted pool: who is told `Empty`, how soon, at what cost, and who gets the pages that come back.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::client::store::StoreOptions;
+
+use crate::Outcome;
+use crate::actors::client::Storer;
+use crate::actors::fleet::start_pool_warden;
+use crate::actors::tenant::Tenant;
+use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
+use crate::checker::client_view::Refusal;
+use crate::checker::{REFUSAL_LIMIT, RETURN};
+use crate::machines::process::Process;
+use crate::run::faults::slow_link;
+use crate::run::lifecycle;
+use crate::suites::links::require;
+use crate::world::World;
+use crate::world::injection::{Injection, Kind};
+
+scene!("homes/last-page", 0..12, |seed, traced| run(seed, traced, 24, last_page));
+scene!("homes/thousand", 0..2, |seed, traced| run(seed, traced, 1_024, last_page));
+scene!("homes/troubled-warden", 0..40, |seed, traced| run(seed, traced, 12, troubled_warden));
+scene!("homes/hidden-pages", 0..12, |seed, traced| run(seed, traced, 12, hidden_pages));
+scene!("homes/stores", 0..8, |seed, traced| run(seed, traced, 12, stores));
+
+const PAGES: usize = 8;
+
+/// A pool that one client has emptied.
+struct Exhausted<'a> {
+    pool: &'a [Rc<World>],
+    hog: Tenant,
+    /// The warden as each server sees it, if there is one.
+    warden: Vec<Rc<Process>>,
+}
+
+/// Seeds that are one more than a multiple of four have no warden.
+fn run(
+    seed: u64,
+    traced: bool,
+    servers: usize,
+    script: impl AsyncFnOnce(&Exhausted, &Rc<World>) + 'static,
+) -> Outcome {
+    let scenario = Scenario { drift: true, ..Scenario::calm(seed, PAGES as u32, 2, 1, 8) };
+    World::run_pool(vec![scenario; servers], traced, async move |pool| {
+        if servers < 100 {
+            pool.iter().for_each(lifecycle::supervise);
+        }
+        let warden = if seed % 4 == 1 { Vec::new() } else { start_pool_warden(pool) };
+        pool[0].sleep(ms(1_000)).await;
+        let hog = Tenant::start(None, pool);
+        hog.fill(servers * PAGES).await;
+        pool[0].sleep(ms(1_000) + pool[0].rng.up_to(ms(500))).await;
+        script(&Exhausted { pool, hog, warden }, &pool[0]).await;
+    })
+}
+
+impl Exhausted<'_> {
+    /// A new client, once it has its homes.
+    async fn newcomer(&self) -> Tenant {
+        let tenant = Tenant::start(None, self.pool);
+        self.pool[0].sleep(ms(3_000)).await;
+        tenant
+    }
+
+    /// A server to which this client has no session.
+    fn stranger_to(&self, tenant: &Tenant) -> usize {
+        let others = Vec::from_iter((0..self.pool.len()).filter(|at| !tenant.open().contains(at)));
+        self.pool[0].rng.pick(&others)
+    }
+}
+
+/// Tries short grabs until one ends as `wanted`, which must be within `limit`. Gives the most servers open meanwhile.
+async fn keep_asking(tenant: &Tenant, wanted: Result<(), Refusal>, limit: Duration) -> usize {
+    let (world, mut open) = (tenant.facets[0].world(), 0);
+    let until = world.now() + limit;
+    loop {
+        let outcome = tenant.grab(1, ms(5)).await.map(drop);
+        open = open.max(tenant.open().len());
+        require(
+            world,
+            world.now() <= until,
+            format!("{outcome:?}, not {wanted:?}, after {limit:?}"),
+        );
+        if outcome == wanted {
+            return open;
+        }
+        world.sleep(ms(10)).await;
+    }
+}
+
+/// `Empty` comes soon and stays, and one page on any server is found in time. With a board that takes few sessions.
+async fn last_page(it: &Exhausted<'_>, world: &Rc<World>) {
+    let (asker, has_board) = (it.newcomer().await, !it.warden.is_empty());
+    let server = it.stranger_to(&asker);
+    let mut open =
+        keep_asking(&asker, Err(Refusal::Empty), ms(if has_board { 150 } else { 300 })).await;
+    for gap in [10, 100, 1_000, 8_000].into_iter().filter(|_| has_board && it.pool.len() < 100) {
+        world.sleep(ms(gap)).await;
+        open = open.max(keep_asking(&asker, Err(Refusal::Empty), ms(6)).await);
+    }
+    it.hog.give_back(1, |at| at == server);
+    open = open.max(keep_asking(&asker, Ok(()), RETURN).await);
+    require(world, open <= 5 || !has_board, format!("a shortage opens {open} servers"));
+
+    // A page that has long been free is found as soon as on a home.
+    world.sleep(ms(6_000)).await;
+    let server = it.stranger_to(&asker);
+    it.hog.give_back(2, |at| at == server);
+    world.sleep(RETURN).await;
+    keep_asking(&asker, Ok(()), REFUSAL_LIMIT).await;
+    asker.give_back(usize::MAX, |_| true);
+    world.sleep(ms(if it.pool.len() < 100 { 10_000 } else { 6_000 })).await;
+    require(world, asker.open().len() == 4, format!("it stays on {:?}", asker.open()));
+}
+
+/// The warden dies, is held up with a board on its way, is cut off from the server that gets a page, or is far away.
+async fn troubled_warden(it: &Exhausted<'_>, world: &Rc<World>) {
+    let asker = it.newcomer().await;
+    let server = it.stranger_to(&asker);
+    let warden = if it.warden.is_empty() { start_pool_warden(it.pool) } else { it.warden.clone() };
+    let strike = |kind, span, facet: &Rc<Process>| world.inject(Injection { kind, span }, facet);
+    world.sleep(ms(1_000)).await;
+    keep_asking(&asker, Err(Refusal::Empty), ms(150)).await;
+    match world.scenario.seed % 5 {
+        0 => strike(Kind::Crash, ms(0), &warden[0]),
+        1 => strike(Kind::CutBoth, ms(5_000), &warden[server]),
+        2 => {
+            // The warden's last boards land long after the page has come back, and while the client reads.
+            warden.iter().for_each(|facet| strike(Kind::Stall, ms(1_700), facet));
+            world.sleep(ms(100)).await;
+            strike(Kind::Crash, ms(0), &warden[0]);
+        }
+        3 => strike(Kind::Pause, ms(2_000), &warden[0]),
+        _ => {
+            warden.iter().for_each(|facet| slow_link(facet, ms(140), ms(60_000)));
+            world.sleep(ms(1_000)).await;
+            keep_asking(&asker, Err(Refusal::Empty), RETURN).await;
+        }
+    }
+    it.hog.give_back(1, |at| at == server);
+    if world.scenario.seed % 5 == 2 {
+        world.sleep(ms(1_550)).await;
+    }
+    keep_asking(&asker, Ok(()), RETURN).await;
+    keep_asking(&asker, Err(Refusal::Empty), RETURN).await;
+}
+
+/// Free pages that no ring's counters show: those of a dead client whose server has no other, those that
+/// a rival keeps passing through its own hands, and a batch behind a head.
+async fn hidden_pages(it: &Exhausted<'_>, world: &Rc<World>) {
+    let asker = it.newcomer().await;
+    let server = it.stranger_to(&asker);
+    if it.warden.is_empty() {
+        start_pool_warden(it.pool);
+    }
+    it.hog.give_back(PAGES, |at| at == server);
+    let host = &it.pool[server];
+    match world.scenario.seed % 3 {
+        0 => {
+            let loner = Tenant::start(None, std::slice::from_ref(host));
+            loner.fill(PAGES).await;
+            world.sleep(ms(6_000)).await;
+            require(world, host.clients().len() == 1, "the hog has kept an empty seat".into());
+            loner.facets[0].process.kill();
+            keep_asking(&asker, Ok(()), host.scenario.geometry.lease + ms(5_000)).await;
+        }
+        1 => {
+            let rival = Tenant::start(None, std::slice::from_ref(host));
+            rival.fill(PAGES).await;
+            let churn = world.clone();
+            rival.facets[0].process.clone().spawn(async move {
+                loop {
+                    rival.give_back(PAGES, |_| true);
+                    churn.sleep(ms(2)).await;
+                    _ = rival.grab(PAGES, ms(5)).await;
+                }
+            });
+            world.sleep(ms(500)).await;
+            keep_asking(&asker, Ok(()), RETURN).await;
+        }
+        _ => {
+            // Takers have drawn every ticket, and died.
+            world.sleep(RETURN).await;
+            let layout = &host.node.layout;
+            let [head, tail] = [layout.head(0), layout.tail(0)].map(|at| at as usize);
+            host.node.memory.borrow_mut().copy_within(tail..tail + 8, head);
+            world.sleep(RETURN).await;
+            keep_asking(&asker, Ok(()), REFUSAL_LIMIT).await;
+        }
+    }
+}
+
+/// A store that does not wait for a full pool still finds room beyond its homes, and goes on where it began.
+async fn stores(it: &Exhausted<'_>, world: &Rc<World>) {
+    let writer = it.newcomer().await;
+    let (server, storer) = (it.stranger_to(&writer), Storer::new(&writer.facets));
+    let options = StoreOptions::default().with_full_wait(Duration::ZERO);
+    let options = options.with_one_server(world.scenario.seed % 4 >= 2);
+    it.hog.give_back(PAGES, |at| at == server);
+    world.sleep(RETURN).await;
+    let mut servers = BTreeSet::new();
+    for _ in 0..2 {
+        let first = servers.first().copied();
+        let outcome = storer.write(PAGES / 2, options, first).await;
+        require(world, outcome.is_ok(), format!("a pool with room is called full: {outcome:?}"));
+        servers.extend(outcome.iter().flat_map(|chunk| &chunk.0).map(|page| page.server()));
+        world.sleep(ms(6_000)).await;
+    }
+    let began = world.now();
+    let is_refused = storer.write(1, options, None).await.is_err();
+    let took = world.now() - began;
+    require(world, is_refused && took < REFUSAL_LIMIT, format!("a full pool took {took:?}"));
+}

@@ -1,0 +1,103 @@
+//! Homes that fall silent, are slow, or restart.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::Outcome;
+use crate::actors::tenant::Tenant;
+use crate::actors::wardens;
+use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
+use crate::checker::RETURN;
+use crate::run::faults::slow_link;
+use crate::suites::links::require;
+use crate::world::World;
+
+scene!("homes/silence", 0..16, run_silence);
+scene!("homes/restart", 0..12, run_restart);
+
+const SERVERS: usize = 16;
+
+fn scenarios(seed: u64) -> Vec<Scenario> {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 8_192, 8, 2, 256) };
+    scenario.geometry.segment_len = 1_024;
+    vec![scenario; SERVERS]
+}
+
+/// Grabs and returns a page every 5 ms, and ends the run at a refusal. Gives the servers of the last second.
+async fn work(tenant: &Tenant, span: Duration) -> BTreeSet<usize> {
+    let world = tenant.facets[0].world();
+    let (until, mut servers) = (world.now() + span, BTreeSet::new());
+    while world.now() < until {
+        let outcome = tenant.grab(1, ms(5)).await;
+        require(world, outcome.is_ok(), format!("{outcome:?} beside {:?}", tenant.open()));
+        servers.extend(tenant.lenders().into_iter().filter(|_| world.now() + RETURN > until));
+        tenant.give_back(1, |_| true);
+        world.sleep(ms(5)).await;
+    }
+    servers
+}
+
+/// Both lenders or all four homes fall silent, or the lenders become slow. No grab is refused, and the client
+/// goes home afterwards.
+fn run_silence(seed: u64, traced: bool) -> Outcome {
+    World::run_pool(scenarios(seed), traced, async move |pool| {
+        let (world, tenant) = (&pool[0], Tenant::start(None, pool));
+        wardens::adopt(pool).await;
+        let lenders = work(&tenant, ms(2_000) + world.rng.up_to(ms(500))).await;
+        let homes = tenant.open();
+        let struck = if seed % 4 == 1 { &homes } else { &lenders };
+        for &server in struck {
+            match seed % 4 {
+                2 => slow_link(&tenant.facets[server].process, ms(80), ms(6_000)),
+                3 => pool[server].node.restart(world.now(), ms(6_000)),
+                _ => pool[server].node.away.begin(world.now(), ms(6_000)),
+            }
+        }
+        let others = work(&tenant, ms(5_900)).await;
+        let seats = &tenant.seats() - struck;
+        let has_moved = others.is_disjoint(struck) && seats.len() == 4;
+        require(world, has_moved, format!("it borrows from {others:?}, with seats on {seats:?}"));
+        work(&tenant, ms(8_000)).await;
+        require(world, tenant.open() == homes, format!("it stays on {:?}", tenant.open()));
+    })
+}
+
+/// A node is down for long. Its holder redials seldom, and is back in time all the same. Clients that need the
+/// node catch it up without a warden, and a fleet that does not need it leaves that to one of them.
+fn run_restart(seed: u64, traced: bool) -> Outcome {
+    World::run_pool(scenarios(seed), traced, async move |pool| {
+        let world = &pool[0];
+        let tenants = Vec::from_iter((0..24).map(|_| Tenant::start(None, pool)));
+        world.sleep(ms(2_000)).await;
+        let (holder, host) =
+            (&tenants[0], &pool[tenants[0].open().pop_first().expect("it has homes")]);
+        let (back_at, dials) = (world.now() + ms(40_000), || host.node.dials.get());
+        host.node.restart(world.now(), ms(40_000));
+        world.sleep(ms(30_000)).await;
+        let (before, waiting) =
+            (dials(), tenants.iter().filter(|it| it.open().contains(&host.index)));
+        world.sleep(ms(9_000)).await;
+        let each = (dials() - before) as f64 / 9.0 / waiting.count() as f64;
+        require(world, each < 5.0, format!("each client dials {each:.1} times a second"));
+
+        let outsider =
+            tenants.iter().find(|it| !it.open().contains(&host.index)).expect("most are");
+        let needs_seat = seed.is_multiple_of(2);
+        let mut wide = BTreeSet::new();
+        while world.now() < back_at + ms(13_000) {
+            if needs_seat {
+                outsider.facets[0].cache.ask_for_seat(host.id());
+            }
+            if world.now() > back_at + RETURN {
+                let is_in = |it: &Tenant| it.seats().contains(&host.index);
+                let is_back = is_in(holder) && (is_in(outsider) || !needs_seat);
+                require(world, is_back, "a server is not in use a second after its return".into());
+            }
+            wide.extend((0..tenants.len()).filter(|&at| tenants[at].open().len() > 8));
+            world.sleep(ms(20)).await;
+        }
+        let is_cheap = wide.len() <= 2 && !wardens::is_unstamped(host);
+        require(world, is_cheap, format!("{} clients have opened every server", wide.len()));
+    })
+}
