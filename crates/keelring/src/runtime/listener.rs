@@ -3,9 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
-use std::time::Duration;
 
-use keelring_protocol::client::cache::Reserved;
+use keelring_protocol::HeldPage;
 use keelring_protocol::client::cache::{PageListener, Platform};
 use keelring_protocol::client::transfer::DataPath;
 use keelring_protocol::{Fault, Instant, ServerId, SessionListener, Unusable};
@@ -15,9 +14,6 @@ use crate::options::OnRefill;
 use crate::os::clock;
 use crate::shared::Shared;
 
-/// The least time between two readings of the thread's times. Each reading opens a file.
-const THREAD_TIMES_PERIOD: Duration = Duration::from_secs(2);
-
 /// Tells the hook in the [`Options`](crate::Options) which pages are about to enter a reserve.
 pub(super) struct RefillHook {
     pub shared: Arc<Shared>,
@@ -25,7 +21,7 @@ pub(super) struct RefillHook {
 }
 
 impl PageListener for RefillHook {
-    fn placed(&self, server: ServerId, pages: &[Reserved]) {
+    fn refilling(&self, server: ServerId, pages: &[HeldPage]) {
         let cache = &self.shared.cache;
         if let Some((hook, lease)) = self.hook.as_ref().zip(cache.lease(server)) {
             hook(lease, pages);
@@ -54,10 +50,10 @@ struct LastRenewal {
 
 impl ServerListener {
     pub fn new(shared: Arc<Shared>, server: ServerId) -> ServerListener {
-        let thread_times = ThreadTimes::now();
+        let now = clock::now();
         let last_renewal = RefCell::new(LastRenewal {
-            posted_at: thread_times.at,
-            thread_times,
+            posted_at: now,
+            thread_times: ThreadTimes::near(now),
             session_end: None,
             retries: 0,
         });
@@ -87,9 +83,7 @@ impl SessionListener for ServerListener {
     fn renewed(&self, posted_at: Instant) {
         let mut last = self.last_renewal.borrow_mut();
         (last.posted_at, last.session_end, last.retries) = (posted_at, None, 0);
-        if posted_at >= last.thread_times.at + THREAD_TIMES_PERIOD {
-            last.thread_times = ThreadTimes::now();
-        }
+        last.thread_times = ThreadTimes::near(posted_at);
         self.note_tried();
     }
 
