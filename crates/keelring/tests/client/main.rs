@@ -3,6 +3,7 @@
 mod bad_link;
 mod drains;
 mod heap;
+mod homes;
 mod overload;
 mod parcel_deadlines;
 mod parcel_outages;

@@ -16,6 +16,8 @@ const UNKNOWN: u64 = 1;
 pub(super) struct Elsewhere {
     /// None of them had a free page at some moment after this time.
     finding: AtomicU64,
+    /// How often they have become more.
+    growths: AtomicU64,
     /// A finding from before this time does not count.
     void_before: AtomicU64,
     /// Whether they may have a batch for this client, or a new lender may that has yet to answer.
@@ -28,14 +30,15 @@ pub(super) struct Elsewhere {
 }
 
 impl Elsewhere {
-    /// Combines our finding with the `lenders`' own. `now` must have been read before this call.
+    /// Combines our finding with the `lenders`' own.
     ///
-    /// A lender may be passed over while they are read, and is then in neither. That voids the finding first.
+    /// A lender may be passed over while they are read, and is then in neither. The count of growths shows that.
     pub fn empty_since(
         &self,
         now: Instant,
         lenders: impl FnOnce() -> Option<Instant>,
     ) -> Option<Instant> {
+        let growths = self.growths.load(SeqCst);
         let at = match self.finding.load(SeqCst) {
             NO_SERVER => now,
             UNKNOWN if crate::planted!("empty-speaks-for-the-homes") => now,
@@ -43,7 +46,8 @@ impl Elsewhere {
             at => Instant(at),
         };
         let oldest = lenders()?.min(at);
-        (at.0 >= self.void_before.load(SeqCst) && now - at < EMPTY_AGE_MAX).then_some(oldest)
+        let is_void = self.growths.load(SeqCst) != growths || at.0 < self.void_before.load(SeqCst);
+        (!is_void && now - at < EMPTY_AGE_MAX).then_some(oldest)
     }
 
     /// Sets the finding, and says whether waiting grabs should look again.
@@ -54,10 +58,10 @@ impl Elsewhere {
     }
 
     /// Hears that another server is about to be passed over.
-    pub fn grow(&self, now: impl FnOnce() -> Instant) {
+    pub fn grow(&self) {
         self.finding.store(UNKNOWN, SeqCst);
         self.has_room.store(true, SeqCst);
-        self.void_before.fetch_max(now().0 + 1, SeqCst);
+        self.growths.fetch_add(1, SeqCst);
     }
 
     /// The pages of the whole pool, if that is large.

@@ -21,9 +21,6 @@ pub(super) const SEATS_MAX: usize = 12;
 /// to shrink by then.
 pub(super) const LOW: f64 = 0.04;
 
-/// A job's servers are crowded with so many clients beyond twice those of the others.
-const CROWD: f64 = 8.0;
-
 /// Traffic is measured over this long. It must stand out twice in a row, so a burst spreads no job.
 const SAMPLE: Duration = Duration::from_millis(1_300);
 
@@ -62,10 +59,15 @@ impl Choice {
         self.job_order = self.job_key.map(|key| rank(key, candidates)).unwrap_or_default();
     }
 
+    /// Whether the client keeps to the servers of a job that it shares with others.
+    pub fn follows_job(&self) -> bool {
+        self.job_key.is_some() && self.width == PAIR
+    }
+
     /// Marks the homes and their lenders.
-    pub fn choose(&mut self, hosts: &mut Hosts, appetite: Appetite) {
+    pub fn choose(&mut self, hosts: &mut Hosts, appetite: Appetite, is_crowded: bool) {
         hosts.0.values_mut().for_each(|host| measure(host, appetite.now));
-        self.fit_width(hosts, appetite);
+        self.fit_width(hosts, appetite, is_crowded);
 
         let trips = hosts.homes().filter_map(|host| Some(host.seen?.round_trip));
         let slow = trips.min().map_or(Duration::MAX, |fastest| 2 * fastest + SLOW);
@@ -109,17 +111,12 @@ impl Choice {
         }
     }
 
-    fn fit_width(&mut self, hosts: &Hosts, Appetite { now, is_idle, .. }: Appetite) {
+    fn fit_width(&mut self, hosts: &Hosts, appetite: Appetite, is_crowded: bool) {
+        let Appetite { now, is_idle, .. } = appetite;
         let lenders = hosts.homes().filter(|host| host.is_lender);
         let standbys = hosts.homes().filter(|host| !host.is_lender);
         let load = |it: Traffic| it.all;
         let (is_busy, must_spread) = if self.width == PAIR {
-            let clients = |host: &Host| Some(host.seen?.clients as f64);
-            let crowds =
-                per_page(lenders.clone(), clients).zip(per_page(standbys.clone(), clients));
-            let is_crowded = crowds.is_some_and(|((ours, pages), (others, _))| {
-                ours > 2.0 * others + CROWD / pages && self.job_key.is_some()
-            });
             // A light client would spread its job, and relieve nobody.
             let own = |host: &Host| Some(host.traffic?.own * host.seen?.clients as f64);
             let (ours, usual) = (traffic(lenders.clone(), load), traffic(standbys.clone(), load));

@@ -2,7 +2,7 @@
 //!
 //! | a server is | the client has there | module |
 //! |---|---|---|
-//! | a *home* | a seat. It borrows, or the home stands by. | `ranking`, `choice` |
+//! | a *home* | a seat. It borrows, or the home stands by. | `ranking`, `choice`, `crowd` |
 //! | a *guest* | a seat, and borrows while its homes are low, dry or late | `search` |
 //! | in [use](super::servers::Use) by a call | a session or a seat | |
 //! | none of these | a seat for as long as it holds a page there, and then nothing | |
@@ -10,20 +10,21 @@
 //! In a pool of up to [`HOMES`] servers, every server is a home that lends. `docs/homes.md` has the reasons.
 
 mod choice;
+mod crowd;
 mod hosts;
 mod ranking;
 mod search;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::select;
+use futures_util::future::{join3, select};
 
 use self::choice::Choice;
-use self::hosts::{Appetite, Hosts, LATE_MAX, Seen};
+use self::crowd::Crowd;
+use self::hosts::{Appetite, Host, Hosts, LATE_MAX, Seen};
 use self::ranking::Candidate;
 use self::search::{Findings, Scope, Search};
 use super::board::{LOOK, Level, Reader, SMALL_POOL};
@@ -31,7 +32,7 @@ use super::cache::Refiller;
 use super::servers::{KnownPool, Need};
 use crate::base::timing::{RENEWAL, TICK};
 use crate::layout::{ClientId, ServerState};
-use crate::{Instant, Runtime, ServerId, planted};
+use crate::{Connection, Instant, Runtime, ServerId, planted};
 
 /// How many homes a client has, unless it is one of the pool's busiest.
 const HOMES: usize = SMALL_POOL;
@@ -45,6 +46,7 @@ pub(crate) struct Homes {
     refiller: Rc<Refiller>,
     runtime: Rc<dyn Runtime>,
     reader: Reader,
+    crowd: Crowd,
     temper: f64,
     /// Whether the pool has more servers than a client has homes.
     is_large: Cell<bool>,
@@ -88,8 +90,8 @@ impl Homes {
             unserved_since,
             dry_until,
         });
-        let (reader, temper) = (Reader::default(), fastrand::Rng::with_seed(id.0).f64());
-        Homes { pool, refiller, runtime, reader, temper, is_large: Cell::new(false), state }
+        let ((reader, crowd), temper) = (Default::default(), fastrand::Rng::with_seed(id.0).f64());
+        Homes { pool, refiller, runtime, reader, crowd, temper, is_large: Cell::new(false), state }
     }
 
     pub fn is_pool_large(&self) -> bool {
@@ -155,7 +157,7 @@ impl Homes {
             }
         };
         let reading = self.reader.run(&self.pool.map, &self.pool.needs_changed);
-        select(pin!(reviewing), pin!(reading)).await.factor_first().0
+        join3(reviewing, reading, self.crowd.run(&self.pool.needs_changed)).await.0
     }
 
     /// Decides, tells the cache and the drivers, and says when to do so again.
@@ -168,7 +170,10 @@ impl Homes {
         let appetite = self.appetite(state, now);
         let State { hosts, choice, search, listed, .. } = state;
         let findings = if self.is_large.get() {
-            choice.choose(hosts, appetite);
+            if choice.follows_job() {
+                self.look_for_crowd(hosts, now);
+            }
+            choice.choose(hosts, appetite, self.crowd.is_found.get());
             let (order, sight, temper) = (&choice.order[..], self.reader.sight(now), self.temper);
             let sight = sight.as_ref();
             search.run(&mut Scope { hosts, order, appetite, sight, temper })
@@ -224,6 +229,20 @@ impl Homes {
             if self.refiller.is_awaited(server) {
                 host.invite(now);
             }
+        }
+    }
+
+    fn look_for_crowd(&self, hosts: &Hosts, now: Instant) {
+        let samples = [true, false].map(|lends| {
+            let is_meant =
+                |host: &Host| host.is_home && host.is_lender == lends && host.seen.is_some();
+            let homes = hosts.0.iter().filter(|(_, host)| is_meant(host));
+            Vec::from_iter(homes.filter_map(|(at, _)| self.pool.session(at.get())))
+        });
+        // A detector's first estimate can be anything.
+        let has_estimate = |conn: &Rc<Connection>| conn.peers.seats_in_use.get() > 0;
+        if samples.iter().all(|sessions| sessions.len() >= 2 && sessions.iter().all(has_estimate)) {
+            self.crowd.look(samples, now);
         }
     }
 

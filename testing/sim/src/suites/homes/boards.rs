@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use keelring_protocol::client::store::StoreOptions;
 
 use crate::Outcome;
@@ -29,10 +30,13 @@ scene!("homes/stores", 0..8, |seed, traced| run(seed, traced, 12, stores));
 
 const PAGES: usize = 8;
 
-/// A pool that one client has emptied.
+/// A pool that is all held.
 struct Exhausted<'a> {
     pool: &'a [Rc<World>],
-    hog: Tenant,
+    /// One client has all the pages, or in the largest pool, one for each server.
+    hogs: Vec<Tenant>,
+    /// The servers on which the first of them would have a seat even without pages.
+    homes: BTreeSet<usize>,
     /// The warden as each server sees it, if there is one.
     warden: Vec<Rc<Process>>,
 }
@@ -51,10 +55,13 @@ fn run(
         }
         let warden = if seed % 4 == 1 { Vec::new() } else { start_pool_warden(pool) };
         pool[0].sleep(ms(1_000)).await;
-        let hog = Tenant::start(None, pool);
-        hog.fill(servers * PAGES).await;
+        let share = if servers < 100 { servers } else { 1 };
+        let hogs = Vec::from_iter(pool.chunks(share).map(|own| Tenant::start(None, own)));
+        pool[0].sleep(ms(10)).await;
+        let homes = hogs[0].open();
+        join_all(hogs.iter().map(|hog| hog.fill(share * PAGES))).await;
         pool[0].sleep(ms(1_000) + pool[0].rng.up_to(ms(500))).await;
-        script(&Exhausted { pool, hog, warden }, &pool[0]).await;
+        script(&Exhausted { pool, hogs, homes, warden }, &pool[0]).await;
     })
 }
 
@@ -66,9 +73,14 @@ impl Exhausted<'_> {
         tenant
     }
 
+    fn give_back(&self, count: usize, server: usize) {
+        self.hogs[server % self.hogs.len()].give_back(count, |at| at == server);
+    }
+
     /// A server to which this client has no session.
     fn stranger_to(&self, tenant: &Tenant) -> usize {
-        let others = Vec::from_iter((0..self.pool.len()).filter(|at| !tenant.open().contains(at)));
+        let known = &tenant.open() | &self.homes;
+        let others = Vec::from_iter((0..self.pool.len()).filter(|at| !known.contains(at)));
         self.pool[0].rng.pick(&others)
     }
 }
@@ -102,14 +114,14 @@ async fn last_page(it: &Exhausted<'_>, world: &Rc<World>) {
         world.sleep(ms(gap)).await;
         open = open.max(keep_asking(&asker, Err(Refusal::Empty), ms(6)).await);
     }
-    it.hog.give_back(1, |at| at == server);
+    it.give_back(1, server);
     open = open.max(keep_asking(&asker, Ok(()), RETURN).await);
     require(world, open <= 5 || !has_board, format!("a shortage opens {open} servers"));
 
     // A page that has long been free is found as soon as on a home.
     world.sleep(ms(6_000)).await;
     let server = it.stranger_to(&asker);
-    it.hog.give_back(2, |at| at == server);
+    it.give_back(2, server);
     world.sleep(RETURN).await;
     keep_asking(&asker, Ok(()), REFUSAL_LIMIT).await;
     asker.give_back(usize::MAX, |_| true);
@@ -141,7 +153,7 @@ async fn troubled_warden(it: &Exhausted<'_>, world: &Rc<World>) {
             keep_asking(&asker, Err(Refusal::Empty), RETURN).await;
         }
     }
-    it.hog.give_back(1, |at| at == server);
+    it.give_back(1, server);
     if world.scenario.seed % 5 == 2 {
         world.sleep(ms(1_550)).await;
     }
@@ -157,7 +169,7 @@ async fn hidden_pages(it: &Exhausted<'_>, world: &Rc<World>) {
     if it.warden.is_empty() {
         start_pool_warden(it.pool);
     }
-    it.hog.give_back(PAGES, |at| at == server);
+    it.give_back(PAGES, server);
     let host = &it.pool[server];
     match world.scenario.seed % 3 {
         0 => {
@@ -200,7 +212,7 @@ async fn stores(it: &Exhausted<'_>, world: &Rc<World>) {
     let (server, storer) = (it.stranger_to(&writer), Storer::new(&writer.facets));
     let options = StoreOptions::default().with_full_wait(Duration::ZERO);
     let options = options.with_one_server(world.scenario.seed % 4 >= 2);
-    it.hog.give_back(PAGES, |at| at == server);
+    it.give_back(PAGES, server);
     world.sleep(RETURN).await;
     let mut servers = BTreeSet::new();
     for _ in 0..2 {

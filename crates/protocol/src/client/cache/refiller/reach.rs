@@ -76,7 +76,7 @@ impl Refiller {
 
     /// Voids what is known of the servers that the client passes over, since there will be more of them.
     pub(crate) fn pass_over_more(&self) {
-        self.cache.elsewhere.grow(|| self.cache.platform().now());
+        self.cache.elsewhere.grow();
     }
 
     /// Tells workers whether the client passes servers over, since when those are empty, and if they may have room.
