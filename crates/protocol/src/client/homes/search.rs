@@ -128,13 +128,20 @@ impl Search {
         if starved_for.is_none() {
             self.unproved_since = None;
         }
-        if let Sight::Fresh(board) = scope.sight
-            && self.starved_at.is_some_and(|at| now < at + EXPECTANT)
-            && scope.others().all(|at| matches!(board.hint(at), Hint::Empty { .. }))
-        {
-            let has_returns = scope.hosts.0.values().any(|it| it.has_returns && !it.lends(now));
-            findings.empty_at = board.proved_at.filter(|_| !has_returns);
-            findings.board_gap = findings.board_gap.or(Some(LATE_MAX));
+        if self.starved_at.is_some_and(|at| now < at + EXPECTANT) {
+            if are_dry && !matches!(scope.sight, Sight::Stale) {
+                findings.board_gap =
+                    Some(findings.board_gap.map_or(LATE_MAX, |it| it.min(LATE_MAX)));
+            }
+            if let Sight::Fresh(board) = scope.sight {
+                let has_returns = scope.hosts.0.values().any(|it| it.has_returns && !it.lends(now));
+                let are_empty =
+                    scope.others().all(|at| matches!(board.hint(at), Hint::Empty { .. }));
+                findings.empty_at = board.proved_at.filter(|_| are_empty && !has_returns);
+                let is_over =
+                    starved_for.is_none() && scope.others().any(|at| board.hint(at) > Hint::Lying);
+                self.starved_at.take_if(|_| is_over);
+            }
         }
         findings
     }
