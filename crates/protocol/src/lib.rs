@@ -58,7 +58,7 @@ pub use base::server_set::ServerSet;
 pub use base::server_table::ServerTable;
 pub use client::driver::{AddressListener, SessionListener, run_warden};
 pub use client::policy::{Policy, RingView};
-pub use client::{Background, ClientConfig, UndrivenServer};
+pub use client::{Background, ClientConfig, Survey, UndrivenServer};
 pub use connection::{Connection, Server};
 pub use ledger::Positions;
 pub use ring::Waiting;

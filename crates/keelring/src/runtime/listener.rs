@@ -104,6 +104,12 @@ impl SessionListener for ServerListener {
         self.note_tried();
     }
 
+    fn left(&self) {
+        self.is_seated.set(false);
+        self.shared.io.detach(self.server.get());
+        self.shared.servers[self.server].forget_problem();
+    }
+
     fn lease_lost(&self) {
         // A page that a caller has kept from the first lease would otherwise be taken for a new one.
         if self.shared.cache.platform().registration.is_out_of_ids(self.server) {

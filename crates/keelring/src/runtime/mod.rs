@@ -59,6 +59,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     let background = Background::new(ClientConfig {
         name: options.name.clone(),
         id: ClientId(random()),
+        job: options.job.clone(),
         addresses: shared.pool.load().servers.clone(),
         added: shared.pool.load().added_machines(),
         policy: options.policy,
@@ -89,13 +90,16 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     spawn_vital(&shared, background.clone().run_timers());
     while !shared.cache.is_closing() {
         wake_ups.next_edge().await;
-        shared.calls.start(&context);
+        if shared.calls.start(&context) {
+            background.use_all_servers();
+        }
         background.review();
     }
     background.review();
 
     let closings = drivers.take().into_iter().map(async |(number, (driver, listener))| {
-        let ending = match select(driver, pin!(patience(&shared.servers[number]))).await {
+        let ending = match select(driver, pin!(patience(&shared.servers[number], &listener))).await
+        {
             Either::Left((Ok(()), _)) => Ending::Left,
             // The driver has panicked, so nothing of ours reaches the server.
             Either::Left((Err(_), _)) => Ending::Silent,
@@ -140,7 +144,8 @@ enum Ending {
 }
 
 /// Ends when a closing client should give a server up.
-async fn patience(counters: &ServerCounters) -> Ending {
+async fn patience(counters: &ServerCounters, listener: &ServerListener) -> Ending {
+    let began = clock::now();
     let (mut answered, mut moved, mut seen) = (clock::now(), clock::now(), 0);
     loop {
         sleep(CLOSE_SILENCE / 10).await;
@@ -151,7 +156,10 @@ async fn patience(counters: &ServerCounters) -> Ending {
         if std::mem::replace(&mut seen, releasing) != releasing {
             moved = now;
         }
-        if now >= answered + CLOSE_SILENCE {
+        // A server that is still being opened has none of our pages, and at most an empty seat.
+        if now >= answered + CLOSE_SILENCE
+            || !listener.is_seated() && now >= began + CLOSE_SILENCE / 4
+        {
             return Ending::Silent;
         } else if now >= moved + CLOSE_STALL {
             return Ending::Stalled;

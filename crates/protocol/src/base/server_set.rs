@@ -129,6 +129,10 @@ impl SharedServerSet {
         self.words[server.get() / 64].fetch_or(1 << (server.get() % 64), SeqCst);
     }
 
+    pub fn remove(&self, server: ServerId) {
+        self.words[server.get() / 64].fetch_and(!(1 << (server.get() % 64)), SeqCst);
+    }
+
     #[inline]
     pub fn contains(&self, server: ServerId) -> bool {
         self.words[server.get() / 64].load(Acquire) >> (server.get() % 64) & 1 == 1

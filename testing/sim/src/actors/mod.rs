@@ -5,5 +5,6 @@ pub mod fleet;
 pub mod operator;
 pub mod route;
 pub mod shipper;
+pub mod tenant;
 pub mod wardens;
 pub mod worker;

@@ -17,6 +17,7 @@ mod grabs;
 mod groups;
 mod hazards;
 mod hiccups;
+mod homes;
 mod leases;
 mod links;
 mod narrow;

@@ -301,6 +301,10 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
 
     /// When the oldest of the servers' findings was made, if all are recent and say "no pages".
     fn empty_since(&self, now: Instant) -> Option<Instant> {
+        self.cache.empty_since(self.only, now, || self.lenders_empty_since(now))
+    }
+
+    fn lenders_empty_since(&self, now: Instant) -> Option<Instant> {
         let servers = self.servers().ids().map(|number| &self.cache.servers[number]);
         let mut lenders = servers.filter(|server| server.lends.load(Relaxed));
         // An operator cannot drain the last lender, so if we know of none, we are out of date.
@@ -323,7 +327,10 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         cache.shortage.is_watching_rings.store(true, SeqCst);
         let counts = |&at: &ServerId| self.servers().contains(at.get()) && cache.is_valid(at, now);
         let mut servers = cache.lenders().filter(counts).peekable();
-        servers.peek().is_some() && servers.all(|at| cache.servers[at].was_dry_after(findings_from))
+        let is_whole = self.only.is_some() || !cache.has_room_elsewhere();
+        is_whole
+            && servers.peek().is_some()
+            && servers.all(|at| cache.servers[at].was_dry_after(findings_from))
     }
 
     /// The most useful true reason for a refusal.

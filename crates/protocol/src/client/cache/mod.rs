@@ -19,6 +19,7 @@
 mod cells;
 mod counters;
 mod cycles;
+mod elsewhere;
 mod flush;
 mod flushes;
 mod grab;
@@ -26,6 +27,7 @@ mod handle;
 mod lease_state;
 mod outbox;
 mod platform;
+mod reach;
 mod refiller;
 mod reserve;
 mod return_set;

@@ -3,6 +3,7 @@
 
 mod pages;
 mod plans;
+mod reach;
 mod standing;
 
 use std::cell::{Cell, RefCell};
@@ -15,6 +16,7 @@ use futures_util::future::select;
 
 pub use self::pages::PageListener;
 pub use self::plans::Plan;
+use self::reach::Reach;
 use super::cycles::CycleRate;
 use super::outbox::Outbox;
 use super::platform::Platform;
@@ -36,6 +38,7 @@ pub struct Refiller {
     review_at: Cell<Instant>,
     /// Tells [`run`](Self::run) that `review_at` has moved.
     timer: Notify,
+    reach: Reach,
 }
 
 /// What the background thread alone keeps for one server.
@@ -93,6 +96,7 @@ impl Refiller {
             servers: Default::default(),
             review_at: Cell::new(Instant::NEVER),
             timer: Notify::default(),
+            reach: Reach::default(),
             cache,
             listener,
         }
@@ -152,7 +156,7 @@ impl Refiller {
                 source.stock = self.stock(server, now);
             }
         }
-        let handed_out: u64 = cache.members().map(|(_, server)| server.handed_out()).sum();
+        let handed_out = self.handed_out();
         let demand = Demand {
             asked: handed_out + cache.shortage.refused.get(),
             served: handed_out,
@@ -176,6 +180,7 @@ impl Refiller {
                 self.servers[server].work.notify();
             }
         }
+        self.note_strain(outlook.is_hungry, now);
         cache.wake_below.store(outlook.wake_below, Relaxed);
         cache.shortage.is_dry.store(outlook.is_dry, Relaxed);
         if !outlook.is_listening {

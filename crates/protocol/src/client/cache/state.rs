@@ -8,6 +8,7 @@ use crossbeam_utils::CachePadded;
 
 use super::cells::Cells;
 use super::counters::{Counters, ServerLevels};
+use super::elsewhere::Elsewhere;
 use super::handle::{Handle, Returned};
 use super::platform::Platform;
 use super::return_set::{Pushed, ReturnSet};
@@ -42,13 +43,14 @@ pub struct Cache<P: ?Sized> {
     /// The most pages that workers and reserves may have together.
     pub(super) limit: AtomicU64,
     pub(super) returns: Arc<ReturnSet>,
-    /// The servers that are in the pool.
+    /// The servers on which the client has a driver.
     pub(super) members: SharedServerSet,
     /// The servers that a transfer wants probed.
     pub(super) probes: SharedServerSet,
     pub(super) shortage: CachePadded<Shortage>,
     pub(super) counters: CachePadded<Counters>,
     pub(super) servers: ServerTable<ServerCache>,
+    pub(super) elsewhere: Elsewhere,
     platform: P,
 }
 
@@ -69,6 +71,7 @@ impl<P: Platform> Cache<P> {
             shortage: CachePadded::default(),
             counters: CachePadded::default(),
             servers: Default::default(),
+            elsewhere: Elsewhere::default(),
             platform,
         }
     }
@@ -189,6 +192,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Hears that a caller has returned pages of a server unused, so that server is not full.
     pub(crate) fn note_put_back(&self, server: ServerId) {
         self.servers[server].note_put_back(self.platform.now());
+        self.elsewhere.note_put_back(self.platform.now());
     }
 
     /// Has a server's driver find out whether that server is silent.
@@ -336,7 +340,9 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// The pages of the whole pool, once the client has met every server.
     pub(super) fn pool_pages(&self) -> Option<u64> {
         let sizes = self.members().map(|(_, server)| Some(server.pages.get()).filter(|&it| it > 0));
-        sizes.sum::<Option<u64>>().filter(|&pages| pages > 0)
+        self.elsewhere
+            .pool_pages()
+            .or_else(|| sizes.sum::<Option<u64>>().filter(|&pages| pages > 0))
     }
 
     /// The pages in all reserves.

@@ -156,12 +156,11 @@ impl<'a> Service<'a> {
         !self.parcel_queue.is_idle()
     }
 
-    /// Whether the server lends nothing more, and every page that we had of it is back in its ring.
+    /// Whether we have no more use for the server, and every page that we had of it is back in its ring.
     fn is_drained(&self) -> bool {
         self.seat.held() == 0
             && self.seat.is_finished()
-            && !self.driver.membership.lends(self.server)
-            && !self.driver.membership.pool.may_have_parts(self.conn)
+            && !self.driver.keeps_seat(self.conn)
             && !self.parcel_queue.awaits_root()
     }
 
@@ -180,7 +179,7 @@ impl<'a> Service<'a> {
         self.refiller.expect_reply(self.server, self.conn.now());
         self.parcel_queue.serve(self.conn, self.seat, self.refiller).await?;
         let is_batch = self.seat.arrived.len() >= self.conn.layout.geometry.batch as usize;
-        if is_batch || !self.driver.membership.lends(self.server) {
+        if is_batch || !self.driver.membership.pool.borrows(self.server) {
             self.seat.leaving.append(&mut self.seat.arrived);
         }
         Ok(())

@@ -163,6 +163,7 @@ impl<H: StoreHost> Store<H> {
         while pages.len() < count {
             let (began, lacking, server) = (self.now(), count - pages.len(), self.choose(pages));
             unasked |= self.host.cache().unreachable_lenders(began);
+            self.home.inspect(|&home| self.host.cache().ask_for_seat(home));
             // A grab from all servers waits for a whole part, and so keeps no pages from other
             // clients in vain. The policy gathers pages in that way only across all servers.
             let part = lacking.min(Part::PAGES_MAX);
@@ -220,7 +221,7 @@ impl<H: StoreHost> Store<H> {
                     if pauses {
                         self.pause(full_at - self.now()).await;
                     }
-                } else if !silent.is_empty()
+                } else if (!silent.is_empty() || self.host.cache().has_room_elsewhere())
                     && self.home.is_none()
                     && is_servers_fault
                     && !planted!("pausing-server-counts-as-full")

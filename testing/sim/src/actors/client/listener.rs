@@ -76,9 +76,14 @@ impl SessionListener for Sessions {
         trace!(self.0.world(), self.0.process, "cannot use the server: {why}");
         self.0.is_served.set(false);
         if *why == Fault::Unusable(Unusable::Draining) {
-            self.0.opened_at.take();
-            self.0.checker(|checker, this| checker.left_seat(this));
+            self.left();
         }
+    }
+
+    fn left(&self) {
+        self.0.is_served.set(false);
+        self.0.opened_at.take();
+        self.0.checker(|checker, this| checker.left_seat(this));
     }
 
     fn lease_lost(&self) {

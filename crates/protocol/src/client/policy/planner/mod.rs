@@ -75,6 +75,8 @@ pub(crate) struct Outlook {
     pub is_dry: bool,
     /// Whether a grab is waiting, or was refused lately.
     pub has_unmet_demand: bool,
+    /// Whether the reserves lack pages that the client may take, for such a grab or for a caller that is expected.
+    pub is_hungry: bool,
     pub deferral: Deferral,
 }
 
@@ -248,6 +250,8 @@ impl Planner {
         }
         outlook.is_dry = is_short || is_over_limit;
         outlook.has_unmet_demand = demand.waiting > 0 || now < self.refused.until;
+        outlook.is_hungry =
+            self.reserved() < review.wanted && (now >= demand.takes_from || demand.waiting > 0);
         outlook.deferral = self.deferral;
         outlook
     }
