@@ -130,9 +130,25 @@ impl WorkList {
         Bytes { start: self.push(address, Op::Read { len: narrow(len) }), len }
     }
 
+    /// Adds a READ for each address and length. Their bytes follow each other in the replies.
+    pub fn read_all(&mut self, reads: impl IntoIterator<Item = (u64, usize)>) -> Bytes {
+        let start = self.reply_len;
+        reads.into_iter().for_each(|(address, len)| _ = self.read(address, len));
+        Bytes { start, len: self.reply_len - start }
+    }
+
     /// Adds a READ of one word.
     pub fn read_word(&mut self, address: u64) -> Word {
         Word(self.push(address, Op::Read { len: 8 }))
+    }
+
+    /// Adds the verbs of a list that only READs. The bytes that they fetch are that list's replies.
+    pub fn append_reads(&mut self, reads: &WorkList) -> Bytes {
+        assert!(reads.verbs.iter().all(|verb| matches!(verb.op, Op::Read { .. })));
+        let start = self.reply_len;
+        self.verbs.extend_from_slice(&reads.verbs);
+        self.reply_len += reads.reply_len;
+        Bytes { start, len: reads.reply_len }
     }
 
     /// Adds a WRITE.
@@ -229,6 +245,11 @@ fn narrow(len: usize) -> u32 {
 pub struct Replies(pub Vec<u8>);
 
 impl Replies {
+    /// Replies that consist of these bytes.
+    pub fn copied(bytes: &[u8]) -> Replies {
+        Replies(bytes.to_vec())
+    }
+
     /// The bytes that a READ fetched.
     pub fn bytes(&self, read: Bytes) -> &[u8] {
         &self.0[read.start..read.start + read.len]

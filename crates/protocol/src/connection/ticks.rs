@@ -4,14 +4,12 @@ use std::cell::Cell;
 
 use super::Connection;
 use crate::Instant;
-use crate::base::notify::Notify;
 use crate::base::timing::{RENEWAL, TICK};
 
 #[derive(Default)]
 pub(super) struct Ticks {
-    /// The latest transaction that stood in for a tick began at this time, and notified `ticked`.
+    /// The latest transaction that stood in for a tick began at this time.
     ticked_at: Cell<Option<Instant>>,
-    ticked: Notify,
 }
 
 impl Connection {
@@ -19,14 +17,7 @@ impl Connection {
     /// detector's scan then leaves together with the transaction's first work list.
     pub(crate) fn tick_now(&self) {
         self.ticks.ticked_at.set(Some(self.now()));
-        self.ticks.ticked.notify();
-    }
-
-    /// Waits for a call of [`tick_now`](Self::tick_now) that comes no earlier than `time`.
-    pub(crate) async fn ticks_after(&self, time: Instant) {
-        while self.ticks.ticked_at.get() < Some(time) {
-            self.ticks.ticked.notified().await;
-        }
+        self.hurry_rider();
     }
 
     /// When periodic work that was last done at `done_at` is next due, given the client's next

@@ -101,6 +101,9 @@ impl Evidence {
     pub fn silence(&self, lease: Duration) -> Duration {
         let needed = LEASE_ROUND_TRIPS * self.round_trip;
         let may_be_kept_out = self.is_admitting || self.is_node_behind;
+        if needed <= lease && !may_be_kept_out {
+            return self.served;
+        }
         let slowdown = if may_be_kept_out { admission_slowdown() } else { 1.0 };
         self.served.div_f64(if planted!("slowness-counts") {
             slowdown

@@ -8,7 +8,6 @@
 //! client left in its window reads every seat at once, so a mass failure is timed in one lease.
 //! Clients that do so are at least a window apart, so they are few whatever happens to the fleet.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -75,13 +74,14 @@ impl SeatWindow {
         conn: &Connection,
         ranges: [Range<u32>; 2],
         words: impl Iterator<Item = u64>,
-        details: BTreeMap<u32, Details>,
+        details: impl Iterator<Item = (u32, Details)>,
         evidence: &Evidence,
     ) {
         let (geometry, now) = (&conn.layout.geometry, conn.now());
         std::mem::swap(&mut self.observations, &mut self.earlier);
         self.observations.clear();
-        let mut earlier = self.earlier.iter().peekable();
+        let (mut earlier, mut details) = (self.earlier.iter().peekable(), details.peekable());
+        let age = now - self.began_at.unwrap_or(now);
         for (seat, word) in ranges.iter().cloned().flatten().zip(words) {
             let (word, index) = (LeaseWord::from_word(word), seat as u16);
             if word.state == SeatState::Free || conn.own.seat.get() == Some(index) {
@@ -89,7 +89,8 @@ impl SeatWindow {
             }
             while earlier.next_if(|before| before.seat < index).is_some() {}
             let before = earlier.next_if(|before| before.seat == index);
-            let details = details.get(&seat).copied();
+            while details.next_if(|(at, _)| *at < seat).is_some() {}
+            let details = details.next_if(|(at, _)| *at == seat).map(|(_, details)| details);
             let holder = details.map(|(holder, ..)| holder);
             let mut observation = match before {
                 Some(before) => before.after(word, evidence, geometry),
@@ -109,13 +110,14 @@ impl SeatWindow {
             }
             // Clients that come and go may never live to see a reclaim and a quarantine through.
             // So we do not rely on a client that has joined since we began to read its seat,
-            // until it has stayed for that long.
+            // until it has stayed for that long, or for as long as we had by then. Otherwise
+            // the clients of a fleet that starts together would all read every seat.
             let was_scanned = self.scanned.iter().any(|range| range.contains(&seat));
             if was_scanned && !before.is_some_and(|before| before.word.state.is_clients()) {
                 observation.trusted_from = if planted!("newcomers-trusted") {
                     now
                 } else {
-                    now + geometry.lease + geometry.quarantine
+                    now + age.min(geometry.lease + geometry.quarantine)
                 };
             }
             if observation.inherit_suspicion(geometry) {
