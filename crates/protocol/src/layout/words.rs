@@ -143,6 +143,7 @@ impl Slot {
         match (self.state, next.state) {
             (Empty, Filling(_) | Empty) => self.stamp.is_before(next.stamp),
             (Full, Taking(_)) | (Filling(_) | Taking(_), Full | Empty) => self.stamp == next.stamp,
+            (Taking(old), Taking(new)) => self.stamp == next.stamp && old.seat == new.seat,
             _ => false,
         }
     }

@@ -11,22 +11,28 @@
 //! | `quarantine`  | the `Quarantine`: memory that a WRITE in doubt may still hit |
 //! | `transaction` | the `Transaction`: the moves that are claimed, committed or being finished |
 //! | `flight`      | the `Flight`: how many pages one transaction may move |
-//! | `seat`        | the `Seat`: those four and the ledger, and how a lease is renewed |
-//! | `moves`       | taking and giving batches |
+//! | `seat`        | the `Seat`: those and the ledger, and how a lease is renewed |
+//! | `room`        | the `Room`: slots that are claimed for gives to come |
+//! | `pace`        | the `Pace`: for how long claims may stay open |
+//! | `moves`, `commit`, `merge` | taking and giving batches |
 //! | `direct_moves` | the same for slots that no ticket names |
 //! | `join`, `resume`, `release` | how a client begins, carries on in a new session, and ends |
 //! | `reclaim`     | giving a dead client's pages back |
 //! | `detector`    | deciding that a client is dead |
 
+mod commit;
 mod detector;
 mod direct_moves;
 mod flight;
 mod join;
+mod merge;
 mod moves;
+mod pace;
 mod quarantine;
 mod reclaim;
 mod release;
 mod resume;
+mod room;
 mod seat;
 mod serials;
 mod transaction;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use keelring_verbs::{Replies, WorkList};
 
 use super::flight::Flight;
+use super::pace::Pace;
 use super::quarantine::Quarantine;
 use super::serials::WriteSerials;
 use super::transaction::Transaction;
@@ -29,6 +30,7 @@ pub(crate) struct Seat {
     pub(super) introduction: ClientInfo,
     pub(super) name_checked_at: Instant,
     pub(super) flight: Flight,
+    pub(super) pace: Pace,
     /// Whether the seat was taken over from a holder whose WRITEs may still land.
     pub(super) is_inherited: bool,
     /// Whether the seat is giving all its pages back.
@@ -42,7 +44,9 @@ pub(crate) struct Seat {
     pub wait_list: WaitList,
     /// Pages of the ledger that are to be given. They leave this list when their move commits.
     pub leaving: Vec<HeldPage>,
-    /// Pages whose take has committed.
+    /// How many pages have left that list so far.
+    pub given: u64,
+    /// Pages that workers may have, since their take is claimed or their free has committed.
     pub arrived: Vec<HeldPage>,
     /// How many of the seat's commits have won.
     pub(super) commits: u64,
@@ -65,12 +69,14 @@ impl Seat {
             introduction: ClientInfo::default(),
             name_checked_at: conn.now(),
             flight: Flight::default(),
+            pace: Pace::default(),
             is_emptying: false,
             yielded_at: conn.now(),
             has_spare: false,
             wait_list: WaitList::default(),
             leaving: Vec::new(),
             arrived: Vec::new(),
+            given: 0,
             commits: 0,
             corrupt: Vec::new(),
         }
@@ -130,6 +136,7 @@ impl Seat {
     pub async fn renew(&mut self, conn: &Connection) -> Result<(), Fault> {
         let renewed = LeaseWord { has_spare: self.has_spare, ..self.lease.word().renewed() };
         let mut work = WorkList::labelled("renew");
+        self.let_go_of_stale_room(conn);
         self.transaction.due.iter().for_each(|cas_op| cas_op.add_to(&mut work));
         self.cas_lease_word(conn, work, renewed).await?;
         self.transaction.due.clear();
@@ -211,6 +218,11 @@ impl Seat {
             // The CAS was answered, so the WRITEs before it have ended and nothing of ours was
             // committed. Our owner tags can go now instead of after the seat's quarantine.
             self.withdraw(conn, None);
+            self.transaction.let_go_of_room(&conn.layout, Instant::NEVER);
+            if planted!("fenced-client-undoes-its-take") {
+                let open = self.transaction.claims.handed_over.iter();
+                self.transaction.due.extend(open.map(|at| at.undo(&conn.layout)));
+            }
             self.release_cached_segments(conn);
             self.transaction.finish(conn).await?;
         }
@@ -241,7 +253,7 @@ impl Seat {
         let is_to_ring = filling.iter().all(|at| at.slot < conn.layout.slots());
         let (record, given) = self.transaction.commit(&conn.layout, &mut self.arrived);
         assert_eq!(record.log_tail, self.lease.word().log_tail, "another record was committed");
-        self.leaving.drain(..if is_to_ring { given } else { 0 });
+        self.given += self.leaving.drain(..if is_to_ring { given } else { 0 }).len() as u64;
         self.commits += 1;
         // Until the driver knows better, no renewal may take back what the commit has published.
         self.has_spare |= !self.arrived.is_empty() && !planted!("renewal-hides-a-take");

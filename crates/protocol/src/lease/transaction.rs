@@ -7,9 +7,11 @@
 //!                          +--- withdraw ---+---------------------------------> idle
 //! ```
 //!
-//! A transaction outlives a broken session, so that a resume can complete or withdraw it.
+//! A transaction outlives a broken session, so that a resume can complete or withdraw it. A take whose
+//! pages were handed over is never withdrawn, and stays claimed until some commit covers it.
 
 use super::quarantine::Quarantine;
+use super::room::Room;
 use crate::connection::CasOp;
 use crate::layout::{Layout, OwnerTag};
 use crate::ledger::{Segment, Staged};
@@ -20,6 +22,9 @@ use crate::{Connection, Event, Fault, HeldPage, Instant};
 pub(super) struct Transaction {
     pub tickets: Tickets,
     pub claims: Claims,
+    pub room: Room,
+    /// When the oldest take that is still open was handed over.
+    pub taken_at: Instant,
     /// The record that a CAS in flight would commit, the pages that it takes, and how many it gives.
     staged: Option<(Staged, Vec<HeldPage>, usize)>,
     /// The CASes that finish the newest record's moves, whether or not they have run.
@@ -66,13 +71,50 @@ impl Transaction {
         self.finish(conn).await
     }
 
+    /// Whether any claim is neither handed over nor kept as room.
     pub fn has_claims(&self) -> bool {
-        self.claims.moves().next().is_some()
+        !self.claims.taking.is_empty() || !self.claims.filling.is_empty()
+    }
+
+    /// Notes that workers may have the pages of a TAKING slot from now on.
+    pub fn hand_over(&mut self, claim: SlotRef, pages: usize, now: Instant) {
+        assert!(!self.is_staged(), "a record covers every take that is open");
+        if self.claims.handed_over.is_empty() {
+            self.taken_at = now;
+        }
+        self.claims.handed_over.push(claim);
+        self.claims.pages_handed_over += pages;
+    }
+
+    /// Keeps the FILLING slots for later commits. They were claimed for a `short` batch, or for any.
+    pub fn keep_room(&mut self, conn: &Connection, short: bool) {
+        let (layout, lanes, now) = (&conn.layout, conn.lanes(), conn.now());
+        for slot_ref in self.claims.filling.drain(..) {
+            let depth = lanes[(slot_ref.slot / layout.lane_len) as usize].depth();
+            self.room.push(slot_ref, now, short || depth < layout.shallow.into());
+        }
+    }
+
+    /// Adds so many slots of the room to the next commit.
+    pub fn fill_room(&mut self, count: usize) {
+        self.claims.filling.extend(self.room.pop(count));
+    }
+
+    /// Undoes the claims of the room that were made by this time.
+    pub fn let_go_of_room(&mut self, layout: &Layout, time: Instant) {
+        let count = self.room.len() - self.room.claimed_since(time);
+        self.due.extend(self.room.pop(count).map(|at| at.undo(layout)));
+    }
+
+    /// How many pages the staged record gives.
+    pub fn staged_gives(&self) -> usize {
+        self.staged.as_ref().map_or(0, |(.., given)| *given)
     }
 
     /// The most pages that the staged record moves in one direction.
     pub fn pages_claimed(&self, layout: &Layout) -> usize {
-        let slots = self.claims.taking.len().max(self.claims.filling.len());
+        let Claims { taking, handed_over, filling, .. } = &self.claims;
+        let slots = filling.len().max(taking.len() + handed_over.len());
         if self.is_staged() { slots * layout.geometry.batch as usize } else { 0 }
     }
 
@@ -124,7 +166,12 @@ impl Transaction {
         mut quarantined: Option<(&mut Quarantine, Instant)>,
     ) {
         let layout = &conn.layout;
-        let Claims { taking, filling, unreadable, in_doubt, .. } = std::mem::take(&mut self.claims);
+        let Claims {
+            taking, filling, unreadable, in_doubt, handed_over, pages_handed_over, ..
+        } = std::mem::take(&mut self.claims);
+        // Workers may still be using those pages, even if our lease has ended.
+        self.claims = Claims { handed_over, pages_handed_over, ..Claims::default() };
+        self.tickets.discard();
         let takes = taking.into_iter().map(|(slot_ref, _)| slot_ref).chain(unreadable);
         self.due.extend(takes.map(|slot_ref| slot_ref.undo(layout)));
 

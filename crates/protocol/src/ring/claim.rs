@@ -2,43 +2,27 @@
 
 use keelring_verbs::{Bytes, Replies, Word, WorkList};
 
-use super::ticket::{PendingTicket, Ticket, TicketRequest, Tickets, pass_occupied_slots};
-use super::wait_list::distance;
-use super::{SlotRef, Waiting};
+use super::SlotRef;
+use super::ticket::{
+    PendingTicket, Ticket, TicketRequest, Tickets, WantedSlots, pass_occupied_slots,
+};
+use super::wait_list::{distance, is_far};
 use crate::base::tuning::{DEEP_LANE, EXTRA_TRIES, TICKET_TRIPS_MAX};
 use crate::connection::CasOp;
 use crate::layout::{MOVES_MAX, OwnerTag, Slot, SlotState};
-use crate::{Branch, Connection, Fault, Instant};
+use crate::{Branch, Connection, Fault};
 
 /// The most round trips in all. The last round trips only use up tickets that are already drawn.
 const TRIPS_MAX: usize = TICKET_TRIPS_MAX + 1 + EXTRA_TRIES as usize;
-
-/// The slots that a client would like to claim.
-#[derive(Default)]
-pub(crate) struct WantedSlots<'a> {
-    /// How many FULL slots to find by ticket.
-    pub takes: usize,
-    /// Says whether the takes have been called off. No draw or claim is then posted for them.
-    pub is_called_off: Option<&'a dyn Fn() -> bool>,
-    /// Who is waiting for the ring's batches.
-    pub waiting: Waiting,
-    /// FULL slots that a sweep has found already.
-    pub skipped_batches: Vec<SlotRef>,
-    /// How many EMPTY slots to find by ticket.
-    pub gives: usize,
-    /// How many tickets for giving to have at hand for the next transaction.
-    pub next_gives: usize,
-    /// Whether the batch to give is short.
-    pub short: bool,
-    /// No claim is posted after this time.
-    pub until: Instant,
-}
 
 /// A seat's claims that are not committed yet. They outlive a broken session.
 #[derive(Debug, Default)]
 pub(crate) struct Claims {
     /// TAKING slots, and their batches.
     pub taking: Vec<(SlotRef, Vec<u32>)>,
+    /// TAKING slots whose pages workers may have already, and how many pages those are.
+    pub handed_over: Vec<SlotRef>,
+    pub pages_handed_over: usize,
     /// FILLING slots.
     pub filling: Vec<SlotRef>,
     /// TAKING slots whose bodies failed their checksums.
@@ -178,19 +162,18 @@ impl Claims {
         let mut attempts: Vec<Attempt> =
             skipped_batches.chain(pending.into_iter().map(retry)).collect();
 
-        // Tickets that are not used leave holes, as a crash after any draw does.
-        let drawn = if request.short { 0 } else { request.gives.min(at_hand.for_giving.len()) };
-        attempts.extend(at_hand.for_giving.drain(..drawn).map(give));
-        if drawn > 0 {
-            lacking.1 = 0;
-        }
+        let mut own = at_hand.for_giving.first().copied();
+        lacking.0 *= usize::from(at_hand.for_taking.is_empty());
+        lacking.1 *= usize::from(at_hand.for_giving.is_empty());
+        attempts.extend(at_hand.for_taking.drain(..).map(take));
+        attempts.extend(at_hand.for_giving.drain(..).map(give));
 
         let is_outrun = request.waiting.is_raced && conn.depth() < DEEP_LANE;
         // A small ring can make a lap before a distant waiter has claimed the batch that it has drawn.
         let leaves_other_laps = conn.now() < request.waiting.claimed_by
             && conn.now() < request.waiting.overdue_at()
             && distance(conn).is_none();
-        let (mut own, mut has_reached_givers) = (None, false);
+        let mut has_reached_givers = false;
         let trips_max = if crate::planted!("wait-on-hole") { usize::MAX } else { TRIPS_MAX };
         for trip in 1..=trips_max {
             if conn.now() > request.until {
@@ -218,15 +201,11 @@ impl Claims {
             if work.is_empty() {
                 break;
             }
-            let wanted = request.next_gives.saturating_sub(at_hand.for_giving.len());
-            let next = (wanted > 0 && gives.is_none())
-                .then(|| TicketRequest::from_tail(conn, &mut work, wanted, false, request.waiting));
 
             self.in_doubt = attempts.iter().map(|attempt| attempt.claim).collect();
             let replies = conn.post_and_read_counters(work).await?;
             self.in_doubt.clear();
             due.clear();
-            at_hand.for_giving.extend(next.iter().flat_map(|next| next.tickets(conn, &replies)));
 
             let unreadable = self.unreadable.len();
             attempts = (attempts.into_iter().zip(posted))
@@ -239,12 +218,9 @@ impl Claims {
                     attempt.retry(conn, found, owner_tag, at_hand)
                 })
                 .collect();
-            attempts.extend(
-                takes
-                    .iter()
-                    .flat_map(|ticket_request| ticket_request.tickets(conn, &replies))
-                    .map(take),
-            );
+            let retries = attempts.len();
+            attempts.extend(takes.iter().flat_map(|draw| draw.tickets(conn, &replies)).map(take));
+            let has_lost_race = takes.is_some() && attempts.len() == retries;
             for ticket in
                 gives.iter().flat_map(|ticket_request| ticket_request.tickets(conn, &replies))
             {
@@ -263,8 +239,11 @@ impl Claims {
                 if trip < TICKET_TRIPS_MAX && none_won && none_left { count } else { 0 }
             };
             let has_none = self.taking.is_empty() || overlooks_it;
+            // Nor does a far one that has lost a race. It would lose the next too, and should ask for a turn.
+            let keeps_racing = !(has_lost_race && distance(conn).is_some_and(is_far))
+                || crate::planted!("far-taker-keeps-racing");
             lacking = (
-                again(true, has_none && !has_reached_givers, request.takes),
+                again(true, has_none && !has_reached_givers && keeps_racing, request.takes),
                 again(false, self.filling.len() == filled, request.gives),
             );
             // Near givers can lap a small ring within a distant one's round trip. Its waiting grabs
@@ -278,7 +257,6 @@ impl Claims {
         at_hand.found_no_room &= conn.now() <= request.until;
         at_hand.found_no_room &= !is_outrun;
         assert!(self.filling.len() <= filled + request.gives, "more slots than can be filled");
-        debug_assert!(self.moves().all(|claim| claim.word.owner_tag() == Some(owner_tag)));
         Ok(())
     }
 
@@ -339,6 +317,9 @@ impl Claims {
 
     /// The claims that a commit would cover.
     pub fn moves(&self) -> impl Iterator<Item = SlotRef> {
-        self.taking.iter().map(|(slot_ref, _)| *slot_ref).chain(self.filling.iter().copied())
+        let takes = self.taking.iter().map(|(slot_ref, _)| slot_ref);
+        let open =
+            self.handed_over.iter().filter(|_| !crate::planted!("record-omits-an-open-take"));
+        open.chain(takes).chain(&self.filling).copied()
     }
 }

@@ -14,9 +14,9 @@ mod sweep;
 mod ticket;
 mod wait_list;
 
-pub(crate) use claim::{Claims, WantedSlots};
+pub(crate) use claim::Claims;
 pub(crate) use sweep::{Finding, Sweeper, closed_claims};
-pub(crate) use ticket::Tickets;
+pub(crate) use ticket::{Tickets, WantedSlots};
 pub use wait_list::Waiting;
 pub(crate) use wait_list::{WaitList, is_outrun};
 

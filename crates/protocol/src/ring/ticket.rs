@@ -5,6 +5,7 @@
 
 use keelring_verbs::{Replies, Word, WorkList};
 
+use super::SlotRef;
 use super::wait_list::{Waiting, announce_distance, distance, is_outrun};
 use crate::base::tuning::{DEEP_LANE, TICKET_KEPT_FOR};
 use crate::connection::Lane;
@@ -13,6 +14,25 @@ use crate::{Branch, Connection, Fault, Instant};
 
 /// The most slots of each lane that a giver reads in search of room. All lanes fit in one work list.
 const LOOK_AHEAD: u64 = 2048;
+
+/// The slots that a client would like to claim.
+#[derive(Default)]
+pub(crate) struct WantedSlots<'a> {
+    /// How many FULL slots to find by ticket.
+    pub takes: usize,
+    /// Says whether the takes have been called off. No draw or claim is then posted for them.
+    pub is_called_off: Option<&'a dyn Fn() -> bool>,
+    /// Who is waiting for the ring's batches.
+    pub waiting: Waiting,
+    /// FULL slots that a sweep has found already.
+    pub skipped_batches: Vec<SlotRef>,
+    /// How many EMPTY slots to find by ticket.
+    pub gives: usize,
+    /// Whether the batch to give is short.
+    pub short: bool,
+    /// No claim is posted after this time.
+    pub until: Instant,
+}
 
 /// A position in a lane.
 #[derive(Clone, Copy, Debug)]
@@ -40,13 +60,43 @@ impl PendingTicket {
 pub(crate) struct Tickets {
     /// Tickets for taking that came too early for their givers.
     pending: Vec<PendingTicket>,
-    /// Tickets for giving that were drawn for the next transaction.
+    /// Tickets that were drawn along with a commit or a renewal, for the claims that follow.
+    pub(super) for_taking: Vec<Ticket>,
     pub(super) for_giving: Vec<Ticket>,
     /// Whether every ticket of the last attempt to give led to an occupied slot.
     pub(super) found_no_room: bool,
 }
 
+/// The draws on one work list, from a head and from a tail.
+pub(crate) struct Draws([Option<TicketRequest>; 2]);
+
 impl Tickets {
+    /// Adds the first draws for the `wanted` slots to a list that will read the counters.
+    pub fn draw(&self, conn: &Connection, work: &mut WorkList, wanted: &WantedSlots) -> Draws {
+        let WantedSlots { takes, gives, short, waiting, is_called_off, .. } = *wanted;
+        let is_called_off = takes > 0 && is_called_off.is_some_and(|is_called_off| is_called_off());
+        let takes = if is_called_off { 0 } else { takes.saturating_sub(self.pending.len()) };
+        Draws([
+            TicketRequest::from_head(conn, work, takes, None, waiting),
+            (gives > 0 && !self.found_no_room)
+                .then(|| TicketRequest::from_tail(conn, work, gives, short, waiting)),
+        ])
+    }
+
+    /// Keeps the tickets of those draws.
+    pub fn receive(&mut self, conn: &Connection, Draws(draws): Draws, replies: &Replies) {
+        for (draw, tickets) in draws.iter().zip([&mut self.for_taking, &mut self.for_giving]) {
+            tickets.clear();
+            tickets.extend(draw.iter().flat_map(|draw| draw.tickets(conn, replies)));
+        }
+    }
+
+    /// Drops those tickets. That leaves skipped batches and holes, as a crash after any draw does.
+    pub fn discard(&mut self) {
+        self.for_taking.clear();
+        self.for_giving.clear();
+    }
+
     /// How many pending tickets are worth another try. Old tickets do not count, or an idle client
     /// would take a dry ring for stocked, and keep its reserve for ever.
     pub fn due_for_retry(&self, now: Instant) -> usize {
@@ -125,6 +175,9 @@ impl TicketRequest {
         own: Option<Ticket>,
         waiting: Waiting,
     ) -> Option<TicketRequest> {
+        if count == 0 {
+            return None;
+        }
         let lanes = conn.lanes();
         let is_distant_front = waiting.ahead == Some(0)
             && distance(conn).is_some()
@@ -137,7 +190,7 @@ impl TicketRequest {
             (lanes[lane].depth() - kept).min(own.saturating_sub(lanes[lane].head))
         };
         let ours = first.filter(|lane| is_distant_front && (1..DEEP_LANE).contains(&depth(lane)));
-        if count > 0 && waiting.is_raced && is_outrun(conn) && conn.depth() < DEEP_LANE {
+        if waiting.is_raced && is_outrun(conn) && conn.depth() < DEEP_LANE {
             work.label("take.draw");
             announce_distance(conn, work, true);
             let old = work.faa(conn.layout.head(0), 1);

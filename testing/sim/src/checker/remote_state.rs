@@ -1,10 +1,12 @@
 //! Conservation and exclusivity, from the server's memory.
 
+use std::cell::LazyCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use keelring_protocol::Connection;
 use keelring_protocol::admin::{Holder, audit};
-use keelring_protocol::layout::{FORMAT_WORD, FormatWord};
+use keelring_protocol::layout::{FORMAT_WORD, FormatWord, HolderWord, LeaseWord, Slot, SlotState};
 use keelring_verbs::{Op, Verb};
 
 use super::{Checker, Ownership, Page, Stage, Verdict};
@@ -82,14 +84,22 @@ impl Checker {
         }
     }
 
-    /// What a live client has at hand must be in a ledger, or somebody else could take it.
+    /// What a live client has at hand must be in a ledger, or in a slot that it has claimed under a generation
+    /// which is still open. Otherwise somebody else could take it.
     pub(super) fn check_hands(&self, env: &Environment) -> Verdict {
+        let takes = LazyCell::new(|| self.open_takes(env));
         for (id, page) in self.pages.iter().enumerate() {
             if !matches!(page.holder, Some(Holder::Ring | Holder::Moving | Holder::Group(_))) {
                 continue;
             }
             for hand in page.hands.iter().filter(|hand| !hand.is_leaving()) {
-                if self.is_live(&hand.client) && !self.is_forgotten(&hand.client) {
+                let is_its_take = |(holder, ids): &(HolderWord, Vec<u32>)| {
+                    holder.names(hand.client.process.id()) && ids.contains(&(id as u32))
+                };
+                if self.is_live(&hand.client)
+                    && !self.is_forgotten(&hand.client)
+                    && !(page.holder == Some(Holder::Moving) && takes.iter().any(is_its_take))
+                {
                     let (who, stage, holder) = (&hand.client.process, hand.stage, page.holder);
                     let age = env.now() - hand.client.renewed_at.get();
                     let what = format!("page {id} is {stage:?} in {who}, renewed {age:.3?} ago");
@@ -98,6 +108,23 @@ impl Checker {
             }
         }
         Ok(())
+    }
+
+    /// The batches of the TAKING slots that no sweep may undo, each with the holder of the claimer's seat.
+    fn open_takes(&self, env: &Environment) -> Vec<(HolderWord, Vec<u32>)> {
+        let Some(Connection { layout, .. }) = &self.remote_state else { return Vec::new() };
+        let take = |slot| {
+            let Slot { state, stamp } = Slot::from_word(env.node.word(layout.slot(slot)));
+            let SlotState::Taking(tag) = state else { return None };
+            let is_open = u32::from(tag.seat) < layout.geometry.seats
+                && !LeaseWord::from_word(env.node.word(layout.lease_word(tag.seat)))
+                    .has_closed(tag.generation);
+            let words = (layout.body(slot)..).step_by(8).take(layout.body_len() / 8);
+            let body = Vec::from_iter(words.flat_map(|at| env.node.word(at).to_le_bytes()));
+            let ids = layout.decode_body(slot, stamp, &body).filter(|_| is_open)?;
+            Some((HolderWord(env.node.word(layout.holder(tag.seat))), ids))
+        };
+        (0..layout.slots()).filter_map(take).collect()
     }
 
     /// Hears that a verb has run long after it was posted.

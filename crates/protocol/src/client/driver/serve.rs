@@ -159,7 +159,7 @@ impl<'a> Service<'a> {
     /// Whether the server lends nothing more, and every page that we had of it is back in its ring.
     fn is_drained(&self) -> bool {
         self.seat.held() == 0
-            && self.seat.is_finished()
+            && self.seat.is_settled()
             && !self.driver.membership.lends(self.server)
             && !self.driver.membership.pool.may_have_parts(self.conn)
             && !self.parcel_queue.awaits_root()
@@ -200,8 +200,8 @@ impl<'a> Service<'a> {
             if self.refiller.are_takes_paused(self.server) { Takes::default() } else { takes };
 
         let now = conn.now();
-        let give_at =
-            if self.seat.leaving.is_empty() { Instant::NEVER } else { self.give_backoff.until() };
+        let visit_at = if self.seat.leaving.is_empty() { self.seat.settle_at(conn) } else { now };
+        let give_at = visit_at.max(self.give_backoff.until());
         // Nobody can prove the pool empty while our lease word says that we have spare pages.
         let renew_at = match self.seat.has_published_spare() && !plan.has_spare {
             true => conn.runtime.next_tick(self.seat.renewed_at(), TICK),
@@ -212,7 +212,7 @@ impl<'a> Service<'a> {
             if plan.rotates {
                 conn.tick_now();
             }
-            self.transact(takes).await?;
+            self.visit(takes).await?;
             self.seat.renew_or_yield(conn).await
         } else if now >= renew_at || !self.seat.is_finished() {
             // A renewal also finishes the slots.
@@ -306,17 +306,37 @@ impl<'a> Service<'a> {
         Ok(takes)
     }
 
-    async fn transact(&mut self, takes: Takes) -> Result<(), Fault> {
-        let (conn, batches, leaving) = (self.conn, takes.len(), self.seat.leaving.len());
-        let was_by_ticket = takes.by_ticket > 0;
+    async fn visit(&mut self, takes: Takes) -> Result<(), Fault> {
+        let (conn, batches, was_by_ticket) = (self.conn, takes.len(), takes.by_ticket > 0);
+        let (has_leaving, given) = (!self.seat.leaving.is_empty(), self.seat.given);
         let is_paused = || self.refiller.calls_claims_off(self.server);
-        self.seat.transact(conn, takes.by_ticket, takes.skipped, Some(&is_paused)).await?;
-        self.planned = self.planned.saturating_sub(leaving - self.seat.leaving.len());
-        if leaving > 0 && self.seat.leaving.len() >= leaving {
+        let visit = self.seat.visit(conn, takes.by_ticket, takes.skipped, Some(&is_paused)).await?;
+        self.took(batches, was_by_ticket);
+        // The claims have won, so workers need not wait for the commit.
+        self.hand_over();
+        self.seat.settle(conn, visit).await?;
+        if crate::planted!("confirmed-early") && self.seat.leaving.is_empty() {
+            self.refiller.delivered(self.server, 0);
+        }
+        self.hand_over();
+        if !self.seat.is_finished() && (is_outrun(conn) || self.seat.must_renew_first(conn)) {
+            // A renewal would be due after the finish, and keep waiting grabs for one more round trip.
+            self.seat.finish_and_renew(conn).await?;
+        } else {
+            self.seat.finish(conn).await?;
+        }
+        self.planned = self.planned.saturating_sub((self.seat.given - given) as usize);
+        if has_leaving && self.seat.given == given || conn.now() >= self.seat.settle_at(conn) {
             self.give_backoff.fail(conn.now(), conn.runtime.phase(), 1);
         } else {
             self.give_backoff.reset();
         }
+        Ok(())
+    }
+
+    /// Tells the search and the refiller what has come of the claims for so many batches.
+    fn took(&mut self, batches: usize, was_by_ticket: bool) {
+        let conn = self.conn;
         let has_failed = batches > 0 && self.seat.arrived.is_empty();
         if has_failed {
             self.search.failed(was_by_ticket);
@@ -333,22 +353,6 @@ impl<'a> Service<'a> {
                 &mut self.seat.leaving,
             );
         }
-        if crate::planted!("confirmed-early") && self.seat.leaving.is_empty() {
-            self.refiller.delivered(self.server, 0);
-        }
-        // The commit has won, so workers need not wait for the last round trip.
-        self.hand_over();
-        self.finish().await
-    }
-
-    async fn finish(&mut self) -> Result<(), Fault> {
-        let conn = self.conn;
-        if is_outrun(conn) || self.seat.must_renew_first(conn) {
-            // A renewal would be due after the finish, and keep waiting grabs for one more round trip.
-            self.seat.finish_later(conn).await?;
-            return self.seat.renew(conn).await;
-        }
-        self.seat.finish(conn).await
     }
 
     /// Passes on to the workers what the seat has achieved: its lease, its takes and its gives.
