@@ -113,10 +113,12 @@ impl Seat {
         }
         let room = &self.transaction.room;
         let fills = self.slots_for(conn, self.leaving.len(), room.has_crumb).min(room.len());
+        let is_full = self.has_open_takes() && conn.is_one_way();
+        let fills = if is_full { 0 } else { fills.min(self.gives_allowed(conn)) };
         let mut first = None;
         if fills > 0 || self.has_open_takes() {
             self.finish(conn).await?;
-            self.transaction.fill_room(fills.min(self.gives_allowed(conn)));
+            self.transaction.fill_room(fills);
             first = self.stage_moves(conn, &[]).await?;
             // Without ledger space, no further batch is handed over.
             let Some(_) = first else { return Ok(false) };
@@ -172,7 +174,8 @@ impl Seat {
     fn want_room(&mut self, conn: &Connection, wanted: &mut WantedSlots, fills: usize) {
         let pages = self.leaving.len() - self.transaction.staged_gives();
         // The next commit may be twice as large as this one.
-        let most = self.gives_allowed(conn).max(2 * fills).min(self.gives_max(conn));
+        let doubled = (2 * fills).min(conn.batches_allowed()).min(self.gives_max(conn));
+        let most = self.gives_allowed(conn).max(doubled);
         let has_crumb = most > 1
             && wanted.waiting.wants_crumb(conn)
             && !planted!("no-crumb-for-distant-waiters");

@@ -146,14 +146,19 @@ impl Seat {
     /// Renews the lease if that is due, or else lets the thread's other tasks run. Long work calls
     /// this often.
     pub async fn renew_or_yield(&mut self, conn: &Connection) -> Result<(), Fault> {
-        let now = conn.now();
-        if now >= self.renewal_at(conn) {
-            self.renew(conn).await?;
-        } else if now - self.yielded_at.max(self.lease.confirmed_at) >= TIME_SLICE {
+        if conn.now() >= self.renewal_at(conn) {
+            return self.renew(conn).await;
+        }
+        self.yield_now_and_then(conn).await;
+        Ok(())
+    }
+
+    /// Lets the thread's other tasks run, if they have had to wait for a time slice.
+    pub(super) async fn yield_now_and_then(&mut self, conn: &Connection) {
+        if conn.now() - self.yielded_at.max(self.lease.confirmed_at) >= TIME_SLICE {
             conn.runtime.yield_now().await;
             self.yielded_at = conn.now();
         }
-        Ok(())
     }
 
     /// Runs round trips that do not concern the seat, and keeps the lease meanwhile.

@@ -6,7 +6,7 @@ use super::SlotRef;
 use super::ticket::{
     PendingTicket, Ticket, TicketRequest, Tickets, WantedSlots, pass_occupied_slots,
 };
-use super::wait_list::{distance, is_far};
+use super::wait_list::{distance, is_far_away};
 use crate::base::tuning::{DEEP_LANE, EXTRA_TRIES, TICKET_TRIPS_MAX};
 use crate::connection::CasOp;
 use crate::layout::{MOVES_MAX, OwnerTag, Slot, SlotState};
@@ -240,8 +240,8 @@ impl Claims {
             };
             let has_none = self.taking.is_empty() || overlooks_it;
             // Nor does a far one that has lost a race. It would lose the next too, and should ask for a turn.
-            let keeps_racing = !(has_lost_race && distance(conn).is_some_and(is_far))
-                || crate::planted!("far-taker-keeps-racing");
+            let keeps_racing =
+                !(has_lost_race && is_far_away(conn)) || crate::planted!("far-taker-keeps-racing");
             lacking = (
                 again(true, has_none && !has_reached_givers && keeps_racing, request.takes),
                 again(false, self.filling.len() == filled, request.gives),

@@ -18,7 +18,7 @@ pub(crate) use claim::Claims;
 pub(crate) use sweep::{Finding, Sweeper, closed_claims};
 pub(crate) use ticket::{Tickets, WantedSlots};
 pub use wait_list::Waiting;
-pub(crate) use wait_list::{WaitList, is_outrun};
+pub(crate) use wait_list::{WaitList, is_far_away, is_outrun};
 
 use crate::connection::CasOp;
 use crate::layout::{Layout, Slot, SlotState};

@@ -3,7 +3,7 @@
 use crate::base::tuning::{BACKOFF_MAX, TICKET_KEPT_FOR};
 use crate::client::cache::{Availability, Plan};
 use crate::lease::Seat;
-use crate::ring::{Finding, SlotRef, Sweeper, Waiting, is_outrun};
+use crate::ring::{Finding, SlotRef, Sweeper, Waiting, is_far_away, is_outrun};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// The batches that the next transaction tries to take.
@@ -134,6 +134,17 @@ impl Search {
             && !crate::planted!("finder-skips-nobody");
         let has_left_a_batch = waiting.ahead > Some(0) && now >= waiting.overdue_at();
         has_left_a_batch || has_stood_still && self.has_found_unclaimed(now)
+    }
+
+    /// Whether a far client must join the wait list before it draws again. It has lost a race for a ring
+    /// at which nobody leaves it a batch, and would go on losing. That is no reason for a sweep, whose
+    /// round trips would outlast its turn.
+    pub fn must_queue(&mut self, conn: &Connection, waiting: Waiting) -> bool {
+        waiting.ahead.is_none()
+            && !waiting.is_raced
+            && is_far_away(conn)
+            && !crate::planted!("far-taker-keeps-racing")
+            && std::mem::take(&mut self.were_tickets_stale)
     }
 
     /// Hears that a transaction got none of the batches that it tried for.

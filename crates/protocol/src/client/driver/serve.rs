@@ -217,7 +217,7 @@ impl<'a> Service<'a> {
         } else if now >= renew_at || !self.seat.is_finished() {
             // A renewal also finishes the slots.
             self.seat.renew(conn).await
-        } else if self.compacted != self.seat.renewed_at() {
+        } else if self.compacted != self.seat.renewed_at() && !self.seat.wait_list.is_joined() {
             self.compacted = self.seat.renewed_at();
             self.seat.compact(conn).await
         } else {
@@ -280,8 +280,9 @@ impl<'a> Service<'a> {
 
     /// Finds the batches of a plan, and tells the workers if there are none.
     async fn find(&mut self, plan: &Plan) -> Result<Takes, Fault> {
-        let skips = self.search.has_outwaited(self.conn.now(), self.seat.wait_list.view(self.conn));
-        if plan.polls || skips {
+        let waiting = self.seat.wait_list.view(self.conn);
+        let skips = self.search.has_outwaited(self.conn.now(), waiting);
+        if self.search.must_queue(self.conn, waiting) || plan.polls || skips {
             self.seat.wait_list.poll(self.conn, plan.skips_ahead || skips).await?;
         }
         let (takes, mut availability) = self.search.find(self.conn, self.seat, plan).await?;
