@@ -38,14 +38,12 @@ pub(crate) struct Visit {
 }
 
 impl Seat {
-    /// The first round of a visit. It takes up to `takes` batches by ticket, and the `skipped_batches`, whose
-    /// pages are then in `arrived`. It gives what it can of `leaving`. [`settle`](Self::settle) comes next.
+    /// The first round of a visit. It takes the `wanted` batches, whose pages are then in `arrived`.
+    /// It gives what it can of `leaving`. [`settle`](Self::settle) comes next.
     pub async fn visit(
         &mut self,
         conn: &Connection,
-        takes: usize,
-        skipped_batches: Vec<SlotRef>,
-        is_called_off: Option<&dyn Fn() -> bool>,
+        mut wanted: WantedSlots<'_>,
     ) -> Result<Visit, Fault> {
         let (turn, mut has_moved) = (self.turn_on_link(conn).await?, false);
         self.pace.begin_visit(conn.now(), self.leaving.len());
@@ -54,13 +52,17 @@ impl Seat {
             self.transaction.let_go_of_room(&conn.layout, Instant::NEVER);
             if !conn.has_shallow_lane() {
                 has_moved = self.merge(conn).await?;
-                if takes == 0 && skipped_batches.is_empty() {
+                if wanted.batches() == 0 {
                     return Ok(Visit { has_moved, _turn: turn });
                 }
             }
         }
-        let takes = takes.min(self.batches_allowed(conn));
-        let wanted = WantedSlots { takes, skipped_batches, is_called_off, ..Default::default() };
+        let allowed = self.batches_allowed(conn);
+        wanted.takes = wanted.takes.min(allowed);
+        // A commit would keep a waiting grab for longer, so it is put off if one record has room for all.
+        let open = self.transaction.claims.handed_over.len();
+        wanted.is_urgent &= (1..=allowed.saturating_sub(open)).contains(&wanted.batches())
+            && !planted!("waiting-grab-waits-for-a-commit");
         has_moved |= self.round(conn, wanted, true).await?;
         // A new client learns only from its first claims that its link crawls.
         let turn = if turn.is_some() { turn } else { self.turn_on_link(conn).await? };
@@ -114,9 +116,10 @@ impl Seat {
         let room = &self.transaction.room;
         let fills = self.slots_for(conn, self.leaving.len(), room.has_crumb).min(room.len());
         let is_full = self.has_open_takes() && conn.is_one_way();
-        let fills = if is_full { 0 } else { fills.min(self.gives_allowed(conn)) };
+        let fills =
+            if is_full || wanted.is_urgent { 0 } else { fills.min(self.gives_allowed(conn)) };
         let mut first = None;
-        if fills > 0 || self.has_open_takes() {
+        if fills > 0 || self.has_open_takes() && !wanted.is_urgent {
             self.finish(conn).await?;
             self.transaction.fill_room(fills);
             first = self.stage_moves(conn, &[]).await?;
@@ -128,7 +131,8 @@ impl Seat {
             self.want_room(conn, &mut wanted, fills);
         }
         let commits = first.is_some();
-        if !commits && wanted.takes + wanted.gives > 0 && self.pace.is_ahead(conn) {
+        let has_draws = wanted.takes + wanted.gives > 0;
+        if !commits && has_draws && !wanted.is_urgent && self.pace.is_ahead(conn) {
             // No commit may follow in this visit, so the draws bring the renewal.
             let renewed = LeaseWord { has_spare: self.has_spare, ..self.lease.word().renewed() };
             first = Some((WorkList::labelled("renew"), renewed));
@@ -138,7 +142,7 @@ impl Seat {
             let replies = self.cas_lease_word(conn, work, lease_word).await?;
             self.transaction.tickets.receive(conn, draws, &replies);
         }
-        if wanted.takes + wanted.gives + wanted.skipped_batches.len() == 0 {
+        if wanted.batches() + wanted.gives == 0 {
             return Ok(commits);
         }
         let short = wanted.short;

@@ -156,8 +156,12 @@ impl Lease {
         self.is_own(conn) && conn.own.guesses.is_unconfirmed.get() || self.wants_to_guess(conn)
     }
 
+    /// Whether this is the lease of the session's workers. A client that was fenced and does not know it yet
+    /// may borrow its own former seat, and that must not pass for a renewal.
     fn is_own(&self, conn: &Connection) -> bool {
         conn.own.seat.get() == Some(self.seat)
+            && (self.holder.is_some() && self.word.state.is_clients()
+                || planted!("borrowed-seat-renews"))
     }
 
     /// Whether a client has been held up, so that its session needs a [guess](Self::guess) to outlast another pause.
@@ -306,7 +310,7 @@ impl Lease {
         self.acked_at = if is_prompt { posted_at } else { self.renewed_at };
         (self.renewed_at, self.confirmed_at) = (posted_at, now);
         self.token = newer_token;
-        if conn.own.seat.get() == Some(self.seat) {
+        if self.is_own(conn) {
             if !has_guessed || is_prompt {
                 conn.own.guesses.is_unconfirmed.set(false);
             }

@@ -20,6 +20,8 @@ const LOOK_AHEAD: u64 = 2048;
 pub(crate) struct WantedSlots<'a> {
     /// How many FULL slots to find by ticket.
     pub takes: usize,
+    /// Whether a grab is waiting for those.
+    pub is_urgent: bool,
     /// Says whether the takes have been called off. No draw or claim is then posted for them.
     pub is_called_off: Option<&'a dyn Fn() -> bool>,
     /// Who is waiting for the ring's batches.
@@ -32,6 +34,13 @@ pub(crate) struct WantedSlots<'a> {
     pub short: bool,
     /// No claim is posted after this time.
     pub until: Instant,
+}
+
+impl WantedSlots<'_> {
+    /// How many batches to take in all.
+    pub fn batches(&self) -> usize {
+        self.takes + self.skipped_batches.len()
+    }
 }
 
 /// A position in a lane.

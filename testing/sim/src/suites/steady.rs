@@ -12,7 +12,7 @@ use super::storms;
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::fleet;
-use crate::base::executor::ms;
+use crate::base::executor::{ms, us};
 use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
 use crate::run::lifecycle;
@@ -22,6 +22,7 @@ use crate::world::injection::{Injection, Kind};
 
 scene!("grabs/idle-round-trips", 0..8, run_idle);
 scene!("grabs/busy-round-trips", 0..4, run_busy, reaches["ClaimsLeftOpen"]);
+scene!("grabs/cold-round-trips", 0..4, run_cold, reaches["ClaimsLeftOpen"]);
 scene!("grabs/ring-runs-dry", 0..8, run_dry, reaches["ClaimsLeftOpen"]);
 scene!("storms/deep-ring", 0..300, run_storm, reaches ["ClaimsLeftOpen", "TakeCarriedOver"]);
 scene!("storms/open-take", 0..24, run_open_take);
@@ -98,6 +99,28 @@ fn run_busy(seed: u64, traced: bool) -> Outcome {
             if let Some(claim) = claims(world).iter().find(|slot| is_over || !slot.is_filling()) {
                 world.fail("leaked", format!("the clients are idle, but a slot is {claim:?}"));
             }
+        }
+    })
+}
+
+/// A cold grab waits for a draw and a claim, and for no commit, however little ledger space is at hand.
+fn run_cold(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { latency: us(100), jitter: us(1), ..deep_pool(seed) };
+    (scenario.geometry.batch, scenario.geometry.segment_len) = (256, 256);
+    (scenario.geometry.lanes, scenario.geometry.pages) = (1, 1 << 18);
+    World::run(scenario, traced, async move |world| {
+        let client = Client::start(world, Policy::PLAIN);
+        world.sleep(ms(2_000)).await;
+        let mut slow = 0;
+        for size in (0..100).map(|round| if round % 4 == 3 { 768 } else { 256 }) {
+            let began = world.now();
+            let pages = client.grab_anywhere(size..=size, ms(100)).await;
+            slow += usize::from(pages.is_err() || world.now() - began > us(450));
+            world.sleep(ms(20) + world.rng.up_to(ms(20))).await;
+        }
+        // A renewal may be under way, and a record may have no room for a further take.
+        if slow > 8 {
+            world.fail("hung", format!("{slow} of 100 cold grabs took over two round trips"));
         }
     })
 }

@@ -16,7 +16,7 @@ use crate::client::parcels::PartQueue;
 use crate::client::policy::Backoff;
 use crate::client::transfer::DataPath;
 use crate::lease::Seat;
-use crate::ring::is_outrun;
+use crate::ring::{WantedSlots, is_outrun};
 use crate::{Branch, Connection, Fault, Instant, RingView, ServerId};
 
 /// A seat at work under one session.
@@ -311,7 +311,14 @@ impl<'a> Service<'a> {
         let (conn, batches, was_by_ticket) = (self.conn, takes.len(), takes.by_ticket > 0);
         let (has_leaving, given) = (!self.seat.leaving.is_empty(), self.seat.given);
         let is_paused = || self.refiller.calls_claims_off(self.server);
-        let visit = self.seat.visit(conn, takes.by_ticket, takes.skipped, Some(&is_paused)).await?;
+        let wanted = WantedSlots {
+            takes: takes.by_ticket,
+            skipped_batches: takes.skipped,
+            is_urgent: self.refiller.has_waiting_grabs(),
+            is_called_off: Some(&is_paused),
+            ..WantedSlots::default()
+        };
+        let visit = self.seat.visit(conn, wanted).await?;
         self.took(batches, was_by_ticket);
         // The claims have won, so workers need not wait for the commit.
         self.hand_over();

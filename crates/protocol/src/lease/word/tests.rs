@@ -87,8 +87,8 @@ impl Runtime for Distant {
     fn report(&self, _: Event) {}
 }
 
-/// Renews five times in a row, and says after which renewals the acknowledgement waits.
-fn unsent_acks(round_trip: Duration) -> [bool; 5] {
+/// A session whose client has seat 0.
+fn connect(round_trip: Duration) -> (Rc<Distant>, Connection) {
     let (pool, pool_id, founding, server, revision, earlier_formats) = Default::default();
     let header = Header {
         pool,
@@ -104,8 +104,15 @@ fn unsent_acks(round_trip: Duration) -> [bool; 5] {
     let link = Rc::new(Distant { round_trip, ..Distant::default() });
     let conn = Connection::new(link.clone(), link.clone(), &header).unwrap();
     conn.own.seat.set(Some(0));
+    (link, conn)
+}
+
+/// Renews five times in a row, and says after which renewals the acknowledgement waits.
+fn unsent_acks(round_trip: Duration) -> [bool; 5] {
+    let (link, conn) = connect(round_trip);
     let word = LeaseWord { state: SeatState::Live, ..LeaseWord::from_word(0) };
     let mut lease = Lease::seen(&conn, 0, word);
+    lease.joined_as(HolderWord(1), 0);
     std::array::from_fn(|_| {
         let renewal = lease.cas(&conn, WorkList::labelled("renew"), lease.word().renewed());
         assert!(matches!(renewal.now_or_never(), Some(Ok(Ok(_)))));
@@ -117,4 +124,17 @@ fn unsent_acks(round_trip: Duration) -> [bool; 5] {
 fn an_acknowledgement_waits_for_a_request_only_while_the_session_has_time() {
     assert_eq!(unsent_acks(Duration::from_millis(10)), [true; 5]);
     assert_eq!(unsent_acks(Duration::from_millis(850)), [true, false, false, false, false]);
+}
+
+#[test]
+fn a_fenced_client_that_borrows_its_own_former_seat_has_not_renewed() {
+    for state in [SeatState::Quarantined, SeatState::Free] {
+        let (link, conn) = connect(Duration::from_millis(10));
+        let word = LeaseWord { state, ..LeaseWord::from_word(0) };
+        let next = if state == SeatState::Free { SeatState::Live } else { SeatState::Fenced };
+        let mut borrowed = Lease::seen(&conn, 0, word);
+        let cas = borrowed.cas(&conn, WorkList::labelled("join"), word.next_generation(next));
+        assert!(matches!(cas.now_or_never(), Some(Ok(Ok(_)))));
+        assert!(conn.own.renewed.notified().now_or_never().is_none() && !link.has_unsent_ack.get());
+    }
 }

@@ -73,6 +73,11 @@ impl Refiller {
         (plan, returns)
     }
 
+    /// Whether any worker is waiting for pages.
+    pub(crate) fn has_waiting_grabs(&self) -> bool {
+        self.cache.shortage.waiters.wanted() > 0
+    }
+
     /// Whether a confirmed return keeps the client from a ring. One may have begun since the plan.
     pub(crate) fn are_takes_paused(&self, server: ServerId) -> bool {
         self.room_in_pause(server) == Some(0)
