@@ -158,7 +158,8 @@ fn run_storm(seed: u64, traced: bool) -> Outcome {
 /// A worker has a page whose take is not committed, and its client is evicted, dies, or finds the
 /// server's memory as it was before the claim.
 fn run_open_take(seed: u64, traced: bool) -> Outcome {
-    let scenario = Scenario { keep_alive: seed % 2 == 0, ..Scenario::calm(seed, 16, 2, 1, 4) };
+    let scenario =
+        Scenario { keep_alive: seed.is_multiple_of(2), ..Scenario::calm(seed, 16, 2, 1, 4) };
     World::run(Scenario { clients: 0, ..scenario }, traced, async move |world| {
         lifecycle::supervise(world);
         fleet::start_warden(world);
