@@ -72,8 +72,12 @@ branches! {
     HeadPulledUp,
     /// A giver pulled a tail up to its head.
     TailPulledUp,
-    /// Finishing a commit's moves was left to the next transaction or renewal.
+    /// Finishing a commit's moves went along with the next claims.
     FinishPostponed,
+    /// A visit to a deep ring left its claims to the next visit.
+    ClaimsLeftOpen,
+    /// A resume gave its new owner tag to a take whose pages were handed over.
+    TakeCarriedOver,
     /// A taker passed a slot that was empty or claimed.
     TakerPassed,
     /// A taker that was too early for its giver kept the ticket.

@@ -3,7 +3,7 @@
 
 use keelring_verbs::{Replies, WorkList};
 
-use super::moves::Commit;
+use super::commit::Commit;
 use super::seat::Seat;
 use crate::layout::OwnerTag;
 use crate::ring::{Claims, SlotRef};

@@ -34,7 +34,7 @@ impl Seat {
     /// Ends the lease on a seat that holds nothing.
     pub(super) async fn leave(&mut self, conn: &Connection) -> Result<(), Fault> {
         let word = self.lease.word();
-        assert!(word.log_tail == 0 && self.is_finished(), "a seat is left only when it is empty");
+        assert!(word.log_tail == 0 && self.is_settled(), "a seat is left only when it is empty");
         // A reclaimer cannot know where its predecessors' WRITEs may still land.
         let clean = !self.is_inherited && self.quarantine.is_empty();
         let state = if clean { SeatState::Free } else { SeatState::Quarantined };
@@ -52,24 +52,21 @@ impl Seat {
         self.arrived.clear();
         self.has_spare = true;
         self.is_emptying = true;
-        let round = (MOVES_MAX + 1) * conn.layout.geometry.batch as usize;
+        let round = (2 * MOVES_MAX + 1) * conn.layout.geometry.batch as usize;
         let quarantine = conn.layout.geometry.quarantine;
         let mut quiet_at = conn.now() + with_drift(WRITE_AGE_MAX + quarantine);
         loop {
             self.ledger.list_next(round, &mut self.leaving);
             if self.leaving.is_empty() {
+                self.transaction.let_go_of_room(&conn.layout, Instant::NEVER);
                 return self.finish(conn).await;
             }
-            let held = self.ledger.held();
-            let moved = self.transact(conn, 0, Vec::new(), None).await?;
-            if self.ledger.held() < held && self.lease.word().state == SeatState::Live {
+            let given = self.given;
+            let moved = self.visit(conn, Default::default()).await?.has_moved;
+            if self.given > given && self.lease.word().state == SeatState::Live {
                 conn.runtime.report(Event::Releasing);
             }
-            if moved {
-                self.finish_later(conn).await?;
-            } else {
-                self.finish(conn).await?;
-            }
+            self.finish(conn).await?;
             if !moved && conn.now() >= quiet_at {
                 if !planted!("adopter-makes-no-room") {
                     self.make_room(conn).await?;
@@ -78,7 +75,12 @@ impl Seat {
             } else if !moved {
                 conn.sleep(RETRY).await;
             }
-            self.renew_or_yield(conn).await?;
+            // The next round begins with a commit, which also renews the lease.
+            if moved && !self.transaction.room.is_empty() {
+                self.yield_now_and_then(conn).await;
+            } else {
+                self.renew_or_yield(conn).await?;
+            }
         }
     }
 }

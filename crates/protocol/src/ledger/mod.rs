@@ -100,6 +100,8 @@ pub(crate) struct Ledger {
     table: Table,
     /// The positions of the latter.
     placed: Vec<Run>,
+    /// How many of those runs workers may be using.
+    kept: usize,
     held: usize,
     /// Where the next checkpoint begins.
     cursor: Cursor,
@@ -130,9 +132,14 @@ impl Ledger {
         self.table.place(indices, out, &mut self.placed);
     }
 
-    /// Forgets the pages that were placed and are not committed. No staged record may be committed after this.
+    /// Keeps the pages that are placed by now until a record takes them.
+    pub fn keep_placed(&mut self) {
+        self.kept = self.placed.len();
+    }
+
+    /// Forgets the other pages that are not committed. No staged record may be committed after this.
     pub fn unplace(&mut self) {
-        for run in self.placed.drain(..).filter(|_| !planted!("withdrawn-take-stays")) {
+        for run in self.placed.drain(self.kept..).filter(|_| !planted!("withdrawn-take-stays")) {
             self.table.positions.clear(run);
         }
     }
@@ -262,6 +269,7 @@ impl Ledger {
         let positions = &mut self.table.positions;
         // Pages that were placed after the draft stay.
         self.placed.drain(..draft.runs);
+        self.kept = self.kept.saturating_sub(draft.runs);
         for row in draft.emptied.rows(positions.rows()).skip(planted!("emptied-row-kept").into()) {
             positions.clear(Run { row, mask: u64::MAX });
         }

@@ -32,6 +32,7 @@ mod removals;
 mod restores;
 mod shortages;
 mod slow_scans;
+mod steady;
 mod stores;
 mod storms;
 mod trains;
