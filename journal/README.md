@@ -19,7 +19,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 |---|---|---|
 | 01 | [A claim names its claimer, and a ticket is only a hint](01-a-claim-names-its-claimer.md) | stands |
 | 02 | [One word is the lease, the commit point and the fence](02-one-word-is-lease-commit-and-fence.md) | stands; repacked by 50 |
-| 05 | [A ledger with no compaction pause](05-a-ledger-with-no-compaction-pause.md) | stands |
+| 05 | [A ledger with no compaction pause](05-a-ledger-with-no-compaction-pause.md) | its set of ids is replaced by 460 |
 | 06 | [Whoever needs pages sweeps, and "empty" needs proof](06-whoever-needs-pages-sweeps.md) | stands |
 | 07 | [The seat itself is quarantined](07-the-seat-itself-is-quarantined.md) | stands |
 | 12 | [Batches and a reserve, in place of the plain ring](12-batches-and-a-reserve.md) | stands |
@@ -166,6 +166,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 371 | [Every start of a warden is a new member, with an empty log](371-every-start-is-a-new-member.md) | stands |
 | 372 | [Wardens enrol themselves, through a roll on each server](372-wardens-enrol-through-the-servers.md) | stands |
 | 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | stands |
+| 460 | [A ledger of positions](460-a-ledger-of-positions.md) | stands |
+| 461 | [A return carries its index](461-a-return-carries-its-index.md) | stands; C returns are still slow |
 
 ## C and Python
 

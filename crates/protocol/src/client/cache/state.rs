@@ -9,7 +9,7 @@ use crossbeam_utils::CachePadded;
 use super::cells::Cells;
 use super::counters::{Counters, ServerLevels};
 use super::elsewhere::Elsewhere;
-use super::handle::{Handle, Returned};
+use super::handle::Handle;
 use super::platform::Platform;
 use super::return_set::{Pushed, ReturnSet};
 use super::server_cache::{Availability, ServerCache};
@@ -175,8 +175,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// The deferred return. The background thread drops the page if its lease is gone.
-    pub fn give_back(&self, page: impl Into<Returned>) {
-        let page = page.into();
+    pub fn give_back(&self, page: Handle) {
         loop {
             let pushed = self.returns.push(page, self.platform.thread_hint());
             let is_heard = pushed == Pushed::Full || !crate::planted!("return-wakes-nobody");
