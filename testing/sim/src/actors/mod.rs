@@ -6,5 +6,6 @@ pub mod line;
 pub mod operator;
 pub mod route;
 pub mod shipper;
+pub mod tenant;
 pub mod wardens;
 pub mod worker;

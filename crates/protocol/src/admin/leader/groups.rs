@@ -27,7 +27,7 @@ impl Leader {
         self.read_groups(|groups| groups.living().len() > 0)
     }
 
-    fn read_groups<T>(&self, read: impl FnOnce(&Groups) -> T) -> T {
+    pub(super) fn read_groups<T>(&self, read: impl FnOnce(&Groups) -> T) -> T {
         read(self.leadership.state().groups())
     }
 

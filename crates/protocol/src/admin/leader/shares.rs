@@ -21,8 +21,9 @@ use crate::layout::{GroupId, GroupState};
 use crate::map::groups::{Change, Found, Groups};
 use crate::{Connection, Fault, Instant, planted};
 
-/// How often the leader checks the labels, which a deposed leader's late WRITE can spoil.
-const LABEL_PERIOD: Duration = Duration::from_secs(10);
+/// How often the leader checks a server's shares. A deposed leader's late WRITE can spoil a label, and
+/// memory that has gone back unnoticed can bring a share back.
+const CHECK_PERIOD: Duration = Duration::from_secs(10);
 
 /// A session with a server that has the format which the map records.
 pub(super) struct Post {
@@ -75,7 +76,7 @@ impl Leader {
     }
 
     async fn scan(&self, post: &Post) -> Result<Infallible, Fault> {
-        let (conn, mut mended, mut is_first) = (&post.conn, (0, Instant::default()), true);
+        let (conn, mut is_first) = (&post.conn, true);
         loop {
             self.expect_current(conn)?;
             let has_teams = self.map().teams().next().is_some();
@@ -98,35 +99,22 @@ impl Leader {
                     self.count_teams(post, &words).await?;
                 }
             }
-            let relabelled = self.leadership.state().groups().relabelled();
-            if relabelled != mended.0 || self.now() >= mended.1 {
-                mended = (relabelled, self.now() + LABEL_PERIOD);
-                self.mend_labels(conn).await?;
-            }
             self.sleep(PERIOD).await;
         }
     }
 
     /// Writes the labels that are spoiled, or whose keep times have grown.
-    async fn mend_labels(&self, conn: &Connection) -> Result<(), Fault> {
-        // What a survey has yet to read may be newer than what we have.
-        let is_ours =
-            |it: &Groups| it.has_shares_on(conn.server) && !it.unsurveyed().contains(&conn.server);
-        if !is_ours(self.leadership.state().groups()) || planted!("spoiled-label-stays") {
-            return Ok(());
-        }
-        let mut places = read_places(conn).await?;
-        places.retain(|at| at.word.state == GroupState::Live);
-        let mut found = Vec::from_iter(places.iter().zip(read_labels(conn, &places).await?));
+    async fn mend_labels(&self, conn: &Connection, mut found: Vec<Found>) -> Result<(), Fault> {
         let due =
-            |at: &Place| Some(self.leadership.state().groups().get(at.word.group)?.label.clone());
-        found.retain(|(at, label)| due(at).is_some_and(|due| Some(due) != *label));
+            |at: &Found| Some(self.leadership.state().groups().get(at.word.group)?.label.clone());
+        found.retain(|at| at.word.state == GroupState::Live && !planted!("spoiled-label-stays"));
+        found.retain(|at| due(at).is_some_and(|due| Some(due) != at.label));
         for found in found.chunks(WORK_LIST_VERBS_MAX - 1) {
             // A deposed leader's places may be other groups' by now.
             self.leadership.confirm().await?;
             let mut work = WorkList::labelled("share.label");
-            for (at, label) in found.iter().filter_map(|(at, _)| Some((at, due(at)?))) {
-                write_label(conn, &mut work, (at.word.group, at.number), &label);
+            for (at, label) in found.iter().filter_map(|at| Some((at, due(at)?))) {
+                write_label(conn, &mut work, (at.word.group, at.place), &label);
             }
             conn.post_and_read_counters(work).await?;
         }
@@ -134,9 +122,12 @@ impl Leader {
     }
 
     async fn collect(&self, Post { conn, work, emptied, .. }: &Post) -> Result<Infallible, Fault> {
-        let (server, mut ender) = (conn.server, Ender::default());
+        let (server, mut ender, mut checked) = (conn.server, Ender::default(), (0, Instant::default()));
         loop {
-            if self.leadership.state().groups().unsurveyed().contains(&server) {
+            let relabelled = self.read_groups(Groups::relabelled);
+            let is_due = conn.groups_used() > 0 && (relabelled != checked.0 || self.now() >= checked.1);
+            if is_due || self.read_groups(|groups| groups.unsurveyed().contains(&server)) {
+                checked = (relabelled, self.now() + CHECK_PERIOD);
                 self.survey(conn).await?;
             }
             self.expect_current(conn)?;
@@ -162,14 +153,19 @@ impl Leader {
         }
     }
 
-    /// No share of this server is opened or collected until this is committed, so the words stay true.
+    /// Compares the shares with the record. A share is on record before it is opened, and only the caller's
+    /// task takes it off. So a share that is unknown after these READs was forgotten.
     async fn survey(&self, conn: &Connection) -> Result<(), Fault> {
         let (server, format_id) = (conn.server, conn.layout.format_id);
+        let was_unsurveyed = self.read_groups(|groups| groups.unsurveyed().contains(&server));
         let places = read_places(conn).await?;
-        let found = places.iter().zip(read_labels(conn, &places).await?);
-        let found = found.map(|(at, label)| Found { place: at.number, word: at.word, label });
-        let found =
-            found.filter(|it| self.leadership.state().groups().is_news(server, it)).collect();
-        Ok(self.change_groups(Change::Survey { server, format_id, found }).await?)
+        let all = places.iter().zip(read_labels(conn, &places).await?);
+        let all = Vec::from_iter(all.map(|(at, label)| Found { place: at.number, word: at.word, label }));
+        let found = all.iter().filter(|it| self.read_groups(|groups| groups.is_news(server, it)));
+        let found = Vec::from_iter(found.cloned());
+        if was_unsurveyed || !found.is_empty() && !planted!("stray-share-stays") {
+            self.change_groups(Change::Survey { server, format_id, found }).await?;
+        }
+        self.mend_labels(conn, all).await
     }
 }

@@ -81,7 +81,8 @@ impl Groups {
 
     pub(super) fn survey(&mut self, server: usize, mut found: Vec<Found>) {
         found.retain(|it| self.is_news(server, it));
-        if !self.unsurveyed.remove(&server) || found.is_empty() {
+        let is_cold = self.unsurveyed.remove(&server);
+        if found.is_empty() {
             return;
         }
         for Found { place, word, label } in found {
@@ -93,7 +94,7 @@ impl Groups {
                     places.ended.remove(&former);
                     self.living.entry(former).and_modify(|it| _ = it.shares.remove(&server));
                 }
-                self.take_in(id, label, has_ended);
+                self.take_in(id, label, is_cold && !has_ended);
                 self.living.entry(id).and_modify(|it| _ = it.shares.insert(server, place));
             }
             // Only a committed end takes a share out of the live state.
@@ -104,8 +105,9 @@ impl Groups {
         self.doubt_all(server);
     }
 
-    /// Makes sure that a group is on record, with all that its label says.
-    fn take_in(&mut self, id: GroupId, label: Option<Label>, has_ended: bool) {
+    /// Makes sure that a group is on record, with all that its label says. It may get the name of
+    /// a group that it `may_be_later` than.
+    fn take_in(&mut self, id: GroupId, label: Option<Label>, may_be_later: bool) {
         match (self.living.get_mut(&id), label) {
             (None, label) => {
                 let (name, owner) = Default::default();
@@ -123,7 +125,7 @@ impl Groups {
         }
         // A namesake that was on the old disks has been closed since. One that was made just now has members.
         let rival = self.named(&self.living[&id].label.name);
-        match rival.is_none_or(|it| self.living[&it].born_at <= self.started_at && !has_ended) {
+        match rival.is_none_or(|it| self.living[&it].born_at <= self.started_at && may_be_later) {
             true => self.name(id),
             false => _ = self.shadowed.insert(id),
         }
