@@ -52,6 +52,12 @@ impl ChannelReader<'_> {
 impl Remote for ChannelReader<'_> {
     type Error = StoreError<Error>;
 
+    fn prepare(&self, server: usize) {
+        if self.shared.pool.load().address(server).is_some() {
+            self.shared.cache.ask_for_seat(ServerId::new(server));
+        }
+    }
+
     async fn is_absent(&self, server: usize) -> Attempt<bool> {
         if self.is_usable(server) {
             return Ok(false);

@@ -122,10 +122,12 @@ impl Leader {
     }
 
     async fn collect(&self, Post { conn, work, emptied, .. }: &Post) -> Result<Infallible, Fault> {
-        let (server, mut ender, mut checked) = (conn.server, Ender::default(), (0, Instant::default()));
+        let (server, mut ender, mut checked) =
+            (conn.server, Ender::default(), (0, Instant::default()));
         loop {
             let relabelled = self.read_groups(Groups::relabelled);
-            let is_due = conn.groups_used() > 0 && (relabelled != checked.0 || self.now() >= checked.1);
+            let is_due =
+                conn.groups_used() > 0 && (relabelled != checked.0 || self.now() >= checked.1);
             if is_due || self.read_groups(|groups| groups.unsurveyed().contains(&server)) {
                 checked = (relabelled, self.now() + CHECK_PERIOD);
                 self.survey(conn).await?;
@@ -160,7 +162,8 @@ impl Leader {
         let was_unsurveyed = self.read_groups(|groups| groups.unsurveyed().contains(&server));
         let places = read_places(conn).await?;
         let all = places.iter().zip(read_labels(conn, &places).await?);
-        let all = Vec::from_iter(all.map(|(at, label)| Found { place: at.number, word: at.word, label }));
+        let all =
+            Vec::from_iter(all.map(|(at, label)| Found { place: at.number, word: at.word, label }));
         let found = all.iter().filter(|it| self.read_groups(|groups| groups.is_news(server, it)));
         let found = Vec::from_iter(found.cloned());
         if was_unsurveyed || !found.is_empty() && !planted!("stray-share-stays") {

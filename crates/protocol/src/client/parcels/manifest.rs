@@ -59,6 +59,9 @@ pub trait Remote {
     /// Why a READ fails.
     type Error: From<Failure>;
 
+    /// Hears that a server is about to be read, so that the ways to many servers can open together.
+    fn prepare(&self, _server: usize) {}
+
     /// Whether no part is on a server, because the pool has no such server or has drained it.
     fn is_absent(&self, server: usize) -> impl Future<Output = Result<bool, Self::Error>>;
 
@@ -350,6 +353,7 @@ async fn check_servers<R: Remote>(
     outcomes: &mut [Result<(), Failure>],
 ) -> Result<(), R::Error> {
     let mut formats = BTreeMap::new();
+    prepare(remote, touched.iter().flatten().map(|at| at.link));
     for (parts, outcome) in touched.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_ok()) {
         for at in parts {
             let server = usize::from(at.link.server);
@@ -368,6 +372,11 @@ async fn check_servers<R: Remote>(
     Ok(())
 }
 
+fn prepare(remote: &impl Remote, links: impl Iterator<Item = Link>) {
+    let servers = links.map(|link| usize::from(link.server)).filter(|&server| server < SERVERS_MAX);
+    ServerSet::from_iter(servers).iter().for_each(|server| remote.prepare(server));
+}
+
 /// A server's layout, or `None` if the pool has no such server.
 async fn layout_of<R: Remote>(remote: &R, server: usize) -> Result<Option<Layout>, R::Error> {
     match remote.is_absent(server).await? {
@@ -382,6 +391,7 @@ pub(super) async fn read_parts<R: Remote>(
     wanted: &[ParcelRef],
 ) -> Result<Vec<Result<FoundPart, ParcelError>>, R::Error> {
     let (mut spans, mut plausible, mut layouts) = (Vec::new(), Vec::new(), BTreeMap::new());
+    prepare(remote, wanted.iter().map(|at| at.root));
     for (number, at) in wanted.iter().enumerate() {
         let (server, slot) = (usize::from(at.root.server), at.root.slot);
         if server < SERVERS_MAX && !layouts.contains_key(&server) {
