@@ -117,11 +117,11 @@ async fn crowd(stage: &Rc<Stage>) {
 }
 
 // A team's limit counts the parcels of clients that have left, and holds against one client's many groups.
-play!("groups/team-of-the-departed", "2 servers, steady:
+play!("groups/team-of-the-departed", "1 server, checked, steady:
     team 8; wait 1s; a join 1h; a seal 0*6; a exit; wait 3s; b start; b join 1h; b may within 3s seal 0*6; at-most 8");
 
 play!(
     "groups/team-of-one",
-    "1 server, 96 slots, steady:
+    "1 server, 96 slots, checked, steady:
     team 8; wait 1s; 20 times a:job% join 1h then a:job% may within 3s seal 0*2; at-most 16"
 );

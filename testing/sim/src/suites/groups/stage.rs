@@ -1,5 +1,9 @@
 //! Performs a play: its clients' calls, and its demands on the pool.
 
+mod demands;
+mod runner;
+mod troubles;
+
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -13,10 +17,10 @@ use keelring_protocol::client::parcels::{Failure, Member, ParcelError};
 use keelring_protocol::layout::GroupId;
 use keelring_verbs::Pending;
 
+use self::runner::Runner;
+use self::troubles::Saved;
 use super::oracle::Oracle;
-use super::runner::Runner;
 use super::script::{self, Words};
-use super::troubles::Saved;
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::shipper::Shipper;
@@ -76,6 +80,7 @@ pub(super) fn perform(
             "steady" => is_restless = false,
             "rdma" => scenario.rdma = true,
             "tcp" => {}
+            "checked" => scenario.checked = true,
             "no-keep-alive" => scenario.keep_alive = false,
             _ => panic!("no setting is called {item}"),
         }
@@ -121,9 +126,7 @@ impl Stage {
 
     /// What a page that is about to be sealed begins with.
     pub fn word_of(&self, page: Handle) -> u64 {
-        self.world().scenario.seed << 48
-            | (page.server().get() as u64) << 32
-            | u64::from(page.index()) + 1
+        1 << 63 | (page.server().get() as u64) << 32 | u64::from(page.index())
     }
 
     pub fn closed(&self, group: GroupId, now: Time) {
@@ -241,7 +244,10 @@ async fn make_call(mut runner: Runner, text: &str) {
         ) {
             ("join", ..) => runner.join(keep.expect("it was read")).await,
             ("visit", ..) => runner.join(keep.expect("it was read")).await.map(|()| runner.leave()),
-            ("leave", ..) => Ok(runner.leave()),
+            ("leave", ..) => {
+                runner.leave();
+                Ok(())
+            }
             ("grab", ..) => Ok(()),
             ("seal", Some(member), _) => runner.seal(&member).await,
             ("list", Some(member), _) => runner.list(&member).await.map(drop),

@@ -6,11 +6,11 @@ use std::time::Duration;
 use keelring_protocol::admin;
 use keelring_protocol::base::timing::LEASE;
 
-use super::script::Words;
-use super::stage::{HOUR, Stage};
+use super::{HOUR, Stage};
 use crate::base::executor::{Time, ms};
 use crate::machines::direct::{Direct, at_once};
 use crate::run::lifecycle::snapshot;
+use crate::suites::groups::script::Words;
 use crate::world::World;
 
 /// Pages must be back this long after their group's end.

@@ -10,8 +10,7 @@ use keelring_protocol::layout::{Slot, SlotState};
 use keelring_protocol::map::State;
 
 use super::runner::Runner;
-use super::script::Words;
-use super::stage::{HOUR, Stage};
+use super::{HOUR, Stage};
 use crate::actors::operator::{self, insist, until_done};
 use crate::actors::{fleet, wardens};
 use crate::base::executor::ms;
@@ -19,6 +18,7 @@ use crate::fabric;
 use crate::machines::process::Process;
 use crate::run::faults::{crash_loop, restart_blank, slow_link};
 use crate::run::lifecycle;
+use crate::suites::groups::script::Words;
 use crate::suites::operations;
 use crate::world::World;
 use crate::world::council::Trap;
@@ -27,7 +27,7 @@ use crate::world::injection::{Injection, Kind};
 
 /// What a play has put by.
 #[derive(Default)]
-pub(super) struct Saved {
+pub(in crate::suites::groups) struct Saved {
     /// A copy of the wardens' disks. They are empty at first.
     disks: State,
     /// The wardens' reclaimers, one for each server.

@@ -8,19 +8,19 @@ use keelring_protocol::client::parcels::{Failure, Manifest, Member, ParcelError}
 use keelring_protocol::layout::PAGE_SIZE;
 use keelring_protocol::{Instant, Runtime};
 
-use super::oracle::{Event, Parcel, Run};
-use super::stage::Stage;
+use super::Stage;
 use crate::actors::client::Client;
 use crate::actors::shipper::Shipper;
 use crate::base::executor::{Time, ms};
 use crate::checker::REFUSAL_LIMIT;
+use crate::suites::groups::oracle::{Event, Parcel, Run};
 
 /// So many pages of each parcel are written and read back.
 const WRITTEN: usize = 3;
 
 /// A client, and the name of the group that a step is about.
 #[derive(Clone)]
-pub(super) struct Runner {
+pub(in crate::suites::groups) struct Runner {
     pub stage: Rc<Stage>,
     pub letter: char,
     pub name: String,
