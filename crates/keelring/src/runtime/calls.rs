@@ -112,14 +112,12 @@ impl Calls {
         }
     }
 
-    /// Starts the calls that have been posted. Only the background thread does this. Says if there were any.
-    pub fn start(&self, context: &Rc<Context>) -> bool {
-        let has_calls = self.has_calls.load(SeqCst) && self.has_calls.swap(false, SeqCst);
-        if has_calls {
+    /// Starts the calls that have been posted. Only the background thread does this.
+    pub fn start(&self, context: &Rc<Context>) {
+        if self.has_calls.load(SeqCst) && self.has_calls.swap(false, SeqCst) {
             let calls = self.queue.try_lock().map(|mut queue| std::mem::take(&mut *queue));
             calls.into_iter().flatten().for_each(|start| start(context.clone()));
         }
-        has_calls
     }
 
     /// Fails all calls that have not been started, and all later ones.

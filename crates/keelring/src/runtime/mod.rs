@@ -94,9 +94,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     let timers = spawn_vital(&shared, background.clone().run_timers());
     while !shared.cache.is_closing() {
         wake_ups.next_edge().await;
-        if shared.calls.start(&context) {
-            background.use_all_servers();
-        }
+        shared.calls.start(&context);
         background.review();
     }
     background.review();

@@ -34,7 +34,7 @@ use self::cache::{Cache, PageListener, Platform, Refiller};
 use self::driver::{AddressListener, Driver, Membership, SessionListener};
 use self::homes::Homes;
 use self::parcels::Parcels;
-use self::servers::{KnownPool, Need};
+use self::servers::KnownPool;
 use crate::council::Wardens;
 use crate::layout::ClientId;
 use crate::{Policy, Runtime, Server, ServerId};
@@ -126,11 +126,6 @@ impl Background {
         &self.parcels
     }
 
-    /// Keeps a seat on every server from now on, as a client that uses groups must.
-    pub fn use_all_servers(&self) {
-        self.membership.everywhere.get_or_init(|| self.membership.pool.want_all(Need::Seat));
-    }
-
     /// Gathers the workers' returns, and wakes the drivers that have work.
     pub fn review(&self) {
         self.refiller.review();
@@ -140,7 +135,8 @@ impl Background {
     /// the client's groups. Ends once the client is closing, and has left those.
     pub async fn run_timers(self) {
         let timers = async {
-            select(pin!(self.refiller.run(&*self.runtime)), pin!(self.membership.homes.run())).await;
+            select(pin!(self.refiller.run(&*self.runtime)), pin!(self.membership.homes.run()))
+                .await;
         };
         self.parcels.attend_during(timers).await;
     }

@@ -94,9 +94,6 @@ impl Client {
             wardens: Rc::new(ClientLine(worlds[0].clone(), first.clone())),
         });
 
-        if worlds[0].scenario.geometry.parcel_slots > 0 {
-            background.use_all_servers();
-        }
         first.spawn(background.clone().run_timers());
         let (woken, shared, world) = (background.clone(), cache.clone(), first.env.clone());
         first.spawn(async move {
