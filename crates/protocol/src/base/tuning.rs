@@ -16,7 +16,18 @@ pub const EQUAL_SHARE_OF_POOL: f64 = 0.0235;
 /// The share of the pool that the fleet's windows share in proportion to their recent demand.
 pub const BUSY_SHARE_OF_POOL: f64 = 0.0125;
 
-/// Each of those two budgets as a share of the spare pages, which is the tighter bound in a pool
+/// The share of the pool that the fleet may take at its ticks, to last until the next. The ticks are
+/// spread out, so the reserves have about half of this.
+pub const TURNOVER_SHARE_OF_POOL: f64 = 0.05;
+
+/// What such a client aims to have left at its tick, as a share of an idle client's window, and beside
+/// an eighth of its turnover. It needs less than that client, because it can fall back on its own returns.
+pub const CUSHION_SHARE_OF_EQUAL: f64 = 0.35;
+
+/// A server's part of a window is at most so many times its part of the pool.
+pub const PART_BY_SIZE_MAX: f64 = 1.5;
+
+/// Each of those budgets as a share of the spare pages, which is the tighter bound in a pool
 /// that is nearly full. With a larger share, a lone idle client would empty the ring, give its
 /// pages back, and start over.
 pub const SHARE_OF_SPARE: f64 = 0.5;
@@ -54,8 +65,8 @@ pub const AFTERMATH: Duration = Duration::from_secs(2);
 /// smaller refills reuse their own returns, unless their refills keep to the [`VISIT_GAP`].
 pub const REFILL_BATCHES_MIN: usize = 4;
 
-/// A busy client takes up to so many batches from one server before it asks another, unless that
-/// server's part of the window is larger. A transaction can always move that many.
+/// A transaction can always move so many batches. A client that needs more from each server in a tick
+/// must refill between its ticks.
 pub const VISIT_BATCHES: usize = 8;
 
 /// A reply or a refill that is this late is overdue. Its server is then suspect, and grabs with a

@@ -5,16 +5,18 @@
 //! bytes that it had to wait for. A wide link never notices: after a stall, two prompt lists lift the bound.
 
 use std::cell::{Cell, OnceCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use keelring_verbs::WorkList;
 
 use super::{ByteWindow, Connection};
 use crate::Instant;
 use crate::base::timing::LEASE;
-use crate::base::turns::Turns;
+use crate::base::turns::{Turn, Turns};
 use crate::planted;
 
 /// The allowance is what the link carries in this time.
@@ -30,6 +32,12 @@ const NARROW: usize = 128 << 10;
 
 /// A link *crawls* while it carries less than this in [`ALLOWANCE_TIME`], which is about 660 kbit/s.
 const CRAWL: usize = 16 << 10;
+
+/// A link that was wide so recently does not crawl. Its slow round trips have waited for a processor.
+const WIDE_MEMORY: Duration = Duration::from_secs(2);
+
+/// What a busy scheduler may add to a step of the session that has the turn.
+const TURN_SLACK: Duration = Duration::from_millis(50);
 
 /// A round trip that waited for fewer bytes than this measures only the distance.
 const EMPTY: usize = 1 << 10;
@@ -117,6 +125,8 @@ pub(crate) struct SharedLink {
     quickest: Cell<Duration>,
     /// The bytes of all sessions that are not known to have crossed.
     uncrossed: Cell<usize>,
+    /// When any session's bytes were last known to have crossed.
+    crossed_at: Cell<Instant>,
     /// The window of the transfers to all servers.
     pub transfers: Arc<ByteWindow>,
 }
@@ -127,6 +137,7 @@ impl Default for SharedLink {
             turns: Turns::new(1),
             quickest: Cell::new(Duration::MAX),
             uncrossed: Cell::new(0),
+            crossed_at: Cell::default(),
             transfers: Arc::default(),
         }
     }
@@ -149,6 +160,8 @@ pub(crate) struct Link {
     empty: Cell<[Duration; 2]>,
     /// The same, but one that may have waited for another session's bytes counts for no more than the one before.
     distances: Cell<[Duration; 2]>,
+    /// Until when the link cannot crawl, because it has carried a long list quickly.
+    wide_until: Cell<Instant>,
     /// If only short lists have lowered the allowance: what it was before, and the longest that one took.
     lowered: Cell<Option<(usize, Duration)>>,
 }
@@ -166,7 +179,9 @@ impl Link {
         let may_crawl = !planted!("first-batches-overlap")
             && !allowance.is_cleared
             && (queues || allowance.crawls.0 > 0);
-        let crawls = allowance.is_narrow() && allowance.crawls.0 >= 2;
+        // On full cores, short lists often wait for long enough to pass for a crawl. They do not lower the allowance.
+        let most = if planted!("full-cores-pass-for-a-crawl") { NARROW } else { CRAWL };
+        let crawls = allowance.bytes <= most && allowance.crawls.0 >= 2;
         Some(&shared.turns)
             .filter(|_| crawls && !planted!("crawling-sessions-overlap") || may_crawl)
     }
@@ -211,6 +226,29 @@ impl Link {
 impl Drop for Link {
     fn drop(&mut self) {
         self.cross(self.posted.get());
+    }
+}
+
+impl Connection {
+    /// Waits for this session's turn, if it must take one.
+    ///
+    /// The wait ends without a turn when all that is on the link has had time to cross, and nothing has
+    /// been answered. The turn is then with a server that has fallen silent, and the link is idle.
+    pub(crate) async fn turn_on_link(&self) -> Option<Turn> {
+        let (link, mut turn) = (&self.link, pin!(self.link.turns()?.take()));
+        let (shared, began) = (link.shared.get()?, self.now());
+        loop {
+            let on_link = link.allowance.get().longest_for(shared.uncrossed.get());
+            let idle_at =
+                shared.crossed_at.get().max(began) + on_link + link.distance() + TURN_SLACK;
+            if self.now() >= idle_at && !planted!("silent-server-keeps-the-turn") {
+                return None;
+            }
+            let look = self.runtime.sleep_until(idle_at.max(self.now() + TURN_SLACK));
+            if let Either::Left((turn, _)) = select(&mut turn, look).await {
+                return Some(turn);
+            }
+        }
     }
 }
 
@@ -267,6 +305,7 @@ impl Drop for Crossing<'_> {
                 link.crossed.update(|bytes| bytes.max(self.end));
             }
             link.cross(self.end);
+            link.shared.get().inspect(|it| it.crossed_at.set(self.conn.now()));
             link.allowance.update(|old| Allowance { tried: old.tried.max(self.bytes), ..old });
         }
         if self.bytes < EMPTY && self.is_answered {
@@ -298,9 +337,19 @@ impl Drop for Crossing<'_> {
                 Some((bytes, slowest)) => Some((bytes, slowest.max(took))),
                 None => (bytes < old.bytes).then_some((old.bytes, took)),
             });
+            if self.is_answered
+                && self.bytes >= CRAWL
+                && took <= at_a_crawl / (NARROW / CRAWL) as u32
+            {
+                link.wide_until.set(self.conn.now() + WIDE_MEMORY);
+            }
+            let is_wide =
+                self.conn.now() < link.wide_until.get() && !planted!("wide-link-soon-crawls");
             let crawls = match old.crawls {
                 (_, since) if !self.is_answered || self.posted_at < since => old.crawls,
-                (count, _) if delay > at_a_crawl => (count.saturating_add(1), self.conn.now()),
+                (count, _) if delay > at_a_crawl && !is_wide => {
+                    (count.saturating_add(1), self.conn.now())
+                }
                 (count, since) => (count.min(4).saturating_sub(1), since),
             };
             link.allowance.set(Allowance { bytes, crawls, ..old });
@@ -327,6 +376,16 @@ mod tests {
             link.turns().is_some()
         });
         assert_eq!(takes_turns, [false, true]);
+    }
+
+    /// These figures are from loopback, on full cores.
+    #[test]
+    fn short_lists_that_are_late_make_no_session_take_turns_whose_long_lists_are_quick() {
+        let link = Link::default();
+        link.shared.get_or_init(Rc::default);
+        let crawls = (2, Instant(0));
+        link.allowance.set(Allowance { bytes: 38_937, crawls, is_cleared: true, tried: 0 });
+        assert!(link.turns().is_none());
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Tidewell's 640 clients, most of them idle. Back-offs, scans and turns grow with a fleet, so some
 //! defects show only at this size.
 
+mod cut_off;
 mod full_cores;
 mod overloads;
 

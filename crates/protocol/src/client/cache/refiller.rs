@@ -156,6 +156,7 @@ impl Refiller {
         let demand = Demand {
             asked: handed_out + cache.shortage.refused.get(),
             served: handed_out,
+            returned: cache.members().map(|(_, server)| server.released.get()).sum(),
             waiting: cache.shortage.waiters.wanted(),
             refused: cache.shortage.waiters.take_refused(),
             largest: cache.shortage.waiters.take_largest(),

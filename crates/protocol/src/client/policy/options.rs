@@ -8,7 +8,7 @@ use crate::base::timing::LINGER_MAX;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Policy {
-    /// The reserves hold up to as many pages as workers grab in this much time, on top of a small
+    /// On average, the reserves hold up to as many pages as workers grab in this much time, on top of a small
     /// share of the pool. With zero, a batch is taken only for a worker that is waiting.
     pub reserve: Duration,
     /// How long a returned page may wait for its batch to fill; at most 460 ms.

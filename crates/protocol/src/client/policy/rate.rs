@@ -1,5 +1,7 @@
 //! Estimating how fast a count rises.
 
+use std::time::Duration;
+
 use crate::Instant;
 use crate::base::tuning::RATE_MEMORY;
 
@@ -22,8 +24,33 @@ impl Rate {
         self.per_second += (latest - self.per_second) * forgotten;
     }
 
+    /// The time since the count was last heard.
+    pub fn age(&self, now: Instant) -> Duration {
+        self.last.map_or(Duration::MAX, |(at, _)| now - at)
+    }
+
     pub fn per_second(&self) -> f64 {
         self.per_second
+    }
+}
+
+/// The rate at which two counts both rise. A job that grabs for a while, and then returns all at once, has none.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Turnover {
+    counts: [u64; 2],
+    both: u64,
+    rate: Rate,
+}
+
+impl Turnover {
+    pub fn observe(&mut self, now: Instant, counts: [u64; 2]) {
+        let before = std::mem::replace(&mut self.counts, counts);
+        self.both += counts[0].saturating_sub(before[0]).min(counts[1].saturating_sub(before[1]));
+        self.rate.observe(now, self.both);
+    }
+
+    pub fn per_second(&self) -> f64 {
+        self.rate.per_second()
     }
 }
 

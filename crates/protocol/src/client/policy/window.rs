@@ -11,14 +11,21 @@
 //!     take own returns  a worker wakes  a timer   wait for the tick
 //!     too               the client      does
 //! ```
+//!
+//! A client's *turnover* is the pages that it both grabs and returns in a tick. If the budget allows,
+//! its window has room for those above a *cushion*. It then trades its returns for fresh pages at the
+//! tick, with all its servers at once, and sleeps until the next tick.
+
+use std::time::Duration;
 
 use super::backoff::visit_period;
 use super::options::Policy;
 use super::source::Source;
 use crate::base::timing::RENEWAL;
 use crate::base::tuning::{
-    BUSY_SHARE_OF_POOL, EQUAL_BATCHES_MAX, EQUAL_SHARE_OF_POOL, LARGE_GRABS_AT_HAND, OVERDUE_AFTER,
-    REFILL_BATCHES_MIN, SHARE_OF_SPARE, TIMER_SHARE_OF_REFILL,
+    BUSY_SHARE_OF_POOL, CUSHION_SHARE_OF_EQUAL, EQUAL_BATCHES_MAX, EQUAL_SHARE_OF_POOL,
+    LARGE_GRABS_AT_HAND, OVERDUE_AFTER, REFILL_BATCHES_MIN, SHARE_OF_SPARE, TIMER_SHARE_OF_REFILL,
+    TURNOVER_SHARE_OF_POOL, VISIT_BATCHES,
 };
 
 /// What a window is sized for.
@@ -26,6 +33,8 @@ use crate::base::tuning::{
 pub(super) struct Load {
     /// The pages that workers ask for in a second.
     pub pages_per_s: f64,
+    /// The pages that they both grab and return in a second.
+    pub turnover_per_s: f64,
     /// The largest recent grab.
     pub largest: usize,
     /// How many more pages the client's limit lets workers have.
@@ -39,8 +48,10 @@ pub(super) struct Load {
 /// Levels for the reserves of all prompt servers together, in pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Window {
-    /// A refill brings the reserves to this.
+    /// A refill at the tick brings the reserves to this.
     pub size: usize,
+    /// The part of that which is for the turnover, and the time for which that part lasts.
+    turnover: (usize, Duration),
     /// Below this, the reserves are refilled without waiting for the tick.
     pub low: usize,
     /// Below this, a worker wakes the background thread. That costs the worker's grab a system call,
@@ -54,6 +65,8 @@ pub(super) struct Window {
     pub reuses_first: bool,
     /// The size of a batch.
     pub batch: usize,
+    /// The pages of the servers that lend to the client.
+    pub pool: usize,
     /// The pages that the rings can spare. With none, the rings are *dry*.
     pub spare: usize,
     /// About how many clients share the pool.
@@ -79,11 +92,13 @@ impl Window {
         let clients = (clients / servers.max(1)).max(1);
         let mut window = Window {
             size: 0,
+            turnover: (0, RENEWAL),
             low: 0,
             wake_below: 0,
             reuse_below: 0,
             reuses_first: policy.reuse,
             batch,
+            pool: pool as usize,
             spare,
             clients,
         };
@@ -116,13 +131,45 @@ impl Window {
         // A client that grabs little can afford to keep its window nearly full, ready for a step.
         let cycle = pages_in(RENEWAL.as_secs_f64() / 2.0).max(batch).min(size / 2);
         let least = (size - cycle).max(large);
-        let low = least + ((size - least) as f64 * TIMER_SHARE_OF_REFILL) as usize;
+        let (mut size, mut least, mut band) = (size, least, size - least);
+
+        // For how long the budget lets a fleet go without a refill, if it takes so many pages a second.
+        let lasts = |per_s: f64| {
+            let seconds = budget(TURNOVER_SHARE_OF_POOL) / per_s.max(1.0);
+            Duration::from_secs_f64(seconds.min(RENEWAL.as_secs_f64()))
+                .min(policy.reserve.saturating_mul(2))
+        };
+        let turnover = (load.turnover_per_s * lasts(fleet_per_s).as_secs_f64()) as usize;
+        let cushion = (equal as f64 * CUSHION_SHARE_OF_EQUAL) as usize + turnover / 8;
+        let most = (VISIT_BATCHES * batch * servers).min(load.allowance.saturating_sub(cushion));
+        let trades = !policy.reuse
+            && 2.0 * load.turnover_per_s > load.pages_per_s
+            && (batch / 2..=most).contains(&turnover)
+            && large < cushion
+            // The rings do not show what a fleet reuses, so the others may all be as busy as we are.
+            && 2 * lasts(fleet_per_s.max(load.pages_per_s * clients as f64)) >= RENEWAL;
+        if trades {
+            // Grabs come at random, so what is left at the tick varies.
+            let left = size.saturating_sub(turnover).max(cushion);
+            least = (left - (turnover / 2).max(batch).min(left / 2)).max(large);
+            (size, band) = (left + turnover, left - least);
+            window.turnover = (turnover, lasts(fleet_per_s));
+        }
+
+        let low = least + (band as f64 * TIMER_SHARE_OF_REFILL) as usize;
         window.size = size.min(load.allowance);
         window.low = low.min(load.allowance.div_ceil(2));
         window.wake_below = least.min(window.low);
-        window.reuses_first |= is_outpaced;
+        window.reuses_first |= is_outpaced && !trades;
         let late = (least / 2).max(large.saturating_sub(load.largest));
         window.reuse_below = if window.reuses_first { window.low } else { late.min(window.low) };
         window
+    }
+
+    /// The level to which a refill brings the reserves, if the next tick comes after `time`.
+    pub fn size_for(&self, time: Duration) -> usize {
+        let (pages, lasts) = self.turnover;
+        let unneeded = pages as f64 * lasts.saturating_sub(time).div_duration_f64(lasts);
+        self.size.saturating_sub(unneeded as usize)
     }
 }

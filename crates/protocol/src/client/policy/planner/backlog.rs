@@ -31,13 +31,12 @@ impl Planner {
         if crate::planted!("backlog-is-not-reused") {
             return;
         }
-        for (server, source) in self.sources.iter_mut().enumerate() {
-            let Some(source) = source.as_mut().filter(|at| at.backlog(now) > 0) else { continue };
+        for source in self.sources_mut().filter(|at| at.backlog(now) > 0) {
             outlook.review_at = outlook.review_at.min(now + OVERDUE_AFTER);
             let room = goal.saturating_sub(source.stock.reserved());
             let pages = source.backlog(now).min(room).min(allowed);
             if pages > 0 {
-                source.stock.outbox_since = reuse(server, pages);
+                source.stock.outbox_since = reuse(source.server, pages);
                 source.stock.outbox -= pages;
                 source.stock.pushed += pages as u64;
                 allowed -= pages;

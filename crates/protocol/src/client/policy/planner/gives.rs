@@ -1,6 +1,5 @@
 //! When returned pages go to the rings.
 
-use super::rotation::ROTATION;
 use super::{Outlook, Planner, Review};
 use crate::client::policy::backoff::visit_period;
 use crate::client::policy::source::Source;
@@ -16,8 +15,6 @@ impl Planner {
         // At dry rings others may be waiting for our returns, but each give is a visit too.
         let dry_linger = (window.spare == 0).then(|| visit_period(window.clients));
         let linger = self.policy.linger.min(dry_linger.unwrap_or(self.policy.linger));
-        let (linger, is_tick) =
-            if self.rotates { (linger.min(ROTATION), false) } else { (linger, is_tick) };
         let (tick_at, mut has_returns) = (self.tick_at, false);
         let large = 2 * MOVES_MAX * window.batch;
         for source in self.sources_mut() {

@@ -4,7 +4,6 @@ mod backlog;
 mod gives;
 mod retry;
 mod reuse;
-mod rotation;
 mod seldom;
 mod stays;
 mod takes;
@@ -16,15 +15,14 @@ mod waits;
 use std::time::Duration;
 
 use self::retry::Retry;
-use self::rotation::ROTATION;
 use self::seldom::SeldomCaller;
 use super::options::Policy;
-use super::rate::Rate;
+use super::rate::{Rate, Turnover};
 use super::source::{RingView, Source};
 use super::window::{Load, Window};
 use crate::Instant;
 use crate::base::timing::RENEWAL;
-use crate::base::tuning::{AFTERMATH, LARGEST_MEMORY, OVERDUE_AFTER, UNUSED_AGE};
+use crate::base::tuning::{AFTERMATH, LARGEST_MEMORY, OVERDUE_AFTER, PART_BY_SIZE_MAX, UNUSED_AGE};
 
 /// What the workers have asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,6 +31,8 @@ pub(crate) struct Demand {
     pub asked: u64,
     /// The pages that grabs have ever got.
     pub served: u64,
+    /// The pages that workers have ever returned.
+    pub returned: u64,
     /// The pages that waiting grabs lack.
     pub waiting: usize,
     /// The largest grab that was refused since the last review.
@@ -103,9 +103,10 @@ pub(crate) struct Planner {
     /// Sets this client's ticks apart from those of other clients.
     phase: u64,
     random: fastrand::Rng,
-    /// The servers, by number.
-    sources: Vec<Option<Source>>,
+    /// The servers that have a session, in the order of their numbers.
+    sources: Vec<Source>,
     demand: Rate,
+    turnover: Turnover,
     /// The pages that workers had ever asked for when a review last found them asking, and that time.
     asked: (u64, Instant),
     /// When a review last found clients waiting at rings that had no batch for everybody.
@@ -121,8 +122,6 @@ pub(crate) struct Planner {
     tick_at: Instant,
     /// The most pages that the client may keep of a take.
     keeps: usize,
-    /// Whether the last review found that the client [rotates](rotation).
-    rotates: bool,
     /// When the reserved pages are next aged.
     age_at: Instant,
     reviewed_at: Instant,
@@ -143,6 +142,7 @@ impl Planner {
             random: fastrand::Rng::with_seed(seed),
             sources: Vec::new(),
             demand: Rate::default(),
+            turnover: Turnover::default(),
             asked: Default::default(),
             short_at: None,
             rest: UNUSED_AGE,
@@ -152,7 +152,6 @@ impl Planner {
             taken: 0,
             tick_at: Instant::default(),
             keeps: usize::MAX,
-            rotates: false,
             age_at: Instant::default(),
             reviewed_at: Instant::default(),
             hoarding: None,
@@ -163,30 +162,40 @@ impl Planner {
 
     /// Hears what a server's counters show. The first view of a session adds the server.
     pub fn observe(&mut self, server: usize, now: Instant, ring: RingView) {
-        self.sources.resize(self.sources.len().max(server + 1), None);
-        let source = self.sources[server].get_or_insert_with(|| Source::new(ring));
+        let place = self.place_of(server).unwrap_or_else(|place| {
+            self.sources.insert(place, Source::new(server, ring));
+            place
+        });
+        let source = &mut self.sources[place];
         source.follow_wait_list(now, &ring);
         self.taken = self.taken.wrapping_add(ring.taken.wrapping_sub(source.ring.taken));
-        source.ring = ring;
-        source.others.observe(now, ring.taken.wrapping_sub(source.own_takes));
+        // The view may be a tick old. If that counted, all takes since then would seem to come at once.
+        let is_news = std::mem::replace(&mut source.ring, ring).taken != ring.taken;
+        if is_news || source.others.age(now) > 2 * RENEWAL {
+            source.others.observe(now, ring.taken.wrapping_sub(source.own_takes));
+        }
     }
 
     /// Hears that a server's session has ended.
     pub fn forget(&mut self, server: usize) {
-        self.sources.get_mut(server).map(Option::take);
+        self.sources.retain(|source| source.server != server);
     }
 
     /// A server that has a session.
     pub fn source(&mut self, server: usize) -> Option<&mut Source> {
-        self.sources.get_mut(server)?.as_mut()
+        self.place_of(server).ok().map(|place| &mut self.sources[place])
+    }
+
+    fn place_of(&self, server: usize) -> Result<usize, usize> {
+        self.sources.binary_search_by_key(&server, |source| source.server)
     }
 
     fn sources(&self) -> impl Iterator<Item = &Source> + Clone {
-        self.sources.iter().flatten()
+        self.sources.iter()
     }
 
     fn sources_mut(&mut self) -> impl Iterator<Item = &mut Source> {
-        self.sources.iter_mut().flatten()
+        self.sources.iter_mut()
     }
 
     /// Decides each server's [`Work`](super::source::Work). `reuse` is called to move the oldest
@@ -198,6 +207,7 @@ impl Planner {
         mut reuse: impl FnMut(usize, usize) -> Instant,
     ) -> Outlook {
         self.demand.observe(now, demand.asked);
+        self.turnover.observe(now, [demand.served, demand.returned]);
         if demand.largest >= self.largest.pages || now >= self.largest.until {
             self.largest = Remembered { pages: demand.largest, until: now + LARGEST_MEMORY };
         }
@@ -219,9 +229,7 @@ impl Planner {
             self.short_at = Some(now);
         }
         let is_tick = now >= self.tick_at;
-        self.rotates = self.should_rotate(&window);
-        self.tick_at =
-            if self.rotates { now + ROTATION } else { now.next_tick(RENEWAL, self.phase) };
+        self.tick_at = now.next_tick(RENEWAL, self.phase);
 
         let mut outlook = Outlook {
             review_at: self.tick_at,
@@ -256,7 +264,11 @@ impl Planner {
         let (pages_per_s, largest) = (self.demand.per_second(), self.largest.pages);
         let is_after_shortage = self.short_at.is_some_and(|at| self.asked.1 < at + AFTERMATH);
         let is_idle = self.is_idle(now);
-        let load = Load { pages_per_s, largest, allowance, is_idle, is_after_shortage };
+        // A slow server's reserve is beside the window, so the window must stay small.
+        let has_slow = self.sources().any(|source| source.is_slow);
+        let turnover_per_s = if has_slow { 0.0 } else { self.turnover.per_second() };
+        let load =
+            Load { pages_per_s, turnover_per_s, largest, allowance, is_idle, is_after_shortage };
         Window::new(&self.policy, load, self.sources())
     }
 
@@ -271,8 +283,9 @@ impl Planner {
         let pace = |source: &Source| (source.ring.spare_batches() == 0, source.stock.refill_time);
         let (_, fastest) = lenders.map(pace).min().unwrap_or_default();
         for source in self.sources_mut() {
-            source.is_prompt =
-                source.lends() && source.stock.refill_time <= 2 * fastest + OVERDUE_AFTER;
+            let is_slow = source.stock.refill_time > 2 * fastest + OVERDUE_AFTER;
+            source.is_slow = is_slow && !source.stock.is_draining;
+            source.is_prompt = source.lends() && !is_slow;
         }
     }
 
@@ -303,16 +316,19 @@ impl Planner {
 
     /// The level to which a refill brings the reserves.
     fn goal(&self, review: &Review) -> usize {
-        let Review { window, wanted, demand, .. } = *review;
+        let Review { now, window, wanted, demand, .. } = *review;
         // Dry rings allow no window, but a hungry client takes enough to last until its next visit.
         let visit = super::backoff::visit_period(window.clients).min(self.policy.reserve);
         let least = if wanted > 0 { self.demand.per_second() * visit.as_secs_f64() } else { 0.0 };
-        (window.size.max(least as usize) + wanted).min(demand.allowance)
+        (window.size_for(self.tick_at - now).max(least as usize) + wanted).min(demand.allowance)
     }
 
-    /// A server's part of `pages`. The parts follow the rings' spare pages, which evens them out.
+    /// A server's part of `pages`. The parts follow the rings' spare pages, which evens them out. But
+    /// a server that has just been added must not get the takes of the whole fleet.
     fn part_of(pages: usize, source: &Source, window: &Window) -> usize {
         let spare = source.ring.spare_batches() * source.ring.batch();
-        (pages as f64 * spare as f64 / window.spare.max(1) as f64) as usize
+        let by_size = f64::from(source.ring.geometry.pages) / window.pool.max(1) as f64;
+        let share = (spare as f64 / window.spare.max(1) as f64).min(PART_BY_SIZE_MAX * by_size);
+        (pages as f64 * share) as usize
     }
 }

@@ -1,5 +1,7 @@
 //! The second source: a client's returned pages refill its own reserves, without a round trip.
 
+use std::time::Duration;
+
 use super::{Outlook, Planner, Review};
 use crate::Instant;
 use crate::base::timing::REUSE_AGE_MAX;
@@ -29,9 +31,8 @@ impl Planner {
         let mut allowed = demand.allowance.saturating_sub(in_reach);
         // A reserve may get a batch too many, so that no short batch is left to give.
         let rounding = if window.spare == 0 { 0 } else { window.batch };
-        let slow_part = window.size / self.sources().count().max(1);
-        for (server, source) in self.sources.iter_mut().enumerate() {
-            let Some(source) = source.as_mut().filter(|at| at.may_reuse()) else { continue };
+        let slow_part = window.size_for(Duration::ZERO) / self.sources().count().max(1);
+        for source in self.sources_mut().filter(|at| at.may_reuse()) {
             // A slow server never delivers in time, so its returns always come first.
             let room = match source.is_prompt {
                 true => missing,
@@ -47,7 +48,7 @@ impl Planner {
                 }
                 outlook.review_at =
                     outlook.review_at.min(now.max(source.stock.outbox_since + REUSE_AGE_MAX));
-                source.stock.outbox_since = reuse(server, pages);
+                source.stock.outbox_since = reuse(source.server, pages);
                 source.stock.outbox -= pages;
                 source.stock.pushed += pages as u64;
                 allowed -= pages;

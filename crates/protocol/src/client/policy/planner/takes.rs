@@ -117,6 +117,9 @@ impl Planner {
         source.own_takes += tried as u64;
         let batch = source.ring.batch();
         source.batch_len = if pages < batch { pages.div_ceil(tried.max(1)) } else { batch };
+        let filled =
+            (pages / tried.clamp(1, source.ring.gives_max.max(1))).clamp(batch.div_ceil(2), batch);
+        source.usual_len = (3 * source.usual_len + filled).div_ceil(4);
         source.backoff.reset();
         // A far waiter can be too busy to draw until the batch that was left for it is overdue. So half of
         // such a batch goes back, and is left for that waiter again.
@@ -139,14 +142,13 @@ impl Planner {
         let prompt = || self.sources().filter(|source| source.is_prompt);
         let is_late =
             self.in_window() < window.wake_below / 2 && prompt().any(|at| at.work.quota > 0);
-        let most = (self.goal(review) + window.size / 2).min(demand.allowance);
+        let size = window.size_for(Duration::ZERO);
+        let most = (self.goal(review) + size / 2).min(demand.allowance);
         let missing = most.saturating_sub(prompt().map(Source::level).sum());
         let is_idle =
             |at: &&mut Source| at.is_prompt && !at.is_fetching() && now >= at.backoff.until();
         let fastest = self.sources_mut().filter(is_idle).min_by_key(|at| at.stock.refill_time);
-        if let Some(Source { ring, work, .. }) =
-            fastest.filter(|_| is_late && missing > window.size / 4)
-        {
+        if let Some(Source { ring, work, .. }) = fastest.filter(|_| is_late && missing > size / 4) {
             work.quota = (missing / ring.batch()).min(ring.spare_batches()).min(MOVES_MAX);
             work.is_rationed = false;
         }
@@ -160,20 +162,14 @@ impl Planner {
         let counts = |at: &&Source| at.is_prompt || is_idle && !at.stock.is_draining;
         let in_window: usize = self.sources().filter(counts).map(Source::level).sum();
         let is_urgent = in_window < window.low.max(wanted);
-        let is_giving = self.sources().any(|source| source.work.gives);
         // At its tick, an idle client last read the counters a whole period ago. A take could get the
         // last batch of a ring that has run dry since, and no worker here would use that batch.
-        let is_visit = if self.rotates { is_giving } else { is_tick && !self.is_idle(now) };
+        let is_visit = is_tick && !self.is_idle(now);
         if is_urgent || is_visit && !window.reuses_first {
             let goal = self.goal(review);
             let missing =
                 goal.saturating_sub(in_window + if is_urgent { 0 } else { window.batch / 2 });
-            if self.rotates {
-                self.take_in_rotation(review, goal, missing);
-            } else {
-                let full = |source: &Source| source.ring.batch();
-                self.distribute(review, goal, missing, |source| source.is_prompt, full);
-            }
+            self.distribute(review, goal, missing, |at| at.is_prompt, |at| at.usual_len);
         }
     }
 
@@ -237,7 +233,8 @@ impl Planner {
     fn fill_slow_reserves(&mut self, review: &Review) {
         let Review { now, window, .. } = *review;
         for source in self.sources_mut().filter(|at| at.lends() && !at.is_prompt) {
-            let (part, level) = (Self::part_of(window.size, source, &window), source.level());
+            let (part, level) =
+                (Self::part_of(window.size_for(Duration::ZERO), source, &window), source.level());
             if 2 * level < part && now >= source.backoff.until() {
                 let batches = (part - level).div_ceil(source.ring.batch());
                 source.work.quota = (source.work.quota + batches).min(MOVES_MAX);

@@ -5,11 +5,11 @@
 
 mod gives;
 mod reuse;
-mod rotation;
 mod seldom;
 mod stays;
 mod takes;
 mod trims;
+mod turnover;
 mod waits;
 mod window;
 

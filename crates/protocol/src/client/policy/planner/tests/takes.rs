@@ -57,7 +57,8 @@ fn takes_follow_the_spare_pages_and_leave_a_dry_ring_to_the_hungry() {
     let mut client = Client::new(STOCKED);
     client.see(1, |ring| ring.depth = 100 * STOCKED);
     client.review();
-    assert_eq!(client.quotas()[1], client.takes());
+    assert!(2 * client.quotas()[1] > client.takes());
+    assert!(client.quotas()[1] < client.takes(), "a new server must not get all takes");
 
     // A large grab gives the client a window, although only one batch is spare.
     let mut client = Client::new(DRY);
