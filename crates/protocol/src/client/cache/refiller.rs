@@ -177,6 +177,9 @@ impl Refiller {
                 self.servers[server].work.notify();
             }
         }
+        if let Some(server) = outlook.next_reserve {
+            cache.choose_for_all(ServerId::new(server));
+        }
         cache.wake_below.store(outlook.wake_below, Relaxed);
         cache.shortage.is_dry.store(outlook.is_dry, Relaxed);
         if !outlook.is_listening {

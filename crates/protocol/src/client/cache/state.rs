@@ -148,6 +148,11 @@ impl<P: Platform + ?Sized> Cache<P> {
         self.choice().store(next.unwrap_or(current).get() as u16, Relaxed);
     }
 
+    /// Has every thread try this server's reserve first.
+    pub(super) fn choose_for_all(&self, server: ServerId) {
+        self.choices.iter().for_each(|choice| choice.store(server.get() as u16, Relaxed));
+    }
+
     /// Hears that a grab has begun. That ends the pause in refills which follows a flush.
     pub(super) fn note_grab(&self, pages: usize) {
         self.shortage.waiters.note_size(pages.min(u32::MAX as usize));

@@ -76,6 +76,8 @@ pub(crate) struct Outlook {
     /// Whether a grab is waiting, or was refused lately.
     pub has_unmet_demand: bool,
     pub deferral: Deferral,
+    /// The server whose reserve all workers should try first from now on.
+    pub next_reserve: Option<usize>,
 }
 
 /// What every part of one review works from.
@@ -122,6 +124,8 @@ pub(crate) struct Planner {
     tick_at: Instant,
     /// The most pages that the client may keep of a take.
     keeps: usize,
+    /// The last [`Outlook::next_reserve`].
+    in_use: usize,
     /// When the reserved pages are next aged.
     age_at: Instant,
     reviewed_at: Instant,
@@ -152,6 +156,7 @@ impl Planner {
             taken: 0,
             tick_at: Instant::default(),
             keeps: usize::MAX,
+            in_use: 0,
             age_at: Instant::default(),
             reviewed_at: Instant::default(),
             hoarding: None,
@@ -257,6 +262,7 @@ impl Planner {
         outlook.is_dry = is_short || is_over_limit;
         outlook.has_unmet_demand = demand.waiting > 0 || now < self.refused.until;
         outlook.deferral = self.deferral;
+        outlook.next_reserve = self.next_reserve(&review);
         outlook
     }
 
@@ -270,6 +276,18 @@ impl Planner {
         let load =
             Load { pages_per_s, turnover_per_s, largest, allowance, is_idle, is_after_shortage };
         Window::new(&self.policy, load, self.sources())
+    }
+
+    /// Workers keep to one reserve until it is empty. A light client's never is, so all of that client's
+    /// load would be on one server. Each tick therefore moves them on, to a reserve that will last.
+    fn next_reserve(&mut self, review: &Review) -> Option<usize> {
+        if !review.is_tick || self.is_idle(review.now) {
+            return None;
+        }
+        let needed = (self.demand.per_second() * RENEWAL.as_secs_f64()) as usize;
+        let lasting = self.sources().filter(|at| at.is_prompt && at.stock.reserved() > needed);
+        self.in_use = lasting.map(|at| at.server).min_by_key(|&server| server <= self.in_use)?;
+        Some(self.in_use)
     }
 
     fn is_idle(&self, now: Instant) -> bool {

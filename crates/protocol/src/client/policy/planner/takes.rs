@@ -192,7 +192,7 @@ impl Planner {
         chosen: fn(&Source) -> bool,
         batch_len: fn(&Source) -> usize,
     ) {
-        let Review { now, window, wanted, .. } = *review;
+        let Review { now, is_tick, window, wanted, .. } = *review;
         let is_hungry = self.reserved() < wanted;
         let has_batch = |source: &&mut Source| {
             let Source { ring, work, .. } = source;
@@ -200,12 +200,14 @@ impl Planner {
             chosen(source) && now >= source.backoff.until() && work.quota < batches.min(MOVES_MAX)
         };
         // A transaction costs its round trips however little it moves. So a server that gets one
-        // anyway comes first, until it has twice its part. Of slow servers, the fastest does.
+        // anyway comes first, until it has twice its part of the window. The tick visits them all.
+        // Of slow servers, the fastest comes first.
         let need = |source: &&mut Source| {
             let (part, level) = (Self::part_of(goal, source, &window), source.level());
-            let is_visited = source.work.gives || source.work.quota > 0;
+            let has_room = level < 2 * Self::part_of(goal.max(window.size), source, &window);
+            let is_visited = !is_tick && (source.work.gives || source.work.quota > 0);
             let delay = if source.is_prompt { Duration::ZERO } else { source.stock.refill_time };
-            (Reverse(delay), is_visited && level < 2 * part, part as i64 - level as i64)
+            (Reverse(delay), is_visited && has_room, part as i64 - level as i64)
         };
         while pages > 0
             && let Some(source) = self.sources_mut().filter(has_batch).max_by_key(need)

@@ -382,3 +382,25 @@ fn an_idle_client_replaces_a_draining_servers_reserve_and_hedges_no_refill() {
     client.review();
     assert_eq!(client.quotas(), quotas);
 }
+
+#[test]
+fn each_tick_moves_a_light_clients_workers_on_to_a_reserve_that_lasts() {
+    let mut client = Client::full();
+    client.stock(2).pushed = 10;
+    let mut after = |span, asked| {
+        client.demand.asked += asked;
+        client.after(span).review_afresh().next_reserve
+    };
+    assert_eq!([(); 4].map(|()| after(RENEWAL, 100)), [1, 3, 0, 1].map(Some));
+    assert_eq!([after(ms(1), 1), after(RENEWAL, 0)], [None; 2], "between ticks, and when idle");
+}
+
+#[test]
+fn a_tick_refills_the_lowest_reserve_wherever_the_returns_go() {
+    let mut client = Client::full();
+    client.stock(3).popped += BATCH as u64;
+    client.demand.asked += 1;
+    client.after(RENEWAL).returns(0, BATCH);
+    client.review();
+    assert_eq!(client.quotas(), [0, 0, 0, 1]);
+}
