@@ -14,11 +14,11 @@ mod sweep;
 mod ticket;
 mod wait_list;
 
-pub(crate) use claim::{Claims, WantedSlots};
+pub(crate) use claim::Claims;
 pub(crate) use sweep::{Finding, Sweeper, closed_claims};
-pub(crate) use ticket::Tickets;
+pub(crate) use ticket::{Tickets, WantedSlots};
 pub use wait_list::Waiting;
-pub(crate) use wait_list::{WaitList, is_outrun};
+pub(crate) use wait_list::{WaitList, is_far_away, is_outrun};
 
 use crate::connection::CasOp;
 use crate::layout::{Layout, Slot, SlotState};

@@ -16,7 +16,7 @@ use crate::client::parcels::PartQueue;
 use crate::client::policy::Backoff;
 use crate::client::transfer::DataPath;
 use crate::lease::Seat;
-use crate::ring::is_outrun;
+use crate::ring::{WantedSlots, is_outrun};
 use crate::{Branch, Connection, Fault, Instant, RingView, ServerId};
 
 /// A seat at work under one session.
@@ -159,7 +159,7 @@ impl<'a> Service<'a> {
     /// Whether we have no more use for the server, and every page that we had of it is back in its ring.
     fn is_drained(&self) -> bool {
         self.seat.held() == 0
-            && self.seat.is_finished()
+            && self.seat.is_settled()
             && !self.driver.keeps_seat(self.conn)
             && !self.parcel_queue.awaits_root()
     }
@@ -199,8 +199,8 @@ impl<'a> Service<'a> {
             if self.refiller.are_takes_paused(self.server) { Takes::default() } else { takes };
 
         let now = conn.now();
-        let give_at =
-            if self.seat.leaving.is_empty() { Instant::NEVER } else { self.give_backoff.until() };
+        let visit_at = if self.seat.leaving.is_empty() { self.seat.settle_at(conn) } else { now };
+        let give_at = visit_at.max(self.give_backoff.until());
         // Nobody can prove the pool empty while our lease word says that we have spare pages.
         let renew_at = match self.seat.has_published_spare() && !plan.has_spare {
             true => conn.runtime.next_tick(self.seat.renewed_at(), TICK),
@@ -211,12 +211,12 @@ impl<'a> Service<'a> {
             if plan.rotates {
                 conn.tick_now();
             }
-            self.transact(takes).await?;
+            self.visit(takes).await?;
             self.seat.renew_or_yield(conn).await
         } else if now >= renew_at || !self.seat.is_finished() {
             // A renewal also finishes the slots.
             self.seat.renew(conn).await
-        } else if self.compacted != self.seat.renewed_at() {
+        } else if self.compacted != self.seat.renewed_at() && !self.seat.wait_list.is_joined() {
             self.compacted = self.seat.renewed_at();
             self.seat.compact(conn).await
         } else {
@@ -279,8 +279,9 @@ impl<'a> Service<'a> {
 
     /// Finds the batches of a plan, and tells the workers if there are none.
     async fn find(&mut self, plan: &Plan) -> Result<Takes, Fault> {
-        let skips = self.search.has_outwaited(self.conn.now(), self.seat.wait_list.view(self.conn));
-        if plan.polls || skips {
+        let waiting = self.seat.wait_list.view(self.conn);
+        let skips = self.search.has_outwaited(self.conn.now(), waiting);
+        if self.search.must_queue(self.conn, waiting) || plan.polls || skips {
             self.seat.wait_list.poll(self.conn, plan.skips_ahead || skips).await?;
         }
         let (takes, mut availability) = self.search.find(self.conn, self.seat, plan).await?;
@@ -305,17 +306,44 @@ impl<'a> Service<'a> {
         Ok(takes)
     }
 
-    async fn transact(&mut self, takes: Takes) -> Result<(), Fault> {
-        let (conn, batches, leaving) = (self.conn, takes.len(), self.seat.leaving.len());
-        let was_by_ticket = takes.by_ticket > 0;
+    async fn visit(&mut self, takes: Takes) -> Result<(), Fault> {
+        let (conn, batches, was_by_ticket) = (self.conn, takes.len(), takes.by_ticket > 0);
+        let (has_leaving, given) = (!self.seat.leaving.is_empty(), self.seat.given);
         let is_paused = || self.refiller.calls_claims_off(self.server);
-        self.seat.transact(conn, takes.by_ticket, takes.skipped, Some(&is_paused)).await?;
-        self.planned = self.planned.saturating_sub(leaving - self.seat.leaving.len());
-        if leaving > 0 && self.seat.leaving.len() >= leaving {
+        let wanted = WantedSlots {
+            takes: takes.by_ticket,
+            skipped_batches: takes.skipped,
+            is_urgent: self.refiller.has_waiting_grabs(),
+            is_called_off: Some(&is_paused),
+            ..WantedSlots::default()
+        };
+        let visit = self.seat.visit(conn, wanted).await?;
+        self.took(batches, was_by_ticket);
+        // The claims have won, so workers need not wait for the commit.
+        self.hand_over();
+        self.seat.settle(conn, visit).await?;
+        if crate::planted!("confirmed-early") && self.seat.leaving.is_empty() {
+            self.refiller.delivered(self.server, 0);
+        }
+        self.hand_over();
+        if !self.seat.is_finished() && (is_outrun(conn) || self.seat.must_renew_first(conn)) {
+            // A renewal would be due after the finish, and keep waiting grabs for one more round trip.
+            self.seat.finish_and_renew(conn).await?;
+        } else {
+            self.seat.finish(conn).await?;
+        }
+        self.planned = self.planned.saturating_sub((self.seat.given - given) as usize);
+        if has_leaving && self.seat.given == given || conn.now() >= self.seat.settle_at(conn) {
             self.give_backoff.fail(conn.now(), conn.runtime.phase(), 1);
         } else {
             self.give_backoff.reset();
         }
+        Ok(())
+    }
+
+    /// Tells the search and the refiller what has come of the claims for so many batches.
+    fn took(&mut self, batches: usize, was_by_ticket: bool) {
+        let conn = self.conn;
         let has_failed = batches > 0 && self.seat.arrived.is_empty();
         if has_failed {
             self.search.failed(was_by_ticket);
@@ -332,22 +360,6 @@ impl<'a> Service<'a> {
                 &mut self.seat.leaving,
             );
         }
-        if crate::planted!("confirmed-early") && self.seat.leaving.is_empty() {
-            self.refiller.delivered(self.server, 0);
-        }
-        // The commit has won, so workers need not wait for the last round trip.
-        self.hand_over();
-        self.finish().await
-    }
-
-    async fn finish(&mut self) -> Result<(), Fault> {
-        let conn = self.conn;
-        if is_outrun(conn) || self.seat.must_renew_first(conn) {
-            // A renewal would be due after the finish, and keep waiting grabs for one more round trip.
-            self.seat.finish_later(conn).await?;
-            return self.seat.renew(conn).await;
-        }
-        self.seat.finish(conn).await
     }
 
     /// Passes on to the workers what the seat has achieved: its lease, its takes and its gives.
