@@ -290,6 +290,26 @@ fn one_clients_revocation_holds_back_no_other_client() {
     });
 }
 
+/// The node needs 800 ms to revoke the queue pair of a client that has stopped acking. Meanwhile it runs, but
+/// neither its beat nor a pong may vouch for anybody.
+#[test]
+fn no_reply_is_believed_while_an_overdue_session_is_being_revoked() {
+    let node =
+        NodeProcess::with(&[("NODE_KEEP_ALIVE", "true"), ("STAND_IN_FIRMWARE_US", "800000")]);
+    run(async {
+        let fabrics = [node.fabric(), node.fabric()];
+        let (_frozen, other) = join(fabrics[0].connect(), fabrics[1].connect()).await;
+        let (other, began, mut slowest) = (other.unwrap(), Instant::now(), Duration::ZERO);
+        while began.elapsed() < KEEP_ALIVE + 4 * VOUCHED {
+            let posted = Instant::now();
+            _ = load(&*other, 0).await;
+            slowest = slowest.max(posted.elapsed());
+            sleep(PAUSE).await;
+        }
+        assert!(slowest > VOUCHED, "no reply waited for more than {slowest:?}");
+    });
+}
+
 #[test]
 fn a_client_in_another_partition_is_told_that_no_verb_gets_through() {
     let fixture = RdmaFixture::start(true);
