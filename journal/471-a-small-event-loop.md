@@ -15,6 +15,7 @@ Two or more fleets ran Tidewell's load at once through C, one for each version.
 |---|---|---|
 | 1. Stay on Tokio, and trim the transport | −3.1%, −3.4% | 32 clients in each fleet. Kept. |
 | 2. A loop of our own, with Tokio as a guest | a further −1.5%, −5.5%, −4.9% | 160 clients in each fleet, on 32 quiet cores. Chosen. |
+| The same, once visits had been cut to about two lists | −4.6%, −4.0%, −8.5% | 24 clients in each fleet, on three busy cores. |
 | 3. Port everything off Tokio | not built | The same steady path as 2. The handshake, the wardens and every test that dials would have had to move. |
 | 4. Block in `recv` while a reply is due | not built | It saves one call in three. But a silent server would hold up the others. |
 | 5. `async-io` or `async-executor` | not built | They have a reactor thread for the whole process, and queues that a stalled worker could hold up. |
@@ -42,4 +43,5 @@ An idle client with four servers takes 0.13% of a core.
 
 ## What it costs
 
+Five percent is little for that much code, and the gain hardly grew when the visits became shorter. We keep the loop because every client pays that share for as long as it runs.
 The loop has about 600 lines without its tests, and replaced about 170. A wait does not count time in which the machine is suspended, so a timer can then be late by its own length. That is no worse than a pause that begins just before the timer.

@@ -223,8 +223,7 @@ impl NodeStream {
         self.said_behind_at.get().is_some_and(|at| at.elapsed() < BEHIND_FOR)
     }
 
-    /// Sends the ack at once, unless another went at once a moment ago. Then the next ping takes
-    /// it, so that a client that commits all the time does not ping all the time.
+    /// Sends the ack at once, unless another went at once a moment ago. Then it waits for the next period.
     pub fn ack(&self, token: KeepAliveToken) {
         if token > self.ack.get() {
             self.ack.set(token);
