@@ -149,6 +149,11 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 310 | [Ask the hypervisor, and no other server, whether a machine was restored](310-ask-the-hypervisor.md) | stands |
 | 311 | [A region outlives what Linux cleans up, and its lock outlives its device](311-a-region-outlives-what-linux-cleans-up.md) | stands |
 | 312 | [Assume no more of a NIC than InfiniBand promises](312-assume-less-of-a-nic.md) | stands |
+| 470 | [The TCP node lends warm buffers, and works while the modelled NIC waits](470-warm-buffers-on-the-tcp-node.md) | stands |
+| 471 | [Sessions run on a small event loop, and Tokio is its guest](471-a-small-event-loop.md) | stands |
+| 472 | [On RDMA, the keep-alive runs on verbs](472-the-keep-alive-runs-on-verbs.md) | stands |
+| 473 | [A TCP node can take its memory up front](473-memory-up-front.md) | stands |
+| 474 | [The build keeps thin LTO and its codegen units](474-the-builds-settings-stay.md) | stands |
 
 ## Running a pool
 
