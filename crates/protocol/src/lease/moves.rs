@@ -214,8 +214,8 @@ impl Seat {
     /// Waits for a client's transactions, sweeps and scans on other servers, if they may share a link that crawls.
     pub async fn turn_on_link(&mut self, conn: &Connection) -> Result<Option<Turn>, Fault> {
         match conn.link.turns().filter(|_| !self.is_inherited) {
-            Some(turns) => {
-                let turn = async { Ok(Some(turns.take().await)) };
+            Some(_) => {
+                let turn = async { Ok(conn.turn_on_link().await) };
                 Box::pin(self.keep_during(conn, turn)).await
             }
             None => Ok(None),

@@ -68,7 +68,7 @@ impl Refiller {
             skips_ahead: now >= source.skips_at(),
             may_sweep: (work.quota > 0 || work.polls) && planner.may_sweep(&source),
             has_spare: reserved + stock.outbox + leaving.len() > 0,
-            rotates: planner.rotates(),
+            rotates: false,
         };
         (plan, returns)
     }
