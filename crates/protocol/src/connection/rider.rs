@@ -9,7 +9,6 @@ use keelring_verbs::{Bytes, Replies, WorkList};
 use super::{Connection, pacing};
 use crate::Instant;
 use crate::base::notify::Notify;
-use crate::base::timing::{RENEWAL, TICK};
 
 /// A session's place for one rider.
 #[derive(Default)]
@@ -48,12 +47,6 @@ impl Connection {
             rider.ended.notified().await;
         }
         rider.arrived.take()
-    }
-
-    /// Lets the READs that are waiting leave with the next list.
-    pub(super) fn hurry_rider(&self) {
-        let is_near = |from: &Instant| self.now() + (RENEWAL - TICK) > *from;
-        self.rider.from.update(|from| from.map(|at| if is_near(&at) { self.now() } else { at }));
     }
 
     /// Adds the READs that are waiting to a list, unless they are early or that list may be held back.

@@ -162,7 +162,9 @@ impl Seat {
             return self.finish(conn).await;
         }
         if self.is_finished() {
-            if self.ledger.is_bloated(&conn.layout) && self.commit(conn, &[]).await? {
+            // With claims open, a record is due anyway, and that one restates more.
+            let is_due = self.is_settled() && self.ledger.is_bloated(&conn.layout);
+            if is_due && self.commit(conn, &[]).await? {
                 conn.took(Branch::LedgerCompacted);
             }
             self.finish(conn).await?;

@@ -139,7 +139,11 @@ impl Seat {
         }
         if let Some((mut work, lease_word)) = first {
             let draws = self.transaction.tickets.draw(conn, &mut work, &wanted);
+            let owner_tag = self.lease.owner_tag();
+            let top_up = (commits && self.pace.is_ahead(conn) && !self.is_emptying)
+                .then(|| self.segment_cache.top_up(conn, &mut work, owner_tag));
             let replies = self.cas_lease_word(conn, work, lease_word).await?;
+            top_up.into_iter().for_each(|verbs| self.segment_cache.receive(conn, verbs, &replies));
             self.transaction.tickets.receive(conn, draws, &replies);
         }
         if wanted.batches() + wanted.gives == 0 {
@@ -285,8 +289,14 @@ impl Seat {
         if conn.is_ledger_space_tight() {
             self.segment_cache.expect_small_records();
         }
-        let surplus = self.segment_cache.surplus().into_iter().map(|at| at.release(&conn.layout));
-        self.transaction.due.extend(self.quarantine.expired(conn.now()).chain(surplus));
+        self.transaction.due.extend(self.quarantine.expired(conn.now()));
+        // Once for each renewal or commit, so that these CASes go along with that commit's finish.
+        if std::mem::replace(&mut self.trimmed_after, self.lease.renewed_at)
+            != self.lease.renewed_at
+        {
+            let surplus = self.segment_cache.surplus().into_iter();
+            self.transaction.due.extend(surplus.map(|at| at.release(&conn.layout)));
+        }
     }
 
     /// Gives up the slots that were claimed ahead, if takers could reach them before the next give does.

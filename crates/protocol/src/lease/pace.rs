@@ -8,7 +8,6 @@
 use std::time::Duration;
 
 use crate::base::timing::{RENEWAL, RENEWAL_GAP_MIN, TICK};
-use crate::base::tuning::DEEP_LANE;
 use crate::{Connection, Instant, planted};
 
 /// The longest time between two visits of a busy client.
@@ -16,6 +15,9 @@ const VISIT_PERIOD: Duration = RENEWAL.saturating_add(RENEWAL_GAP_MIN);
 
 /// A deep ring lasts for so many visits. A slot that was claimed ahead may wait for two of them.
 const VISITS_IN_A_DEEP_RING: f64 = 2.25;
+
+/// It also has so many batches in each lane, and one for each client, however slowly those are taken.
+const BATCHES_IN_A_DEEP_LANE: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Pace {
@@ -37,7 +39,7 @@ impl Pace {
         self.visited_at = now;
         if pages > 0 {
             self.gave_at = [Some(now), self.gave_at[0]];
-            self.pages = pages.max(self.pages - self.pages / 8);
+            self.pages = pages.max(self.pages - self.pages / 16);
         }
     }
 
@@ -55,7 +57,7 @@ impl Pace {
 
     /// For how long a take may stay open. It is zero unless the next visit should come by then.
     pub fn horizon(&self, conn: &Connection) -> Duration {
-        let shallow = DEEP_LANE * u64::from(conn.layout.geometry.lanes);
+        let shallow = BATCHES_IN_A_DEEP_LANE * u64::from(conn.layout.geometry.lanes);
         let spare = conn.depth().saturating_sub(shallow + conn.peers.clients.get() as u64);
         let lasts_s = match self.taken_per_s {
             _ if planted!("every-ring-is-deep") => f64::MAX,
@@ -81,7 +83,7 @@ impl Pace {
         }
         let (layout, clients) = (&conn.layout, conn.peers.clients.get().max(1));
         let share = (layout.shallow * layout.geometry.lanes) as usize / clients;
-        (self.pages + self.pages / 8).div_ceil(layout.geometry.batch as usize).min(share)
+        (self.pages + self.pages / 4).div_ceil(layout.geometry.batch as usize).min(share)
     }
 
     /// Slots that were claimed ahead by this time, and are still unused, must not wait for another visit.

@@ -35,6 +35,8 @@ pub(crate) struct Seat {
     pub(super) is_inherited: bool,
     /// Whether the seat is giving all its pages back.
     pub(super) is_emptying: bool,
+    /// The renewal after which surplus segments were last freed.
+    pub(super) trimmed_after: Instant,
     yielded_at: Instant,
 
     /// What the lease word should say about pages that no worker is using.
@@ -71,6 +73,7 @@ impl Seat {
             flight: Flight::default(),
             pace: Pace::default(),
             is_emptying: false,
+            trimmed_after: Instant::NEVER,
             yielded_at: conn.now(),
             has_spare: false,
             wait_list: WaitList::default(),
@@ -288,7 +291,7 @@ impl Seat {
         }
         let segments = std::mem::take(&mut self.segment_cache.in_doubt);
         let quarantined = quiet_at.map(|until| (&mut self.quarantine, until));
-        self.transaction.withdraw(conn, segments, quarantined);
+        self.transaction.withdraw((&conn.layout, conn.now()), segments, quarantined);
     }
 
     /// Queues the CASes that free the segments which hold no record.

@@ -16,7 +16,7 @@ use crate::connection::CasOp;
 use crate::layout::{Layout, OwnerTag};
 use crate::ledger::{Segment, Staged};
 use crate::ring::{Claims, SlotRef, Tickets, WantedSlots};
-use crate::{Connection, Event, Fault, HeldPage, Instant};
+use crate::{Connection, Event, Fault, HeldPage, Instant, planted};
 
 #[derive(Default)]
 pub(super) struct Transaction {
@@ -161,14 +161,24 @@ impl Transaction {
     /// memory that they aim at, and until when.
     pub fn withdraw(
         &mut self,
-        conn: &Connection,
+        (layout, now): (&Layout, Instant),
         segments_in_doubt: Vec<Segment>,
         mut quarantined: Option<(&mut Quarantine, Instant)>,
     ) {
-        let layout = &conn.layout;
         let Claims {
-            taking, filling, unreadable, in_doubt, handed_over, pages_handed_over, ..
+            taking,
+            filling,
+            unreadable,
+            mut in_doubt,
+            handed_over,
+            pages_handed_over,
+            ..
         } = std::mem::take(&mut self.claims);
+        // An old ticket or a sweep can lead to a slot that we have taken already. That claim cannot have won,
+        // and its undoing would be word for word that of the earlier take.
+        let is_taken =
+            |at: &SlotRef| handed_over.contains(at) || self.finishes.contains(&at.finish(layout));
+        in_doubt.retain(|at| !is_taken(at) || planted!("second-claim-undoes-the-first"));
         // Workers may still be using those pages, even if our lease has ended.
         self.claims = Claims { handed_over, pages_handed_over, ..Claims::default() };
         self.tickets.discard();
@@ -189,8 +199,30 @@ impl Transaction {
         let staged = self.staged.take().map(|(staged, ..)| staged);
         exposed.extend(staged.iter().flat_map(|at| &at.fresh).map(|at| at.release(layout)));
         match quarantined.filter(|_| staged.is_some()) {
-            Some((quarantine, until)) => quarantine.hold_commit(exposed, until, conn.now()),
+            Some((quarantine, until)) => quarantine.hold_commit(exposed, until, now),
             None => self.due.extend(exposed),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::{Geometry, Slot, SlotState, Stamp};
+
+    #[test]
+    fn a_claim_in_doubt_is_not_undone_if_it_repeats_an_earlier_take() {
+        let (layout, now) = (Layout::new(Geometry::new(1 << 16), 7), Instant(0));
+        let state = SlotState::Taking(OwnerTag { seat: 1, generation: 1 });
+        let [open, committed, new] =
+            [0, 1, 2].map(|slot| SlotRef { slot, word: Slot { state, stamp: Stamp(5) } });
+        let finishes = vec![committed.finish(&layout)];
+        let mut transaction = Transaction { due: finishes.clone(), finishes, ..Default::default() };
+        transaction.hand_over(open, 1, now);
+        transaction.claims.in_doubt = vec![open, committed, new];
+        let mut quarantine = Quarantine::default();
+        transaction.withdraw((&layout, now), Vec::new(), Some((&mut quarantine, now)));
+        assert_eq!(transaction.due, [committed.finish(&layout), new.undo(&layout)]);
+        assert!(quarantine.expired(now).eq([new.undo(&layout)]));
     }
 }

@@ -7,8 +7,10 @@
 //! After a rollback, another client can bring the same word and number about again. So a holder that
 //! resumes also checks that the seat's holder word is still its own.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
@@ -142,7 +144,6 @@ impl Lease {
             (false, true) => return self.confirmed_at + 2 * RECLAIMER_LEASE,
         };
         let tick = conn.runtime.next_tick(self.renewed_at + RENEWAL_GAP_MIN, period);
-        let tick = if period == RENEWAL { conn.due_at(self.renewed_at, tick) } else { tick };
         // The next pause may be near.
         if self.was_paused && !planted!("paused-client-rests") {
             tick
@@ -338,6 +339,10 @@ impl Lease {
         work: impl Future<Output = Result<T, Fault>>,
     ) -> Result<Result<T, Loss>, Fault> {
         let mut work = pin!(work);
+        // Most work needs no round trip, and so no timer.
+        if let Poll::Ready(outcome) = poll_fn(|cx| Poll::Ready(work.as_mut().poll(cx))).await {
+            return outcome.map(Ok);
+        }
         loop {
             let overdue = conn.runtime.sleep_until(self.renewal_at(conn) + TICK);
             if let Either::Left((outcome, _)) = select(&mut work, overdue).await {

@@ -3,10 +3,10 @@
 //! A crash leaves the segments tagged with the seat. They are freed when the seat's quarantine
 //! ends.
 
-use keelring_verbs::WorkList;
+use keelring_verbs::{Bytes, Replies, Word, WorkList};
 
 use super::Segment;
-use crate::connection::CasOp;
+use crate::connection::{CHUNK, CasOp};
 use crate::layout::{Layout, OwnerTag};
 use crate::{Branch, Connection, Fault, Instant, planted};
 
@@ -16,6 +16,7 @@ const SPARE_MIN: usize = 2;
 /// How many owner words the first search for free segments reads. Each further search reads four
 /// times as many.
 const WINDOW: u32 = 128;
+const WINDOW_MAX: u32 = CHUNK as u32 / 8;
 
 /// The most round trips in one attempt to find room.
 const TRIPS_MAX: usize = 12;
@@ -108,47 +109,88 @@ impl SegmentCache {
                 break;
             }
             if self.candidates.is_empty() {
-                self.find_free(conn, window, missing).await?;
+                let mut work = WorkList::labelled("ledger.claim");
+                let search = Some(Search::new(conn, &mut work, window));
+                let replies = conn.post_and_read_counters(work).await?;
+                self.receive(conn, TopUp { claims: Vec::new(), search }, &replies);
+                self.candidates.truncate(missing + WINDOW as usize);
                 window = window.saturating_mul(4);
                 continue;
             }
-            let tried = self.candidates.drain(self.candidates.len().saturating_sub(missing)..);
-            self.in_doubt = tried.map(|index| Segment { index, owner }).collect();
             let mut work = WorkList::new();
-            work.label("ledger.claim");
-            let claim = |at: &Segment| work.cas(layout.owner(at.index), 0, owner.to_owner());
-            let found: Vec<_> = self.in_doubt.iter().map(claim).collect();
-            let replies = conn.post(work).await?;
-            for (segment, found) in self.in_doubt.drain(..).zip(found) {
-                if replies.word(found) == 0 {
-                    self.ready.push(segment);
-                } else {
-                    conn.took(Branch::SegmentRaceLost);
-                    self.candidates.clear();
-                }
-            }
+            let claims = self.add_claims(layout, &mut work, owner, missing);
+            self.receive(conn, TopUp { claims, search: None }, &conn.post(work).await?);
         }
         Ok(())
     }
 
-    /// Notes free segments in a random stretch of the owner words.
-    async fn find_free(
-        &mut self,
-        conn: &Connection,
-        window: u32,
-        missing: usize,
-    ) -> Result<(), Fault> {
-        let layout = &conn.layout;
-        let window = window.min(layout.segments);
-        let start = conn.pick((layout.segments - window + 1) as usize) as u32;
-        let words = conn.read_words("ledger.claim", layout.owner(start), window).await?;
-        let mut free: Vec<u32> =
-            (start..).zip(words).filter(|(_, word)| *word == 0).map(|(index, _)| index).collect();
-        if !free.is_empty() {
-            let first = conn.pick(free.len());
-            free.rotate_left(first);
+    /// Adds verbs to a commit, by which the next record will have its segments even if this one frees none.
+    /// A busy seat so needs no round trip for those. [`receive`](Self::receive) comes next.
+    pub fn top_up(&mut self, conn: &Connection, work: &mut WorkList, owner: OwnerTag) -> TopUp {
+        let need = self.recent_need.round() as usize;
+        let missing = need.saturating_sub(self.ready.len());
+        let claims = self.add_claims(&conn.layout, work, owner, missing);
+        // The READ must not overtake our claims, or we could claim a segment twice.
+        let search = (self.candidates.len() < need).then(|| {
+            work.fence();
+            Search::new(conn, work, WINDOW)
+        });
+        TopUp { claims, search }
+    }
+
+    /// Takes in the replies to those verbs.
+    pub fn receive(&mut self, conn: &Connection, verbs: TopUp, replies: &Replies) {
+        for (segment, found) in self.in_doubt.drain(..).zip(verbs.claims) {
+            if replies.word(found) == 0 {
+                self.ready.push(segment);
+            } else {
+                conn.took(Branch::SegmentRaceLost);
+                self.candidates.clear();
+            }
         }
-        self.candidates.extend(free.into_iter().take(missing + WINDOW as usize));
-        Ok(())
+        let Some(Search { start, read }) = verbs.search else { return };
+        let is_free = |&(_, word): &(u32, u64)| word == 0;
+        self.candidates =
+            (start..).zip(replies.words(read)).filter(is_free).map(|(index, _)| index).collect();
+        if !self.candidates.is_empty() {
+            let first = conn.pick(self.candidates.len());
+            self.candidates.rotate_left(first);
+        }
+    }
+
+    fn add_claims(
+        &mut self,
+        layout: &Layout,
+        work: &mut WorkList,
+        owner: OwnerTag,
+        count: usize,
+    ) -> Vec<Word> {
+        let tried = self.candidates.drain(self.candidates.len().saturating_sub(count)..);
+        self.in_doubt = tried.map(|index| Segment { index, owner }).collect();
+        let claim = |at: &Segment| {
+            work.label("ledger.claim");
+            work.cas(layout.owner(at.index), 0, owner.to_owner())
+        };
+        self.in_doubt.iter().map(claim).collect()
+    }
+}
+
+/// The verbs that a [`SegmentCache`] has added to a work list.
+pub(crate) struct TopUp {
+    claims: Vec<Word>,
+    search: Option<Search>,
+}
+
+/// A READ of a random stretch of the owner words.
+struct Search {
+    start: u32,
+    read: Bytes,
+}
+
+impl Search {
+    fn new(conn: &Connection, work: &mut WorkList, len: u32) -> Search {
+        let (layout, len) = (&conn.layout, len.min(conn.layout.segments).min(WINDOW_MAX));
+        let start = conn.pick((layout.segments - len + 1) as usize) as u32;
+        Search { start, read: work.read(layout.owner(start), 8 * len as usize) }
     }
 }

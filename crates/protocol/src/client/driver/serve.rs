@@ -208,18 +208,21 @@ impl<'a> Service<'a> {
         };
         if takes.len() > 0 || now >= give_at {
             // A commit also renews the lease.
-            if plan.rotates {
-                conn.tick_now();
-            }
             self.visit(takes).await?;
             self.seat.renew_or_yield(conn).await
         } else if now >= renew_at || !self.seat.is_finished() {
             // A renewal also finishes the slots.
             self.seat.renew(conn).await
-        } else if self.compacted != self.seat.renewed_at() && !self.seat.wait_list.is_joined() {
-            self.compacted = self.seat.renewed_at();
-            self.seat.compact(conn).await
         } else {
+            // A waiter has no time for the ledger's upkeep. That seldom needs a round trip, so the plan stands.
+            if self.compacted != self.seat.renewed_at() && !self.seat.wait_list.is_joined() {
+                self.compacted = self.seat.renewed_at();
+                let posted = conn.lists_posted();
+                self.seat.compact(conn).await?;
+                if conn.lists_posted() != posted {
+                    return Ok(());
+                }
+            }
             // A search has taken time and changed the plan, so we wait only if there was none.
             if !is_search && !plan.leaves && !self.has_parts_to_move() {
                 let wake_at = renew_at.min(give_at);
