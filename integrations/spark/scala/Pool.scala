@@ -118,9 +118,10 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
     store(Location(Native.putBuffer(id, shuffle, task, buffer, buffer.position())))
 
   /** Sends more of an output. The task must then [[seal]] or [[abandon]] it. */
-  def append(task: Long, buffer: ByteBuffer): Future[Pool.Answer] = Future {
+  def append(task: Long, buffer: ByteBuffer): Future[Pool.Answer] = Future(appendNow(task, buffer))(Pool.threads)
+
+  def appendNow(task: Long, buffer: ByteBuffer): Pool.Answer =
     store(Native.append(id, task, buffer, buffer.position())).fold[Pool.Answer](Pool.Failed)(if (_) Pool.Taken else Pool.Full)
-  }(Pool.threads)
 
   def seal(shuffle: Int, task: Long): Option[BlockManagerId] = store(Location(Native.seal(id, shuffle, task)))
 

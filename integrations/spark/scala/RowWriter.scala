@@ -44,7 +44,7 @@ private class RowWriter[K, V](
         metrics.incRecordsWritten(rowCount)
         metrics.incBytesWritten(index.sizes.foldLeft(0L)(_ + _))
       case None =>
-        val sections = index.extents.map { case (partition, length) => Section(map, partition, length, () => Upload.lost) }
+        val sections = index.extents.map { case (partition, length) => Section(map, partition, length, () => Upload.damaged) }
         val again = new RowReader(upload.takeBack(), sections, shuffle.fields, _ => context.killTaskIfInterrupted())
         fallback = Some(toFile())
         // The pool gets its pages back as soon as their rows have been read.

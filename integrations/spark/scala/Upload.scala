@@ -1,6 +1,6 @@
 package org.apache.spark.shuffle.keelring
 
-import java.io.{InputStream, OutputStream, SequenceInputStream}
+import java.io.{DataInputStream, InputStream, OutputStream, SequenceInputStream}
 import java.nio.ByteBuffer
 
 import scala.collection.mutable.ArrayBuffer
@@ -13,7 +13,8 @@ import org.apache.spark.util.{ByteBufferInputStream, ThreadUtils}
 
 /**
  * A map task's output on its way into a parcel. One buffer travels while the task fills the next.
- * Once the pool has refused a buffer, the rest is kept here, and the task takes all its bytes back.
+ * If the parcel's server runs full, the output moves to another, once.
+ * When the pool has refused a buffer, the rest is kept here, and the task takes all its bytes back.
  */
 private class Upload(pool: Pool, shuffle: Int, task: Long, mayUsePool: => Boolean) extends OutputStream {
   private var filling = Buffers.take()
@@ -24,8 +25,10 @@ private class Upload(pool: Pool, shuffle: Int, task: Long, mayUsePool: => Boolea
   /** How many bytes have been written, and how many of them the pool has taken. */
   private var written, taken = 0L
 
-  /** The parcel from which those bytes come back. */
-  private var returning = Option.empty[(BlockManagerId, Download)]
+  /** The parcel from which those bytes can come back, once their server is full. */
+  private var sealedPart = Option.empty[BlockManagerId]
+  private var download = Option.empty[Download]
+  private var hasMoved = false
 
   def length: Long = written
 
@@ -54,16 +57,11 @@ private class Upload(pool: Pool, shuffle: Int, task: Long, mayUsePool: => Boolea
       if (isRefused) None else Some(pool.seal(shuffle, task).getOrElse(throw Upload.lost))
     }
 
-  /** All that was written, after a refusal. Only a parcel can be read, so the pool's share is sealed first. */
+  /** All that was written, after a refusal. */
   def takeBack(): InputStream = {
-    if (taken > 0) {
-      val at = (if (answer == Pool.Full) pool.seal(shuffle, task) else None).getOrElse(throw Upload.lost)
-      def await(read: Future[Unit]) = try Await.result(read, Duration.Inf) catch { case _: Lost => throw Upload.lost }
-      returning = Some(at -> new Download(pool, Iterator(Extent(at, 0, taken)), await))
-    }
-    val here = (kept :+ filling).map(buffer => new ByteBufferInputStream(buffer.duplicate().flip()))
     val all = new java.util.Vector[InputStream]
-    (returning.map(_._2).toSeq ++ here).foreach(all.add)
+    if (taken > 0) all.add(readTaken())
+    for (buffer <- kept :+ filling) all.add(new ByteBufferInputStream(buffer.duplicate().flip()))
     new SequenceInputStream(all.elements)
   }
 
@@ -75,10 +73,7 @@ private class Upload(pool: Pool, shuffle: Int, task: Long, mayUsePool: => Boolea
       if (written > Buffers.Bytes) pool.abandon(task)
       buffers.foreach(Buffers.give)
     }(ThreadUtils.sameThread)
-    for ((at, download) <- returning) {
-      download.close()
-      pool.free(Seq(at))
-    }
+    freeSealedPart()
   }
 
   private def send(): Unit = {
@@ -91,6 +86,7 @@ private class Upload(pool: Pool, shuffle: Int, task: Long, mayUsePool: => Boolea
 
   private def settle(): Unit = for ((buffer, appended) <- travelling) {
     answer = Await.result(appended, Duration.Inf)
+    if (answer == Pool.Full && taken > 0 && !hasMoved && move()) answer = pool.appendNow(task, buffer)
     travelling = None
     if (isRefused) kept += buffer
     else {
@@ -98,9 +94,40 @@ private class Upload(pool: Pool, shuffle: Int, task: Long, mayUsePool: => Boolea
       Buffers.give(buffer)
     }
   }
+
+  /** Copies the taken bytes to a new parcel. The old one keeps its server full meanwhile, so another is chosen. */
+  private def move(): Boolean = {
+    val (from, chunk, buffer) = (new DataInputStream(readTaken()), new Array[Byte](64 << 10), Buffers.take())
+    // Only whole buffers are sent before the last.
+    hasMoved = (0L until taken / Buffers.Bytes).forall { _ =>
+      buffer.clear()
+      while (buffer.hasRemaining) { from.readFully(chunk); buffer.put(chunk) }
+      pool.appendNow(task, buffer) == Pool.Taken
+    }
+    Buffers.give(buffer)
+    if (hasMoved) freeSealedPart() else pool.abandon(task)
+    hasMoved
+  }
+
+  /** Only a parcel can be read, so the taken bytes are sealed first. */
+  private def readTaken(): Download = {
+    if (sealedPart.isEmpty && answer == Pool.Full) sealedPart = pool.seal(shuffle, task)
+    def await(read: Future[Unit]) = try Await.result(read, Duration.Inf) catch { case _: Lost => throw Upload.lost }
+    download.foreach(_.close())
+    download = Some(new Download(pool, Iterator(Extent(sealedPart.getOrElse(throw Upload.lost), 0, taken)), await))
+    download.get
+  }
+
+  private def freeSealedPart(): Unit = {
+    download.foreach(_.close())
+    pool.free(sealedPart.toSeq)
+    sealedPart = None
+  }
 }
 
 private object Upload {
   /** Spark runs a killed task again, and does not count that as one of the task's few failures. */
   def lost = new TaskKilledException("Keelring has lost what this task had sent")
+
+  def damaged = new TaskKilledException("Keelring has damaged what this task had sent")
 }

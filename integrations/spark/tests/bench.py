@@ -12,7 +12,6 @@ killed    like large, but an executor is ended when 90% of the map tasks have fi
 
 import argparse
 import contextlib
-import mmap
 import signal
 import statistics
 import sys
@@ -117,6 +116,7 @@ def run(app: Application, args: argparse.Namespace) -> Iterator[Result]:
         if case == "full":
             yield from (timed(name, large) for name in ("roomy", "filling", "full"))
         elif case == "killed":
+            app.may_lose_outputs = True
             yield timed(case, lambda: with_a_kill(app, large))
         else:
             yield timed(case, lambda: shuffle(app, case, args.size))
@@ -128,13 +128,7 @@ def run(app: Application, args: argparse.Namespace) -> Iterator[Result]:
 def local_pool(args: argparse.Namespace) -> Iterator[Path]:
     with Pool(args.pool_mib // 4, "/dev/shm") as pool:
         # A server that has run for a while has all its memory. Its first page faults are not the job's.
-        for server in range(4):
-            pool.start_node(server)
-            pool.kill(server)
-            with open(Path(pool.folder.name, str(server)), "r+b") as file:
-                with mmap.mmap(file.fileno(), 0) as region:
-                    region[::4096] = region[::4096]
-        pool.start("--latency-us", args.latency_us)
+        pool.start("--populate", "--latency-us", args.latency_us)
         yield pool.file
 
 

@@ -183,6 +183,7 @@ def executors() -> None:
             )
 
             # One executor can write to the pool, and the other cannot read from it.
+            app.may_lose_outputs = True
             eventually(lambda: len(app.executors()) == 2, "both executors run")
             shuffle.run()
             hidden = pool.file.rename(pool.file.with_suffix(".hidden"))
@@ -249,6 +250,7 @@ def servers() -> None:
             drop_shuffles(app, pool)
             say("the pages of dropped shuffles are back")
 
+            app.may_lose_outputs = True
             say(f"a server lost its memory: {lose(pool.replace)[1]}")
             victim, repeated = lose(pool.kill)
             say(f"a server stayed down: {repeated}")
@@ -373,6 +375,8 @@ def wide() -> None:
             for number in range(1, 24):
                 joined = joined.join(table(number), "key")
             right = sorted(joined.collect())
+            app.task_ends()
+            app.may_lose_outputs = True
             for fault in pool.replace, pool.kill:
                 for server in range(4):
                     fault(server)
@@ -403,6 +407,7 @@ def order() -> None:
         pool.start()
         ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
         with application("local[2]", ours | BRIEF) as app:
+            app.may_lose_outputs = True
             scheduler = app.scala.dagScheduler().eventProcessLoop().eventThread()
             ends = Shuffle(app, 96).run_with(lose_while_the_scheduler_is_busy, "reduce")
             assert "FetchFailed" in map(failure, ends)
@@ -433,6 +438,7 @@ def damage() -> None:
         pool.start()
         ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
         with application("local[2]", ours | BRIEF) as app:
+            app.may_meet_damage = True
             for part in "blocks", "offsets":
                 shuffle = Shuffle(app, 1)
                 first = next(end for end in shuffle.run() if finished_maps([end]) == [0])

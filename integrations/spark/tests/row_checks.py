@@ -151,6 +151,7 @@ def rows() -> None:
         assert any(pool.find(server, SECRET.encode()) for server in range(4))
         say("odd rows come in Spark's own order, with its counts, sizes and checksums")
 
+        app.may_meet_damage = True
         for part in "rows", "band", "directory":
             drop_shuffles(app, pool)
             shuffle = Rows(app, 6, 0.1 + len(part) / 100)
@@ -165,6 +166,7 @@ def rows() -> None:
             repeated = finished_maps(shuffle.run())
             assert repeated == [at for at in range(6) if places[at] == places[0]], (part, repeated)
             del shuffle
+        app.may_meet_damage = False
         say("damaged rows, and a damaged index, cost only the map tasks of their server")
 
         drop_shuffles(app, pool)
@@ -187,6 +189,21 @@ def rows() -> None:
         )
         eventually(lambda: not pool.sealed_bytes(), "what was taken back is freed")
         say("a task that fills its server takes its rows back, and writes Spark's file")
+
+        def drain() -> None:
+            held = pool.held_bytes()
+            drained.append(held.index(max(held)))
+            pool.run("server drain", *drained)
+            time.sleep(2)
+
+        drained: list[int] = []
+        wait_until_used(app)
+        ends = Rows(app, 1, 19).run_with(drain, "map", 1)
+        assert not any(map(failure, ends)) and app.servers()[0] not in (None, *drained), (
+            app.servers()
+        )
+        eventually(lambda: pool.audit()[drained[0]]["sealed"] < 10, "the drained server is left")
+        say("an output whose server lends no more moves to another")
 
 
 def tight() -> None:
@@ -243,6 +260,7 @@ def losses() -> None:
                 "all executors killed while they sent rows, and while they read: no map task repeated"
             )
 
+            app.may_lose_outputs = True
             places = app.servers()
             pool.replace(places[0])
             repeated = finished_maps(shuffle.run())

@@ -60,7 +60,8 @@ impl Session {
         };
         // If the lost lease had earlier bytes, the seal says so.
         let outcome = past_losses(|| writer.append(bytes));
-        if outcome.is_err() {
+        // Later bytes must follow the first to their server, and other servers may still have room.
+        if outcome.as_ref().is_err_and(|error| writer.is_empty() || !error.is_full()) {
             self.refused_len.store(writer.len() as usize + bytes.len(), Relaxed);
         }
         self.uploads.lock().unwrap().insert(task, writer);
