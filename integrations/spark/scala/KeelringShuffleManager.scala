@@ -11,7 +11,7 @@ import org.apache.spark.scheduler.MapStatus
 import org.apache.spark.shuffle._
 import org.apache.spark.shuffle.sort.SortShuffleManager
 import org.apache.spark.storage.{BlockId, BlockManagerId}
-import org.apache.spark.util.{RpcUtils, ThreadUtils}
+import org.apache.spark.util.{CompletionIterator, RpcUtils, ThreadUtils}
 import org.apache.spark.util.collection.OpenHashSet
 
 /**
@@ -131,16 +131,18 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
     def giveUp(parcels: Array[BlockManagerId]) =
       tellSilent((Driver.ReadFailed, handle.shuffleId, parcels, env.executorId, _))
     () => if (maps.isEmpty) sparks(maps) else {
-      val outputs = new PoolOutputs(pool, dependency(handle), maps, context, metrics, giveUp)
+      val outputs = new PoolOutputs(pool, dependency(handle), maps, metrics, giveUp)
       RowShuffle.of(dependency(handle), conf) match {
         case Some(shuffle) =>
           val rows = shuffle.read(outputs, context, metrics).asInstanceOf[Iterator[Product2[K, C]]]
           if (onDisk.isEmpty) rows else sparks(Array.empty) ++ rows
         case None =>
-          val blocks = new PoolBlocks(handle.shuffleId, outputs)
-          context.addTaskFailureListener((failed: TaskContext, _: Throwable) => blocks.takeBlame(failed))
+          val (blocks, reading) = (new PoolBlocks(handle.shuffleId, outputs), new Reading(context))
+          reading.atEnd = () => outputs.bytes.close()
+          reading.atFailure = () => blocks.takeBlame(context)
           starting.set(Some(blocks))
-          try sparks(maps) finally starting.remove()
+          try CompletionIterator[Product2[K, C], Iterator[Product2[K, C]]](sparks(maps), reading.end())
+          finally starting.remove()
       }
     }
   }

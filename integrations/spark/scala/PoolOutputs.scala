@@ -7,7 +7,7 @@ import scala.collection.mutable.ArrayBuffer
 import scala.concurrent.{Await, Future}
 import scala.concurrent.duration.Duration
 
-import org.apache.spark.{ShuffleDependency, TaskContext}
+import org.apache.spark.ShuffleDependency
 import org.apache.spark.shuffle.{FetchFailedException, MetadataFetchFailedException, ShuffleReadMetricsReporter}
 import org.apache.spark.storage.{BlockId, BlockManagerId, ShuffleBlockId}
 
@@ -34,7 +34,6 @@ private class PoolOutputs(
     pool: Pool,
     shuffle: ShuffleDependency[_, _, _],
     val maps: Array[MapOutput],
-    context: TaskContext,
     metrics: ShuffleReadMetricsReporter,
     giveUp: Array[BlockManagerId] => Unit) {
   private val partitions = shuffle.partitioner.numPartitions
@@ -58,7 +57,7 @@ private class PoolOutputs(
         starts(number + 1) += length
       }
     }
-    download(extents.iterator)
+    new Download(pool, extents.iterator, await)
   }
 
   /** Where a partition's block of one output begins in the run. */
@@ -103,12 +102,12 @@ private class PoolOutputs(
     val missing = found.indices.filter(found(_) == null)
     if (missing.isEmpty) return found
     def read(extents: Seq[Extent]) = {
-      val in = new DataInputStream(download(extents.iterator))
-      for (extent <- extents.toVector) yield {
+      val in = new DataInputStream(new Download(pool, extents.iterator, await))
+      try extents.toVector.map { extent =>
         val bytes = new Array[Byte](extent.length.toInt)
         in.readFully(bytes)
         bytes
-      }
+      } finally in.close()
     }
     def damaged(at: Int) = report(Seq(owners(at).at -> "an output's index is damaged"))
     def fromEnd(at: Int) = Index.EntryBytes.toLong * (keys(at).band - Index.bandCount(partitions))
@@ -122,12 +121,6 @@ private class PoolOutputs(
       found(at) = band
     }
     found
-  }
-
-  private def download(extents: Iterator[Extent]): Download = {
-    val download = new Download(pool, extents, await)
-    context.addTaskCompletionListener[Unit](_ => download.close())
-    download
   }
 
   private def await(read: Future[Unit]): Unit = {

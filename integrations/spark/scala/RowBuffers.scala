@@ -16,7 +16,7 @@ private class RowBuffers(partitions: Int, memory: TaskMemoryManager, send: (Int,
     extends MemoryConsumer(memory, MemoryMode.ON_HEAP) {
   import RowBuffers._
 
-  private val frameBytes = Integer.highestOneBit((BytesMax / partitions).max(FrameBytesMin).min(FrameBytesMax))
+  private val frameBytes = Integer.highestOneBit((BytesMax / partitions.max(1)).max(FrameBytesMin).min(FrameBytesMax))
   private val buffers = new Array[Array[Byte]](partitions)
   private val filled = new Array[Int](partitions)
   private var held, most = 0L

@@ -12,9 +12,9 @@ private case class Section(map: Long, key: Int, length: Long, damaged: () => Thr
 /**
  * The rows of a run of sections. A row is not copied, and is valid until the next one is taken.
  *
- * @param progress hears how many more rows were taken, between frames and at the end
+ * @param progress hears how many more rows were taken, and whether those were the last
  */
-private class RowReader(in: InputStream, sections: Iterator[Section], fields: Int, progress: Int => Unit)
+private class RowReader(in: InputStream, sections: Iterator[Section], fields: Int, progress: (Int, Boolean) => Unit)
     extends Iterator[Product2[Integer, UnsafeRow]] {
   private val frames = new Frames.Decoder(new DataInputStream(in))
   private val row = new UnsafeRow(fields)
@@ -38,12 +38,12 @@ private class RowReader(in: InputStream, sections: Iterator[Section], fields: In
   def takeCount(): Int = try count finally count = 0
 
   private def nextFrame(): Boolean = {
-    progress(takeCount())
     while (left == 0 && sections.hasNext) {
       section = sections.next()
       left = section.length
       pair._1 = section.key
     }
+    progress(takeCount(), left == 0)
     left > 0 && {
       val size = frames.read(section.map, left)
       if (size < 0) throw section.damaged()

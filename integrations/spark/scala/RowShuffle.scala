@@ -21,11 +21,14 @@ private class RowShuffle(val dependency: ShuffleDependency[_, _, _], val compres
     }
     metrics.incRemoteBlocksFetched(outputs.maps.foldLeft(0L)(_ + _.blocks.size))
     metrics.incRemoteBytesRead(outputs.bytes.length)
-    val rows = new RowReader(outputs.bytes, sections, fields, { count =>
+    val reading = new Reading(context)
+    val rows = new RowReader(outputs.bytes, sections, fields, { (count, isOver) =>
       context.killTaskIfInterrupted()
       metrics.incRecordsRead(count)
+      if (isOver) reading.end()
     })
-    context.addTaskCompletionListener[Unit] { _ =>
+    reading.atEnd = () => {
+      outputs.bytes.close()
       metrics.incRecordsRead(rows.takeCount())
       context.taskMetrics().mergeShuffleReadMetrics()
     }

@@ -27,6 +27,9 @@ private class RowWriter[K, V](
   private var status = Option.empty[MapStatus]
   private var fallback = Option.empty[ShuffleWriter[K, V]]
 
+  // Spark does not stop a writer after an `Error`, and its executor may live on after one for lack of memory.
+  context.addTaskCompletionListener[Unit](_ => upload.close())
+
   override def write(rows: Iterator[Product2[K, V]]): Unit = {
     val hasAll = gather(rows)
     buffers.flushAll()
@@ -45,7 +48,7 @@ private class RowWriter[K, V](
         metrics.incBytesWritten(index.sizes.foldLeft(0L)(_ + _))
       case None =>
         val sections = index.extents.map { case (partition, length) => Section(map, partition, length, () => Upload.damaged) }
-        val again = new RowReader(upload.takeBack(), sections, shuffle.fields, _ => context.killTaskIfInterrupted())
+        val again = new RowReader(upload.takeBack(), sections, shuffle.fields, (_, _) => context.killTaskIfInterrupted())
         fallback = Some(toFile())
         // The pool gets its pages back as soon as their rows have been read.
         fallback.get.write(again.asInstanceOf[Iterator[Product2[K, V]]] ++ {
