@@ -53,7 +53,8 @@ impl Client {
         Client::connect(&Pool::load(pool_file)?, Options::default())
     }
 
-    /// Connects to a pool. Servers that are down are used when they come back.
+    /// Connects to a pool. Servers that are down are used when they come back, and slow ones
+    /// when they are ready.
     ///
     /// # Errors
     ///
@@ -94,19 +95,12 @@ impl Client {
         };
         // SAFETY: dropping the client reports it closed, and only then lets go of the cache.
         unsafe { fork::opened(number, &client.cache) }?;
+        let keeps_reserve = !options.policy.reserve.is_zero();
         client.thread = Some(runtime::start(shared.clone(), options)?);
-        let events = &shared.cache.platform().workers;
-        loop {
-            let seen = events.count();
-            if shared.stopped.load(Acquire) {
-                return client.stop().and(Err(Error::Closed));
-            }
-            let is_tried = |server: usize| shared.servers[server].is_tried.load(Acquire);
-            // A driver names the servers that were added before it counts as having tried its own.
-            if pool.numbers().all(is_tried) && shared.pool.load().numbers().all(is_tried) {
-                return client.first_complaint().map_or(Ok(client), Err);
-            }
-            events.wait(seen, Duration::MAX);
+        shared.await_homes(keeps_reserve);
+        match shared.stopped.load(Acquire) {
+            true => client.stop().and(Err(Error::Closed)),
+            false => client.first_complaint().map_or(Ok(client), Err),
         }
     }
 
@@ -582,10 +576,8 @@ impl Client {
     /// # Errors
     ///
     /// - [`Invalid::GroupName`], [`Invalid::KeepTime`]: an argument is out of range.
-    /// - [`ParcelError::TooManyGroups`](crate::ParcelError::TooManyGroups): too few servers have room.
-    /// - [`Error::Busy`]: too many servers were silent for about 2 s. A new group needs more than half
-    ///   of the servers, and a longer keep time needs all that have the group. Otherwise one server that
-    ///   has the group is enough, and the others follow when they come back.
+    /// - [`ParcelError::TooManyGroups`](crate::ParcelError::TooManyGroups): the pool has 131,072 groups.
+    /// - [`Error::Busy`]: the wardens had no majority until the deadline, or none runs.
     /// - [`Error::Evicted`]: an operator has evicted the client.
     /// - [`Error::LeaseLost`]: no call had reported that loss yet. Call again.
     pub fn join_group(&self, name: &str, keep: Duration) -> Result<Group> {

@@ -17,8 +17,7 @@ use futures_util::future::{Either, select};
 use keelring_protocol::Instant;
 use keelring_protocol::client::cache::{Cache, Platform, Refusal};
 use keelring_protocol::client::parcels::{Failure, Member, Parcels};
-use keelring_verbs::timers::sleep_until;
-use tokio::task::spawn_local;
+use keelring_verbs::event_loop::{sleep_until, spawn};
 
 use crate::ServerSet;
 use crate::os::clock;
@@ -41,7 +40,6 @@ type Call = Box<dyn FnOnce(Rc<Context>) + Send>;
 /// The calls that the background thread has yet to start.
 pub(crate) struct Calls {
     cache: Arc<Cache<Os>>,
-    deadline: Duration,
     /// Whether the background thread has ended.
     is_closed: AtomicBool,
     has_calls: AtomicBool,
@@ -49,15 +47,15 @@ pub(crate) struct Calls {
 }
 
 impl Calls {
-    /// For the client that has this cache, and whose calls take up to `deadline`.
-    pub fn new(cache: Arc<Cache<Os>>, deadline: Duration) -> Calls {
+    /// For the client that has this cache.
+    pub fn new(cache: Arc<Cache<Os>>) -> Calls {
         let (is_closed, has_calls, queue) = Default::default();
-        Calls { cache, deadline, is_closed, has_calls, queue }
+        Calls { cache, is_closed, has_calls, queue }
     }
 
     /// Starts a call, and does not wait for it. If the background thread has ended, it is dropped.
     pub fn post(&self, call: impl AsyncFnOnce(&Context) + Send + 'static) {
-        let start = |context: Rc<Context>| drop(spawn_local(async move { call(&context).await }));
+        let start = |context: Rc<Context>| spawn(async move { call(&context).await });
         lock(&self.queue).push(Box::new(start));
         self.has_calls.store(true, SeqCst);
         self.cache.platform().wake_background();
@@ -66,15 +64,7 @@ impl Calls {
         }
     }
 
-    /// Makes a call, and waits for its result.
-    pub fn run<T: Send + 'static>(
-        &self,
-        call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
-    ) -> Result<T, Failure> {
-        self.run_until(clock::now() + self.deadline, call)
-    }
-
-    /// The same, for a call that has a deadline of its own. The call is dropped when its caller stops
+    /// Makes a call, and waits for its result until a deadline. The call is dropped when its caller stops
     /// waiting, or callers that try again would pile up work without a bound.
     pub fn run_until<T: Send + 'static>(
         &self,

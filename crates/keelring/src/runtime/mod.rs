@@ -2,6 +2,7 @@
 //! is a task of its own, so a silent server holds up no other.
 
 pub mod calls;
+pub mod council;
 mod event_loop;
 mod headroom;
 mod keys;
@@ -11,19 +12,20 @@ mod thread_times;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, resume_unwind};
+use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Release;
 use std::thread::JoinHandle;
 
-use futures_util::future::{Either, FutureExt, join_all, select};
+use futures_util::future::{Either, FutureExt, join, join_all, select};
 use keelring_protocol::base::timing::{CLOSE_SILENCE, CLOSE_STALL};
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::{Background, ClientConfig};
+use keelring_verbs::event_loop::{Watched, sleep, spawn};
 use keelring_verbs::shield_log;
-use tokio::task::spawn_local;
+use tokio::sync::oneshot;
 
 use event_loop::random;
 pub(crate) use event_loop::{OsRuntime, machine, server};
@@ -51,13 +53,16 @@ pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<
 }
 
 async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
-    let wake_ups = shared.cache.platform().background.listen();
+    let wake_ups = Watched::new(&shared.cache.platform().background);
     let wake_ups = wake_ups.map_err(Error::io("listen to an eventfd"))?;
     let hook = RefillHook { shared: shared.clone(), hook: options.on_refill.clone() };
     let (phase, observer) = (random(), shared.clone());
+    let follower = shared.clone();
+    let wardens = council::Wardens::following(move || (**follower.pool.load()).clone());
     let background = Background::new(ClientConfig {
         name: options.name.clone(),
         id: ClientId(random()),
+        job: options.job.clone(),
         addresses: shared.pool.load().servers.clone(),
         added: shared.pool.load().added_machines(),
         policy: options.policy,
@@ -65,6 +70,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         runtime: machine(0, phase, Arc::default()),
         on_pages: Rc::new(hook),
         on_addresses: Box::new(move |addresses| observer.set_addresses(addresses)),
+        wardens: Rc::new(wardens),
     });
     let parcels = background.parcels().clone();
     let context = Rc::new(Context { parcels, members: RefCell::default() });
@@ -85,18 +91,17 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     });
     spawn_vital(&shared, starter);
 
-    spawn_vital(&shared, background.clone().run_timers());
-    while !shared.cache.is_closing()
-        && let Ok(mut ready) = wake_ups.readable().await
-    {
-        ready.clear_ready();
+    let timers = spawn_vital(&shared, background.clone().run_timers());
+    while !shared.cache.is_closing() {
+        wake_ups.next_edge().await;
         shared.calls.start(&context);
         background.review();
     }
     background.review();
 
     let closings = drivers.take().into_iter().map(async |(number, (driver, listener))| {
-        let ending = match select(driver, pin!(patience(&shared.servers[number]))).await {
+        let ending = match select(driver, pin!(patience(&shared.servers[number], &listener))).await
+        {
             Either::Left((Ok(()), _)) => Ending::Left,
             // The driver has panicked, so nothing of ours reaches the server.
             Either::Left((Err(_), _)) => Ending::Silent,
@@ -104,7 +109,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         };
         listener.is_seated().then_some((number, ending))
     });
-    let endings = join_all(closings).await;
+    let (endings, _) = join(join_all(closings), timers).await;
     let abandoned = |meant| {
         let servers = endings.iter().flatten().filter(|(_, ending)| *ending == meant);
         Some(servers.map(|(number, _)| *number).collect::<crate::ServerSet>())
@@ -120,15 +125,16 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
 fn spawn_vital(
     shared: &Arc<Shared>,
     task: impl Future<Output = ()> + 'static,
-) -> tokio::task::JoinHandle<()> {
-    let shared = shared.clone();
-    spawn_local(AssertUnwindSafe(task).catch_unwind().map(move |outcome| {
-        if let Err(panic) = outcome {
+) -> oneshot::Receiver<()> {
+    let (shared, (succeeded, outcome)) = (shared.clone(), oneshot::channel());
+    spawn(AssertUnwindSafe(task).catch_unwind().map(move |outcome| match outcome {
+        Ok(()) => _ = succeeded.send(()),
+        Err(_) => {
             shared.close();
             shield_log(|| log::error!("a background task has panicked, so the client closes"));
-            resume_unwind(panic);
         }
-    }))
+    }));
+    outcome
 }
 
 /// How a close went on one server.
@@ -140,10 +146,11 @@ enum Ending {
 }
 
 /// Ends when a closing client should give a server up.
-async fn patience(counters: &ServerCounters) -> Ending {
+async fn patience(counters: &ServerCounters, listener: &ServerListener) -> Ending {
+    let began = clock::now();
     let (mut answered, mut moved, mut seen) = (clock::now(), clock::now(), 0);
     loop {
-        tokio::time::sleep(CLOSE_SILENCE / 10).await;
+        sleep(CLOSE_SILENCE / 10).await;
         let (now, releasing) = (clock::now(), counters.releasing.get());
         if counters.problem.load().is_none() {
             answered = now;
@@ -151,7 +158,10 @@ async fn patience(counters: &ServerCounters) -> Ending {
         if std::mem::replace(&mut seen, releasing) != releasing {
             moved = now;
         }
-        if now >= answered + CLOSE_SILENCE {
+        // A server that is still being opened has none of our pages, and at most an empty seat.
+        if now >= answered + CLOSE_SILENCE
+            || !listener.is_seated() && now >= began + CLOSE_SILENCE / 4
+        {
             return Ending::Silent;
         } else if now >= moved + CLOSE_STALL {
             return Ending::Stalled;

@@ -69,6 +69,11 @@ impl ServerSet {
         ids_in(WORDS, move |at| self.0[at])
     }
 
+    /// The servers that are not in the other set.
+    pub(crate) fn without(self, other: ServerSet) -> ServerSet {
+        ServerSet(std::array::from_fn(|at| self.0[at] & !other.0[at]))
+    }
+
     /// The servers that are in both sets.
     pub(crate) fn and(self, other: ServerSet) -> ServerSet {
         ServerSet(std::array::from_fn(|at| self.0[at] & other.0[at]))
@@ -127,6 +132,10 @@ impl SharedServerSet {
     pub fn insert(&self, server: ServerId) {
         self.used.fetch_max(server.get() / 64 + 1, SeqCst);
         self.words[server.get() / 64].fetch_or(1 << (server.get() % 64), SeqCst);
+    }
+
+    pub fn remove(&self, server: ServerId) {
+        self.words[server.get() / 64].fetch_and(!(1 << (server.get() % 64)), SeqCst);
     }
 
     #[inline]

@@ -6,26 +6,36 @@
 //! | `servers` | the record of each server that drivers and parcels share |
 //! | `policy` | how many pages a client takes from which server, and when it gives |
 //! | [`cache`] | the reserves and outboxes between the workers and the background thread |
+//! | `board` | what wardens tell clients of each server's spare pages |
+//! | `homes` | the few servers that a client uses |
 //! | [`transfer`] | reading and writing the contents of pages |
 //! | [`parcels`] | groups, and the pages that are sealed into them |
 //! | [`store`] | how parcels and streams get pages, and wait for their servers |
 //! | `driver` | one client's whole life on one server |
 
+mod board;
 pub mod cache;
 pub(crate) mod driver;
+mod homes;
 pub mod parcels;
 pub(crate) mod policy;
 mod servers;
 pub mod store;
 pub mod transfer;
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use futures_util::future::select;
+
+pub use self::board::{SMALL_POOL, Survey};
 use self::cache::{Cache, PageListener, Platform, Refiller};
 use self::driver::{AddressListener, Driver, Membership, SessionListener};
+use self::homes::Homes;
 use self::parcels::Parcels;
 use self::servers::KnownPool;
+use crate::council::Wardens;
 use crate::layout::ClientId;
 use crate::{Policy, Runtime, Server, ServerId};
 
@@ -35,6 +45,8 @@ pub struct ClientConfig {
     pub name: String,
     /// Tells the client apart from others of that name.
     pub id: ClientId,
+    /// The clients of one job prefer the same servers. Without a name, the client is a job of its own.
+    pub job: Option<String>,
     /// The pool file's addresses, by server number. An unused number has an empty address.
     pub addresses: Vec<String>,
     /// The number and the machine of each server that the pool file says was added. A machine may be
@@ -50,6 +62,8 @@ pub struct ClientConfig {
     pub on_pages: Rc<dyn PageListener>,
     /// Hears the pool's addresses each time that they change.
     pub on_addresses: AddressListener,
+    /// The way to the wardens, which only the calls on groups take.
+    pub wardens: Rc<dyn Wardens>,
 }
 
 /// A client's refiller, parcels and membership, and the source of its drivers.
@@ -70,6 +84,7 @@ impl Background {
         let ClientConfig {
             name,
             id,
+            job,
             addresses,
             added,
             policy,
@@ -77,6 +92,7 @@ impl Background {
             runtime,
             on_pages,
             on_addresses,
+            wardens,
         } = config;
         let (phase, seed) = (runtime.phase(), runtime.random(u64::MAX));
         let refiller = Rc::new(Refiller::new(cache, on_pages, policy, phase, seed));
@@ -84,10 +100,18 @@ impl Background {
         for (server, machine) in added {
             pool.servers[server].added_in_file.set(Some(machine));
         }
-        let parcels = Rc::new(Parcels::new(id, pool.clone(), refiller.clone(), runtime.clone()));
+        let parcels = Rc::new(Parcels::new(
+            (id, &name),
+            pool.clone(),
+            refiller.clone(),
+            runtime.clone(),
+            wardens,
+        ));
+        let homes =
+            Homes::new((id, job.as_deref()), pool.clone(), refiller.clone(), runtime.clone());
         let membership = Membership::new(
-            name,
-            id,
+            (name, id),
+            homes,
             addresses,
             refiller.clone(),
             parcels.clone(),
@@ -107,13 +131,18 @@ impl Background {
         self.refiller.review();
     }
 
-    /// Reviews the levels whenever a timer calls for that, until the client is closing.
+    /// Reviews the levels and the homes whenever a timer calls for that, and keeps the wardens informed of
+    /// the client's groups. Ends once the client is closing, and has left those.
     pub async fn run_timers(self) {
-        self.refiller.run(&*self.runtime).await;
+        let timers = async {
+            select(pin!(self.refiller.run(&*self.runtime)), pin!(self.membership.homes.run()))
+                .await;
+        };
+        self.parcels.attend_during(timers).await;
     }
 
-    /// Calls `start` at once for each server of the pool. The future, which never ends, does the
-    /// same for each server that is added later.
+    /// Calls `start` at once for each of the client's homes. The future, which never ends, does the
+    /// same for each server that the client needs later.
     pub fn start_drivers<F: Fn(UndrivenServer)>(
         self,
         start: F,
@@ -127,7 +156,7 @@ impl Background {
         start_all();
         async move {
             loop {
-                membership.undriven().await;
+                membership.pool.undriven.notified().await;
                 start_all();
             }
         }
@@ -153,8 +182,8 @@ impl UndrivenServer {
         self.number
     }
 
-    /// Serves the workers from this server until the client has closed or is evicted, or until the
-    /// server is removed. Dropping the future is a crash.
+    /// Serves the workers from this server until the client has closed, is evicted or no longer needs
+    /// the server, or until that is removed. Dropping the future is a crash.
     pub async fn drive(self, server: Server, listener: Rc<dyn SessionListener>) {
         let Background { refiller, membership, .. } = self.client;
         let (address, prober) = (self.address, Default::default());

@@ -2,8 +2,10 @@
 
 pub mod client;
 pub mod fleet;
+pub mod line;
 pub mod operator;
 pub mod route;
 pub mod shipper;
+pub mod tenant;
 pub mod wardens;
 pub mod worker;

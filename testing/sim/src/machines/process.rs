@@ -7,6 +7,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use keelring_protocol::base::timing::BROKEN_COMMITS_FREE;
+use keelring_protocol::client::SMALL_POOL;
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::{Event, Instant, Runtime};
 use keelring_verbs::Pending;
@@ -20,6 +21,9 @@ use crate::machines::network::Network;
 
 /// The role of a process that runs an operator's command. No fault is aimed at such a process.
 pub(crate) const OPERATOR: &str = "operator";
+
+/// The role of the wardens' leader. Faults are aimed only at its work for groups.
+pub(crate) const LEADER: &str = "operator in office";
 
 /// The least time that a process takes to wake, so that a busy loop moves the clock.
 const WAKE: Duration = Duration::from_nanos(100);
@@ -164,6 +168,10 @@ impl Process {
         self.name.starts_with(OPERATOR)
     }
 
+    pub fn is_leader(&self) -> bool {
+        self.name.starts_with(LEADER)
+    }
+
     /// Whether an operator has begun to evict the process.
     pub fn is_evicted(&self) -> bool {
         self.env.orders.evictions.borrow().contains_key(&self.id())
@@ -180,6 +188,10 @@ impl Process {
             main.await;
             trace!(process.env, process, "ends");
             process.leave();
+            if process.env.servers > SMALL_POOL {
+                // A client that leaves its last server may be about to open another.
+                process.yield_now().await;
+            }
             let facets = process.facets();
             if !facets.iter().any(Process::is_listed) {
                 facets.iter().for_each(|facet| facet.env.executor.kill(&facet.life));

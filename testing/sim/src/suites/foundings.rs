@@ -14,12 +14,13 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use keelring_protocol::admin::{Census, ChangeError, Format, Operator};
-use keelring_protocol::client::parcels::end_group;
+use keelring_protocol::client::parcels::Listing;
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, ServerState};
 use keelring_protocol::map::{Limit, Map};
 use keelring_protocol::{Fault, Policy, Runtime, Server, Unusable};
 use keelring_verbs::{ConnectError, Fabric, Pending, Session};
 
+use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::fleet;
 use crate::actors::operator::{self, address, persist, until_done};
@@ -31,7 +32,6 @@ use crate::base::scenario::Scenario;
 use crate::run::faults::restart_blank;
 use crate::run::lifecycle::{self, expect};
 use crate::world::World;
-use crate::{Outcome, fabric};
 
 /// The number of scripts.
 const COUNT: u64 = 12;
@@ -300,7 +300,7 @@ async fn rejoin_beside_a_stray(pool: &[Rc<World>], is_replaced: bool) {
     join_all(wiped.iter().map(|world| until_done(pool, format(world, false)))).await;
     pool.iter().for_each(|world| _ = fleet::start_warden(world));
     let client = start_client(pool).await;
-    let join = async || drop(client[0].parcels.join("job", keep).await.expect("there is room"));
+    let join = async || drop(client[0].join_group("job", keep).await.expect("there is room"));
     join().await;
     world.sleep(ms(13_000)).await;
 
@@ -312,8 +312,7 @@ async fn rejoin_beside_a_stray(pool: &[Rc<World>], is_replaced: bool) {
     world.sleep(ms(3_000)).await;
     serve(world, own, place);
     world.sleep(keep - ms(5_000)).await;
-    let conn = fabric::server(world, &world.new_operator()).open().await.expect("it answers");
-    if end_group(&conn, "job").await != Ok(true) {
+    if world.council.state.borrow().groups().named("job").is_none() {
         world.fail("parcel_gone", "a group has ended within its keep time".into());
     }
 }
@@ -322,12 +321,14 @@ async fn rejoin_beside_a_stray(pool: &[Rc<World>], is_replaced: bool) {
 /// group is empty only if the other servers are blank. One that is silent may have parcels.
 async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
     let (world, others, keep) = (&pool[0], &pool[1..], ms(60_000));
-    let earlier = start_client(pool).await;
-    drop(earlier[0].parcels.join("job", keep).await.expect("there is room"));
-    earlier[0].close();
-    world.sleep(NOTICE).await;
+    let parcel = successors::seal_on(pool, &[1]).await;
+    // The format finds no warden. They then come back with their disks, or new ones start.
+    wardens::kill(world, FOR_GOOD);
     power_cycle(&pool[..1]);
     format_all(&pool[..1], false).await;
+    let keeps_disks = world.scenario.seed.is_multiple_of(2);
+    let disks = world.council.state.borrow().clone();
+    wardens::restart_with(world, if keeps_disks { disks } else { Default::default() }, ms(0));
     let stop_others = || others.iter().for_each(|it| it.node.restart(it.now(), ms(60_000)));
     match variant {
         0 => power_cycle(others),
@@ -346,14 +347,18 @@ async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
         stop_others();
         world.sleep(ms(2_000)).await;
     }
-    let parcels = &client[0].parcels;
     let list = async {
-        let member = parcels.join("job", keep).await.ok()?;
-        parcels.list(&member).await.ok()
+        let member = client[0].join_group("job", keep).await.ok()?;
+        client[0].list_group(&member).await.ok()
     };
-    match (list.await.is_some(), variant == 0) {
-        (true, false) => world.fail("guessed", "a list leaves out a healthy server".into()),
-        (false, true) => world.fail("stuck", "a list fails for a server that is blank".into()),
+    let is_right =
+        |it: Listing| it.loss.is_some() || it.parcels.iter().any(|it| it.reference == parcel);
+    match (list.await.map(is_right), variant == 0) {
+        (Some(false), false) => world.fail("guessed", "a list leaves out a healthy server".into()),
+        // Wardens that know of the share wait for its server to be formatted.
+        (None, true) if !keeps_disks => {
+            world.fail("stuck", "a list fails for a server that is blank".into())
+        }
         _ => {}
     }
 }
@@ -381,10 +386,11 @@ async fn found_beside_a_removed_server(pool: &[Rc<World>]) {
 /// A node is started on an earlier region, which has a group that was closed since. No other server
 /// answers, so a new client cannot know that.
 async fn ask_a_node_that_has_not_caught_up(pool: &[Rc<World>]) {
+    successors::seal_on(pool, &[0]).await;
     let (world, keep, earlier) = (&pool[0], ms(60_000), start_client(pool).await);
-    let member = earlier[0].parcels.join("job", keep).await.expect("there is room");
+    let member = earlier[0].join_group("job", keep).await.expect("there is room");
     let old = memory(world);
-    earlier[0].parcels.close(&member).await.expect("all servers answer");
+    earlier[0].close_group(&member).await.expect("all servers answer");
     earlier[0].close();
     world.sleep(NOTICE).await;
     restart_blank(world, ms(0));
@@ -394,7 +400,10 @@ async fn ask_a_node_that_has_not_caught_up(pool: &[Rc<World>]) {
 
     let client = Client::start_on(pool, Policy::PLAIN);
     world.sleep(ms(1_000)).await;
-    if client[0].parcels.join("job", keep).await.is_ok() {
+    if let Ok(next) = client[0].join_group("job", keep).await
+        && (next.id == member.id
+            || client[0].list_group(&next).await.is_ok_and(|it| !it.parcels.is_empty()))
+    {
         world.fail("guessed", "a join believes a node that has not caught up".into());
     }
 }
@@ -596,7 +605,7 @@ async fn revive_after_a_missed_drain(pool: &[Rc<World>]) {
 async fn free_with_an_old_lease(pool: &[Rc<World>]) {
     let client = start_client(pool).await;
     let (parcels, until) = (&client[0].parcels, || client[0].process.now() + PATIENCE);
-    let member = parcels.join("job", ms(60_000)).await.expect("there is room");
+    let member = client[0].join_group("job", ms(60_000)).await.expect("there is room");
     let parcel = parcels.seal(&member, b"", (&[], 0), until()).await.expect("there is room");
     parcels.free(&[parcel], until()).await.expect("all servers answer");
     let world = &pool[parcel.server()];

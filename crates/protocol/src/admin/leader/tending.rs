@@ -2,12 +2,16 @@
 //! formats a region that has come up blank, and finishes the commands that died half way.
 
 use std::convert::Infallible;
+use std::rc::Rc;
 use std::time::Duration;
+
+use futures_util::future::try_join;
 
 use super::Leader;
 use crate::admin::census::{is_majority_beside, is_silence};
 use crate::admin::error::ChangeError;
 use crate::base::timing::RENEWAL;
+use crate::connection::Allowance;
 use crate::layout::{ServerState, SettingsWord};
 use crate::map::{self, Command, FormatRecord, Map, Revision, Stored};
 use crate::{Connection, Fault, Server, Unusable, planted};
@@ -23,12 +27,15 @@ impl Leader {
             return;
         };
         let node = (self.around.dial)(server, &address);
-        let mut unusable_since = None;
+        let (mut unusable_since, mut allowance) = (None, Allowance::default());
         while self.map().added_at(server) == added {
             let attending = async {
-                let conn = node.open().await?;
+                let conn = Rc::new(node.open().await?);
                 unusable_since = None;
-                self.attend(&conn, added).await
+                conn.link.allowance.set(allowance);
+                let outcome = try_join(self.attend(&conn, added), self.serve_groups(&conn)).await;
+                allowance = conn.link.allowance.get();
+                outcome
             };
             let Err(fault) = attending.await;
             if is_silence(&fault) {

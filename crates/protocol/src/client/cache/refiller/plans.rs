@@ -68,9 +68,14 @@ impl Refiller {
             skips_ahead: now >= source.skips_at(),
             may_sweep: (work.quota > 0 || work.polls) && planner.may_sweep(&source),
             has_spare: reserved + stock.outbox + leaving.len() > 0,
-            rotates: planner.rotates(),
+            rotates: false,
         };
         (plan, returns)
+    }
+
+    /// Whether any worker is waiting for pages.
+    pub(crate) fn has_waiting_grabs(&self) -> bool {
+        self.cache.shortage.waiters.wanted() > 0
     }
 
     /// Whether a confirmed return keeps the client from a ring. One may have begun since the plan.
