@@ -84,7 +84,7 @@ impl Session {
     pub fn join(&self) -> Result<()> {
         let Settings { pool_file, group, keep, read_timeout, .. } = &self.settings;
         if self.client.get().is_none() {
-            let options = Options::default().with_transfer_deadline(*read_timeout);
+            let options = Options::default().with_transfer_deadline(*read_timeout).with_job(group);
             let _ = self.client.set(Client::connect(&Pool::load(pool_file)?, options)?);
         }
         // A process that was silent for long enough to lose its group has lost its leases too. A
