@@ -11,7 +11,7 @@ use keelring_datafusion::PoolSpill;
 /// Each reader keeps some way behind the writer, so each is elsewhere when the file overflows.
 #[test]
 fn readers_get_each_byte_once_wherever_they_are_when_the_pool_is_full() {
-    let (_running, _, pool_file) = include!("../../../crates/keelring/tests/doc/pool.rs");
+    let (_running, _, pool_file) = include!("../../../crates/keelring/tests/doc/node.rs");
     let client = Arc::new(Client::open(pool_file).unwrap());
     let (mut others, spill) = (Vec::new(), PoolSpill::new(client.clone()));
     loop {
