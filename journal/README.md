@@ -96,7 +96,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 147 | [A parcel on one server, and a wait for a full pool that may be zero](147-one-server-and-no-wait.md) | stands |
 | 148 | [DataFusion and Dask carry on without the pool](148-engines-without-the-pool.md) | stands |
 | 149 | [A store takes a dry ring for a full server, and waits for no proof](149-a-dry-ring-is-a-full-server.md) | stands |
-| 190 | [Spark keeps its own writers and reader, and the driver decides what is lost](190-spark-keeps-its-writers.md) | stands |
+| 190 | [Spark keeps its own writers and reader, and the driver decides what is lost](190-spark-keeps-its-writers.md) | replaced by 430 for SQL |
 | 191 | [A Spark task does not wait to hear that the pool is full](191-a-task-does-not-wait-for-a-full-pool.md) | its deadline is replaced by 240 |
 | 192 | [Spark beside its own shuffle](192-spark-beside-its-own-shuffle.md) | several targets are missed |
 | 240 | [An attack on the adapters for Spark, Dask and DataFusion](240-an-attack-on-the-engines.md) | five defects are fixed |
@@ -252,6 +252,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 332 | [A closed parcel writer can be sealed](332-a-closed-writer-can-be-sealed.md) | stands |
 | 350 | [A page that others wait for stays in a reserve for 90 ms](350-a-short-stay-in-each-reserve.md) | stands |
 | 351 | [An overloaded fleet does less, and not more](351-an-overloaded-fleet-sheds-work.md) | stands |
+| 430 | [SQL's rows go straight to the pool, and Spark's own writer is the way back](430-sql-rows-go-straight-to-the-pool.md) | stands |
+| 431 | [Spark's times with the plug-in's own writer and reader](431-spark-with-its-own-writer.md) | met on one machine |
 
 ## Bugs
 

@@ -33,6 +33,7 @@ BUILDS = [
     Job("build/rdma", "scripts/soft-roce --build; scripts/stand-in --no-build true", 250),
     Job("build/python", "rm -rf target/python/venv; scripts/python --install-only", 200),
     Job("build/spark", f"{RELEASED} scripts/spark check --list", 200),
+    Job("build/spark-3.5", f"SPARK_VERSION=3.5.10 {RELEASED} scripts/spark check --list", 60, ("build/spark",)),
     Job("build/datafusion", f"cargo build --quiet {DATAFUSION} --examples --test overflow", 350),
     Job("build/sanitize", "scripts/sanitize --no-run", 200),
 ]
@@ -121,6 +122,7 @@ SLOW = [
     ),
     Job("spark/lint", "scripts/spark lint", 60, ("build/spark",)),
     Job("spark", f'{SPARK} "$PART"', 150, ("build/spark", *RELEASE), 2, parts=f"{SPARK} --list"),
+    Job("spark/3.5", f"SPARK_VERSION=3.5.10 {SPARK} rows", 60, ("build/spark-3.5", *RELEASE), 2),
     Job("spark/jar", "scripts/release --prepared jar", 1, ("spark", "spark/lint")),
     Job(
         "datafusion",
