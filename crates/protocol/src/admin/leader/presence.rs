@@ -34,6 +34,9 @@ pub(super) struct Presence {
     sightings: BTreeMap<u64, Sighting>,
     /// When the last round was, and the time that has counted since the last tick.
     counted: (Option<Instant>, Duration),
+    /// The last round in which time stood still, and the last in which at least half of the servers were silent.
+    stood_at: Instant,
+    split_at: Instant,
 }
 
 /// The seats of one server.
@@ -54,7 +57,7 @@ struct Sighting {
     /// By when it last renewed any seat, and when we last saw a seat's word move.
     renewed_at: Instant,
     moved_at: Option<Instant>,
-    /// The lease of a seat that it has lost since then.
+    /// For how long a seat that it has lost since then was silent.
     lapse: Option<Duration>,
 }
 
@@ -115,7 +118,8 @@ impl Presence {
                 // A seat that was lost before we looked says nothing of what its client has done since.
                 let was_held = |word: &LeaseWord| word.state.is_clients();
                 if earlier.map_or(planted!("old-loss-is-a-death"), was_held) {
-                    sighting.lapse = sighting.lapse.max(Some(conn.layout.geometry.lease));
+                    let watched = now - sighting.renewed_at.max(conn.opened_at);
+                    sighting.lapse.get_or_insert(watched.max(conn.layout.geometry.lease));
                 }
             }
         }
@@ -139,18 +143,24 @@ impl Presence {
         // Members may be on the other side of a cut, and no job can find the wardens without the servers.
         let counts = answering.len() >= silent.len() || planted!("time-runs-in-an-outage");
         let last = self.counted.0.replace(now).unwrap_or(since);
+        if answering.len() <= silent.len() {
+            self.split_at = now;
+        }
         if !counts {
+            self.stood_at = now;
             return None;
         }
         self.counted.1 += (now - last).min(2 * PERIOD) / 101 * 100;
 
         let (mut tick, unseen) =
             (Tick { seen: groups.serial(), ..Tick::default() }, Sighting::default());
+        // After a cut has healed, it takes two scans to see that a member has been renewing behind it.
+        let sees_renewals = now > self.split_at + SCAN_AGE_MAX;
         for (&id, client) in groups.clients() {
             let seen = self.sightings.get(&id).unwrap_or(&unseen);
             let called_at = seen.call.map(|(at, _)| at);
             let has_called = called_at.is_some_and(|at| now < at + CALL_AGE_MAX);
-            let is_dead = seen.lapse.is_some() && answering.len() > silent.len();
+            let is_dead = seen.lapse.is_some() && sees_renewals;
             if client.is_absent() {
                 // A seat that nobody has fenced may only have been out of sight.
                 let has_moved =
@@ -170,8 +180,8 @@ impl Presence {
             let is_in_doubt =
                 !is_dead && silent.iter().any(may_sit_on) && !planted!("silent-homes-are-absence");
             if !is_in_doubt {
-                // A fence proves a lease of silence, which counts towards the keep time.
-                let silence = now - seen.renewed_at.max(called_at.unwrap_or(since));
+                // A fence proves at least a lease of silence, which counts towards the keep time.
+                let silence = now - seen.renewed_at.max(called_at.unwrap_or(since)).max(self.stood_at);
                 let silence = silence.min(seen.lapse.unwrap_or_default());
                 tick.absent.push((id, silence.saturating_sub(RENEWAL_AGE_MAX)));
             }

@@ -65,6 +65,7 @@ impl Groups {
         self.unsurveyed =
             map.members().filter(|_| !planted!("cold-start-surveys-nothing")).collect();
         if let Some(server) = map.members().next().filter(|_| has_forgotten) {
+            self.grace = millis(LONG_GRACE);
             self.doubt_all(server);
         }
     }
@@ -102,6 +103,10 @@ impl Groups {
                 self.end(id);
             }
         }
+        // Later on it is the server that has gone back in time, and no member is forgotten.
+        if is_cold {
+            self.grace = millis(LONG_GRACE);
+        }
         self.doubt_all(server);
     }
 
@@ -132,7 +137,6 @@ impl Groups {
     }
 
     fn doubt_all(&mut self, server: usize) {
-        self.grace = millis(LONG_GRACE);
         for group in self.living.values_mut().filter(|_| !planted!("forgetting-flags-no-loss")) {
             group.lost_on.get_or_insert(server);
         }
