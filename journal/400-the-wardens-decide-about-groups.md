@@ -45,6 +45,7 @@ The replays of the old scenes' faults, by somebody who had not written the code,
   Old disks also gave a name back to a closed group, and forgot a longer keep time that the labels had. And we had dropped the old rule that a server of the pool file which the map has never heard of stops a list.
 - **Late ends.** A dead member came back with the stale seat of a server that had been down. Only a word that moves, or a call, now brings a member back.
   We also credited the time since a seatless member's last call, which ended a group early after a pause, so that went again.
+  A fence that came late was credited with one lease only. A server that went back in time unnoticed kept an ended share for good, so the leader now reads all shares every 10 s.
 - The task of a removed machine took its successor's session off the leader's list, and 6,400 seals at once each asked for the same share.
 
 ## What it costs a warden

@@ -181,7 +181,8 @@ impl Presence {
                 !is_dead && silent.iter().any(may_sit_on) && !planted!("silent-homes-are-absence");
             if !is_in_doubt {
                 // A fence proves at least a lease of silence, which counts towards the keep time.
-                let silence = now - seen.renewed_at.max(called_at.unwrap_or(since)).max(self.stood_at);
+                let silence =
+                    now - seen.renewed_at.max(called_at.unwrap_or(since)).max(self.stood_at);
                 let silence = silence.min(seen.lapse.unwrap_or_default());
                 tick.absent.push((id, silence.saturating_sub(RENEWAL_AGE_MAX)));
             }
