@@ -120,7 +120,9 @@ impl Seat {
             if is_full || wanted.is_urgent { 0 } else { fills.min(self.gives_allowed(conn)) };
         let mut first = None;
         if fills > 0 || self.has_open_takes() && !wanted.is_urgent {
-            self.finish(conn).await?;
+            if !self.is_finished() {
+                self.finish(conn).await?;
+            }
             self.transaction.fill_room(fills);
             first = self.stage_moves(conn, &[]).await?;
             // Without ledger space, no further batch is handed over.
@@ -285,7 +287,10 @@ impl Seat {
     }
 
     fn note_what_is_due(&mut self, conn: &Connection) {
-        self.let_go_of_stale_room(conn);
+        // A slot that has only just become stale is not worth a round trip of its own.
+        if !self.is_finished() || conn.now() >= self.settle_at(conn) {
+            self.let_go_of_stale_room(conn);
+        }
         if conn.is_ledger_space_tight() {
             self.segment_cache.expect_small_records();
         }

@@ -75,20 +75,20 @@ impl Pace {
     }
 
     /// How many slots to have ready for the next visit. A client that gives only now and then needs none.
-    /// All clients together stay within the slots that the layout has for claims.
+    /// All clients together claim at most a quarter of the slots that have no batch.
     pub fn slots_ahead(&self, conn: &Connection) -> usize {
         let is_steady = self.gave_at[1].is_some_and(|at| self.visited_at < at + 2 * VISIT_PERIOD);
         if !is_steady || !self.is_ahead(conn) {
             return 0;
         }
         let (layout, clients) = (&conn.layout, conn.peers.clients.get().max(1));
-        let share = (layout.shallow * layout.geometry.lanes) as usize / clients;
+        let share = (layout.slots() as usize).saturating_sub(conn.depth() as usize) / (4 * clients);
         (self.pages + self.pages / 4).div_ceil(layout.geometry.batch as usize).min(share)
     }
 
     /// Slots that were claimed ahead by this time, and are still unused, must not wait for another visit.
     pub fn stale(&self, conn: &Connection) -> Instant {
-        let age_max = (2 * self.horizon(conn)).min(VISIT_PERIOD + TICK);
+        let age_max = (2 * self.horizon(conn)).saturating_sub(self.gap);
         Instant(conn.now().0.saturating_sub(age_max.as_nanos() as u64))
     }
 }
