@@ -57,3 +57,9 @@ The simulator's checker allows a live client a page outside its ledger only if t
   Now it joins after one lost race, does not sweep for that reason, and claims no ledger space while it waits. That left 3 of 1,600 runs. A shorter sweep for far clients gained nothing that we could measure (3 of 800 against 5), and was dropped.
 - **On a link of 125 kbit/s, a commit with a take and a give outlasted its session.** The plan had seen a wider link than the commit did. The commit now decides for itself.
 - **A distant reclaimer renewed between its rounds,** although the next round began with a commit. That made three round trips of two, and 4 GiB came back late.
+
+## A bug that the checks missed
+
+An old ticket or a sweep's list can lead a client to a slot that it has taken already. That second claim loses. But if the session broke, it was in doubt, and the resume undid it with the very CAS that would undo the first.
+Unfenced beside the finish or the carrying CAS, the undo could overtake, and the batch was then held twice.
+The model has no claims in doubt, and our storms never broke a session at that list. It was found by reading, and a new scene then reproduced it at seed 2,163. A withdrawal now leaves such claims alone.

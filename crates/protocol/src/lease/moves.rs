@@ -82,12 +82,12 @@ impl Seat {
     }
 
     /// Whether workers may have pages whose take is not committed.
-    pub(super) fn has_open_takes(&self) -> bool {
+    pub fn has_open_takes(&self) -> bool {
         !self.transaction.claims.handed_over.is_empty()
     }
 
     /// Whether no slot is claimed.
-    pub fn is_settled(&self) -> bool {
+    pub(super) fn is_settled(&self) -> bool {
         !self.has_open_takes() && self.transaction.room.is_empty() && self.is_finished()
     }
 
@@ -177,7 +177,7 @@ impl Seat {
         self.transaction.hand_over(claim, ids.len(), conn.now());
         self.ledger.place(ids, &mut self.arrived);
         self.ledger.keep_placed();
-        self.has_spare = true;
+        self.has_spare |= !planted!("renewal-hides-a-take");
     }
 
     /// Adds the slots for the pages that the commit of `fills` slots leaves, and for the next visit's.

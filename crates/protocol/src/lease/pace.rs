@@ -27,8 +27,8 @@ pub(super) struct Pace {
     /// When the last visit began, and the longest recent time between two visits.
     visited_at: Instant,
     gap: Duration,
-    /// When the last two visits with a give began, and the most pages that a recent one had.
-    gave_at: [Option<Instant>; 2],
+    /// When the first and the last visit of a series of gives began, and the most pages that a recent one had.
+    series: Option<(Instant, Instant)>,
     pages: usize,
 }
 
@@ -37,8 +37,9 @@ impl Pace {
     pub fn begin_visit(&mut self, now: Instant, pages: usize) {
         self.gap = (now - self.visited_at).min(VISIT_PERIOD).max(self.gap / 2);
         self.visited_at = now;
+        self.series.take_if(|(_, last)| now >= *last + 2 * VISIT_PERIOD);
         if pages > 0 {
-            self.gave_at = [Some(now), self.gave_at[0]];
+            self.series = Some((self.series.map_or(now, |(first, _)| first), now));
             self.pages = pages.max(self.pages - self.pages / 16);
         }
     }
@@ -74,10 +75,12 @@ impl Pace {
         !self.horizon(conn).is_zero()
     }
 
-    /// How many slots to have ready for the next visit. A client that gives only now and then needs none.
+    /// How many slots to have ready for the next visit. A client that gives only now and then, or in one
+    /// burst, would leave them as holes.
     /// All clients together claim at most a quarter of the slots that have no batch.
     pub fn slots_ahead(&self, conn: &Connection) -> usize {
-        let is_steady = self.gave_at[1].is_some_and(|at| self.visited_at < at + 2 * VISIT_PERIOD);
+        let is_steady = self.series.is_some_and(|(first, last)| last >= first + TICK)
+            || self.series.is_some() && planted!("one-burst-claims-ahead");
         if !is_steady || !self.is_ahead(conn) {
             return 0;
         }

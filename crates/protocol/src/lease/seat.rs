@@ -264,7 +264,7 @@ impl Seat {
         self.given += self.leaving.drain(..if is_to_ring { given } else { 0 }).len() as u64;
         self.commits += 1;
         // Until the driver knows better, no renewal may take back what the commit has published.
-        self.has_spare |= !self.arrived.is_empty() && !planted!("renewal-hides-a-take");
+        self.has_spare |= !self.arrived.is_empty();
         let held = self.ledger.held();
         let unneeded = self.ledger.commit(&conn.layout, record);
         self.client_info =

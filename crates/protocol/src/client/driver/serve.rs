@@ -159,7 +159,8 @@ impl<'a> Service<'a> {
     /// Whether we have no more use for the server, and every page that we had of it is back in its ring.
     fn is_drained(&self) -> bool {
         self.seat.held() == 0
-            && self.seat.is_settled()
+            && !self.seat.has_open_takes()
+            && self.seat.is_finished()
             && !self.driver.keeps_seat(self.conn)
             && !self.parcel_queue.awaits_root()
     }
