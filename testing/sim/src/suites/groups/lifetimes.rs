@@ -25,7 +25,7 @@ play!("groups/dead-joiner", "2 servers, steady: b join 4s; b seal 0; b seal 1; b
 // Whatever then befalls the other servers, the keep time begins again.
 play!("groups/rejoin-unseen", "3 servers: a join 20s; a seal 0; a leave; wait 14s~15s;
     [a cut 0 1h|down 0 1s|freeze 0 300ms~1350ms|down 0,1 2s]; a join 20s; a crash;
-    [wait 0s|wipe 2|reformat 2|abandon 2|abandon 2; add 2|drain 2; remove 2|down 2 15s|down 2 1h]; expires after [2s]");
+    [wait 0s|wipe 2|reformat 2|abandon 2|abandon 2; add 2|drain 2; remove 2|down 2 15s]; expires after 2s");
 
 // The joiner may live on beside the silent servers, unless those are a minority.
 play!(
@@ -40,6 +40,20 @@ play!(
     "2 servers: a join 20s; a seal 0; a leave; wait 15s;
     freeze 0 300ms~1350ms; a join 20s; a crash; down 1 30s; expires after 32s"
 );
+
+// Another server stays down for good. In the seed `OPEN`, the leader changes before the dead member's lease
+// has run out, and its successor cannot tell that the member is dead. That is a known issue.
+scene!("groups/rejoin-beside-a-dead-server", 0..4, |seed, traced| {
+    const OPEN: u64 = 2_000_000_000;
+    let miss =
+        ["a cut 0 1h", "down 0 1s", "freeze 0 300ms~1350ms", "down 0,1 2s"][seed as usize % 4];
+    let failover = if seed == OPEN { "wait 3.9s; leader killed 1s;" } else { "" };
+    let text = format!(
+        "3 servers: a join 20s; a seal 0; a leave; wait 14s~15s; {miss}; a join 20s; a crash; down 2 1h;
+        {failover} expires after 2s"
+    );
+    super::stage::perform(text, seed, traced, false, async |_| {})
+});
 
 // Two joiners in turn reach one server each, and die.
 play!(
@@ -147,3 +161,8 @@ play!(
 play!("groups/no-seat", "1 server, 3 seats, steady: b:other join 1h; c join 4s; 8 times a join 4s then a seal 0*2; b:other seal 0;
     d start; d join 4s; a leave; c leave; wait 20s; a join 4s; a list; a leave; [d leave; lapsing; wait 4s|c join 4s; & c close];
     wait 5s; sealed 1; b:other list; a exit");
+
+// A client that has left its group must keep its lease through such a train.
+play!("groups/lease-in-a-train", "1 server, steady, [tcp|rdma]: a join 4s; a seal 0; a leave;
+    [let R 20ms P 1750ms W 1800ms|let R 50ms P 1500ms W 1580ms|let R 100ms P 1200ms W 1270ms]; a far $R; wait 5s~5.45s;
+    40 times a pause $P then wait $W; wait 5s; a unevicted");

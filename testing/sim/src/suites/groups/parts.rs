@@ -241,3 +241,10 @@ scene!("groups/return-in-a-pause", 0..2, |seed, traced| {
         }
     })
 });
+
+// The leader dies in a commit as it frees a closed group's parts. The pages that are still sealed must not count as free.
+play!(
+    "groups/count-of-an-ending-group",
+    "1 server, steady: a join 1h; a seal 0*3; & at verb leader 0 [1|2] crash 0s free.commit;
+    & a may close; wait 100ms; counted 3; leader killed 0s; back 9s"
+);
