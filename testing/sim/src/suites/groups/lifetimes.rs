@@ -97,7 +97,8 @@ play!("groups/member-cut-off", "3 servers: a join 4s; a seal 0; a seal 1;
 play!(
     "groups/member-on-silent-servers",
     "5 servers: a cut 2,3,4 1h; b join 4s; b seal 4; wait 6s; a join 4s; b leave;
-    a alone 60s; [down 0,1 40s|freeze 0,1 40s|leader cut 0,1 40s]; wait 64s; b join 4s; b list"
+    a alone 60s; [down 0,1 40s|freeze 0,1 40s|leader cut 0,1 40s|down 0,1 40s; leader killed 1s];
+    wait 64s; b join 4s; b list"
 );
 
 // A membership outlasts its client's leases, and many replacements of a server.
@@ -163,6 +164,6 @@ play!("groups/no-seat", "1 server, 3 seats, steady: b:other join 1h; c join 4s; 
     wait 5s; sealed 1; b:other list; a exit");
 
 // A client that has left its group must keep its lease through such a train.
-play!("groups/lease-in-a-train", "1 server, steady, [tcp|rdma]: a join 4s; a seal 0; a leave;
+play!("groups/lease-in-a-train", "1 server, steady, [tcp|rdma]: let N [#4]; a join 4s; a seal 0; a leave;
     [let R 20ms P 1750ms W 1800ms|let R 50ms P 1500ms W 1580ms|let R 100ms P 1200ms W 1270ms]; a far $R; wait 5s~5.45s;
     40 times a pause $P then wait $W; wait 5s; a unevicted");

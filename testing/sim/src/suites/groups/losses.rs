@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use keelring_protocol::admin::{Format, Operator};
+use keelring_protocol::layout::CaughtUpWord;
 use keelring_protocol::{Event, Instant, Runtime, Server};
 use keelring_verbs::Pending;
 
@@ -99,6 +100,21 @@ scene!("groups/lookalike-format", 0..2, |seed, traced| {
         stage
             .play("wait 5s; sealed 1; b start; b join 1h; b seal 1,0; b read 1; b free 1; b list")
             .await;
+    })
+});
+
+// The node of the earlier format comes back as if it had only been paused, and no other server answers. It must
+// not take a parcel of its successor for one of its own that is gone.
+scene!("groups/lookalike-predecessor", 0..2, |seed, traced| {
+    perform("2 servers:".into(), seed, traced, false, async |stage| {
+        format_with_draw(stage, 0).await;
+        let node = &stage.pool[1].node;
+        let earlier = node.memory.borrow().clone();
+        format_with_draw(stage, LOOKALIKE_DRAW).await;
+        stage.play("a start; a join 1h; a seal 1; a exit; wait 1s; leader killed 1h; freeze 0 1h; down 1 200ms").await;
+        node.memory.replace(earlier);
+        node.set_word(node.layout.caught_up(), CaughtUpWord::new(node.incarnation.get(), ms(0)).0);
+        stage.play("b start; wait 8s; b cannot read; b cannot free").await;
     })
 });
 

@@ -46,7 +46,7 @@ play!(
 
 play!(
     "groups/late-root-in-a-drain",
-    "2 servers: a join 1h; a seal 0,1; a grab 0,1; drain 0; wait 2s~3s; & down 1 2s;
+    "2 servers: let N [#5]; a join 1h; a seal [1|0,1]; a grab 0,1; drain 0; wait 2s~3s; & down 1 2s;
     & wait 50ms then a cut 0 2s; a seal; wait 3s; a tidy"
 );
 
@@ -61,9 +61,13 @@ play!(
 play!("groups/recount", "3 servers, steady: a join 1h; a seal 0*2; & at verb a 0 [#3] cut_both 3s [seal.finish|seal.commit|free.commit];
     a seal 0*3; a free 0; wait 100s; counted 3");
 
-play!("groups/recount-of-a-busy-group", "3 servers, steady: b far 20ms; a join 1h; b join 1h; a seal 0; a free; let G 55ms~135ms;
+play!(
+    "groups/recount-of-a-busy-group",
+    "3 servers, steady: b far 20ms; a join 1h; b join 1h; a seal 0; a free;
+    let N [#3]; let G [55|60|65|70|75|80|85|90|95|100|105|110|115|120|125|130|135]ms;
     & at verb b 0 0 reset 0s seal.finish; b seal 0*3; wait 1.5s;
-    48 times a seal 0 then wait [55ms|75ms|95ms|115ms|135ms] then a free then wait $G; wait 100s; counted 3");
+    48 times a seal 0 then wait $G then a free then wait $G; wait 100s; counted 3"
+);
 
 // A repair has discarded one parcel's first part. Its other pages stay until it is freed, and then go even if
 // the freer dies.

@@ -24,7 +24,7 @@ pub(super) const fn variants(text: &str) -> u64 {
     product
 }
 
-/// The text of one variant. `let S 0 T 1` in it gives `$S` and `$T` those values.
+/// The text of one variant. `let S 0 T 1` in it gives `$S` and `$T` those values. A value that is not used only adds seeds.
 pub(super) fn variant(text: &str, mut number: u64) -> String {
     let mut text = text.to_owned();
     while let (Some(open), Some(close)) = (text.find('['), text.find(']')) {

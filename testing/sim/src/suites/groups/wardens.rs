@@ -19,7 +19,8 @@ play!("groups/unheard-leave", "1 server, steady: a join 4s; a seal 0; [leader ki
 
 play!(
     "groups/abandoned-join",
-    "1 server, steady: b join 4s; b seal 0; & at point [#6] 2s then wait 2s; a may within 1s visit 4s; await; b leave; expires"
+    "1 server, steady: b join 4s; b seal 0; let T [2s|12s]; wait 4s; & at point [#6] $T then wait $T;
+    a may within 1s visit 4s; await; b leave; expires"
 );
 
 // The keep time is neither cut short nor begun again by a change of the leader.
