@@ -54,8 +54,9 @@ pub(super) struct Window {
     turnover: (usize, Duration),
     /// Below this, the reserves are refilled without waiting for the tick.
     pub low: usize,
-    /// Below this, a worker wakes the background thread. That costs the worker's grab a system call,
-    /// so the thread sets a timer for the moment at which the reserves should be just above here.
+    /// The background thread sets a timer for the moment at which the reserves should be at this.
+    pub timer_aim: usize,
+    /// Below this, a worker wakes the background thread. That costs the worker's grab a system call.
     pub wake_below: usize,
     /// Below this, the ring has not delivered in time, and the client reuses its own returns.
     pub reuse_below: usize,
@@ -94,6 +95,7 @@ impl Window {
             size: 0,
             turnover: (0, RENEWAL),
             low: 0,
+            timer_aim: 0,
             wake_below: 0,
             reuse_below: 0,
             reuses_first: policy.reuse,
@@ -130,8 +132,7 @@ impl Window {
         let size = (equal + busy).max(large);
         // A client that grabs little can afford to keep its window nearly full, ready for a step.
         let cycle = pages_in(RENEWAL.as_secs_f64() / 2.0).max(batch).min(size / 2);
-        let least = (size - cycle).max(large);
-        let (mut size, mut least, mut band) = (size, least, size - least);
+        let (mut size, mut least, mut band) = (size, size - cycle, cycle.min(size - large));
 
         // For how long the budget lets a fleet go without a refill, if it takes so many pages a second.
         let lasts = |per_s: f64| {
@@ -151,17 +152,21 @@ impl Window {
         if trades {
             // Grabs come at random, so what is left at the tick varies.
             let left = size.saturating_sub(turnover).max(cushion);
-            least = (left - (turnover / 2).max(batch).min(left / 2)).max(large);
-            (size, band) = (left + turnover, left - least);
+            least = left - (turnover / 2).max(batch).min(left / 2);
+            (size, band) = (left + turnover, left - least.max(large));
             window.turnover = (turnover, lasts(fleet_per_s));
         }
 
-        let low = least + (band as f64 * TIMER_SHARE_OF_REFILL) as usize;
+        let low = least.max(large) + (band as f64 * TIMER_SHARE_OF_REFILL) as usize;
         window.size = size.min(load.allowance);
         window.low = low.min(load.allowance.div_ceil(2));
+        window.timer_aim = window.low.midpoint(least.max(large).min(window.low));
+        // The woken thread often takes the processor of the worker that woke it, in the middle of its grab.
+        // So the timer replaces a large grab, unless others follow before it fires.
+        let least = least.max(large.saturating_sub(load.largest));
         window.wake_below = least.min(window.low);
         window.reuses_first |= is_outpaced && !trades;
-        let late = (least / 2).max(large.saturating_sub(load.largest));
+        let late = least / 2;
         window.reuse_below = if window.reuses_first { window.low } else { late.min(window.low) };
         window
     }

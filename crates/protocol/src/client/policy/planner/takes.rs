@@ -54,7 +54,7 @@ impl Planner {
             outlook.review_at = outlook.review_at.min(next.unwrap_or(Instant::NEVER));
         }
         if in_window >= window.low && window.low > window.wake_below {
-            let pages = in_window + 1 - window.low.midpoint(window.wake_below);
+            let pages = in_window + 1 - window.timer_aim;
             let lasts_s = (pages as f64 / self.demand.per_second()).min(RENEWAL.as_secs_f64());
             outlook.review_at =
                 outlook.review_at.min(now + Duration::from_secs_f64(lasts_s).max(VISIT_GAP));

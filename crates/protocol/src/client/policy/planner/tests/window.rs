@@ -80,8 +80,9 @@ fn a_large_grab_widens_the_window_for_a_while_but_not_beyond_the_budget() {
     client.demand.largest = large;
     client.review();
     client.after(ms(1_000)).review();
-    let Window { size, low, reuse_below, .. } = client.window();
-    assert!(size >= 3 * large && low >= 3 * large && reuse_below >= 2 * large);
+    let Window { size, low, timer_aim, wake_below, reuse_below, .. } = client.window();
+    assert!(size >= 3 * large && low >= 3 * large && timer_aim >= 3 * large);
+    assert_eq!((wake_below, reuse_below), (2 * large, large), "the timer replaces one grab");
     client.after(LARGEST_MEMORY).review();
     assert_eq!(client.window(), before);
     client.demand.largest = POOL / 8;
