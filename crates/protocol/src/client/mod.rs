@@ -34,7 +34,8 @@ use self::cache::{Cache, PageListener, Platform, Refiller};
 use self::driver::{AddressListener, Driver, Membership, SessionListener};
 use self::homes::Homes;
 use self::parcels::Parcels;
-use self::servers::{KnownPool, Need};
+use self::servers::KnownPool;
+use crate::council::Wardens;
 use crate::layout::ClientId;
 use crate::{Policy, Runtime, Server, ServerId};
 
@@ -61,6 +62,8 @@ pub struct ClientConfig {
     pub on_pages: Rc<dyn PageListener>,
     /// Hears the pool's addresses each time that they change.
     pub on_addresses: AddressListener,
+    /// The way to the wardens, which only the calls on groups take.
+    pub wardens: Rc<dyn Wardens>,
 }
 
 /// A client's refiller, parcels and membership, and the source of its drivers.
@@ -89,6 +92,7 @@ impl Background {
             runtime,
             on_pages,
             on_addresses,
+            wardens,
         } = config;
         let (phase, seed) = (runtime.phase(), runtime.random(u64::MAX));
         let refiller = Rc::new(Refiller::new(cache, on_pages, policy, phase, seed));
@@ -96,7 +100,13 @@ impl Background {
         for (server, machine) in added {
             pool.servers[server].added_in_file.set(Some(machine));
         }
-        let parcels = Rc::new(Parcels::new(id, pool.clone(), refiller.clone(), runtime.clone()));
+        let parcels = Rc::new(Parcels::new(
+            (id, &name),
+            pool.clone(),
+            refiller.clone(),
+            runtime.clone(),
+            wardens,
+        ));
         let homes =
             Homes::new((id, job.as_deref()), pool.clone(), refiller.clone(), runtime.clone());
         let membership = Membership::new(
@@ -116,19 +126,19 @@ impl Background {
         &self.parcels
     }
 
-    /// Keeps a seat on every server from now on, as a client that uses groups must.
-    pub fn use_all_servers(&self) {
-        self.membership.everywhere.get_or_init(|| self.membership.pool.want_all(Need::Seat));
-    }
-
     /// Gathers the workers' returns, and wakes the drivers that have work.
     pub fn review(&self) {
         self.refiller.review();
     }
 
-    /// Reviews the levels and the homes whenever a timer calls for that, until the client is closing.
+    /// Reviews the levels and the homes whenever a timer calls for that, and keeps the wardens informed of
+    /// the client's groups. Ends once the client is closing, and has left those.
     pub async fn run_timers(self) {
-        select(pin!(self.refiller.run(&*self.runtime)), pin!(self.membership.homes.run())).await;
+        let timers = async {
+            select(pin!(self.refiller.run(&*self.runtime)), pin!(self.membership.homes.run()))
+                .await;
+        };
+        self.parcels.attend_during(timers).await;
     }
 
     /// Calls `start` at once for each of the client's homes. The future, which never ends, does the

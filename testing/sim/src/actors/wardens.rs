@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::Server;
-use keelring_protocol::admin::{Leader, Surroundings, Wardens};
-use keelring_protocol::council::{Deposed, Leadership, Office, Replicated, Unanswered};
+use keelring_protocol::admin::{Leader, Surroundings};
+use keelring_protocol::council::{Deposed, Leadership, Office, Replicated, Unanswered, Wardens};
 use keelring_protocol::map::{Map, Order, State};
 use keelring_verbs::Pending;
 
@@ -16,12 +16,19 @@ use crate::base::executor::ms;
 use crate::base::trace::trace;
 use crate::fabric;
 use crate::machines::direct::{Direct, at_once};
-use crate::machines::process::Process;
+use crate::machines::process::{LEADER, Process};
 use crate::world::World;
 use crate::world::council::Sitting;
+use crate::world::injection::{Injection, Kind};
 
 /// How long a command waits for a leader.
-const PATIENCE: Duration = ms(10_000);
+pub(super) const PATIENCE: Duration = ms(10_000);
+
+/// From a leader's death to the next one's first commit.
+const ELECTION: Duration = ms(1_500);
+
+/// What a cold start adds to each keep time.
+const COLD_START_GRACE: Duration = ms(5_000);
 
 /// The pool file of a client of these servers. Nobody ever brings it up to date.
 pub(crate) fn pool_file(worlds: &[Rc<World>]) -> Vec<String> {
@@ -39,8 +46,11 @@ pub(crate) fn address(world: &World) -> String {
 }
 
 /// A new process at which no fault is aimed, as each of these servers sees it.
-pub(super) fn new_facets(pool: &[Rc<World>]) -> Vec<Rc<Process>> {
-    let first = pool[0].new_operator();
+pub(crate) fn new_facets(pool: &[Rc<World>]) -> Vec<Rc<Process>> {
+    with_facets(pool, pool[0].new_operator())
+}
+
+fn with_facets(pool: &[Rc<World>], first: Rc<Process>) -> Vec<Rc<Process>> {
     let others = Vec::from_iter(pool[1..].iter().map(|world| world.new_facet(&first)));
     [vec![first], others].concat()
 }
@@ -56,6 +66,7 @@ struct Term {
 impl Term {
     async fn reach_majority(&self) -> Result<(), Deposed> {
         self.world.sleep(self.world.flight()).await;
+        self.world.council.pass_a_point().await;
         (self.world.council.term.get() == self.number).then_some(()).ok_or(Deposed)
     }
 }
@@ -84,7 +95,12 @@ impl Leadership<State> for Term {
     }
 
     fn confirm(&self) -> Pending<'_, Result<(), Deposed>> {
-        Box::pin(self.reach_majority())
+        Box::pin(async {
+            self.reach_majority().await?;
+            // The majority's answers may be old by the time that the leader acts on them.
+            self.world.council.pass_a_point().await;
+            Ok(())
+        })
     }
 }
 
@@ -96,7 +112,7 @@ pub(crate) fn start(world: &World) {
         return;
     }
     council.term.update(|term| term + 1);
-    let (term, facets) = (council.term.get(), new_facets(&pool));
+    let (term, facets) = (council.term.get(), with_facets(&pool, pool[0].new_process(LEADER)));
     let (own, machines, first) = (facets.clone(), pool.clone(), pool[0].clone());
     let dial = move |server: usize, at: &str| {
         let machine = machines.iter().position(|it| address(it) == at).unwrap_or(server);
@@ -115,7 +131,11 @@ pub(crate) fn start(world: &World) {
     let leader = Rc::new(Leader::new(Rc::new(leadership), around));
     let office = Rc::downgrade(&leader);
     trace!(world, facets[0], "leads the wardens");
-    facets[0].spawn(async move { _ = leader.run().await });
+    facets[0].spawn(async move {
+        _ = leader.run().await;
+        // Its duties end with a commit that fails, but its answers may still be under way.
+        std::future::pending().await
+    });
     council.leaders.borrow_mut().push(Sitting { term, office, facets });
 }
 
@@ -135,17 +155,36 @@ pub(crate) fn leader(world: &World) -> Rc<Process> {
     world.council.leaders.borrow().last().expect("a warden leads").facets[world.index].clone()
 }
 
+/// Any warden that believes that it leads, and its process.
+pub(super) fn any_leader(world: &World) -> Option<(Rc<Leader>, Rc<Process>)> {
+    let leaders = world.council.leaders.borrow();
+    let sitting = leaders.get(world.rng.below(leaders.len().max(1) as u64) as usize)?;
+    Some((sitting.office.upgrade()?, sitting.facets[0].clone()))
+}
+
 /// The leader loses its majority, and does not learn of that. Another is elected after `span`.
 pub(crate) fn depose(world: &Rc<World>, span: Duration) {
     trace!(world, "wardens", "*** have no leader for {span:.3?}");
     world.count_fault("leader_deposed");
     world.council.term.update(|term| term + 1);
     world.council.down_until.set(world.now() + span);
+    stand_still(world, span);
     let later = world.clone();
     world.spawn(async move {
         later.sleep(span).await;
         start(&later);
     });
+}
+
+/// Hears that a fault has struck a leader. The others elect another if it is dead, or sleeps for long.
+pub(crate) fn struck(world: &Rc<World>, Injection { kind, span }: Injection) {
+    stand_still(world, span + ELECTION);
+    match kind {
+        _ if world.council.is_scripted.get() => {}
+        Kind::Crash => kill(world, ELECTION),
+        Kind::Pause if span > ELECTION => depose(world, ELECTION),
+        _ => {}
+    }
 }
 
 /// Kills every warden, between whichever verbs. They start again after `span`.
@@ -160,6 +199,12 @@ pub(crate) fn restart_with(world: &Rc<World>, state: State, span: Duration) {
     world.count_fault("wardens_cold_start");
     world.council.state.replace(state);
     world.council.era.update(|era| era + 1);
+    stand_still(world, span + COLD_START_GRACE);
+}
+
+fn stand_still(world: &World, span: Duration) {
+    let until = &mut world.parcels.borrow_mut().standstill_ends_at;
+    *until = (world.now() + span).max(*until);
 }
 
 /// For so long, leaders are deposed or killed every few seconds.

@@ -2,6 +2,7 @@
 //! only starts them, makes the workers' calls, and tells the checker what happens.
 
 mod grab;
+mod groups;
 mod limits;
 mod listener;
 mod store;
@@ -18,6 +19,7 @@ use keelring_protocol::{Background, ClientConfig, Instant, LeaseId, Policy};
 use listener::Sessions;
 pub(crate) use store::{Chunk, Storer};
 
+use crate::actors::line::ClientLine;
 use crate::actors::operator;
 use crate::actors::route::Route;
 use crate::base::executor::Time;
@@ -89,11 +91,9 @@ impl Client {
             runtime: first.clone(),
             on_pages: servers.clone(),
             on_addresses: Box::new(|_| {}),
+            wardens: Rc::new(ClientLine(worlds[0].clone(), first.clone())),
         });
 
-        if worlds[0].scenario.geometry.parcel_slots > 0 {
-            background.use_all_servers();
-        }
         first.spawn(background.clone().run_timers());
         let (woken, shared, world) = (background.clone(), cache.clone(), first.env.clone());
         first.spawn(async move {
