@@ -1,6 +1,6 @@
 # A busy client visits its servers in rotation
 
-**Status:** stands, and the aim is missed: 0.82 of a41b433's cost, and not 0.75. It amends [165](165-what-the-background-thread-pays-for.md) and [175](175-one-window.md).
+**Status:** replaced by [441](441-a-client-trades-at-its-tick.md). The aim was missed: 0.82 of a41b433's cost, and not 0.75. It amends [165](165-what-the-background-thread-pays-for.md) and [175](175-one-window.md).
 
 ## The problem
 

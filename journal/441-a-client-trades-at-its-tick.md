@@ -41,7 +41,48 @@ At its tick it gives its returns and takes as many, with all its servers at once
 A client keeps the former window if it returns under half of what it grabs, needs more than one transaction can move, makes large grabs, has a slow server, or finds the pool nearly full.
 Such a client has lost the rotation, and so visits each server at the tick besides its refills.
 
-FIGURES
+## The figures
+
+All are single runs through C on a busy machine, with a build without link-time optimisation unless it is commit 6a707ae7. **None is at full size.**
+
+This change by itself, with four round trips for each transaction, in 64 clients of the peak on three cores:
+
+| | Rotation | Trading |
+|---|---|---|
+| Sleeps a second, for each background thread | 41, 42 | 16, 17, before the estimate below was repaired |
+| Background cores | 0.64, 0.61, 0.54 | 0.59, 0.65, and 0.50 after that repair |
+| The nodes' cores | 0.17, 0.17, 0.18 | **0.21, 0.24, 0.24** |
+| Missed, % | 0.054, 0.050, 0.052 | 0.055, **0.070, 0.076** |
+| Round trips a second, for each client | 50, 50, 51 | 62, 62, 53 |
+| Most reserved, % | 2.6, 2.6, 2.9 | 2.5, 2.6, 3.4 |
+
+So by itself it saves about a tenth of the background's time, which is within this machine's noise, and it may cost the nodes more than that. We guess that four nodes which wake at once on three cores disturb the workers more.
+With 213 clients of `wide`, rotation tipped over once, with 2% missed and 1.4 background cores. Trading missed 0.08% twice, with 0.9 and 1.06 cores, and 72 and 96% of the returns passed the ring in place of 22%.
+
+These are on two cores, and also have the visits of two round trips, the ledger of positions and the new event loop:
+
+| | 6a707ae7: missed, %; background cores | Now |
+|---|---|---|
+| `touch`, 53 clients | 3.8; 0.55 | 0.055; 0.26 |
+| `wide`, 197 clients | 55; 1.37 | 0.076; 0.84, with half of the grabs over 50 ms late |
+| `wide`, 244 clients | 46; 1.34 | **74; 1.40** |
+
+**The collapse has moved, and is not cured.** Beyond the tipping point, the work for each page still rises, because a client's visits cost the same however few pages its starved workers move.
+A client of `wide` still makes 38 round trips a second, where two for each visit would be about 20. About seven are second draws and claims, and three claim or release ledger space.
+We did not build the two remedies that remain: a thread that sleeps through several slow replies before it handles them, and a strained client that only renews.
+
+## Large grabs
+
+`large` refused nothing, and missed because each grab woke the background thread. That thread outranks the worker, and often took its processor in the middle of the grab. The timer was already firing about every 55 ms.
+Now a worker wakes the thread only when a second grab comes before the timer. These are 32 clients on two cores, twice in turn:
+
+| A worker wakes the thread with fewer grabs at hand than | Missed, % | Returns through the ring, % |
+|---|---|---|
+| Three, as before | 3.6, 2.0 | 99.7 |
+| **Two** | 0.44, 1.2 | 99 |
+| One | 0.40, 0.44 | 91, 89 |
+
+One would miss least, but reuses too much. We did not build [admission of large grabs](175-one-window.md#the-options), since no grab here was refused, nor a window for each server, since the tick now fills all of them together.
 
 ## Three smaller changes
 

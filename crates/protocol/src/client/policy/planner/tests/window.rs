@@ -80,14 +80,22 @@ fn a_large_grab_widens_the_window_for_a_while_but_not_beyond_the_budget() {
     client.demand.largest = large;
     client.review();
     client.after(ms(1_000)).review();
-    let Window { size, low, timer_aim, wake_below, reuse_below, .. } = client.window();
-    assert!(size >= 3 * large && low >= 3 * large && timer_aim >= 3 * large);
-    assert_eq!((wake_below, reuse_below), (2 * large, large), "the timer replaces one grab");
+    let Window { size, low, reuse_below, .. } = client.window();
+    assert!(size >= 3 * large && low >= 3 * large && reuse_below >= large);
     client.after(LARGEST_MEMORY).review();
     assert_eq!(client.window(), before);
     client.demand.largest = POOL / 8;
     client.review();
     assert!(client.window().size < POOL / 40);
+}
+
+#[test]
+fn the_timer_replaces_one_of_many_large_grabs_and_only_the_second_wakes_the_client() {
+    let (mut client, large) = (busy(STOCKED, PEAK), 8 * BATCH);
+    client.demand.largest = large;
+    client.review();
+    let Window { timer_aim, wake_below, reuse_below, .. } = client.window();
+    assert_eq!([timer_aim, wake_below, reuse_below], [3 * large, 2 * large, large]);
 }
 
 #[test]
