@@ -77,7 +77,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 91 | [Bulk returns take turns, and a surge doubles the refill](91-bulk-returns-take-turns.md) | superseded by 175 |
 | 92 | [A waiting transfer wakes ten times a second](92-a-waiting-transfer-wakes-seldom.md) | stands |
 | 175 | [A client keeps its window full](175-one-window.md) | stands |
-| 235 | [A busy client visits its servers in rotation](235-a-busy-client-visits-its-servers-in-rotation.md) | stands; the aim is missed |
+| 235 | [A busy client visits its servers in rotation](235-a-busy-client-visits-its-servers-in-rotation.md) | replaced by 441 |
+| 440 | [Full cores passed for a narrow link, and a silent server kept the turn](440-full-cores-passed-for-a-narrow-link.md) | stands |
+| 441 | [A steady client trades its pages at its tick](441-a-client-trades-at-its-tick.md) | stands; `wide` still tips over |
 | 176 | [Hungry clients take turns on a wait list](176-hungry-clients-take-turns.md) | stands |
 | 207 | [An attack on the refill policy](207-an-attack-on-the-refill-policy.md) | two defects are open |
 | 76 | [Heap headroom for the background thread](76-heap-headroom-for-the-background-thread.md) | stands |

@@ -113,13 +113,12 @@ fn a_slow_server_is_asked_for_the_pages_that_collect_there() {
     expect("the percentage refused", 100.0 * measure(small("slow")).refused_share, 0.3);
 }
 
-/// Four round trips and a scan for each server in each period are 45 a second. A renewal of its own
-/// would add 9.
+/// Two round trips for each server in each period are 18 a second. Ledger space and early refills add a few.
 #[test]
 fn a_busy_client_visits_each_server_about_once_in_a_period() {
     let model = small("steady");
     let trips = measure(model).round_trips_per_s / model.clients as f64;
-    expect("a client's round trips a second", trips, 52.0);
+    expect("a client's round trips a second", trips, 27.0);
 }
 
 #[test]
