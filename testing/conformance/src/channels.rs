@@ -7,10 +7,10 @@ use keelring_verbs::channel::Direction::{Read, Write};
 use keelring_verbs::channel::{
     Channel, ChannelError, Class, Direction, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX, LISTS_MAX,
 };
+use keelring_verbs::event_loop::sleep;
 use keelring_verbs::{KEEP_ALIVE, Session};
-use tokio::time::{sleep, sleep_until};
 
-use super::{Fixture, KEY, REGION_LEN, connect, load};
+use super::{Fixture, KEY, REGION_LEN, connect, load, sleep_until};
 
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -181,7 +181,7 @@ pub async fn a_busy_channel_keeps_nothing_alive<R: Fixture>() {
         channel = put(working, 8, 1).await;
         sleep(PAUSE).await;
     }
-    sleep_until(deadline.into()).await;
+    sleep_until(deadline).await;
     if let Ok(channel) = channel {
         assert!(put(channel, 0, 1).await.is_err());
     }

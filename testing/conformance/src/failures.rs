@@ -113,7 +113,7 @@ pub async fn a_pause_of_the_client_is_not_silence<R: Fixture>() {
     for has_left in [false, true] {
         let outstanding = [session.post(store(0, 1)), session.post(store(8, 1))];
         if has_left {
-            tokio::task::yield_now().await;
+            keelring_verbs::event_loop::yield_now().await;
         }
         std::thread::sleep(SILENCE_MAX + Duration::from_millis(300));
         for result in outstanding {

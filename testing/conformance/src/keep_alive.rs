@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use keelring_verbs::channel::Class;
+use keelring_verbs::event_loop::sleep;
 use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, Session};
-use tokio::time::{sleep, sleep_until};
 
 use super::channels::{open, put};
-use super::{Fixture, KEY, connect, load, store, work_list_of};
+use super::{Fixture, KEY, connect, load, sleep_until, store, work_list_of};
 
 const BEAT: Duration = Duration::from_millis(100);
 
@@ -63,7 +63,7 @@ pub async fn a_guess_counts_only_if_it_is_behind<R: Fixture>() {
     sleep(15 * BEAT).await;
     session.guess(guess(10 * BEAT));
     session.guess(guess(KEEP_ALIVE));
-    sleep_until((hello_at + KEEP_ALIVE + BEAT).into()).await;
+    sleep_until(hello_at + KEEP_ALIVE + BEAT).await;
     session.post(store(8, 1)).await.unwrap();
     dies_by(hello_at + KEEP_ALIVE + 10 * BEAT, &fixture, &*session).await;
 }
@@ -76,7 +76,7 @@ pub async fn a_guess_keeps_no_channel_alive<R: Fixture>() {
     let (acked_by, newest) = (Instant::now(), session.token());
     sleep(20 * BEAT).await;
     session.guess(KeepAliveToken(newest.0 + (20 * BEAT).as_nanos() as u64));
-    sleep_until((acked_by + KEEP_ALIVE).into()).await;
+    sleep_until(acked_by + KEEP_ALIVE).await;
     for channel in [old, open(&*session, Class::Small)] {
         assert!(put(channel, 0, 2).await.is_err());
     }
@@ -91,7 +91,7 @@ async fn dies_by(deadline: Instant, fixture: &impl Fixture, session: &dyn Sessio
         let _ = session.post(store(8, 1)).await;
         sleep(BEAT).await;
     }
-    sleep_until(deadline.into()).await;
+    sleep_until(deadline).await;
     session.ack(session.token());
     assert!(session.post(store(0, 1)).await.is_err());
     assert_eq!(load(&*connect(fixture).await, 0).await, Ok(0));

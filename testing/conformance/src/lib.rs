@@ -9,8 +9,9 @@ pub mod keep_alive;
 pub mod ordering;
 
 use std::rc::Rc;
+use std::time::Instant;
 
-use keelring_verbs::event_loop::{EventLoop, with_tokio};
+use keelring_verbs::event_loop::{EventLoop, sleep, with_tokio};
 use keelring_verbs::{Fabric, InDoubt, Key, Session, WorkList};
 
 /// The size of the region that a fixture's node offers.
@@ -34,9 +35,18 @@ pub trait Fixture {
     fn resume(&mut self);
 }
 
-/// Runs a case on the kind of executor that fabrics need.
+/// Runs a case as the library runs its fabrics. Tokio's timers and sockets panic there.
+pub fn run_bare<T>(case: impl Future<Output = T>) -> T {
+    EventLoop::new().unwrap().block_on(case)
+}
+
+/// The same, for a case that uses Tokio itself.
 pub fn run<T>(case: impl Future<Output = T>) -> T {
-    EventLoop::new().unwrap().block_on(with_tokio(case))
+    run_bare(with_tokio(case))
+}
+
+async fn sleep_until(deadline: Instant) {
+    sleep(deadline.saturating_duration_since(Instant::now())).await;
 }
 
 /// A session of a new client.
@@ -114,7 +124,7 @@ macro_rules! conformance_tests {
     ($fixture:ty, $group:ident: $($case:ident)*) => {$(
         #[test]
         fn $case() {
-            $crate::run($crate::$group::$case::<$fixture>());
+            $crate::run_bare($crate::$group::$case::<$fixture>());
         }
     )*};
 }

@@ -13,7 +13,7 @@ use std::ptr::NonNull;
 
 use futures_util::future::join_all;
 use keelring_conformance::channels::{open, transfer};
-use keelring_conformance::{Fixture, KEY, REGION_LEN, connect, load, run, work_list_of};
+use keelring_conformance::{Fixture, KEY, REGION_LEN, connect, load, run, run_bare, work_list_of};
 use keelring_node::{Config, Node};
 use keelring_verbs::channel::{Class, Direction};
 use keelring_verbs::handshake::{Hello, Purpose, ServerName, SessionId, introduce};
@@ -142,7 +142,7 @@ fn move_registered_and_other_memory(keep_alive: bool) {
 fn the_preflight_finds_a_sound_device_sound() {
     let fixture = RdmaFixture::start(true);
     let fabric = || RdmaFabric::new(fixture.config.listen.to_string(), KEY, RdmaDevice::default());
-    let found = run(fabric().preflight(fabric)).unwrap();
+    let found = run_bare(fabric().preflight(fabric)).unwrap();
     println!("{found:?}");
     assert!(found.are_atomics_exact && found.is_revocation_enforced);
     assert_eq!(found.reordered_writes, 0);

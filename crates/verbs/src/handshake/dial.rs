@@ -311,7 +311,8 @@ fn is_out_of_files(error: &io::Error) -> bool {
 pub async fn patiently<T>(step: impl Future<Output = T>) -> Result<T, ConnectError> {
     let (mut step, mut silence) = (pin!(step), Silence::new(Instant::now(), REDIAL));
     while silence.look(Instant::now()) < SILENCE_MAX {
-        if let Ok(done) = timeout(silence.nap(SILENCE_MAX), &mut step).await {
+        let nap = async { timeout(silence.nap(SILENCE_MAX), &mut step).await };
+        if let Ok(done) = with_tokio(nap).await {
             return Ok(done);
         }
     }
