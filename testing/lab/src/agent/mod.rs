@@ -161,7 +161,7 @@ fn play(agent: &Arc<Agent>) -> Result<()> {
     }
     if workload.clients.interface == Interface::C {
         let (library, pool_file) = (workload.clients.library()?, &agent.assignment.pool_file);
-        return serve(agent, || Ok(CLibrary::connect(&library, pool_file, &options)?));
+        return serve(agent, || CLibrary::connect(&library, pool_file, &options));
     }
     serve(agent, || Ok(Client::connect(&pool, options)?))
 }
