@@ -10,6 +10,7 @@ mod corners;
 mod crash_points;
 mod crowded_link;
 mod crowds;
+mod deep_rings;
 mod fleets;
 mod foundings;
 mod garbage;

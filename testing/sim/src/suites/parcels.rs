@@ -57,7 +57,7 @@ pub(super) fn scenarios(seed: u64, rng: &Rng, sizes: &[usize]) -> Vec<Scenario> 
     (0..rng.pick(sizes)).map(server).collect()
 }
 
-async fn harass(pool: &[Rc<World>], length: Duration) {
+pub(super) async fn harass(pool: &[Rc<World>], length: Duration) {
     use Kind::*;
     let rng = &pool[0].rng;
     let kinds =
