@@ -25,6 +25,8 @@ A closing client and a reclaimer run rounds back to back, which replaced their o
 
 A ring is deep if it lasts for 2.25 of the client's visits. Holes count toward its depth, so the counters overstate it by about a period. That gives hysteresis for free, but a surge meets holes a little before the counters show a dry ring.
 
+At first, any two gives within a second made a client claim slots ahead. One bulk return is several gives, so it left dozens of holes, and an asker at a nearly dry ring was late (seed 385 of `turns`). A series of gives must now have lasted for 150 ms.
+
 ## What each change gained
 
 These are round trips a second for each client, in the simulator's model. `steady` has 32 clients at Tidewell's rate, and `wide` has 128 at a quarter of it. Both have four servers.
