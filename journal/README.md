@@ -28,6 +28,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 17 | [Lists of ids with a ledger, in place of owner words](17-lists-of-ids-not-owner-words.md) | stands |
 | 19 | [Batches of 1,024 ids, eight lanes, and a long linger](19-the-default-geometry.md) | partly superseded by 41 |
 | 165 | [What the background thread pays for each page and each round trip](165-what-the-background-thread-pays-for.md) | stands; the aim is missed |
+| 450 | [A visit of two round trips](450-a-visit-of-two-round-trips.md) | stands; the aim is missed |
+| 451 | [Workers get their pages at the claim](451-workers-get-pages-at-the-claim.md) | stands |
 
 ## Leases, failure detection and recovery
 
