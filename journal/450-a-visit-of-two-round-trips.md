@@ -47,7 +47,14 @@ It has a price in bytes. A ledger that is no longer compacted restates more in i
 An idle client makes under 9.5 round trips a second on four servers. The detector leaves its READs with the session, and the next list that reads the counters takes them along. Its timer fires only if no list has come.
 Also, the clients of a fleet that started together distrusted each other for 34 s, and all read every seat meanwhile. A client now distrusts a newcomer for no longer than it had run itself.
 
+## A reclaim from afar became slower
+
+On real sockets, a warden 50 ms away took 10.7 to 11.7 s for a dead client's 4 GiB, and 9.5 s before. The simulator showed nothing. Through the relay a large commit often takes two round trips, so the link's allowance binds, and it wavers.
+A commit was now limited by it twice: when its slots were claimed, and when they were filled. The allowance also reckons 10 bytes a page, and a reclaimer writes 4. So a seat that gives everything back may now move twice as much, unless its link is narrow. Three runs of three then met the 10 s.
+
 ## Where the time goes now
+
+One run of the whole peak at 93de5364, on 32 quiet cores and through C, had 23 round trips a second for each client, 3.1 background cores and 1.5 of the servers'. Redis had 3.1 and 1.4. We could not time open claims alone at that size.
 
 On four cores, with 64 clients at Tidewell's rate through C, the background took 169 to 174 ns a page before, and 123 to 128 ns with 30 round trips a second. That includes [the ledger of positions](460-a-ledger-of-positions.md) and the new event loop.
 

@@ -184,7 +184,7 @@ impl Seat {
     fn want_room(&mut self, conn: &Connection, wanted: &mut WantedSlots, fills: usize) {
         let pages = self.leaving.len() - self.transaction.staged_gives();
         // The next commit may be twice as large as this one.
-        let doubled = (2 * fills).min(conn.batches_allowed()).min(self.gives_max(conn));
+        let doubled = (2 * fills).min(self.batches_on_link(conn)).min(self.gives_max(conn));
         let most = self.gives_allowed(conn).max(doubled);
         let has_crumb = most > 1
             && wanted.waiting.wants_crumb(conn)
@@ -230,8 +230,16 @@ impl Seat {
 
     /// The most batches that a transaction may move now, each way.
     pub fn batches_allowed(&self, conn: &Connection) -> usize {
-        let pages = self.flight.pages_max(conn.now()).min(self.pages_allowed(conn));
-        pages.div_ceil(conn.layout.geometry.batch as usize).min(conn.batches_allowed())
+        let batches = |pages: usize| pages.div_ceil(conn.layout.geometry.batch as usize);
+        batches(self.flight.pages_max(conn.now())).min(self.batches_on_link(conn))
+    }
+
+    /// The most batches that the link and the ledger space allow in a transaction, each way.
+    fn batches_on_link(&self, conn: &Connection) -> usize {
+        let batches = self.pages_allowed(conn).div_ceil(conn.layout.geometry.batch as usize);
+        // A seat that gives everything back writes under half of the bytes that a page is reckoned at.
+        let is_lean = self.is_emptying && !conn.link.allowance.get().is_narrow();
+        batches.min(conn.batches_allowed()).saturating_mul(if is_lean { 2 } else { 1 })
     }
 
     /// The most pages that the link and the ledger space allow in a transaction, each way.
