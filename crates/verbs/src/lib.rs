@@ -45,6 +45,7 @@ mod session;
 mod silence;
 #[cfg(feature = "tcp")]
 pub mod tcp;
+pub mod work_channel;
 mod work_list;
 
 #[cfg(feature = "tcp")]

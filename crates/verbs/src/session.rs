@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::channel::ChannelOpener;
+use crate::work_channel::WorkChannel;
 use crate::{Replies, WorkList};
 
 /// With the keep-alive on, a node executes nothing from a session this long after it issued the
@@ -53,6 +54,12 @@ pub trait Session {
     /// Opens this session's [channels](crate::channel). `None` if it has none, as when the node
     /// is simulated.
     fn channels(&self) -> Option<Arc<dyn ChannelOpener>> {
+        None
+    }
+
+    /// Starts to open a [work channel](crate::work_channel), whose lists fetch at most so many bytes.
+    /// `None` if the transport has none, or this machine is short of some resource.
+    fn work_channel(&self, _reply_len_max: usize) -> Option<Box<dyn WorkChannel>> {
         None
     }
 

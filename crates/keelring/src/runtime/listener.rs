@@ -27,6 +27,10 @@ impl PageListener for RefillHook {
             hook(lease, pages);
         }
     }
+
+    fn setting_aside(&self, server: ServerId, places: &[HeldPage]) {
+        self.refilling(server, places);
+    }
 }
 
 /// Follows the sessions with one server.

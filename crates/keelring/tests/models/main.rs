@@ -6,6 +6,8 @@
 #![allow(dead_code, reason = "only the library uses every part of its files")]
 #![allow(clippy::modulo_one, reason = "the models have a single cursor")]
 
+#[path = "../../../protocol/src/client/cache/errand_cell.rs"]
+mod errand_cell;
 #[path = "../../src/os/sync/event_count.rs"]
 mod event_count;
 #[path = "../../../protocol/src/client/cache/flushes.rs"]
@@ -24,6 +26,7 @@ mod slots;
 mod waiters;
 
 mod channels;
+mod errands;
 mod grabs;
 mod returns;
 mod sync;
@@ -92,6 +95,16 @@ fn the_waiters() {
         "protocol/src/client/cache/waiters.rs",
         wake_ups::a_refusal_is_seen_or_wakes_the_background_thread,
         wake_ups::every_waiter_is_seen_in_the_end
+    );
+}
+
+#[test]
+fn the_errand_cell() {
+    prove!(
+        "protocol/src/client/cache/errand_cell.rs",
+        errands::a_claim_is_adopted_or_suspected,
+        errands::one_worker_has_the_kit,
+        errands::a_confirmed_claim_is_seen
     );
 }
 

@@ -39,10 +39,22 @@ impl Layout {
 
     /// The ids in a body, or `None` if the body was not written whole for this slot and stamp.
     pub fn decode_body(&self, slot: u32, stamp: Stamp, body: &[u8]) -> Option<Vec<u32>> {
+        Some(self.check_body(slot, stamp, body)?.iter().map(|id| u32::from_le_bytes(*id)).collect())
+    }
+
+    /// The same, in place.
+    pub(crate) fn check_body<'a>(
+        &self,
+        slot: u32,
+        stamp: Stamp,
+        body: &'a [u8],
+    ) -> Option<&'a [[u8; 4]]> {
         let mut reader = ByteReader(body);
         let sum = reader.u32()?;
         let count = reader.u32().filter(|count| (1..=self.geometry.batch).contains(count))?;
-        let ids = reader.ids(count, self.geometry.pages)?;
+        let ids = reader.bytes(4 * count as usize)?.as_chunks().0;
+        let is_beyond = |id: &[u8; 4]| u32::from_le_bytes(*id) >= self.geometry.pages;
+        (!ids.iter().fold(false, |any, id| any | is_beyond(id))).then_some(())?;
         let covered = &body[4..8 + 4 * ids.len()];
         (sum == checksum([self.format_id, slot.into(), stamp.0.into()], covered)).then_some(ids)
     }

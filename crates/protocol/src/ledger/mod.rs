@@ -22,6 +22,7 @@ mod segments;
 mod table;
 #[cfg(test)]
 mod tests;
+mod vacancies;
 
 use std::collections::{BTreeSet, VecDeque};
 

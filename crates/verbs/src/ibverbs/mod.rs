@@ -37,6 +37,7 @@ mod requester;
 mod send_queue;
 mod session;
 mod transfers;
+mod work_channel;
 mod work_lists;
 
 pub use completion::CompletionQueue;

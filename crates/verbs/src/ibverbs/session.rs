@@ -24,9 +24,11 @@ use super::node_stream::{NodeStream, Socket};
 use super::opener::RdmaOpener;
 use super::requester::{IN_SCRATCH, Requester};
 use super::wire::{BEAT_ADDRESS, Offer, RemoteMemory};
+use super::work_channel::RdmaWorkChannel;
 use crate::channel::ChannelOpener;
 use crate::event_loop::{Watched, sleep, spawn, yield_to_tasks};
 use crate::tcp::wire::check;
+use crate::work_channel::WorkChannel;
 use crate::{
     InDoubt, KeepAliveToken, Pending, Replies, SILENCE_MAX, ServerHello, Session, Silence, WorkList,
 };
@@ -359,6 +361,10 @@ impl Session for RdmaSession {
 
     fn channels(&self) -> Option<Arc<dyn ChannelOpener>> {
         Some(self.channels.clone()?)
+    }
+
+    fn work_channel(&self, reply_len_max: usize) -> Option<Box<dyn WorkChannel>> {
+        RdmaWorkChannel::open(&self.channels.as_ref()?.opener, reply_len_max)
     }
 
     fn is_node_behind(&self) -> bool {

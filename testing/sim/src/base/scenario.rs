@@ -41,6 +41,8 @@ pub(crate) struct Scenario {
     pub worker_stalls: u64,
     /// The percentage of a grab's looks at the cache in which its worker is preempted.
     pub preemptions: u64,
+    /// The percentage of errands whose worker stalls between two steps, if the fabric has work channels.
+    pub errand_stalls: Option<u64>,
     /// The most channels from a client's workers to one server.
     pub channels: usize,
 }
@@ -77,6 +79,7 @@ impl Scenario {
             held_max: pages as usize,
             worker_stalls: 0,
             preemptions: 0,
+            errand_stalls: None,
             channels: 2,
         }
     }

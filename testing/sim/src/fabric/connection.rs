@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use keelring_protocol::layout::FORMAT_WORD;
+use keelring_verbs::work_channel::WorkChannel;
 use keelring_verbs::{
     InDoubt, KeepAliveToken, Pending, Replies, SILENCE_MAX, ServerHello, Session,
     WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, WorkList,
@@ -11,6 +12,7 @@ use keelring_verbs::{
 
 use super::endpoints::Endpoints;
 use super::pipeline::Pipeline;
+use super::work_channel::SimulatedWorkChannel;
 use crate::base::executor::{Time, extend, ms};
 use crate::base::trace::trace;
 use crate::machines::link::{Link, Queue};
@@ -134,6 +136,12 @@ impl Session for Handle {
         );
         connection.check(&work);
         Box::pin(connection.pipelines[Queue::Control as usize].post(&connection.ends, work, None))
+    }
+
+    fn work_channel(&self, _: usize) -> Option<Box<dyn WorkChannel>> {
+        let ends = &self.0.ends;
+        ends.world.scenario.errand_stalls?;
+        Some(SimulatedWorkChannel::open(&ends.process, self.0.clone()))
     }
 
     fn is_node_behind(&self) -> bool {

@@ -7,5 +7,6 @@ pub(crate) mod memory;
 mod pipeline;
 mod port;
 mod stray;
+mod work_channel;
 
 pub(crate) use port::server;

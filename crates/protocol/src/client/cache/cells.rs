@@ -99,6 +99,16 @@ impl Cells {
         }
     }
 
+    /// Enters the indices of pages whose cells were [reset](Self::reset) with the index zero. The worker that calls
+    /// this may have stalled, so it leaves alone the cells that have passed to a later lease.
+    pub(super) fn name(&self, lease: LeaseId, pages: &[HeldPage]) {
+        for page in pages {
+            let (cell, named) = (self.word(page.position()), fresh(lease, page.index()));
+            let is_ours = |word| word == fresh(lease, 0) || planted!("old-errand-names-a-new-cell");
+            _ = cell.fetch_update(Relaxed, Relaxed, |word| is_ours(word).then_some(named));
+        }
+    }
+
     /// The index of the page at a position, which costs a cache miss.
     pub(super) fn index_at(&self, position: u32) -> u32 {
         (self.word(position).load(Relaxed) >> INDEX_SHIFT) as u32 % Geometry::PAGES_MAX
@@ -161,6 +171,15 @@ mod tests {
     use super::*;
 
     const LEASE: LeaseId = LeaseId::from_raw(u32::MAX);
+
+    #[test]
+    fn an_errand_names_only_the_cells_of_its_own_lease() {
+        let (cells, next) = (Cells::default(), LeaseId::from_raw(1));
+        cells.reset(LEASE, &[HeldPage::new(0, 1), HeldPage::new(0, 2)]);
+        cells.reset(next, &[HeldPage::new(9, 2)]);
+        cells.name(LEASE, &[HeldPage::new(7, 1), HeldPage::new(8, 2)]);
+        assert_eq!([1, 2].map(|position| cells.index_at(position)), [7, 9]);
+    }
 
     #[test]
     fn a_cell_in_any_level_starts_afresh_with_each_page() {

@@ -1,6 +1,7 @@
 //! The background thread's side of the cache. It gathers returns, has the planner review the
 //! levels, and tells each server's driver what to take and give.
 
+mod errands;
 mod pages;
 mod plans;
 mod reach;
@@ -146,6 +147,7 @@ impl Refiller {
             return Instant::NEVER;
         }
         cache.probes.drain(|server| self.servers[server].probe.notify());
+        self.watch_errands();
         // From here on a worker that begins to wait wakes us, so none is overlooked.
         cache.shortage.waiters.listen();
         let now = self.gather();

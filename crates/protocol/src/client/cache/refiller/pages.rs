@@ -12,6 +12,9 @@ pub trait PageListener {
     /// These pages are about to enter a server's reserve.
     fn refilling(&self, _server: ServerId, _pages: &[HeldPage]) {}
 
+    /// An [errand](crate::client::cache::Errand) may give a worker pages at these positions, which are vacant.
+    fn setting_aside(&self, _server: ServerId, _places: &[HeldPage]) {}
+
     /// These pages have left a server's outbox or reserve, to be given.
     fn giving(&self, _server: ServerId, _pages: &[HeldPage], _are_returns: bool) {}
 

@@ -1,0 +1,38 @@
+//! Positions for pages that a worker takes while the ledger stands still.
+
+use super::Ledger;
+use super::positions::{ROW_LEN, Run, rows_for};
+use crate::HeldPage;
+
+impl Ledger {
+    /// Replaces `out` by so many vacant positions, each with the index zero. They stay vacant until a page is placed.
+    pub fn vacancies(&self, count: usize, out: &mut Vec<HeldPage>) {
+        let positions = &self.table.positions;
+        let end = rows_for(positions.len() + count);
+        let first = positions.next.min(end);
+        let vacant = (first..end).chain(0..first).flat_map(|row| {
+            let columns = Run { row, mask: !positions.run(row).mask }.columns();
+            columns.map(move |column| HeldPage::new(0, row * ROW_LEN as u32 + column as u32))
+        });
+        out.splice(.., vacant.take(count));
+    }
+
+    /// Like [`place`](Self::place), for pages that have the first of those positions already.
+    pub fn place_at(&mut self, pages: &[HeldPage]) {
+        let row_of = |page: &HeldPage| page.position() / ROW_LEN as u32;
+        for pages in pages.chunk_by(|one, next| row_of(one) == row_of(next)) {
+            let mask =
+                pages.iter().fold(0, |mask, page| mask | 1 << (page.position() as usize % ROW_LEN));
+            let run = Run { row: row_of(&pages[0]), mask };
+            assert_eq!(
+                self.table.positions.run(run.row).mask & mask,
+                0,
+                "a position has two pages"
+            );
+            self.table
+                .set(run, &Vec::from_iter(pages.iter().map(|page| page.index().to_le_bytes())));
+            self.table.positions.next = run.row;
+            self.placed.push(run);
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Workers that claim a batch themselves, and that stall or die at each step of that.
+
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use keelring_protocol::client::cache::{Errand, Flush};
+use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Geometry, Slot, SlotState};
+use keelring_protocol::{Instant, Policy};
+
+use super::{operations, storms};
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::fleet;
+use crate::base::executor::{ms, us};
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
+use crate::machines::platform::Simulated;
+use crate::run::{faults, lifecycle};
+use crate::world::World;
+use crate::world::injection::{Injection, Kind};
+
+scene!("storms/errands", 0..300, run_storm, reaches ["ErrandAdopted", "ErrandCancelled", "errand_stall"]);
+scene!("storms/errand-steps", 0..96, run_steps, reaches["ErrandCancelled"]);
+scene!("grabs/errand-offers", 0..10, run_offers, reaches["ErrandAdopted"]);
+
+/// The steps of an errand that has no ticket at hand. The fourth posts its claim.
+const STEPS: u64 = 6;
+const PAGES: usize = 384;
+
+/// Random faults at deep rings, with workers that are often cold. One run in four has two servers.
+fn run_storm(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let storm = storms::scenario(seed, &rng);
+    let (batch, latency) = (rng.pick(&[1, 2, 4]), rng.pick(&[us(2), us(10)]));
+    let scenario = Scenario {
+        geometry: Geometry {
+            pages: 100 * batch,
+            batch,
+            lanes: rng.pick(&[1, 1, 2]),
+            ..storm.geometry
+        },
+        held_max: batch as usize * rng.pick(&[2, 3, 12, 12, 40]),
+        keep_alive: true,
+        latency,
+        jitter: latency / rng.pick(&[1, 8]),
+        errand_stalls: Some(rng.pick(&[0, 20, 60])),
+        ..storm
+    };
+    match seed % 4 {
+        0 => storms::run_on_pool(vec![scenario; 2], 0, &rng, traced),
+        _ => storms::run_faults_on(scenario, &rng, traced),
+    }
+}
+
+fn scenario(seed: u64) -> Scenario {
+    let calm = Scenario::calm(seed, PAGES as u32, 4, 1, 8);
+    Scenario { clients: 0, latency: us(2), jitter: us(1), errand_stalls: Some(0), ..calm }
+}
+
+/// A client whose reserve is empty, and whose driver has lent its kit.
+async fn cold_client(world: &Rc<World>) -> Rc<Client> {
+    lifecycle::supervise(world);
+    fleet::start_warden(world);
+    let client = Client::start(world, Policy::PLAIN);
+    world.sleep(ms(2_000)).await;
+    for _ in 0..3 {
+        grab_from_the_driver(&client).await;
+        world.sleep(ms(160) + world.rng.up_to(ms(100))).await;
+    }
+    client
+}
+
+/// Grabs a whole batch, without an errand.
+async fn grab_from_the_driver(client: &Client) {
+    if client.grab_raced(4..=4, ms(1), Some(Rc::new(|| {}))).await.is_err() {
+        client.world().fail("hung", "a grab has waited for another thread's errand".into());
+    }
+}
+
+fn begin(client: &Client) -> Option<Errand<'_, Simulated>> {
+    Errand::begin(&*client.cache, 1, 1, ms(5))
+}
+
+/// Takes so many steps. If the errand ends, says whether it has got a page.
+async fn advance(
+    client: &Client,
+    errand: &mut Option<Errand<'_, Simulated>>,
+    steps: u64,
+) -> Option<bool> {
+    for _ in 0..steps {
+        if let Poll::Ready(has_page) = client.step_errand(errand.as_mut()?) {
+            *errand = None;
+            return Some(has_page);
+        }
+        client.world().sleep(us(20)).await;
+    }
+    None
+}
+
+fn demand(world: &World, holds: bool, promise: &'static str, otherwise: &str) {
+    if !holds {
+        world.fail(promise, otherwise.into());
+    }
+}
+
+/// Waits for as long as a running driver may take to undo a claim, or to commit it.
+async fn expect_no_take(world: &World) {
+    world.sleep(ms(1_000)).await;
+    let layout = &world.node.layout;
+    let is_taking = |slot| {
+        matches!(Slot::from_word(world.node.word(layout.slot(slot))).state, SlotState::Taking(_))
+    };
+    demand(
+        world,
+        !(0..layout.slots()).any(is_taking),
+        "late_return",
+        "a worker's claim hides a batch",
+    );
+}
+
+/// A worker stops after each step in turn, and each thing happens meanwhile.
+fn run_steps(seed: u64, traced: bool) -> Outcome {
+    World::run(scenario(seed), traced, async move |world| {
+        let (client, steps) = (cold_client(world).await, seed % STEPS);
+        let mut errand = begin(&client);
+        demand(world, errand.is_some(), "stuck", "no errand is on offer");
+        advance(&client, &mut errand, steps).await;
+        let strike = |kind, span| world.inject(Injection { kind, span }, &client.process);
+        let mut may_have_a_page = false;
+        match seed / STEPS % 8 {
+            // It wakes now and then, for one step.
+            0 => {
+                while errand.is_some() {
+                    expect_no_take(world).await;
+                    let has_page = advance(&client, &mut errand, 1).await == Some(true);
+                    demand(world, !has_page, "double_hold", "a cancelled errand has got a page");
+                }
+            }
+            // The other threads go on, and the driver takes the very batch that the worker wanted.
+            1 => {
+                grab_from_the_driver(&client).await;
+                expect_no_take(world).await;
+            }
+            // It gives up, as it does when a reply is late.
+            2 => errand = None,
+            3 => {
+                let rival = Client::start(world, Policy::PLAIN);
+                while rival.grab(PAGES, ms(5)).await.is_ok() {}
+                may_have_a_page = true;
+            }
+            // The process is frozen until its validity window has ended, and the worker runs first.
+            4 => {
+                strike(Kind::Pause, ms(1_500));
+                world.sleep(ms(1_000)).await;
+                may_have_a_page = steps == STEPS - 1;
+            }
+            // Another of the session's tasks finds it broken, while the driver sleeps.
+            5 => {
+                strike(Kind::CutBoth, ms(300));
+                let page = (0..).find(|&page| world.ask(|checker| checker.is_held(page)));
+                let page = (client.lease(), page.expect("the client holds pages"));
+                _ = client.route.touch(page, Some(1), ms(50), false).await;
+                strike(Kind::Reset, Duration::ZERO);
+                world.sleep(ms(10)).await;
+                demand(world, !client.is_served.get(), "stuck", "the prober has noticed nothing");
+            }
+            6 => {
+                client.close();
+                expect_no_take(world).await;
+            }
+            _ => {
+                strike(Kind::Crash, Duration::ZERO);
+                world.sleep(ms(5_000)).await;
+                errand = None;
+            }
+        }
+        let has_page = advance(&client, &mut errand, 20).await == Some(true);
+        demand(world, may_have_a_page || !has_page, "double_hold", "the errand has got a page");
+        drop(errand);
+        if seed / STEPS % 8 != 5 {
+            world.sleep(ms(500)).await;
+            expect_no_take(world).await;
+        }
+        lifecycle::conclude(world).await;
+    })
+}
+
+/// What an errand achieves, and when none is allowed.
+fn run_offers(seed: u64, traced: bool) -> Outcome {
+    World::run(scenario(seed), traced, async move |world| {
+        let client = cold_client(world).await;
+        let (copy, mut errand) = (world.node.memory.borrow().clone(), begin(&client));
+        let has_page = advance(&client, &mut errand, STEPS - 1).await.is_none()
+            && errand
+                .take()
+                .is_some_and(|mut errand| client.step_errand(&mut errand) == Poll::Ready(true));
+        demand(world, has_page, "hung", "an errand has failed on a calm server");
+        if seed % 5 == 0 {
+            // The session has carried nothing since the copy, and so goes on.
+            faults::restore(world, copy);
+            world.sleep(ms(1)).await;
+            let is_refused = FormatWord(world.node.word(FORMAT_WORD)) == FormatWord::POISONED;
+            return demand(world, is_refused, "double_hold", "a forgotten claim goes unnoticed");
+        }
+        world.sleep(us(100)).await;
+        demand(
+            world,
+            client.grab_at_once(4).len() == 3,
+            "hung",
+            "the rest of the batch is not reserved",
+        );
+        match seed % 5 {
+            1 => {
+                let mut errand = begin(&client);
+                let _flush = Flush::new(&*client.cache, [client.lease()], Instant::NEVER);
+                let has_ended = advance(&client, &mut errand, 1).await == Some(false);
+                return demand(world, has_ended, "late_return", "an errand goes on after a flush");
+            }
+            2 => operations::set_limit(&world.pool(), Some(17)).await,
+            3 => {
+                let rival = Client::start(world, Policy::PLAIN);
+                _ = rival.grab_anywhere(PAGES - 40..=PAGES - 40, ms(1_000)).await;
+            }
+            _ => world.sleep(ms(30_000)).await,
+        }
+        world.sleep(ms(1_500)).await;
+        demand(world, begin(&client).is_none(), "unsound", "an errand is on offer");
+    })
+}
