@@ -21,7 +21,7 @@ impl Seat {
             && !conn.is_ledger_space_tight()
             && self.transaction.claims.handed_over.len() < self.batches_allowed(conn);
         may_adopt.then(|| {
-            self.ledger.vacancies(count, places);
+            self.ledger.vacancies(&conn.layout, count, places);
             self.lease.owner_tag()
         })
     }

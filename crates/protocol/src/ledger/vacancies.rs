@@ -2,13 +2,17 @@
 
 use super::Ledger;
 use super::positions::{ROW_LEN, Run, rows_for};
-use crate::HeldPage;
+use crate::layout::Layout;
+use crate::{HeldPage, planted};
 
 impl Ledger {
-    /// Replaces `out` by so many vacant positions, each with the index zero. They stay vacant until a page is placed.
-    pub fn vacancies(&self, count: usize, out: &mut Vec<HeldPage>) {
+    /// Replaces `out` by up to so many vacant positions, each with the index zero. They stay vacant until a page is placed.
+    pub fn vacancies(&self, layout: &Layout, count: usize, out: &mut Vec<HeldPage>) {
         let positions = &self.table.positions;
-        let end = rows_for(positions.len() + count);
+        // A reader takes a position for corrupt if not even all of the server's pages would need it.
+        let most =
+            if planted!("vacancy-beyond-the-last-row") { u32::MAX } else { layout.geometry.pages };
+        let end = rows_for((positions.len() + count).min(most as usize));
         let first = positions.next.min(end);
         let vacant = (first..end).chain(0..first).flat_map(|row| {
             let columns = Run { row, mask: !positions.run(row).mask }.columns();
