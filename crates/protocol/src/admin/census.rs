@@ -69,6 +69,11 @@ impl Census {
         self.copies.values().all(Result::is_err)
     }
 
+    /// Whether some server serves a map that wardens have made.
+    pub(super) fn is_governed(&self) -> bool {
+        !self.map.is_fixed() && !self.is_lost()
+    }
+
     /// The servers that may know more than those that have answered.
     pub(super) fn unheard(&self) -> impl Iterator<Item = (usize, &Fault)> {
         let faults = self.copies.iter().filter_map(|(at, copy)| Some((*at, copy.as_ref().err()?)));

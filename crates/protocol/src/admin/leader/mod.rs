@@ -14,14 +14,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 
-use futures_util::StreamExt;
 use futures_util::future::select;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use keelring_verbs::Pending;
 
 use super::census::Census;
 use super::operator::Operator;
-use crate::base::timing::{RENEWAL, TICK};
+use crate::base::notify::Notify;
+use crate::base::timing::{PAUSE, RENEWAL, TICK};
 use crate::base::turns::Turns;
 use crate::council::{Deposed, Leadership, Office, Unanswered, Wardens, decode, encode, within};
 use crate::map::{Command, Map, Order, Reply, Request, Revision, State};
@@ -60,6 +61,8 @@ pub struct Leader {
     /// The last warning about each server, and about the whole pool.
     warnings: RefCell<BTreeMap<Option<usize>, String>>,
     formats: Rc<Turns>,
+    /// Is notified when a server has a map that other wardens have made, of another founding.
+    rival_met: Notify,
     /// When this leader found the pool adopted.
     adopted_at: Cell<Instant>,
     posts: RefCell<BTreeMap<usize, Rc<Post>>>,
@@ -82,6 +85,7 @@ impl Leader {
             shared_map,
             told,
             warnings,
+            rival_met: Notify::default(),
             formats: Turns::new(FORMATS_AT_ONCE),
         }
     }
@@ -121,7 +125,7 @@ impl Leader {
         // map, our disks are those of an earlier pool.
         if found.is_lost() && !planted!("dead-pool-governed") {
             let other = self.operator().read().await;
-            if !other.map.is_fixed() && !other.is_lost() {
+            if other.is_governed() {
                 awaited = [self.awaited(&found, true), self.awaited(&other, true)].concat();
                 awaited.sort_unstable();
                 awaited.dedup();
@@ -135,6 +139,21 @@ impl Leader {
             let command = Command::Adopt { found: found.map, era: self.leadership.era() };
             let nonce = self.around.runtime.random(u64::MAX);
             _ = self.leadership.commit(Order { nonce, command }).await;
+        }
+    }
+
+    /// Adopts the pool again if it was founded anew behind our back, and other wardens have adopted it meanwhile.
+    /// Those have since joined us, or are gone, so no cold start would ever come.
+    async fn follow_foundings(&self) -> Deposed {
+        loop {
+            self.rival_met.notified().await;
+            if self.operator().read_beside((*self.map()).clone()).await.is_lost()
+                && self.operator().read().await.is_governed()
+                && !planted!("dead-pool-governed-for-good")
+            {
+                self.adopt().await;
+            }
+            self.sleep(PAUSE).await;
         }
     }
 
@@ -185,7 +204,9 @@ impl Office for Leader {
                 }
             }
             self.adopted_at.set(self.now());
-            select(pin!(self.tend_all()), pin!(self.keep_time())).await.factor_first().0
+            let (tending, timing) = (pin!(self.tend_all()), pin!(self.keep_time()));
+            let duties = select(tending, timing).map(|first| first.factor_first().0);
+            select(duties, pin!(self.follow_foundings())).await.factor_first().0
         })
     }
 

@@ -105,6 +105,9 @@ impl Leader {
     /// map lacks, this commits that instead.
     async fn reconcile(&self, conn: &Connection, map: &Map) -> Result<Option<SettingsWord>, Fault> {
         let stored = map::load_beside(conn, map).await?;
+        if map.is_foreign_to(&stored.map) && !stored.map.is_fixed() {
+            self.rival_met.notify();
+        }
         let Some(command) = self.news(conn, map, stored) else {
             return Ok(Some(map::publish(conn, map).await?.word));
         };

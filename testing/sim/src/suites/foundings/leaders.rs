@@ -30,7 +30,7 @@ scene!("foundings/wiped-witnesses", 0..4, |seed, traced| play(seed, traced, wipe
 scene!("foundings/half-an-addition", 0..4, |seed, traced| play(seed, traced, miss_a_reservation));
 scene!("foundings/stamped-witness", 0..4, |seed, traced| play(seed, traced, stamp_a_witness));
 scene!("foundings/second-addition", 0..4, |seed, traced| play(seed, traced, overtake_an_addition));
-scene!("foundings/earlier-pool", 0..4, |seed, traced| play(
+scene!("foundings/earlier-pool", 0..8, |seed, traced| play(
     seed,
     traced,
     start_from_an_earlier_pool
@@ -311,14 +311,20 @@ async fn overtake_an_addition(pool: &[Rc<World>], _: u64) {
     expect_leases_kept(&start_client(pool).await, async { resume_second.raise() }).await;
 }
 
-/// Other wardens have adopted a later founding. The first ones then start again on their old disks.
-async fn start_from_an_earlier_pool(pool: &[Rc<World>], _: u64) {
+/// Other wardens have adopted a later founding. The first ones then start again on their old disks,
+/// or go on without ever having stopped.
+async fn start_from_an_earlier_pool(pool: &[Rc<World>], seed: u64) {
+    let era = pool[0].council.era.get();
     let (world, earlier) = (&pool[0], pool[0].council.state.clone().into_inner());
     power_cycle(pool);
     wardens::restart_with(world, State::default(), NOTICE);
     format_all(pool, false).await;
     set_limit(pool, "a").await;
     wardens::restart_with(world, earlier, ms(0));
+    if seed >= 4 {
+        world.council.era.set(era);
+        world.sleep(NOTICE).await;
+    }
     set_limit(pool, "later").await;
     expect_limits(pool, &["a", "later"]).await;
 }
