@@ -39,9 +39,11 @@ We did not produce such a wedge. That client's returns would wait, and a reclaim
 | Fresh seeds of `storms/deep-ring`, and of the three storms on large pools | 1,500 and 800 | No failure. |
 | Ten suites with every ring taken for deep, among them corrupt memory, repairs and crash points | 4,400 | The restore above, one group that ended late, and one store that was refused late. |
 | A large pool with up to three quarters of its servers down or paused, with no, one or two wardens | 72 | The last page was found within 1 s, and `Empty` was never said. |
+| A draft of the take on the caller's thread, with stalling workers, in the four scenes of `deep_rings.rs` | 2,200 | 22,900 such takes, and no failure from them. RDMA's channel for them was only read. |
 
 In one of the two failures, a sealer without the keep-alive slept beyond its quarantine and spoiled a part, as documented. The harness repairs only after it has waited for the groups to end, and so called the run stuck.
 In the other, a group ended late after two mass crashes on a server with four seats.
+One run with the draft failed for another reason. A server was wiped before a group was born, and formatted before the restarted wardens had surveyed it. They then call that group partly lost, to be safe, and the checker does not allow that.
 
 These were only read, and showed no fault:
 
