@@ -82,12 +82,12 @@ impl Seat {
     }
 
     /// Whether workers may have pages whose take is not committed.
-    pub(super) fn has_open_takes(&self) -> bool {
+    pub fn has_open_takes(&self) -> bool {
         !self.transaction.claims.handed_over.is_empty()
     }
 
     /// Whether no slot is claimed.
-    pub fn is_settled(&self) -> bool {
+    pub(super) fn is_settled(&self) -> bool {
         !self.has_open_takes() && self.transaction.room.is_empty() && self.is_finished()
     }
 
@@ -120,7 +120,9 @@ impl Seat {
             if is_full || wanted.is_urgent { 0 } else { fills.min(self.gives_allowed(conn)) };
         let mut first = None;
         if fills > 0 || self.has_open_takes() && !wanted.is_urgent {
-            self.finish(conn).await?;
+            if !self.is_finished() {
+                self.finish(conn).await?;
+            }
             self.transaction.fill_room(fills);
             first = self.stage_moves(conn, &[]).await?;
             // Without ledger space, no further batch is handed over.
@@ -175,7 +177,7 @@ impl Seat {
         self.transaction.hand_over(claim, ids.len(), conn.now());
         self.ledger.place(ids, &mut self.arrived);
         self.ledger.keep_placed();
-        self.has_spare = true;
+        self.has_spare |= !planted!("renewal-hides-a-take");
     }
 
     /// Adds the slots for the pages that the commit of `fills` slots leaves, and for the next visit's.
@@ -285,7 +287,10 @@ impl Seat {
     }
 
     fn note_what_is_due(&mut self, conn: &Connection) {
-        self.let_go_of_stale_room(conn);
+        // A slot that has only just become stale is not worth a round trip of its own.
+        if !self.is_finished() || conn.now() >= self.settle_at(conn) {
+            self.let_go_of_stale_room(conn);
+        }
         if conn.is_ledger_space_tight() {
             self.segment_cache.expect_small_records();
         }
