@@ -139,7 +139,7 @@ impl<'a, P: Platform + ?Sized> Errand<'a, P> {
             [verb(layout.slot(claim.slot), cas), drawing(kit), verb(layout.body(claim.slot), read)];
         (kit.claimed, kit.claims) = (Some(ticket), kit.claims + 1);
         kit.channel.post("take.claim", &verbs).then_some(())?;
-        // This system call takes about as long as the round trip, and the thread takes much longer to wake.
+        // This system call is dear, so it overlaps the round trip. The thread takes longer still to wake.
         platform.wake_background();
         Some(Stage::Check(ticket, platform.now() + ERRAND_PATIENCE))
     }
