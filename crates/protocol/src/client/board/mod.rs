@@ -8,6 +8,7 @@
 //! that *answers* an ask is younger than the ask, however late its WRITE has landed.
 
 mod hint;
+mod proxy;
 mod reader;
 mod survey;
 
@@ -24,6 +25,9 @@ pub const SMALL_POOL: usize = 4;
 
 /// How often a warden looks at a dry server and writes its board, and a hungry client reads that.
 pub(crate) const LOOK: Duration = Duration::from_millis(30);
+
+/// What a hungry client adds to the count of asks. Any other adds one.
+const HUNGRY_ASK: u64 = 1 << 32;
 
 /// A board, as it is stored. Several wardens may write at once, and the checksum then fails until the next does.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use futures_util::future::{Either, select};
 use keelring_verbs::WorkList;
 
 use super::hint::Hint;
-use super::{LOOK, Posting};
+use super::{HUNGRY_ASK, LOOK, Posting};
 use crate::base::notify::Notify;
 use crate::base::timing::{EMPTY_AGE_MAX, RENEWAL, TICK};
 use crate::layout::Layout;
@@ -61,6 +61,7 @@ pub(crate) struct Reader {
     /// The session and the number of servers for the next READ.
     wanted: Cell<Option<(Rc<Connection>, usize)>>,
     work: Notify,
+    pub is_hungry: Cell<bool>,
     state: RefCell<State>,
 }
 
@@ -119,7 +120,10 @@ impl Reader {
             let Some((conn, servers)) = self.wanted.take() else { continue };
             let (posted_at, trip) = (conn.now(), conn.round_trips.get().usual());
             // If the server has fallen silent, the next READ goes to another.
-            let (ask, limit) = (pin!(ask(&conn, servers)), pin!(conn.sleep(3 * LOOK + 4 * trip)));
+            let (ask, limit) = (
+                pin!(ask(&conn, servers, self.is_hungry.get())),
+                pin!(conn.sleep(3 * LOOK + 4 * trip)),
+            );
             if let Either::Left((Ok((count, bytes)), _)) = select(ask, limit).await {
                 self.state.borrow_mut().hear(&conn, &map.borrow(), (posted_at, count), &bytes);
             }
@@ -129,9 +133,9 @@ impl Reader {
     }
 }
 
-async fn ask(conn: &Connection, servers: usize) -> Result<(u64, Vec<u8>), Fault> {
+async fn ask(conn: &Connection, servers: usize, is_hungry: bool) -> Result<(u64, Vec<u8>), Fault> {
     let mut work = WorkList::labelled("board");
-    let count = work.faa(Layout::BOARD_ASKS, 1);
+    let count = work.faa(Layout::BOARD_ASKS, if is_hungry { HUNGRY_ASK } else { 1 });
     // A warden may know of servers that we have yet to hear of.
     let read = work.read(Layout::BOARD, Posting::HEADER_LEN + (servers + 64).min(SERVERS_MAX));
     let replies = conn.post(work).await?;

@@ -8,7 +8,8 @@ use std::time::Duration;
 use keelring_verbs::WorkList;
 
 use super::hint::{Hint, Level};
-use super::{LOOK, Posting, SMALL_POOL};
+use super::proxy::Proxy;
+use super::{HUNGRY_ASK, LOOK, Posting, SMALL_POOL};
 use crate::base::timing::{RENEWAL, TICK};
 use crate::layout::{Layout, ServerState};
 use crate::ring::{Finding, Sweeper};
@@ -28,6 +29,8 @@ pub struct Survey(Mutex<BTreeMap<usize, Entry>>);
 struct Entry {
     hint: Hint,
     format_id: u64,
+    /// About how many hungry clients read the board there.
+    hungry: f64,
     /// When the look began.
     at: Instant,
 }
@@ -36,6 +39,7 @@ struct Entry {
 #[derive(Default)]
 struct Looks {
     sweeper: Sweeper,
+    proxy: Proxy,
     /// The sums of the heads and of the tails at recent looks, oldest first.
     counters: VecDeque<(Instant, [u64; 2])>,
 }
@@ -47,7 +51,8 @@ impl Survey {
 
     /// Notes that the warden watches a server, and knows nothing of it for now.
     pub(crate) fn forget(&self, server: usize) {
-        let unknown = Entry { hint: Hint::Unknown, format_id: 0, at: Instant::default() };
+        let unknown =
+            Entry { hint: Hint::Unknown, format_id: 0, hungry: 0.0, at: Instant::default() };
         self.entries().insert(server, unknown);
     }
 
@@ -74,9 +79,16 @@ impl Survey {
             let is_asked = asks.front().is_some_and(|&(_, before)| before != count);
             asks.push_back((at, count));
 
-            let hint = looks.look(conn).await?;
+            let &(since, before) =
+                asks.iter().find(|(then, _)| at <= *then + TICK + LOOK).unwrap_or(&(at, count));
+            let hungry = (count.wrapping_sub(before) / HUNGRY_ASK) as f64
+                / (at - since).max(LOOK).div_duration_f64(LOOK);
+            let is_recent = |entry: &&Entry| at < entry.at + ENTRY_AGE_MAX;
+            let in_pool = self.entries().values().filter(is_recent).map(|it| it.hungry).sum();
+
+            let hint = looks.look(conn, in_pool).await?;
             self.entries()
-                .insert(conn.server, Entry { hint, format_id: conn.layout.format_id, at });
+                .insert(conn.server, Entry { hint, format_id: conn.layout.format_id, hungry, at });
             let is_calm = matches!(hint, Hint::Spare { .. } | Hint::Unknown) && !is_asked;
             let period = if is_calm { TICK } else { LOOK };
             conn.runtime.sleep_until(conn.runtime.next_tick(conn.now(), period)).await;
@@ -102,7 +114,7 @@ impl Survey {
 
 impl Looks {
     /// Judges the ring by the counters that were just read. It is swept only if it stands still.
-    async fn look(&mut self, conn: &Connection) -> Result<Hint, Fault> {
+    async fn look(&mut self, conn: &Connection, hungry: f64) -> Result<Hint, Fault> {
         let (now, level) = (conn.now(), Level::of(conn));
         let tails = conn.lanes().iter().fold(0, |sum, lane| lane.tail.wrapping_add(sum));
         let counters = [conn.taken(), tails];
@@ -113,6 +125,7 @@ impl Looks {
         self.counters.push_back((now, counters));
         let given = tails.wrapping_sub(self.counters[0].1[1]);
         let flow = Hint::flow_of(given as f64 / (level.waiters + 1) as f64);
+        let is_kept = self.proxy.tend(conn, hungry, last[1] != tails).await?;
 
         Ok(match level {
             _ if !conn.has_caught_up() || conn.settings_word().state() != ServerState::Active => {
@@ -122,7 +135,9 @@ impl Looks {
                 Hint::spare(level.spare_pages() as f64 / f64::from(level.pages))
             }
             // Waiters that leave a batch lying have stopped.
-            Level { depth: 1.., .. } if level.depth > level.waiters || last == counters => {
+            Level { depth: 1.., .. }
+                if level.depth > level.waiters || is_kept || last == counters =>
+            {
                 Hint::Lying
             }
             _ if level.depth > 0 || last != counters => Hint::Unsure { flow },

@@ -192,6 +192,7 @@ impl Homes {
             let answering = answering.chain(state.hosts.0.iter().filter(|it| it.1.seen.is_some()));
             let sessions = answering.filter_map(|(at, _)| self.pool.session(at.get()));
             let servers = self.pool.addresses.borrow().len();
+            self.reader.is_hungry.set(findings.are_dry.is_some());
             review_at = review_at.min(self.reader.follow(sessions, servers, gap, now));
         }
         if let Some(span) = appetite.unserved_for {

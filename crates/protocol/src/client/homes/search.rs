@@ -24,6 +24,12 @@ const FRUITLESS: Duration = ms(150);
 const PATIENCE_EACH: Duration = ms(4);
 const PATIENCE_MAX: Duration = ms(1_500);
 
+/// It waits this much longer while pages pass through its own rings. Each page that it fetches elsewhere pins a seat.
+const PATIENCE_AT_A_FLOW: Duration = ms(300);
+
+/// A server that can spare this share of its pages is worth a seat at once.
+const PLENTY: f64 = LOW / 4.0;
+
 /// The least time between two doublings.
 const STEP: Duration = ms(10);
 
@@ -160,7 +166,7 @@ impl Search {
             return;
         }
         match scope.sight {
-            Sight::Fresh(board) => _ = invite_richest(scope, board, 2, rich),
+            Sight::Fresh(board) => _ = invite_richest(scope, board, 2, rich.max(PLENTY)),
             Sight::Stale if now >= self.scout_at => {
                 self.scout(scope, |_| true);
                 self.scout_gap = (2 * self.scout_gap).clamp(RENEWAL / 2, SCOUT_GAP_MAX);
@@ -210,7 +216,12 @@ impl Search {
         let has_pages = |at| board.hint(at) >= Hint::Lying;
         let are_dry = !scope.others().any(|at| has_pages(at) || is_unknown(at));
         let count = scope.hosts.lenders(now).filter(|host| host.has_reserve).count().max(2);
-        if scope.is_pending() || invite_richest(scope, board, count, 0.0) {
+        let flow = |at| board.hint(at).flow();
+        let is_ours = |&at: &ServerId| scope.hosts.lends(at, now) && scope.hosts.answers(at);
+        let ours = scope.order.iter().copied().filter(is_ours).map(flow).max().unwrap_or(0);
+        let stays = ours > 0 && !planted!("clients-chase-every-batch");
+        let patience = patience + if stays { PATIENCE_AT_A_FLOW } else { Duration::ZERO };
+        if scope.is_pending() || invite_richest(scope, board, count, PLENTY) {
             return false;
         } else if span < patience || scope.invite(count, has_pages) {
             return are_dry;
@@ -218,9 +229,6 @@ impl Search {
         if span >= patience + LATE_MAX && now >= self.doubled_at + LATE_MAX + patience {
             // Pages may pass through other rings too fast to be seen, or stay in their clients' hands.
             self.doubled_at = now;
-            let flow = |at| board.hint(at).flow();
-            let is_ours = |&at: &ServerId| scope.hosts.lends(at, now) && scope.hosts.answers(at);
-            let ours = scope.order.iter().copied().filter(is_ours).map(flow).max().unwrap_or(0);
             let best = scope.others().map(flow).max().unwrap_or(0);
             let is_faster =
                 |at| flow(at) > ours + Hint::DOUBLING && flow(at) + Hint::DOUBLING >= best;

@@ -13,6 +13,7 @@ use crate::actors::fleet::start_pool_warden;
 use crate::actors::tenant::Tenant;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
+use crate::base::trace::trace;
 use crate::checker::client_view::Refusal;
 use crate::checker::{REFUSAL_LIMIT, RETURN};
 use crate::machines::process::Process;
@@ -25,7 +26,8 @@ use crate::world::injection::{Injection, Kind};
 scene!("homes/last-page", 0..12, |seed, traced| run(seed, traced, 24, last_page));
 scene!("homes/thousand", 0..2, |seed, traced| run(seed, traced, 1_024, last_page));
 scene!("homes/troubled-warden", 0..40, |seed, traced| run(seed, traced, 12, troubled_warden));
-scene!("homes/hidden-pages", 0..12, |seed, traced| run(seed, traced, 12, hidden_pages));
+scene!("homes/hidden-pages", 0..20, |seed, traced| run(seed, traced, 12, hidden_pages));
+scene!("homes/shortage", 0..4, run_shortage);
 scene!("homes/stores", 0..8, |seed, traced| run(seed, traced, 12, stores));
 
 const PAGES: usize = 8;
@@ -162,7 +164,7 @@ async fn troubled_warden(it: &Exhausted<'_>, world: &Rc<World>) {
 }
 
 /// Free pages that no ring's counters show: those of a dead client whose server has no other, those that
-/// a rival keeps passing through its own hands, and a batch behind a head.
+/// a rival returns and grabs again, all the time or seldom or once, and a batch behind a head.
 async fn hidden_pages(it: &Exhausted<'_>, world: &Rc<World>) {
     let asker = it.newcomer().await;
     let server = it.stranger_to(&asker);
@@ -171,7 +173,7 @@ async fn hidden_pages(it: &Exhausted<'_>, world: &Rc<World>) {
     }
     it.give_back(PAGES, server);
     let host = &it.pool[server];
-    match world.scenario.seed % 3 {
+    match world.scenario.seed % 5 {
         0 => {
             let loner = Tenant::start(None, std::slice::from_ref(host));
             loner.fill(PAGES).await;
@@ -180,15 +182,17 @@ async fn hidden_pages(it: &Exhausted<'_>, world: &Rc<World>) {
             loner.facets[0].process.kill();
             keep_asking(&asker, Ok(()), host.scenario.geometry.lease + ms(5_000)).await;
         }
-        1 => {
+        case @ 1..=3 => {
             let rival = Tenant::start(None, std::slice::from_ref(host));
             rival.fill(PAGES).await;
-            let churn = world.clone();
+            let (churn, gap) = (world.clone(), ms([0, 400, 100_000][case as usize - 1]));
             rival.facets[0].process.clone().spawn(async move {
+                churn.sleep(ms(800)).await;
                 loop {
                     rival.give_back(PAGES, |_| true);
                     churn.sleep(ms(2)).await;
                     _ = rival.grab(PAGES, ms(5)).await;
+                    churn.sleep(gap).await;
                 }
             });
             world.sleep(ms(500)).await;
@@ -226,4 +230,41 @@ async fn stores(it: &Exhausted<'_>, world: &Rc<World>) {
     let is_refused = storer.write(1, options, None).await.is_err();
     let took = world.now() - began;
     require(world, is_refused && took < REFUSAL_LIMIT, format!("a full pool took {took:?}"));
+}
+
+/// A fleet wants more than the pool has, and returns pages on all servers or on only a few. Nobody starves, and
+/// clients keep to a few servers.
+fn run_shortage(seed: u64, traced: bool) -> Outcome {
+    const SERVERS: usize = 24;
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 16_384, 32, 1, 128) };
+    scenario.geometry.segment_len = 1_024;
+    World::run_pool(vec![scenario; SERVERS], traced, async move |pool| {
+        let world = &pool[0];
+        start_pool_warden(pool);
+        let tenants = Vec::from_iter((0..24).map(|_| Tenant::start(None, pool)));
+        world.sleep(ms(1_000)).await;
+        let hogs = Vec::from_iter(pool.chunks(1).map(|own| Tenant::start(None, own)));
+        join_all(hogs.iter().map(|hog| hog.fill(16_000))).await;
+        join_all(tenants.iter().map(|tenant| tenant.fill(200))).await;
+        let until = world.now() + ms(8_000);
+        let work = async |tenant: &Tenant| {
+            let (mut open, mut served_at) = (Vec::new(), world.now());
+            while world.now() < until {
+                if tenant.grab(64, ms(5)).await.is_ok() {
+                    served_at = world.now();
+                }
+                require(world, world.now() < served_at + ms(5_000), "a client starves".into());
+                if world.rng.percent(20) {
+                    tenant.give_back(48, |server| seed.is_multiple_of(2) || server < 3);
+                }
+                open.push(tenant.open().len());
+                world.sleep(world.rng.up_to(ms(100))).await;
+            }
+            open.iter().sum::<usize>() as f64 / open.len() as f64
+        };
+        let open = join_all(tenants.iter().map(work)).await;
+        let mean = open.iter().sum::<f64>() / open.len() as f64;
+        trace!(world, "", "{mean:.1} servers are open");
+        require(world, mean < 10.0, format!("a client has {mean:.1} servers open"));
+    })
 }
