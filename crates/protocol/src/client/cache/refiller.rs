@@ -160,6 +160,7 @@ impl Refiller {
         let demand = Demand {
             asked: handed_out + cache.shortage.refused.get(),
             served: handed_out,
+            returned: handed_out.saturating_sub(cache.members().map(|(_, it)| it.held()).sum()),
             waiting: cache.shortage.waiters.wanted(),
             refused: cache.shortage.waiters.take_refused(),
             largest: cache.shortage.waiters.take_largest(),
@@ -179,6 +180,9 @@ impl Refiller {
             if planner.source(server.get()).is_some_and(has_news) {
                 self.servers[server].work.notify();
             }
+        }
+        if let Some(server) = outlook.next_reserve {
+            cache.choose_for_all(ServerId::new(server));
         }
         self.note_strain(outlook.is_hungry, now);
         cache.wake_below.store(outlook.wake_below, Relaxed);
