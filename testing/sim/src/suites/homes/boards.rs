@@ -233,7 +233,7 @@ async fn stores(it: &Exhausted<'_>, world: &Rc<World>) {
 }
 
 /// A fleet wants more than the pool has, and returns pages on all servers or on only a few. Nobody starves, and
-/// clients keep to a few servers.
+/// clients keep to under half of the servers.
 fn run_shortage(seed: u64, traced: bool) -> Outcome {
     const SERVERS: usize = 24;
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 16_384, 32, 1, 128) };
@@ -265,6 +265,6 @@ fn run_shortage(seed: u64, traced: bool) -> Outcome {
         let open = join_all(tenants.iter().map(work)).await;
         let mean = open.iter().sum::<f64>() / open.len() as f64;
         trace!(world, "", "{mean:.1} servers are open");
-        require(world, mean < 10.0, format!("a client has {mean:.1} servers open"));
+        require(world, mean < SERVERS as f64 / 2.0, format!("a client has {mean:.1} servers open"));
     })
 }

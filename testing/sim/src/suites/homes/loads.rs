@@ -103,7 +103,6 @@ fn run_loads(seed: u64, traced: bool) -> Outcome {
             fleet.tenants.splice(..6, Fleet::start(pool, Some("busy"), 6).await.tenants);
         }
         let rate = |client| match (case, client) {
-            (0, _) => 8,
             (1, 0) => 80,
             (2, ..6) => 24,
             _ => 2,
