@@ -1,4 +1,4 @@
-//! `keelring limit` shows and sets the most pages that a client may hold.
+//! `keelring limit` shows and sets the most pages that a client, or a team of clients, may hold.
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
@@ -14,7 +14,8 @@ use crate::output::{pages_text, say, table, warn_of_missed};
 #[derive(clap::Args)]
 #[command(after_help = "Running clients obey a new limit within about a second. A client that is \
     over its limit keeps its pages, and is refused more. Each process has the limit to itself, \
-    even if it shares its name with others. The client's library enforces it, so it guards against \
+    even if it shares its name with others, so a runaway job needs --together. \
+    The client's library enforces a limit, so it guards against \
     mistakes, not against a holder of the key who means harm. The wardens keep the limits, so a \
     change needs them.")]
 pub struct Args {
@@ -26,11 +27,14 @@ pub struct Args {
     /// Make an exception for this name, or for all that start alike, as in 'sorter-*'
     #[arg(long, value_name = "NAME")]
     client: Option<String>,
+    /// Bound the sum of those clients' pages and of their groups' parcels, which may lag by two seconds
+    #[arg(long)]
+    together: bool,
     /// Remove the default limit, or with --client, that exception
     #[arg(long, conflicts_with = "amount")]
     unset: bool,
     /// Replace the pool file's limits with the pool's
-    #[arg(long, conflicts_with_all = ["amount", "client", "unset"])]
+    #[arg(long, conflicts_with_all = ["amount", "client", "unset", "together"])]
     save: bool,
     /// Print one JSON object
     #[arg(long)]
@@ -60,8 +64,14 @@ pub fn run(args: Args) -> Result<()> {
     let pattern = args.client.as_deref().unwrap_or(Settings::EVERY_CLIENT);
     let is_change = args.amount.is_some() || args.unset;
     ensure!(is_change || args.client.is_none(), "give --client an amount, or --unset");
+    ensure!(is_change || !args.together, "give --together an amount, or --unset");
+    let pages = |limit| if let Limit::Pages(pages) = limit { Some(pages) } else { None };
     let settings = if is_change {
-        let now = admin::set_limit(&pool, pattern, args.amount.map(|amount| amount.0))?;
+        let limit = args.amount.map(|amount| amount.0);
+        let now = match args.together {
+            true => admin::set_team_limit(&pool, pattern, limit.and_then(pages))?,
+            false => admin::set_limit(&pool, pattern, limit)?,
+        };
         warn_of_missed(&now);
         now.settings
     } else {
@@ -74,20 +84,26 @@ pub fn run(args: Args) -> Result<()> {
         )?;
     }
 
-    let pages = |limit| if let Limit::Pages(pages) = limit { Some(pages) } else { None };
+    let teams = BTreeMap::from_iter(settings.teams().map(|(pattern, team)| (pattern, team.limit)));
     let limits = settings.limits().map(|(pattern, limit)| (pattern, pages(limit)));
     let (default, exceptions): (Vec<_>, Vec<_>) =
         limits.partition(|(pattern, _)| *pattern == Settings::EVERY_CLIENT);
     let default = default.first().and_then(|(_, pages)| *pages);
     if args.json {
         let exceptions: BTreeMap<_, _> = exceptions.into_iter().collect();
-        say(serde_json::json!({ "default": default, "exceptions": exceptions }));
+        let mut all = serde_json::json!({ "default": default, "exceptions": exceptions });
+        if !teams.is_empty() {
+            all["teams"] = serde_json::json!(teams);
+        }
+        say(all);
     } else {
         let rows = [("(default)", default)]
             .into_iter()
             .chain(exceptions)
             .map(|(name, pages)| vec![name.into(), pages.map_or("unlimited".into(), pages_text)]);
-        say(table(&["CLIENT", "LIMIT"], 1, rows));
+        let teams =
+            teams.iter().map(|(name, pages)| vec![format!("{name} together"), pages_text(*pages)]);
+        say(table(&["CLIENT", "LIMIT"], 1, rows.chain(teams)));
     }
     Ok(())
 }

@@ -40,7 +40,6 @@ type Call = Box<dyn FnOnce(Rc<Context>) + Send>;
 /// The calls that the background thread has yet to start.
 pub(crate) struct Calls {
     cache: Arc<Cache<Os>>,
-    deadline: Duration,
     /// Whether the background thread has ended.
     is_closed: AtomicBool,
     has_calls: AtomicBool,
@@ -48,10 +47,10 @@ pub(crate) struct Calls {
 }
 
 impl Calls {
-    /// For the client that has this cache, and whose calls take up to `deadline`.
-    pub fn new(cache: Arc<Cache<Os>>, deadline: Duration) -> Calls {
+    /// For the client that has this cache.
+    pub fn new(cache: Arc<Cache<Os>>) -> Calls {
         let (is_closed, has_calls, queue) = Default::default();
-        Calls { cache, deadline, is_closed, has_calls, queue }
+        Calls { cache, is_closed, has_calls, queue }
     }
 
     /// Starts a call, and does not wait for it. If the background thread has ended, it is dropped.
@@ -65,15 +64,7 @@ impl Calls {
         }
     }
 
-    /// Makes a call, and waits for its result.
-    pub fn run<T: Send + 'static>(
-        &self,
-        call: impl AsyncFnOnce(&Context) -> T + Send + 'static,
-    ) -> Result<T, Failure> {
-        self.run_until(clock::now() + self.deadline, call)
-    }
-
-    /// The same, for a call that has a deadline of its own. The call is dropped when its caller stops
+    /// Makes a call, and waits for its result until a deadline. The call is dropped when its caller stops
     /// waiting, or callers that try again would pile up work without a bound.
     pub fn run_until<T: Send + 'static>(
         &self,
@@ -121,14 +112,12 @@ impl Calls {
         }
     }
 
-    /// Starts the calls that have been posted. Only the background thread does this. Says if there were any.
-    pub fn start(&self, context: &Rc<Context>) -> bool {
-        let has_calls = self.has_calls.load(SeqCst) && self.has_calls.swap(false, SeqCst);
-        if has_calls {
+    /// Starts the calls that have been posted. Only the background thread does this.
+    pub fn start(&self, context: &Rc<Context>) {
+        if self.has_calls.load(SeqCst) && self.has_calls.swap(false, SeqCst) {
             let calls = self.queue.try_lock().map(|mut queue| std::mem::take(&mut *queue));
             calls.into_iter().flatten().for_each(|start| start(context.clone()));
         }
-        has_calls
     }
 
     /// Fails all calls that have not been started, and all later ones.

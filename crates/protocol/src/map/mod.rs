@@ -9,18 +9,24 @@
 
 mod codec;
 mod command;
+pub mod groups;
+mod request;
 mod rules;
 mod servers;
 mod state;
 mod store;
+mod teams;
 mod view;
 
 pub use command::{Command, Order};
+pub(crate) use request::Reply;
+pub use request::Request;
 pub use rules::{EVICTIONS_MAX, LIMITS_MAX, Limit, check_limits};
 pub use servers::{ADDRESS_LEN_MAX, FormatRecord, RACK_LEN_MAX, Revision, machine_at};
 pub use state::State;
 pub use store::{Stored, load, publish};
 pub(crate) use store::{initial, load_beside, load_news, load_testimony, mend, stamp, try_store};
+pub use teams::Team;
 pub use view::Map;
 
 #[cfg(test)]

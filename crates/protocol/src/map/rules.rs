@@ -21,20 +21,25 @@ pub enum Limit {
     Unlimited,
 }
 
+/// How well a pattern describes a client's name, if it does.
+pub(super) fn closeness(pattern: &str, name: &str) -> Option<usize> {
+    // Operators see no more of a name than this.
+    let name = &name[..name.floor_char_boundary(NAME_LEN_MAX)];
+    match pattern.strip_suffix('*') {
+        _ if pattern == name => Some(usize::MAX),
+        Some(start) if name.starts_with(start) => Some(start.len()),
+        _ => None,
+    }
+}
+
 /// The limits, by pattern.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Limits(pub BTreeMap<String, Limit>);
 
 impl Limits {
     pub fn of(&self, name: &str) -> Option<u64> {
-        // Operators see no more of a name than this.
-        let name = &name[..name.floor_char_boundary(NAME_LEN_MAX)];
-        let closeness = |pattern: &str| match pattern.strip_suffix('*') {
-            _ if pattern == name => Some(usize::MAX),
-            Some(start) if name.starts_with(start) => Some(start.len()),
-            _ => None,
-        };
-        let matches = self.0.iter().filter_map(|(pattern, it)| Some((closeness(pattern)?, *it)));
+        let matches =
+            self.0.iter().filter_map(|(pattern, it)| Some((closeness(pattern, name)?, *it)));
         match matches.max()? {
             (_, Limit::Pages(pages)) => Some(pages),
             (_, Limit::Unlimited) => None,
