@@ -28,6 +28,7 @@ A caller that asks more seldom than that, and waits for under 0.1 s, gets `Busy`
   So a warden stands on the wait lists of dry rings while any client is hungry.
 - **We sent hungry clients to every batch that the board showed.** Each page that they fetched pinned a seat. In `homes/shortage`, with 24 servers, a client then had 21 open.
   Now it waits 0.3 s for its turn while pages pass through its own rings. With larger servers, which that scene got in the same step, it has about ten.
+- **We tried the richest servers two at a time.** A client that was cut off from 96 of 128, which the warden reached, took 5 s to try one that it could reach. The tries now multiply.
 - **We voided the proof whenever the client stopped borrowing from a server.** That gave `Busy` for 0.1 s in an exhausted pool. The board covers that server too, so only a grab that races with the change must look again.
 - **A store called the pool full in the moment in which the last servers were being opened.** They were no longer passed over, and did not answer yet.
 

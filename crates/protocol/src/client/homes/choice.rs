@@ -71,6 +71,8 @@ impl Choice {
 
         let trips = hosts.homes().filter_map(|host| Some(host.seen?.round_trip));
         let slow = trips.min().map_or(Duration::MAX, |fastest| 2 * fastest + SLOW);
+        let is_stocked = |(_, host): &(&ServerId, &Host)| host.is_lender && host.has_reserve;
+        let stocked = Vec::from_iter(hosts.0.iter().filter(is_stocked).map(|(&server, _)| server));
         hosts.0.values_mut().for_each(|host| (host.is_home, host.is_lender) = (false, false));
         let (mut homes, mut seats) = (0, 0);
         let for_job = if self.width == PAIR { PAIR } else { 0 };
@@ -89,6 +91,12 @@ impl Choice {
                 host.is_lender = homes < self.width && !is_slow;
                 homes += usize::from(counts);
                 seats += usize::from(!host.is_down);
+            }
+        }
+        // A lender that is replaced goes on for a moment, in which its successor gets a reserve.
+        for server in stocked {
+            if !hosts.entry(server).is_lender {
+                hosts.entry(server).invite(appetite.now);
             }
         }
         if !appetite.is_idle && !planted!("nobody-stands-in") {

@@ -216,12 +216,19 @@ impl Search {
         let has_pages = |at| board.hint(at) >= Hint::Lying;
         let are_dry = !scope.others().any(|at| has_pages(at) || is_unknown(at));
         let count = scope.hosts.lenders(now).filter(|host| host.has_reserve).count().max(2);
+        // The wardens may reach many rich servers that we do not. Each try takes a while, so the tries multiply.
+        let is_lost = |(at, host): &(&ServerId, &Host)| {
+            host.lends(now) && host.seen.is_none() && has_pages(**at)
+        };
+        let lost = scope.hosts.0.iter().filter(is_lost).count();
+        let lost = if planted!("lost-servers-are-tried-in-pairs") { 0 } else { lost };
+        let count = count.max(3 * lost);
         let flow = |at| board.hint(at).flow();
         let is_ours = |&at: &ServerId| scope.hosts.lends(at, now) && scope.hosts.answers(at);
         let ours = scope.order.iter().copied().filter(is_ours).map(flow).max().unwrap_or(0);
         let stays = ours > 0 && !planted!("clients-chase-every-batch");
         let patience = patience + if stays { PATIENCE_AT_A_FLOW } else { Duration::ZERO };
-        if scope.is_pending() || invite_richest(scope, board, count, PLENTY) {
+        if scope.is_pending() || invite_richest(scope, board, count, PLENTY) && lost == 0 {
             return false;
         } else if span < patience || scope.invite(count, has_pages) {
             return are_dry;

@@ -157,9 +157,14 @@ async fn troubled_warden(it: &Exhausted<'_>, world: &Rc<World>) {
     }
     it.give_back(1, server);
     if world.scenario.seed % 5 == 2 {
-        world.sleep(ms(1_550)).await;
+        world.sleep(ms(1_650)).await;
     }
-    keep_asking(&asker, Ok(()), RETURN).await;
+    let open = keep_asking(&asker, Ok(()), RETURN).await;
+    require(
+        world,
+        open <= 5 || world.scenario.seed % 5 != 1,
+        format!("one cut opens {open} servers"),
+    );
     keep_asking(&asker, Err(Refusal::Empty), RETURN).await;
 }
 
@@ -185,12 +190,11 @@ async fn hidden_pages(it: &Exhausted<'_>, world: &Rc<World>) {
         case @ 1..=3 => {
             let rival = Tenant::start(None, std::slice::from_ref(host));
             rival.fill(PAGES).await;
-            let (churn, gap) = (world.clone(), ms([0, 400, 100_000][case as usize - 1]));
+            let (churn, gap) = (world.clone(), ms([2, 400, 100_000][case as usize - 1]));
             rival.facets[0].process.clone().spawn(async move {
                 churn.sleep(ms(800)).await;
                 loop {
                     rival.give_back(PAGES, |_| true);
-                    churn.sleep(ms(2)).await;
                     _ = rival.grab(PAGES, ms(5)).await;
                     churn.sleep(gap).await;
                 }

@@ -123,7 +123,9 @@ fn run_loads(seed: u64, traced: bool) -> Outcome {
 
 /// One client fills half of the pool at a steady pace, and is never refused. Its homes are drained meanwhile.
 fn run_growth(seed: u64, traced: bool) -> Outcome {
-    World::run_pool(vec![scenario(seed, 4_096); SERVERS], traced, async move |pool| {
+    // A new seat takes longer than the gap between two grabs.
+    let scenario = Scenario { latency: ms(1), ..scenario(seed, 4_096) };
+    World::run_pool(vec![scenario; SERVERS], traced, async move |pool| {
         let (world, tenant) = (&pool[0], Tenant::start(None, pool));
         if seed.is_multiple_of(2) {
             fleet::start_pool_warden(pool);

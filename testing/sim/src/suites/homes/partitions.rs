@@ -1,0 +1,71 @@
+//! A large pool of which a client reaches only a part.
+
+use std::rc::Rc;
+
+use futures_util::future::join_all;
+
+use crate::Outcome;
+use crate::actors::fleet::start_pool_warden;
+use crate::actors::tenant::Tenant;
+use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
+use crate::checker::RETURN;
+use crate::checker::client_view::Refusal;
+use crate::world::World;
+use crate::world::injection::{Injection, Kind};
+
+scene!("homes/partition", 0..48, run);
+
+const PAGES: usize = 64;
+
+fn run(seed: u64, traced: bool) -> Outcome {
+    let scenario = Scenario { checked: false, ..Scenario::calm(seed, PAGES as u32, 2, 1, 8) };
+    let servers = [32, 128][seed as usize / 12 % 2];
+    World::run_pool(vec![scenario; servers], traced, async move |pool: &[Rc<World>]| {
+        let (world, rng) = (&pool[0], &pool[0].rng);
+        let (fault, wardens) = (seed % 4, seed / 4 % 3);
+        let all = Vec::from_iter((0..wardens).map(|_| start_pool_warden(pool)));
+        world.sleep(ms(1_000)).await;
+        let hogs = Vec::from_iter(pool.chunks(1).map(|own| Tenant::start(None, own)));
+        join_all(hogs.iter().map(|hog| hog.fill(PAGES))).await;
+        let asker = Tenant::start(None, pool);
+        world.sleep(ms(3_000)).await;
+        let mut order = Vec::from_iter(0..servers);
+        rng.shuffle(&mut order);
+        let (lost, kept) = order.split_at(servers * rng.pick(&[1, 2, 4, 6]) / 8);
+        let cut = Injection { kind: Kind::CutBoth, span: ms(60_000) };
+        for &at in lost {
+            hogs[at].give_back(PAGES, |_| true);
+            match fault {
+                0 => world.inject(cut, &asker.facets[at].process),
+                1 => pool[at].node.away.begin(world.now(), cut.span),
+                2 => pool[at].node.restart(world.now(), cut.span),
+                _ => {}
+            }
+        }
+        if fault == 3 {
+            // One warden shares the client's side of the cut, and any other does not.
+            for &at in lost {
+                world.inject(cut, &asker.facets[at].process);
+                all.iter().take(1).for_each(|warden| world.inject(cut, &warden[at]));
+            }
+        }
+        hogs[kept[0]].give_back(1, |_| true);
+        world.sleep(ms(2_000)).await;
+        let began = world.now();
+        loop {
+            match asker.grab(1, ms(5)).await {
+                Ok(_) => break,
+                Err(Refusal::Empty) => return world.fail("false_empty", "a page is free".into()),
+                Err(_) if world.now() > began + ms(20_000) => break,
+                Err(_) => world.sleep(ms(10)).await,
+            }
+        }
+        let (took, lost) = (world.now() - began, lost.len());
+        if took > RETURN {
+            let what =
+                format!("fault {fault}, {wardens} wardens, {lost} of {servers} lost: {took:.2?}");
+            world.fail("late_return", what);
+        }
+    })
+}
