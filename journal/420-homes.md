@@ -56,3 +56,19 @@ A client dialled a dead node 20 times a second for ever. The pause is now an eig
 That makes four dials a second. It cannot be much longer, since a server must be in use a second after its return, and the failure detector counts on that too. A client without a seat or a need stops at 4 s.
 
 `connect` waited for about ten round trips of its slowest server. It now waits 0.2 s beyond the first home that is ready. It still waits that long, because a server of another pool should fail the call.
+
+## At full size
+
+`scripts/workloads NAME --via c --seconds 8 --set clients.threads=44`, in turn on a quiet machine of 32 cores. With 48 threads, the clients and 64 nodes need more than its 32,768 process ids. The pages are the same in all.
+
+| | Missed, % | Background cores | Returns through the ring | Busiest server |
+|---|---|---|---|---|
+| `tidewell`, 4 servers | 0.060, 0.047, 0.043 | 3.9, 2.7, 2.7 | 100% | |
+| `tidewell`, 64 servers | 0.066, 0.046, 0.049 | 4.0, 2.9, 3.1 | 100% | 1.1 |
+| `wide`, 4 servers, 8 threads | 0.12 | 9.8 | 96% | |
+| `wide`, 32 servers, 8 threads | 0.10, 0.10 | 7.6, 7.3 | 96% | 1.1 |
+| `lost-rack`, 20 s | 0.064; 0.08 in the worst second; no refusal | 4.0 | 98% | 1.1 |
+| `churn`, 32 threads | 0.08; `connect` took at most 109 ms, and `close` 14 | 3.4 | 99% | 1.1 |
+
+**A standby's share of the budget gained most.** At first a client sized its window by its two lenders alone, while its other two seats still counted among those servers' clients. The fleet's reserves were thus 2% of the pool in place of 3%.
+`wide` then missed 0.22% in three runs, with 9 to 10 cores, and only 40% of its returns passed the ring. `lost-rack` missed 0.12%, with 68%. `few-free` ran only in that state: 0.10% missed, no refusal, and 35% through the ring.

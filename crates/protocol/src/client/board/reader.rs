@@ -144,8 +144,9 @@ async fn ask(conn: &Connection, servers: usize, is_hungry: bool) -> Result<(u64,
 
 impl State {
     fn hear(&mut self, conn: &Rc<Connection>, map: &Map, ask: (Instant, u64), bytes: &[u8]) {
-        let (now, (posted_at, count)) = (conn.now(), ask);
-        if Rc::as_ptr(conn) != self.source.as_ptr() {
+        let (now, (posted_at, _)) = (conn.now(), ask);
+        let is_first = Rc::as_ptr(conn) != self.source.as_ptr();
+        if is_first {
             (self.source, self.changed_at, self.board) = (Rc::downgrade(conn), now, None);
             self.asks.clear();
         }
@@ -154,7 +155,7 @@ impl State {
 
         let posting = Posting::decode(&conn.layout, bytes);
         let last = self.board.as_ref().map(|board| &board.posting);
-        if posting.as_ref().zip(last).is_some_and(|(posting, last)| posting != last) {
+        if posting.is_some() && posting.as_ref() != last && !is_first {
             (self.changed_at, self.is_stale) = (now, false);
         } else if posted_at >= self.changed_at + STALE_AFTER || bytes.iter().all(|&byte| byte == 0)
         {
@@ -165,15 +166,20 @@ impl State {
         }
         self.read_at = now;
         if let Some(posting) = posting {
-            let is_answered = |&&(_, found): &&(Instant, u64)| {
-                posting.answers.is_some_and(|answers| found < answers && answers <= count)
-                    || planted!("board-is-dated-by-its-reading")
-            };
-            let proved_at = self.asks.iter().rfind(is_answered).map(|&(at, _)| at);
-            let proved_at = proved_at.filter(|_| is_of(map, &posting));
+            let proved_at =
+                answered_at(&self.asks, posting.answers).filter(|_| is_of(map, &posting));
             self.board = Some(Rc::new(Board { posting, proved_at }));
         }
     }
+}
+
+/// When we posted the latest of our asks that a board `answers`. No warden can have read a count beyond the last.
+fn answered_at(asks: &VecDeque<(Instant, u64)>, answers: Option<u64>) -> Option<Instant> {
+    let answers = answers.filter(|&count| asks.back().is_some_and(|&(_, last)| count <= last));
+    let is_answered = |&&(_, found): &&(Instant, u64)| {
+        Some(found) < answers || planted!("board-is-dated-by-its-reading")
+    };
+    asks.iter().rfind(is_answered).map(|&(at, _)| at)
 }
 
 /// Whether the servers that are empty have the formats that the map has for them.
@@ -182,4 +188,17 @@ fn is_of(map: &Map, posting: &Posting) -> bool {
     let mut empty = posting.hints.iter().enumerate().filter(is_empty);
     let sum = empty.try_fold(0, |sum, (at, _)| Some(map.latest_format_id(at)?.wrapping_add(sum)));
     sum == Some(posting.formats) || !map.is_founded()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_board_is_as_old_as_the_last_ask_that_it_answers() {
+        let asks = VecDeque::from([(Instant(1), 10), (Instant(2), 14), (Instant(3), 20)]);
+        let dates = [None, Some(10), Some(11), Some(14), Some(20), Some(99)]
+            .map(|it| answered_at(&asks, it));
+        assert_eq!(dates, [None, None, Some(1), Some(1), Some(2), None].map(|at| at.map(Instant)));
+    }
 }

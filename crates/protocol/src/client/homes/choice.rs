@@ -123,11 +123,12 @@ impl Choice {
         let Appetite { now, is_idle, .. } = appetite;
         let lenders = hosts.homes().filter(|host| host.is_lender);
         let standbys = hosts.homes().filter(|host| !host.is_lender);
-        let load = |it: Traffic| it.all;
+        let (load, of_others) = (|it: Traffic| it.all, |it: Traffic| (it.all - it.own).max(0.0));
         let (is_busy, must_spread) = if self.width == PAIR {
             // A light client would spread its job, and relieve nobody.
             let own = |host: &Host| Some(host.traffic?.own * host.seen?.clients as f64);
-            let (ours, usual) = (traffic(lenders.clone(), load), traffic(standbys.clone(), load));
+            let (ours, usual) =
+                (traffic(lenders.clone(), load), traffic(standbys.clone(), of_others));
             let weighs = per_page(lenders.clone(), own)
                 .zip(ours)
                 .is_some_and(|(own, all)| own.0 >= 0.75 * all.0);
@@ -137,7 +138,7 @@ impl Choice {
         } else {
             // What other clients take from our lenders is a sample of what any server carries.
             let all = traffic(lenders.clone(), load);
-            let others = traffic(lenders, |it| (it.all - it.own).max(0.0));
+            let others = traffic(lenders, of_others);
             if all.zip(others).is_some_and(|((all, _), (others, _))| all <= 1.125 * others) {
                 self.width = (self.width - PAIR).max(HOMES);
             }
@@ -158,7 +159,7 @@ fn measure(host: &mut Host, now: Instant) {
     let (since, before) = *host.sample.get_or_insert((now, seen));
     if now >= since + SAMPLE {
         let seconds = (now - since).as_secs_f64();
-        let own = seen.grabbed.saturating_sub(before.grabbed) / u64::from(seen.level.batch);
+        let own = seen.stocked.saturating_sub(before.stocked).div_ceil(seen.level.batch.into());
         let all = seen.taken.wrapping_sub(before.taken) as f64 / seconds;
         host.traffic = Some(Traffic { all, own: own as f64 / seconds });
         host.sample = Some((now, seen));

@@ -20,8 +20,8 @@ pub(super) struct Seen {
     pub round_trip: Duration,
     /// The batches that any client has ever taken. The count may wrap.
     pub taken: u64,
-    /// The pages that our workers have ever got from there.
-    pub grabbed: u64,
+    /// The pages that have ever entered our reserve there.
+    pub stocked: u64,
 }
 
 /// Batches a second that are taken from a server, in all and by this client.

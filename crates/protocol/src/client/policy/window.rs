@@ -81,9 +81,15 @@ impl Window {
     ) -> Window {
         let (mut pool, mut spare, mut fleet_per_s) = (0.0, 0, load.pages_per_s);
         let (mut servers, mut clients, mut batch) = (0, 0, 1);
-        for Source { ring, others, .. } in sources.filter(|source| !source.stock.is_draining) {
+        // Each seat has its share of its server's budget, even if the client keeps those pages on another.
+        let counts = |source: &&Source| !source.stock.is_draining || source.stock.is_passed_over;
+        let mut lent = 0;
+        for Source { ring, others, stock, .. } in sources.filter(counts) {
             pool += f64::from(ring.geometry.pages);
-            spare += ring.spare_batches() * ring.batch();
+            if !stock.is_draining {
+                lent += ring.geometry.pages as usize;
+                spare += ring.spare_batches() * ring.batch();
+            }
             fleet_per_s += others.per_second() * ring.batch() as f64;
             (servers, clients, batch) =
                 (servers + 1, clients + ring.clients, batch.max(ring.batch()));
@@ -98,7 +104,7 @@ impl Window {
             reuse_below: 0,
             reuses_first: policy.reuse,
             batch,
-            pool: pool as usize,
+            pool: lent,
             spare,
             clients,
         };

@@ -150,7 +150,9 @@ async fn troubled_warden(it: &Exhausted<'_>, world: &Rc<World>) {
         }
         3 => strike(Kind::Pause, ms(2_000), &warden[0]),
         _ => {
-            warden.iter().for_each(|facet| slow_link(facet, ms(140), ms(60_000)));
+            let round_trip =
+                ms([45, 50, 55, 60, 65, 70, 90, 140][world.scenario.seed as usize / 5 % 8]);
+            warden.iter().for_each(|facet| slow_link(facet, round_trip, ms(60_000)));
             world.sleep(ms(1_000)).await;
             keep_asking(&asker, Err(Refusal::Empty), RETURN).await;
         }
@@ -195,7 +197,9 @@ async fn hidden_pages(it: &Exhausted<'_>, world: &Rc<World>) {
                 churn.sleep(ms(800)).await;
                 loop {
                     rival.give_back(PAGES, |_| true);
-                    _ = rival.grab(PAGES, ms(5)).await;
+                    while rival.held.borrow().len() < PAGES
+                        && rival.grab(PAGES, ms(300)).await.is_ok()
+                    {}
                     churn.sleep(gap).await;
                 }
             });

@@ -136,7 +136,7 @@ fn run_growth(seed: u64, traced: bool) -> Outcome {
             // A grab that does not wait is served only if the reserve has been kept full.
             let outcome = tenant.grab(4, ms(0)).await;
             require(world, outcome.is_ok(), format!("refused beside {:?}", tenant.seats()));
-            world.sleep(ms(if tenant.held.borrow().len() % 4_096 > 3_500 { 40 } else { 10 })).await;
+            world.sleep(ms(10)).await;
         }
         for &server in &homes {
             operator::insist(pool, async move |it: &Operator| it.drain(server).await).await;

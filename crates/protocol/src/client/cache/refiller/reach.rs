@@ -50,8 +50,9 @@ impl Refiller {
         (self.handed_out(), self.cache.reserved() as u64, self.reach.is_hungry.get())
     }
 
-    pub(crate) fn handed_out_of(&self, server: ServerId) -> u64 {
-        self.cache.servers[server].handed_out()
+    /// The pages that have ever entered a server's reserve.
+    pub(crate) fn stocked(&self, server: ServerId) -> u64 {
+        self.cache.servers[server].reserve.pushed()
     }
 
     /// Whether a server has answered as soon as it should have.
