@@ -24,7 +24,7 @@ A caller that asks more seldom than that, and waits for under 0.1 s, gets `Busy`
 
 ## Wrong guesses
 
-- **We thought that free pages always show in a ring.** A client that sees no waiter reuses its returns, with no verb at all. A rival that returned and grabbed its pages every 0.4 s starved a client on other servers for ever.
+- **We thought that free pages always show in a ring.** A client that sees no waiter reuses its returns, with no verb at all. Or it takes them back from the ring within a millisecond. A client on other servers then starves, as `homes/burst` shows.
   So a warden stands on the wait lists of dry rings while any client is hungry.
 - **We sent hungry clients to every batch that the board showed.** Each page that they fetched pinned a seat. In `homes/shortage`, with 24 servers, a client then had 21 open.
   Now it waits 0.3 s for its turn while pages pass through its own rings. With larger servers, which that scene got in the same step, it has about ten.

@@ -14,7 +14,7 @@ use crate::{Instant, ServerId, planted};
 /// The lenders of a small job.
 const PAIR: usize = 2;
 
-/// The most seats that a client takes for any reason but hunger or a call.
+/// The most homes that a client has. With as many seats, it opens only servers that are far richer than its own.
 pub(super) const SEATS_MAX: usize = 12;
 
 /// A client whose lenders can spare less than this share of their pages is *low*. Its window has begun
@@ -126,7 +126,7 @@ impl Choice {
         let (load, of_others) = (|it: Traffic| it.all, |it: Traffic| (it.all - it.own).max(0.0));
         let (is_busy, must_spread) = if self.width == PAIR {
             // A light client would spread its job, and relieve nobody.
-            let own = |host: &Host| Some(host.traffic?.own * host.seen?.clients as f64);
+            let own = |host: &Host| Some(host.traffic?.used * host.seen?.clients as f64);
             let (ours, usual) =
                 (traffic(lenders.clone(), load), traffic(standbys.clone(), of_others));
             let weighs = per_page(lenders.clone(), own)
@@ -159,9 +159,10 @@ fn measure(host: &mut Host, now: Instant) {
     let (since, before) = *host.sample.get_or_insert((now, seen));
     if now >= since + SAMPLE {
         let seconds = (now - since).as_secs_f64();
-        let own = seen.stocked.saturating_sub(before.stocked).div_ceil(seen.level.batch.into());
+        let pages = |at: usize| seen.turnover[at].saturating_sub(before.turnover[at]);
+        let batches = |at| pages(at) as f64 / f64::from(seen.level.batch) / seconds;
         let all = seen.taken.wrapping_sub(before.taken) as f64 / seconds;
-        host.traffic = Some(Traffic { all, own: own as f64 / seconds });
+        host.traffic = Some(Traffic { all, own: batches(0), used: batches(1) });
         host.sample = Some((now, seen));
     }
 }

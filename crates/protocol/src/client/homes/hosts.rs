@@ -20,15 +20,16 @@ pub(super) struct Seen {
     pub round_trip: Duration,
     /// The batches that any client has ever taken. The count may wrap.
     pub taken: u64,
-    /// The pages that have ever entered our reserve there.
-    pub stocked: u64,
+    /// The pages that have ever entered our reserve there, and those that workers have got.
+    pub turnover: [u64; 2],
 }
 
-/// Batches a second that are taken from a server, in all and by this client.
+/// Batches a second that are taken from a server, in all and by this client, and that its workers use.
 #[derive(Clone, Copy)]
 pub(super) struct Traffic {
     pub all: f64,
     pub own: f64,
+    pub used: f64,
 }
 
 #[derive(Default)]

@@ -220,7 +220,7 @@ impl Homes {
                 clients: conn.peers.clients.get(),
                 round_trip: conn.round_trips.get().shortest(),
                 taken: conn.taken(),
-                stocked: self.refiller.stocked(server),
+                turnover: self.refiller.turnover(server),
             });
             record.has_failed.update(|has| has && !answers);
             host.is_down = record.has_failed.get() || !lends;

@@ -155,18 +155,19 @@ impl Search {
     /// Finds richer lenders before the present ones run dry.
     fn provide(&mut self, scope: &mut Scope) {
         let now = scope.appetite.now;
-        let guests = scope.hosts.lenders(now).filter(|host| !host.is_home).count();
-        if scope.is_pending() || guests >= HOMES || planted!("low-homes-are-awaited") {
+        if scope.is_pending() || planted!("low-homes-are-awaited") {
             return;
         }
         let rich = 2.0 * spare_share(scope.hosts.lenders(now)).unwrap_or(0.0);
         let share = |at: ServerId| spare_share(scope.hosts.0.get(&at).into_iter());
         let seated = Vec::from_iter(scope.others().filter(|&at| share(at) > Some(rich)));
-        if scope.invite(2, |at| seated.contains(&at)) || scope.hosts.0.len() >= SEATS_MAX {
+        if scope.invite(2, |at| seated.contains(&at)) {
             return;
         }
+        // In a pool that is low everywhere, a client would otherwise collect seats for small differences.
+        let least = if scope.hosts.0.len() >= SEATS_MAX { 2.0 * LOW } else { PLENTY };
         match scope.sight {
-            Sight::Fresh(board) => _ = invite_richest(scope, board, 2, rich.max(PLENTY)),
+            Sight::Fresh(board) => _ = invite_richest(scope, board, 2, rich.max(least)),
             Sight::Stale if now >= self.scout_at => {
                 self.scout(scope, |_| true);
                 self.scout_gap = (2 * self.scout_gap).clamp(RENEWAL / 2, SCOUT_GAP_MAX);
@@ -239,7 +240,7 @@ impl Search {
             let best = scope.others().map(flow).max().unwrap_or(0);
             let is_faster =
                 |at| flow(at) > ours + Hint::DOUBLING && flow(at) + Hint::DOUBLING >= best;
-            if !planted!("flow-is-ignored") && !scope.invite(1, is_faster) && ours == 0 {
+            if !scope.invite(1, is_faster) && ours == 0 {
                 self.scout(scope, is_unsure);
             }
         }

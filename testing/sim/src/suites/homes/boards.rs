@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use keelring_protocol::client::store::StoreOptions;
 
 use crate::Outcome;
@@ -26,7 +26,8 @@ use crate::world::injection::{Injection, Kind};
 scene!("homes/last-page", 0..12, |seed, traced| run(seed, traced, 24, last_page));
 scene!("homes/thousand", 0..2, |seed, traced| run(seed, traced, 1_024, last_page));
 scene!("homes/troubled-warden", 0..40, |seed, traced| run(seed, traced, 12, troubled_warden));
-scene!("homes/hidden-pages", 0..20, |seed, traced| run(seed, traced, 12, hidden_pages));
+scene!("homes/hidden-pages", 0..16, |seed, traced| run(seed, traced, 12, hidden_pages));
+scene!("homes/burst", 0..8, run_burst);
 scene!("homes/shortage", 0..4, run_shortage);
 scene!("homes/stores", 0..8, |seed, traced| run(seed, traced, 12, stores));
 
@@ -171,7 +172,7 @@ async fn troubled_warden(it: &Exhausted<'_>, world: &Rc<World>) {
 }
 
 /// Free pages that no ring's counters show: those of a dead client whose server has no other, those that
-/// a rival returns and grabs again, all the time or seldom or once, and a batch behind a head.
+/// a rival returns and grabs again, all the time or seldom, and a batch behind a head.
 async fn hidden_pages(it: &Exhausted<'_>, world: &Rc<World>) {
     let asker = it.newcomer().await;
     let server = it.stranger_to(&asker);
@@ -180,7 +181,7 @@ async fn hidden_pages(it: &Exhausted<'_>, world: &Rc<World>) {
     }
     it.give_back(PAGES, server);
     let host = &it.pool[server];
-    match world.scenario.seed % 5 {
+    match world.scenario.seed / 4 % 4 {
         0 => {
             let loner = Tenant::start(None, std::slice::from_ref(host));
             loner.fill(PAGES).await;
@@ -189,10 +190,10 @@ async fn hidden_pages(it: &Exhausted<'_>, world: &Rc<World>) {
             loner.facets[0].process.kill();
             keep_asking(&asker, Ok(()), host.scenario.geometry.lease + ms(5_000)).await;
         }
-        case @ 1..=3 => {
+        case @ 1..=2 => {
             let rival = Tenant::start(None, std::slice::from_ref(host));
             rival.fill(PAGES).await;
-            let (churn, gap) = (world.clone(), ms([2, 400, 100_000][case as usize - 1]));
+            let (churn, gap) = (world.clone(), ms([2, 400][case as usize - 1]));
             rival.facets[0].process.clone().spawn(async move {
                 churn.sleep(ms(800)).await;
                 loop {
@@ -274,5 +275,27 @@ fn run_shortage(seed: u64, traced: bool) -> Outcome {
         let mean = open.iter().sum::<f64>() / open.len() as f64;
         trace!(world, "", "{mean:.1} servers are open");
         require(world, mean < SERVERS as f64 / 2.0, format!("a client has {mean:.1} servers open"));
+    })
+}
+
+/// A client on another server returns as many pages as promise 4 speaks of, once, and wants them all back at once.
+fn run_burst(seed: u64, traced: bool) -> Outcome {
+    const PAGES: usize = 512;
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, PAGES as u32, 256, 1, 8) };
+    scenario.geometry.segment_len = 1_024;
+    World::run_pool(vec![scenario; 12], traced, async move |pool| {
+        let world = &pool[0];
+        start_pool_warden(pool);
+        let hogs = Vec::from_iter(pool.chunks(1).map(|own| Tenant::start(None, own)));
+        join_all(hogs.iter().map(|hog| hog.fill(PAGES))).await;
+        let asker = Tenant::start(None, pool);
+        world.sleep(ms(3_000)).await;
+        let rival = &hogs[(0..).find(|at| !asker.open().contains(at)).expect("it has four homes")];
+        let burst = async {
+            world.sleep(ms(500) + world.rng.up_to(ms(100))).await;
+            rival.give_back(PAGES, |_| true);
+            while rival.held.borrow().len() < PAGES && rival.grab(PAGES, ms(300)).await.is_ok() {}
+        };
+        join(keep_asking(&asker, Ok(()), RETURN), burst).await;
     })
 }

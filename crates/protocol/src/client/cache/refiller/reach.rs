@@ -50,9 +50,10 @@ impl Refiller {
         (self.handed_out(), self.cache.reserved() as u64, self.reach.is_hungry.get())
     }
 
-    /// The pages that have ever entered a server's reserve.
-    pub(crate) fn stocked(&self, server: ServerId) -> u64 {
-        self.cache.servers[server].reserve.pushed()
+    /// The pages that have ever entered a server's reserve, and those of them that workers have got.
+    pub(crate) fn turnover(&self, server: ServerId) -> [u64; 2] {
+        let entry = &self.cache.servers[server];
+        [entry.reserve.pushed(), entry.handed_out()]
     }
 
     /// Whether a server has answered as soon as it should have.
