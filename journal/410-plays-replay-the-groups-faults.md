@@ -46,6 +46,9 @@ My own wrong guesses cost as many runs. I took a seal that succeeds after `Group
 I counted a keep time from the return of a join whose client had been paused. And nine of 25 planted bugs survived the first plays.
 The simulated line repeats requests for 3 s, which tells forgetful wardens what they have lost, so plays about forgetting now wait for those repeats to end.
 
+Planted bugs also showed where a replay had lost its point. Four of the 29 that the old scenes caught in code that remains survived at first: two plays had too few timings,
+one left a part on the server that had to be empty, and the short hash of a format now matters only to references. A second reader found two more dropped faults, a distant operator and a narrow bystander.
+
 ## Where the demands have changed
 
 Stricter: a cut or a wipe costs no group an entry, so `PartlyLost` is now a failure unless a server that the group has sealed on has lost its memory. A list must be whole even if
@@ -60,6 +63,7 @@ Different, because the wardens now decide:
 
 Weaker:
 
+- With restless wardens, a play allows a second keep time before its pages are due. Only its steady runs test the 5 s.
 - While half of the servers or more are silent, a dead member's group stays (`rejoin-and-lose-the-other` and `-others`). The old entry on the one server that was left ended on time, and could end under a member.
 - `TooManyGroups` comes from a group's first seal, and no longer from its join.
 - Brief clients come one at a time, and no longer by the dozen, since they age no group. Four distant members close at once, and not eight, since the leader does their work.
@@ -108,7 +112,7 @@ The old names are functions of `testing/sim/src/suites/groups` at 325c1a76. The 
 | `remove_the_only_witness`, `replace_the_witness`, `remove_the_last_entry`, `remove_two_at_once`, `remove_without_room` | `loss-outlives-the-servers` |
 | `extend_during_a_removal`, `extend_through_a_whole_removal` | `seal-during-a-removal` |
 | `list_during_a_replacement`; `list_while_a_server_returns` | `lists-during-a-replacement`; `lists-while-servers-return` |
-| `remove_half_a_close`; `remove_from_afar` | `removal-after-half-a-close`; `removal-beside-lossy-groups`, whose operator is near |
+| `remove_half_a_close`; `remove_from_afar` | `removal-after-half-a-close`; `removal-beside-lossy-groups` |
 | `damage_a_root`, `repair_a_root_away`; `damage_an_open_parcel` | `damaged-root`; `damage-to-an-open-parcel` |
 | `lose_a_root`, `leave_an_orphan_without_a_seat`; `lose_links` | `lost-root`; `lost-links` |
 | `draw_a_lookalike_format`, `resemble_a_retired_format` | `lookalike-format` |
@@ -123,14 +127,14 @@ The old names are functions of `testing/sim/src/suites/groups` at 325c1a76. The 
 | `renew_many`, `run_crawling`; `renew_many_through` | `far-member-of-many`; `far-member-of-many-in-outages` |
 | `run_paused` | `member-of-many-in-a-train`, `member-of-many-in-short-runs` |
 | `join_many_in_an_outage`, `inherit_many_entries`; `renew_on_a_narrow_link` | `inherited-groups`; `joins-on-a-narrow-link` |
-| `run_expiring`; `end_beside_idle_groups`; `end_many_parcels_from_afar` | `narrow-wardens`; `expiry-among-idle-groups`; `many-parcels-from-afar` |
+| `run_expiring`; `end_beside_idle_groups`; `end_many_parcels_from_afar` | `narrow-wardens`, `narrow-bystander`; `expiry-among-idle-groups`; `many-parcels-from-afar` |
 | `close_from_afar`, `slow_down_an_ender`; `crowd` | `close-from-afar`; `crowd` |
 
 The scenes of other suites stay, with these changes.
 
 | Scene | Change |
 |---|---|
-| The storms' log of parcels | It tells groups apart by their ids, and excuses an end only if no member could reach *any* server. A late end is excused while there is no leader, or half of the servers are silent. Half of the storms also kill and depose leaders. |
+| The storms' log of parcels | It tells groups apart by their ids, and excuses an end only if no member could reach *any* server. A late end is excused while there is no leader, or most servers are silent. After a member's death it is also excused while half are silent, or one has no watcher. Half of the storms also kill and depose leaders. |
 | `handovers`, `parcels` | Faults strike the leader's steps for groups, in place of the old steps. |
 | `foundings::found_a_smaller_pool` | The group has a parcel on the hidden server, and the wardens come back with or without their disks. A list may succeed if it has that parcel or reports a loss. |
 | `foundings::ask_a_node_that_has_not_caught_up` | A join may succeed, but must give neither the closed group nor its parcel. |
@@ -142,6 +146,8 @@ The scenes of other suites stay, with these changes.
 
 [`jobs.rs`](../testing/lab/src/parcels/jobs.rs) runs six clients on four names, three servers and three wardens. Wardens are killed, paused, cut off from their callers, wiped and given old disks, and at last all get old disks at once.
 Meanwhile clients and servers are killed and paused, and servers wiped. [The judge](../testing/check/src/jobs.rs) sees only the calls' times and answers.
+
+The test's own seed makes 21 faults of 13 kinds, beside 10,000 seals, 5,500 lists and 85 closes, and breaks no promise. For a longer history:
 
     SEED=2 FAULTS_S=120 cargo test --workspace --test faults jobs_come -- --nocapture
 

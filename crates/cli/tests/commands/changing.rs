@@ -437,6 +437,31 @@ fn a_killed_repair_can_be_run_again_without_a_warden() {
     kill_and_repeat(&cluster, "audit --repair", |seat| seat.name == "repair");
 }
 
+/// A paused server holds the command up after the group's end. The wardens may finish its work by themselves.
+#[test]
+fn a_killed_end_of_a_group_can_be_run_again() {
+    let mut cluster = governed(&spec(2));
+    let (file, line) = (cluster.pool_file(), "group end job --yes");
+    let client = connect(&file, "engine");
+    let job = client.join_group("job", Duration::from_secs(600)).unwrap();
+    job.put(b"", &vec![7; (PAGES as usize + 1) * 4096]).unwrap();
+    drop(job);
+    client.close().unwrap();
+    cluster.node(1).unwrap().pause();
+    let mut first = command(&file, line).stdout(Stdio::null()).spawn().unwrap();
+    let mut observer = Observer::connect(cluster.pool(), 0).unwrap();
+    eventually(|| observer.snapshot().unwrap().groups.is_empty().then_some(()));
+    first.kill().unwrap();
+    assert!(first.wait().unwrap().code().is_none(), "the command has ended by itself");
+
+    cluster.node(1).unwrap().resume();
+    let second = command(&file, line).output().unwrap();
+    let is_done = String::from_utf8_lossy(&second.stderr).contains("no such group");
+    assert!(second.status.success() || is_done, "{second:?}");
+    let audit = json(&file, "audit");
+    assert!((0..2).all(|server| audit["servers"][server]["free"] == PAGES), "{audit}");
+}
+
 #[test]
 fn a_spare_node_in_an_edited_file_does_not_replace_a_running_server() {
     let cluster = cluster(&spec(2));

@@ -143,6 +143,22 @@ fn nor_is_a_region_that_was_removed_by_force_and_whose_address_was_added_again()
 }
 
 #[test]
+fn a_region_that_was_replaced_does_not_answer_for_a_removal() {
+    let machines = Machines::new();
+    let (file, [new, _other]) = machines.replace_a_region();
+    let _warden = warden(&file, "warden");
+    succeeds(&file, "server drain 1");
+    let (client, job) = member_of_the_job(&file);
+    eventually(|| job.put(b"", b"kept").ok().filter(|parcel| parcel.server() == 0));
+    drop((job, client));
+    succeeds(&file, &format!("server add {}", machines.addresses[1]));
+    succeeds(&file, "server drain 0");
+    drop(new);
+    let _old = machines.node(&file, 0, "old");
+    fails(&file, "server remove 0 --wait-s 60", "replaced by a later format");
+}
+
+#[test]
 fn a_namesake_is_neither_used_nor_formatted_nor_added() {
     let machines = Machines::new();
     let (trial, file) = (machines.init("trial.toml", 1), machines.init("pool.toml", 2));
@@ -386,8 +402,10 @@ fn ending_a_group_spares_a_namesake_in_a_region_that_the_pool_refuses() {
     drop(own);
     let _stray = machines.node(&file, 0, "real-0");
     // The stray's roll may name a later era, and the warden then decides nothing at all.
-    fails(&file, "group end job --yes", "error");
-    assert!(has_group());
+    for _ in 0..2 {
+        fails(&file, "group end job --yes", "error");
+        assert!(has_group());
+    }
 }
 
 #[test]

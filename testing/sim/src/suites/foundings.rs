@@ -347,6 +347,10 @@ async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
         stop_others();
         world.sleep(ms(2_000)).await;
     }
+    if variant == 0 && keeps_disks {
+        // Wardens that know of the share format its server, after four leases.
+        world.sleep(ms(20_000)).await;
+    }
     let list = async {
         let member = client[0].join_group("job", keep).await.ok()?;
         client[0].list_group(&member).await.ok()
@@ -355,10 +359,7 @@ async fn found_a_smaller_pool(pool: &[Rc<World>], variant: u64) {
         |it: Listing| it.loss.is_some() || it.parcels.iter().any(|it| it.reference == parcel);
     match (list.await.map(is_right), variant == 0) {
         (Some(false), false) => world.fail("guessed", "a list leaves out a healthy server".into()),
-        // Wardens that know of the share wait for its server to be formatted.
-        (None, true) if !keeps_disks => {
-            world.fail("stuck", "a list fails for a server that is blank".into())
-        }
+        (None, true) => world.fail("stuck", "a list fails for a server that is blank".into()),
         _ => {}
     }
 }

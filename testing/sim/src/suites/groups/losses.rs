@@ -69,7 +69,8 @@ play!(
 // A distant operator's removal is not held up by groups that have lost a server.
 play!(
     "groups/removal-beside-lossy-groups",
-    "4 servers: 4 times a:job% join 1h then a:job% seal 3; a exit; wipe 3; drain 0,1,2; wait 4s; remove 0"
+    "4 servers, steady: 4 times a:job% join 1h then a:job% seal 3; a exit; wipe 3; drain 0,1,2; wait 4s;
+    remove 0 from [50|100|150|200]ms"
 );
 
 play!(

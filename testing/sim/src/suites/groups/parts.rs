@@ -46,7 +46,7 @@ play!(
 
 play!(
     "groups/late-root-in-a-drain",
-    "2 servers: let N [#5]; a join 1h; a seal [1|0,1]; a grab 0,1; drain 0; wait 2s~3s; & down 1 2s;
+    "2 servers: let N [#5]; a join 1h; a seal 0,1; [wait 0s|a free]; a grab 0,1; drain 0; wait 2s~3s; & down 1 2s;
     & wait 50ms then a cut 0 2s; a seal; wait 3s; a tidy"
 );
 

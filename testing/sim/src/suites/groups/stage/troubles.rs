@@ -256,6 +256,20 @@ impl Stage {
                 until_done(pool, format).await;
             }
             "drain" => insist(pool, async move |it: &Operator| it.drain(server).await).await,
+            "remove" if words.has("from") => {
+                let removal = operator::start(pool, async move |it: &Operator| {
+                    it.remove(server, false).await
+                });
+                let round_trip = words.span();
+                removal.facets.iter().for_each(|it| slow_link(it, round_trip, HOUR));
+                if let Err(error) = removal.outcome().await {
+                    world.fail(
+                        "stuck",
+                        format!("every server answers, and a removal gets {error:?}"),
+                    );
+                }
+                world.is_removed.set(true);
+            }
             "remove" => {
                 until_done(pool, async move |it: &Operator| it.remove(server, false).await).await;
                 world.is_removed.set(true);
