@@ -134,7 +134,7 @@ The scenes of other suites stay, with these changes.
 
 | Scene | Change |
 |---|---|
-| The storms' log of parcels | It tells groups apart by their ids, and excuses an end only if no member could reach *any* server. A late end is excused while there is no leader, or most servers are silent. After a member's death it is also excused while half are silent, or one has no watcher. Half of the storms also kill and depose leaders. |
+| The storms' log of parcels | It tells groups apart by their ids, and excuses an end only if no member could reach *any* server. A late end is excused while there is no leader, or most servers are silent. After a member's death it is also excused while half are silent, or one has no watcher. After a cold start, a group may be called partly lost on a server that was blank before it began. Half of the storms also kill and depose leaders. |
 | `handovers`, `parcels` | Faults strike the leader's steps for groups, in place of the old steps. |
 | `foundings::found_a_smaller_pool` | The group has a parcel on the hidden server, and the wardens come back with or without their disks. A list may succeed if it has that parcel or reports a loss. |
 | `foundings::ask_a_node_that_has_not_caught_up` | A join may succeed, but must give neither the closed group nor its parcel. |

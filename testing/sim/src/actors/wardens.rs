@@ -199,6 +199,7 @@ pub(crate) fn restart_with(world: &Rc<World>, state: State, span: Duration) {
     world.count_fault("wardens_cold_start");
     world.council.state.replace(state);
     world.council.era.update(|era| era + 1);
+    world.parcels.borrow_mut().cold_start_at = Some(world.now() + span);
     stand_still(world, span + COLD_START_GRACE);
 }
 
