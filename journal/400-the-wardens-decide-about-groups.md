@@ -41,6 +41,8 @@ We considered ending only the shares on the answering servers, as the old design
 The replays of the old scenes' faults, by somebody who had not written the code, found these in the first version.
 
 - **A lost parcel.** A new leader took a seat in quarantine for a death, although the member had renewed elsewhere since. Only a loss that this leader has watched counts now.
+- **A lost group.** Old disks went on with an old countdown, although a member had come and gone since. That leaves no trace on a server, so a cold start now begins every keep time anew.
+- **A blind leader.** One bad link of the leader stopped first seals and ends on that server for as long as it lasted. The leader now gives way to a voter that reaches more servers.
 - **Wrong lists.** A deposed leader's late WRITE spoiled the label of a place's next group, and wardens that then lost their disks made an empty namesake. The leader now mends labels, and groups that are made beside a nameless one are flagged.
   Old disks also gave a name back to a closed group, and forgot a longer keep time that the labels had. And we had dropped the old rule that a server of the pool file which the map has never heard of stops a list.
 - **Late ends.** A dead member came back with the stale seat of a server that had been down. Only a word that moves, or a call, now brings a member back.

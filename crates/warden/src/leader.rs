@@ -2,8 +2,10 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use keelring_protocol::council::roll::{self, Cards, Change, Role, Rolls};
 use keelring_protocol::council::{Deposed, PATIENCE, Standing};
 use keelring_protocol::{Instant, planted};
@@ -13,7 +15,7 @@ use openraft::{ChangeMembers, ReadPolicy};
 use crate::host::{host, now, sleep, within};
 use crate::machine::Term;
 use crate::member::Member;
-use crate::peers::{Message, Stage, survey};
+use crate::peers::{Message, Stage, ask, survey};
 use crate::plan::{Plan, Seen, plan};
 use crate::raft::{Command, RunId};
 
@@ -32,6 +34,8 @@ pub struct Leader {
     heard: RefCell<BTreeMap<RunId, (Instant, bool)>>,
     /// Whether the servers that answer have been told of this era.
     pub has_posted: Cell<bool>,
+    /// When the last reading of the rolls began, and how many servers it reached, if it missed any.
+    shortfall: Cell<Option<(Instant, usize)>>,
 }
 
 /// The rolls show that another era has begun. Only an operator's removal of a live warden, or the
@@ -40,8 +44,8 @@ pub struct Superseded;
 
 impl Leader {
     pub fn new(member: Member, term: u64) -> Leader {
-        let (cards, heard, has_posted) = Default::default();
-        let leader = Leader { member, term, cards, heard, has_posted };
+        let (cards, heard, has_posted, shortfall) = Default::default();
+        let leader = Leader { member, term, cards, heard, has_posted, shortfall };
         leader.cards.replace(leader.cards_for(&BTreeSet::new()));
         leader
     }
@@ -75,7 +79,10 @@ impl Leader {
             };
             let cards = self.cards_for(&plan(own, &members, |_| true).voters);
             if self.cards.replace(cards.clone()) != cards || now() >= due {
+                let began = now();
                 rolls = Rolls::read(host().reach()).await;
+                let reached = rolls.reached();
+                self.shortfall.set((reached < rolls.servers).then_some((began, reached)));
                 if rolls.era() > self.member.store.era.word
                     && !planted!("leader-ignores-a-later-era")
                 {
@@ -95,6 +102,35 @@ impl Leader {
                 self.carry_out(plan(own, &members, may_vote), &members).await;
             }
             sleep(ROUND).await;
+        }
+    }
+
+    /// Hands the lead to a voter that reaches more servers, since the leader alone works on them.
+    pub async fn give_way(&self) -> Infallible {
+        loop {
+            sleep(ROLL_PERIOD).await;
+            let shortfall = self.shortfall.get().filter(|_| !planted!("blind-leader-stays"));
+            let Some((_, before)) = shortfall else { continue };
+            let membership = self.member.membership();
+            let is_up = |run: &RunId| self.heard.borrow().get(run).is_some_and(|it| it.1);
+            let others = membership.voter_ids().filter(|run| run != self.member.raft.node_id());
+            let answers = others.filter(is_up).map(async |run| {
+                Some((
+                    ask::<usize>(&membership.get_node(&run)?.address, &Message::Reach).await?,
+                    run,
+                ))
+            });
+            let best = join_all(answers).await.into_iter().flatten().max();
+            let Some((most, heir)) = best.filter(|(most, _)| *most > before) else { continue };
+            // The server may just have come back for everybody.
+            let answered_at = now();
+            while self.shortfall.get().is_some_and(|(began, _)| began < answered_at) {
+                sleep(ROUND).await;
+            }
+            if self.shortfall.get().is_some_and(|(_, reached)| reached < most) && is_up(&heir) {
+                log::warn!("another warden reaches more servers than this one, and takes the lead");
+                _ = self.member.raft.trigger().transfer_leader(heir).await;
+            }
         }
     }
 

@@ -68,6 +68,9 @@ impl Member {
             }
             RaftMessage::PreVote(request) => encode(&self.raft.pre_vote(request).await.ok()?),
             RaftMessage::Vote(request) => encode(&self.raft.vote(request).await.ok()?),
+            RaftMessage::HandOver(request) => {
+                encode(&self.raft.handle_transfer_leader(request).await.ok()?)
+            }
             RaftMessage::Snapshot(vote, meta, snapshot) => {
                 let installing = self.raft.install_full_snapshot(vote, Snapshot { meta, snapshot });
                 encode(&installing.await.ok()?)

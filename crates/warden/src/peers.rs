@@ -8,8 +8,8 @@ use keelring_protocol::council::{PATIENCE, Request, decode, encode};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
@@ -32,6 +32,8 @@ pub enum Message {
     Enrol(Card, RunId),
     /// Only this run may take the message, and only if it belongs to no other era.
     Raft(RunId, Era, RaftMessage),
+    /// Asks how many servers the warden reaches. It tries them all before it answers.
+    Reach,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +42,7 @@ pub enum RaftMessage {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Snapshot(Vote, SnapshotMeta, Vec<u8>),
+    HandOver(TransferLeaderRequest<Types>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,7 +69,10 @@ pub struct Status {
 /// Gives nothing if the warden is silent or refuses.
 pub async fn ask<T: DeserializeOwned>(address: &str, message: &Message) -> Option<T> {
     let request = encode(&Request::Peer(&encode(message)));
-    let patience = PATIENCE * (1 + request.len() / BYTES_PER_PATIENCE) as u32;
+    let patience = match message {
+        Message::Reach => SNAPSHOT_PATIENCE,
+        _ => PATIENCE * (1 + request.len() / BYTES_PER_PATIENCE) as u32,
+    };
     let host = host();
     let reply = within(patience.min(SNAPSHOT_PATIENCE), host.reach().send(address, &request)).await;
     decode(decode::<Option<&[u8]>>(&reply?.ok()?)??)
@@ -134,6 +140,14 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Sent<VoteResponse<Types>> {
         self.send(RaftMessage::Vote(request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<TransferLeaderResponse<Types>> {
+        self.send(RaftMessage::HandOver(request)).await
     }
 
     async fn full_snapshot(

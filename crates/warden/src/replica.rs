@@ -217,7 +217,8 @@ impl Replica {
                 sleep(TICK).await;
             }
         };
-        let outcome = race(deposed, race(async { Err(leader.govern().await) }, serving)).await;
+        let governing = race(leader.govern(), async { match leader.give_way().await {} });
+        let outcome = race(deposed, race(async { Err(governing.await) }, serving)).await;
         self.close_office();
         outcome
     }

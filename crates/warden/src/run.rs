@@ -9,13 +9,13 @@ use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use keelring_protocol::council::roll::{Card, WARDENS_MAX};
+use keelring_protocol::council::roll::{Card, Rolls, WARDENS_MAX};
 use keelring_protocol::council::{PATIENCE, encode};
 use keelring_protocol::planted;
 use openraft::Config;
 
 use crate::disk::{Change, Disk, File};
-use crate::host::{random, within};
+use crate::host::{host, random, within};
 use crate::machine::Machine;
 use crate::member::Member;
 use crate::peers::{Message, Stage, Status};
@@ -100,6 +100,7 @@ impl Run {
                 self.promise(candidate, era).await.map(|()| encode(&self.status()))
             }
             Message::Enrol(card, run) => self.admit(card, run).await.map(|it| encode(&it)),
+            Message::Reach => Some(encode(&Rolls::read(host().reach()).await.reached())),
             Message::Raft(run, era, message) => {
                 if planted!("run-takes-its-predecessors-place") && self.era.get().is_none() {
                     self.id.set(run);

@@ -234,6 +234,11 @@ impl Rolls {
         self.rolls.len()
     }
 
+    /// How many servers answered.
+    pub fn reached(&self) -> usize {
+        self.rolls.len() + self.blank
+    }
+
     /// The highest era on any roll.
     pub fn era(&self) -> EraWord {
         self.rolls.iter().map(|roll| EraWord::decode(roll.era)).max().unwrap_or_default()

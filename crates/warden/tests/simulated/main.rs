@@ -65,6 +65,7 @@ scenes! {
     a_forced_removal_does_without_most_servers: 8,
     a_frozen_leader_that_was_removed_gives_way_when_it_wakes: 8,
     the_leader_mends_rolls_that_are_garbage: 8,
+    a_leader_gives_way_only_to_a_voter_that_reaches_more_servers: 8,
 }
 
 #[test]

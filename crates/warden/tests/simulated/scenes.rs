@@ -270,3 +270,24 @@ pub async fn the_leader_mends_rolls_that_are_garbage(world: Rc<World>) {
     restart(&world, 0..3);
     world.settle(0..3).await;
 }
+
+pub async fn a_leader_gives_way_only_to_a_voter_that_reaches_more_servers(world: Rc<World>) {
+    let first = world.settle(0..3).await;
+    let keeps_the_lead = async |leader| {
+        for _ in 0..100 {
+            world.sleep(ms(100)).await;
+            assert_eq!(world.leader().map(|it| it.0), Some(leader));
+        }
+    };
+    world.cut((0..3).map(Warden), [Server(0)]);
+    keeps_the_lead(first).await;
+    if world.servers().count() == 1 || world.below(2) == 0 {
+        world.heal();
+    }
+    let (blind, heir) = (others(first)[world.pick(2)], |blind| 3 - first - blind);
+    world.cut([Warden(first), Warden(blind)], world.servers().last());
+    world.sleep(ms(10_000)).await;
+    keeps_the_lead(heir(blind)).await;
+    world.heal();
+    world.settle(0..3).await;
+}

@@ -62,6 +62,10 @@ impl Groups {
     /// Hears that the wardens have adopted a pool that has had wardens before.
     pub(in crate::map) fn start_cold(&mut self, map: &Map, has_forgotten: bool) {
         (self.started_at, self.grace) = (self.serial, self.grace.max(millis(GRACE)));
+        // A member may have come and gone since these disks were written, and have left no trace on a server.
+        for group in self.living.values_mut().filter(|_| !planted!("old-countdown-goes-on")) {
+            group.left = Left::Lately(self.serial);
+        }
         self.unsurveyed =
             map.members().filter(|_| !planted!("cold-start-surveys-nothing")).collect();
         if let Some(server) = map.members().next().filter(|_| has_forgotten) {
