@@ -24,6 +24,16 @@ fn a_join_without_a_warden_says_how_to_start_one() {
 }
 
 #[test]
+fn a_join_blames_the_servers_while_none_answers() {
+    let mut cluster = governed(&spec(1));
+    cluster.kill(0);
+    let options = Options::default().with_transfer_deadline(Duration::from_secs(2));
+    let refusal =
+        Client::connect(cluster.pool(), options).unwrap().join_group("job", KEEP).unwrap_err();
+    assert!(matches!(refusal, Error::Busy(Busy::Unreachable(_))), "{refusal}");
+}
+
+#[test]
 fn a_group_ends_by_command_while_a_server_is_down_and_its_pages_come_back_with_that() {
     let mut cluster = governed(&spec(2));
     let (file, client) = (cluster.pool_file(), connect(&cluster.pool_file(), "engine"));

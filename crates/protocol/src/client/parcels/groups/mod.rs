@@ -98,8 +98,16 @@ impl Groups {
             if let Some(outcome) = within(&*self.sessions.runtime, patience, &mut work).await {
                 return Ok(outcome);
             } else if self.now() >= until {
-                return Err(Failure::Wardens(why.get().unwrap_or(Unanswered::Busy)));
+                return Err(self.explain(why.get().unwrap_or(Unanswered::Busy)));
             }
+        }
+    }
+
+    /// The wardens are found through the servers, so they are not to blame while no server answers.
+    fn explain(&self, why: Unanswered) -> Failure {
+        match why == Unanswered::Busy && self.sessions.known.sessions().next().is_none() {
+            true => Failure::Refused(Refusal::Unreachable(self.sessions.pool().collect())),
+            false => Failure::Wardens(why),
         }
     }
 
