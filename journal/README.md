@@ -28,6 +28,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 17 | [Lists of ids with a ledger, in place of owner words](17-lists-of-ids-not-owner-words.md) | stands |
 | 19 | [Batches of 1,024 ids, eight lanes, and a long linger](19-the-default-geometry.md) | partly superseded by 41 |
 | 165 | [What the background thread pays for each page and each round trip](165-what-the-background-thread-pays-for.md) | stands; the aim is missed |
+| 450 | [A visit of two round trips](450-a-visit-of-two-round-trips.md) | stands; the aim is missed |
+| 451 | [Workers get their pages at the claim](451-workers-get-pages-at-the-claim.md) | stands |
 
 ## Leases, failure detection and recovery
 
@@ -563,3 +565,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [cells-on-32-cores.md](runs/cells-on-32-cores.md) | What the cells cost on 32 cores |
 | [in-turn-with-325c1a76.md](runs/in-turn-with-325c1a76.md) | Grabs and transfers of 3089b597, in turn with 325c1a76 |
 | [review-of-the-restore-and-lease-changes.md](runs/review-of-the-restore-and-lease-changes.md) | A review of the changes to restores, leases, the map and Dask |
+| [attack-on-open-takes-positions-and-homes.md](runs/attack-on-open-takes-positions-and-homes.md) | An attack on open takes, the ledger of positions, homes and the event loop |
