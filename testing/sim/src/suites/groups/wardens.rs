@@ -77,6 +77,12 @@ play!(
     wardens restored 1s; wait 90s; b join 4s; b list"
 );
 
+play!(
+    "groups/forgotten-visit",
+    "2 servers, steady: a join 20s; a seal 0; a leave; wait 16s; wardens saved;
+    a join 20s; a seal 0; a exit; wait 4s; wardens restored 1s; wait 12s; b join 20s; b list"
+);
+
 play!("groups/forgotten-close", "2 servers, steady: a join 1h; a seal 0; wardens saved; a close; b join 1h; b seal [0|1]; [wait 0s|b exit];
     wardens restored 1s; wait 5s; a may seal 0; a may list; a may close; c join 1h; c list");
 
