@@ -181,3 +181,6 @@ impl Groups {
         self.living.values().filter_map(due).min()
     }
 }
+
+#[cfg(test)]
+mod tests;
