@@ -223,6 +223,7 @@ impl Refiller {
             answers_until: side.answers_until.get(),
             refill_time: side.refill_time(),
             is_draining: !entry.lends.load(Relaxed),
+            is_passed_over: entry.is_passed_over.load(Relaxed),
         }
     }
 }
