@@ -11,7 +11,7 @@ use futures_util::future::{Either, select};
 use keelring_verbs::WorkList;
 
 use super::hint::Hint;
-use super::{LOOK, Posting};
+use super::{HUNGRY_ASK, LOOK, Posting};
 use crate::base::notify::Notify;
 use crate::base::timing::{EMPTY_AGE_MAX, RENEWAL, TICK};
 use crate::layout::Layout;
@@ -61,6 +61,7 @@ pub(crate) struct Reader {
     /// The session and the number of servers for the next READ.
     wanted: Cell<Option<(Rc<Connection>, usize)>>,
     work: Notify,
+    pub is_hungry: Cell<bool>,
     state: RefCell<State>,
 }
 
@@ -119,7 +120,10 @@ impl Reader {
             let Some((conn, servers)) = self.wanted.take() else { continue };
             let (posted_at, trip) = (conn.now(), conn.round_trips.get().usual());
             // If the server has fallen silent, the next READ goes to another.
-            let (ask, limit) = (pin!(ask(&conn, servers)), pin!(conn.sleep(3 * LOOK + 4 * trip)));
+            let (ask, limit) = (
+                pin!(ask(&conn, servers, self.is_hungry.get())),
+                pin!(conn.sleep(3 * LOOK + 4 * trip)),
+            );
             if let Either::Left((Ok((count, bytes)), _)) = select(ask, limit).await {
                 self.state.borrow_mut().hear(&conn, &map.borrow(), (posted_at, count), &bytes);
             }
@@ -129,9 +133,9 @@ impl Reader {
     }
 }
 
-async fn ask(conn: &Connection, servers: usize) -> Result<(u64, Vec<u8>), Fault> {
+async fn ask(conn: &Connection, servers: usize, is_hungry: bool) -> Result<(u64, Vec<u8>), Fault> {
     let mut work = WorkList::labelled("board");
-    let count = work.faa(Layout::BOARD_ASKS, 1);
+    let count = work.faa(Layout::BOARD_ASKS, if is_hungry { HUNGRY_ASK } else { 1 });
     // A warden may know of servers that we have yet to hear of.
     let read = work.read(Layout::BOARD, Posting::HEADER_LEN + (servers + 64).min(SERVERS_MAX));
     let replies = conn.post(work).await?;
@@ -140,8 +144,9 @@ async fn ask(conn: &Connection, servers: usize) -> Result<(u64, Vec<u8>), Fault>
 
 impl State {
     fn hear(&mut self, conn: &Rc<Connection>, map: &Map, ask: (Instant, u64), bytes: &[u8]) {
-        let (now, (posted_at, count)) = (conn.now(), ask);
-        if Rc::as_ptr(conn) != self.source.as_ptr() {
+        let (now, (posted_at, _)) = (conn.now(), ask);
+        let is_first = Rc::as_ptr(conn) != self.source.as_ptr();
+        if is_first {
             (self.source, self.changed_at, self.board) = (Rc::downgrade(conn), now, None);
             self.asks.clear();
         }
@@ -150,7 +155,7 @@ impl State {
 
         let posting = Posting::decode(&conn.layout, bytes);
         let last = self.board.as_ref().map(|board| &board.posting);
-        if posting.as_ref().zip(last).is_some_and(|(posting, last)| posting != last) {
+        if posting.is_some() && posting.as_ref() != last && !is_first {
             (self.changed_at, self.is_stale) = (now, false);
         } else if posted_at >= self.changed_at + STALE_AFTER || bytes.iter().all(|&byte| byte == 0)
         {
@@ -161,15 +166,20 @@ impl State {
         }
         self.read_at = now;
         if let Some(posting) = posting {
-            let is_answered = |&&(_, found): &&(Instant, u64)| {
-                posting.answers.is_some_and(|answers| found < answers && answers <= count)
-                    || planted!("board-is-dated-by-its-reading")
-            };
-            let proved_at = self.asks.iter().rfind(is_answered).map(|&(at, _)| at);
-            let proved_at = proved_at.filter(|_| is_of(map, &posting));
+            let proved_at =
+                answered_at(&self.asks, posting.answers).filter(|_| is_of(map, &posting));
             self.board = Some(Rc::new(Board { posting, proved_at }));
         }
     }
+}
+
+/// When we posted the latest of our asks that a board `answers`. No warden can have read a count beyond the last.
+fn answered_at(asks: &VecDeque<(Instant, u64)>, answers: Option<u64>) -> Option<Instant> {
+    let answers = answers.filter(|&count| asks.back().is_some_and(|&(_, last)| count <= last));
+    let is_answered = |&&(_, found): &&(Instant, u64)| {
+        Some(found) < answers || planted!("board-is-dated-by-its-reading")
+    };
+    asks.iter().rfind(is_answered).map(|&(at, _)| at)
 }
 
 /// Whether the servers that are empty have the formats that the map has for them.
@@ -178,4 +188,17 @@ fn is_of(map: &Map, posting: &Posting) -> bool {
     let mut empty = posting.hints.iter().enumerate().filter(is_empty);
     let sum = empty.try_fold(0, |sum, (at, _)| Some(map.latest_format_id(at)?.wrapping_add(sum)));
     sum == Some(posting.formats) || !map.is_founded()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_board_is_as_old_as_the_last_ask_that_it_answers() {
+        let asks = VecDeque::from([(Instant(1), 10), (Instant(2), 14), (Instant(3), 20)]);
+        let dates = [None, Some(10), Some(11), Some(14), Some(20), Some(99)]
+            .map(|it| answered_at(&asks, it));
+        assert_eq!(dates, [None, None, Some(1), Some(1), Some(2), None].map(|at| at.map(Instant)));
+    }
 }

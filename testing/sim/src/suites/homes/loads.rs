@@ -103,7 +103,6 @@ fn run_loads(seed: u64, traced: bool) -> Outcome {
             fleet.tenants.splice(..6, Fleet::start(pool, Some("busy"), 6).await.tenants);
         }
         let rate = |client| match (case, client) {
-            (0, _) => 8,
             (1, 0) => 80,
             (2, ..6) => 24,
             _ => 2,
@@ -124,7 +123,9 @@ fn run_loads(seed: u64, traced: bool) -> Outcome {
 
 /// One client fills half of the pool at a steady pace, and is never refused. Its homes are drained meanwhile.
 fn run_growth(seed: u64, traced: bool) -> Outcome {
-    World::run_pool(vec![scenario(seed, 4_096); SERVERS], traced, async move |pool| {
+    // A new seat takes longer than the gap between two grabs.
+    let scenario = Scenario { latency: ms(1), ..scenario(seed, 4_096) };
+    World::run_pool(vec![scenario; SERVERS], traced, async move |pool| {
         let (world, tenant) = (&pool[0], Tenant::start(None, pool));
         if seed.is_multiple_of(2) {
             fleet::start_pool_warden(pool);
@@ -135,7 +136,7 @@ fn run_growth(seed: u64, traced: bool) -> Outcome {
             // A grab that does not wait is served only if the reserve has been kept full.
             let outcome = tenant.grab(4, ms(0)).await;
             require(world, outcome.is_ok(), format!("refused beside {:?}", tenant.seats()));
-            world.sleep(ms(if tenant.held.borrow().len() % 4_096 > 3_500 { 40 } else { 10 })).await;
+            world.sleep(ms(10)).await;
         }
         for &server in &homes {
             operator::insist(pool, async move |it: &Operator| it.drain(server).await).await;
