@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Acquire;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use keelring_protocol::client::cache::{Cache, Flush, Grab, Refusal, Sink};
+use keelring_protocol::client::cache::{Cache, Errand, Flush, Grab, Refusal, Sink};
 use keelring_protocol::{ServerSet, Unusable};
 use keelring_verbs::channel::Direction;
 use smallvec::SmallVec;
@@ -211,6 +211,10 @@ impl Client {
         sink: &mut impl Sink,
     ) -> Result<usize> {
         fork::check(self.number)?;
+        let errand = Errand::begin(&*self.cache, least, most, deadline);
+        if let Some(count) = errand.and_then(|errand| errand.run(sink)) {
+            return Ok(count);
+        }
         let mut grab = Grab::new(&*self.cache, least, most, deadline);
         block_on(&self.cache.platform().workers, || grab.poll(sink))
             .map_err(|refusal| self.shared.explain(refusal))

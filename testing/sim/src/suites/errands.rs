@@ -196,7 +196,7 @@ fn run_offers(seed: u64, traced: bool) -> Outcome {
                 .take()
                 .is_some_and(|mut errand| client.step_errand(&mut errand) == Poll::Ready(true));
         demand(world, has_page, "hung", "an errand has failed on a calm server");
-        if seed % 5 == 0 {
+        if seed.is_multiple_of(5) {
             // The session has carried nothing since the copy, and so goes on.
             faults::restore(world, copy);
             world.sleep(ms(1)).await;

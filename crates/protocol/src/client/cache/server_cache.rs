@@ -7,6 +7,7 @@ use super::cells::Cells;
 use super::counters::Counter;
 use super::cycles::CycleWindow;
 use super::flushes::Flushes;
+use super::kit::Depot;
 use super::lease_state::LeaseState;
 use super::reserve::Reserve;
 use crate::Instant;
@@ -61,6 +62,7 @@ pub(super) struct ServerCache {
     /// The returned pages that are not in the ring yet.
     pub outbox: Counter,
     pub cells: Cells,
+    pub depot: Depot,
 }
 
 impl ServerCache {
@@ -83,9 +85,9 @@ impl ServerCache {
         self.valid_until.store(until.0, Release);
     }
 
-    /// The pages that workers have ever taken from the reserve.
+    /// The pages that workers have ever taken from the reserve, or kept of an errand.
     pub fn handed_out(&self) -> u64 {
-        self.reserve.popped().saturating_sub(self.trimmed.get())
+        self.reserve.popped().saturating_sub(self.trimmed.get()) + self.depot.cell.kept()
     }
 
     /// The pages that workers have. A return shows once the background thread has gathered it.

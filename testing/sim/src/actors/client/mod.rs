@@ -1,6 +1,7 @@
 //! A simulated client. The cache, the refiller and the drivers are the shipped ones. This module
 //! only starts them, makes the workers' calls, and tells the checker what happens.
 
+mod errand;
 mod grab;
 mod groups;
 mod limits;
