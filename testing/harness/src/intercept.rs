@@ -8,6 +8,7 @@ use std::time::Duration;
 use keelring_verbs::channel::{
     Channel, ChannelError, ChannelOpener, Class, Direction, Extent, Progress, Readiness,
 };
+use keelring_verbs::work_channel::WorkChannel;
 use keelring_verbs::{
     ConnectError, Fabric, InDoubt, KeepAliveToken, Pending, Replies, ServerHello, Session, WorkList,
 };
@@ -87,6 +88,11 @@ impl<I: Interceptor> Session for InterceptedSession<I> {
 
     fn channels(&self) -> Option<Arc<dyn ChannelOpener>> {
         self.interceptor.channels(&self.state, &*self.inner)
+    }
+
+    /// The interceptor must see all of the allocator's verbs.
+    fn work_channel(&self, _: usize) -> Option<Box<dyn WorkChannel>> {
+        None
     }
 
     fn is_node_behind(&self) -> bool {

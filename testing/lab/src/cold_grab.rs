@@ -1,8 +1,8 @@
-//! Times grabs that find nothing reserved, in real time, with one client and one server.
+//! Times grabs that find nothing reserved, in real time, with one client.
 //!
 //! The client keeps no reserve. Before each timed grab it uses up what is left of the last batch,
-//! returns as many older pages, and rests. So each timed grab has to wake the background thread,
-//! and waits for a whole take.
+//! returns as many older pages, and rests. So each timed grab waits for a take: its own, or the
+//! background thread's.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -40,7 +40,7 @@ pub struct ColdGrabs {
     pub min_us: f64,
     /// Their times, in microseconds.
     pub grab_us: Percentiles,
-    /// The round trips that the client had begun when such a grab returned, on average.
+    /// The round trips that the background thread had begun when such a grab returned, on average.
     pub round_trips: f64,
 }
 
@@ -64,6 +64,8 @@ pub fn run(program: &Path, plan: &Plan) -> Result<ColdGrabs> {
         let page = client.grab_within(DEADLINE)?;
         let (took, after) = (began.elapsed(), client.stats());
         held.push(page);
+        // The rest of an errand's batch reaches the reserve a moment later.
+        std::thread::sleep(plan.rest);
         if after.cold_grabs > before.cold_grabs {
             *times.0.entry(took.as_nanos() as u64).or_default() += 1;
             cold_grabs += 1;

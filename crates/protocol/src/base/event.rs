@@ -170,4 +170,8 @@ branches! {
     FreeUndone,
     /// A lease was renewed while other round trips of its holder were under way.
     RenewedAlongside,
+    /// A driver adopted a worker's claim.
+    ErrandAdopted,
+    /// A worker kept nothing of a claim that it had posted, or was about to post.
+    ErrandCancelled,
 }

@@ -16,6 +16,7 @@
 //! | `pace`        | the `Pace`: for how long claims may stay open |
 //! | `moves`, `commit`, `merge` | taking and giving batches |
 //! | `direct_moves` | the same for slots that no ticket names |
+//! | `lending`     | claims that workers make under the seat's tag |
 //! | `join`, `resume`, `release` | how a client begins, carries on in a new session, and ends |
 //! | `reclaim`     | giving a dead client's pages back |
 //! | `detector`    | deciding that a client is dead |
@@ -25,6 +26,7 @@ mod detector;
 mod direct_moves;
 mod flight;
 mod join;
+mod lending;
 mod merge;
 mod moves;
 mod pace;

@@ -16,7 +16,7 @@ mod wait_list;
 
 pub(crate) use claim::Claims;
 pub(crate) use sweep::{Finding, Sweeper, closed_claims};
-pub(crate) use ticket::{Tickets, WantedSlots};
+pub(crate) use ticket::{Ticket, Tickets, WantedSlots};
 pub use wait_list::Waiting;
 pub(crate) use wait_list::{WaitList, is_far_away, is_outrun};
 

@@ -9,7 +9,7 @@ use super::SlotRef;
 use super::wait_list::{Waiting, announce_distance, distance, is_outrun};
 use crate::base::tuning::{DEEP_LANE, TICKET_KEPT_FOR};
 use crate::connection::Lane;
-use crate::layout::Slot;
+use crate::layout::{Layout, MOVES_MAX, OwnerTag, Slot, SlotState};
 use crate::{Branch, Connection, Fault, Instant};
 
 /// The most slots of each lane that a giver reads in search of room. All lanes fit in one work list.
@@ -45,9 +45,17 @@ impl WantedSlots<'_> {
 
 /// A position in a lane.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Ticket {
+pub(crate) struct Ticket {
     pub lane: u32,
     pub number: u64,
+}
+
+impl Ticket {
+    /// The ticket's slot, as it is once a taker has claimed it.
+    pub fn claim(self, layout: &Layout, owner_tag: OwnerTag) -> SlotRef {
+        let (slot, stamp) = layout.locate(self.lane, self.number);
+        SlotRef { slot, word: Slot { state: SlotState::Taking(owner_tag), stamp } }
+    }
 }
 
 /// A ticket for taking that is kept for a while if its giver has not finished. If the taker dropped
@@ -113,6 +121,13 @@ impl Tickets {
             .iter()
             .filter(|pending| now < pending.until || crate::planted!("old-tickets-count"))
             .count()
+    }
+
+    /// Takes over a ticket that a worker has drawn, for the next take.
+    pub fn keep(&mut self, ticket: Ticket, now: Instant) {
+        if self.pending.len() < MOVES_MAX {
+            self.pending.push(PendingTicket::new(ticket, now));
+        }
     }
 
     pub(super) fn keep_pending(&mut self, pending: PendingTicket, now: Instant) {

@@ -11,6 +11,7 @@ mod crash_points;
 mod crowded_link;
 mod crowds;
 mod deep_rings;
+mod errands;
 mod fleets;
 mod foundings;
 mod garbage;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use futures_util::future::select;
 
 use super::Driver;
+use super::errands::Errands;
 use super::search::{Search, Takes};
 use crate::base::timing::TICK;
 use crate::client::cache::{Availability, Plan, Refiller};
@@ -30,6 +31,7 @@ pub(super) struct Service<'a> {
     path: Arc<DataPath>,
     announcer: Rc<Announcer<'a>>,
     search: Search,
+    errands: Errands<'a>,
     /// Paces the attempts to give while the ring or the ledgers have no room.
     give_backoff: Backoff,
     /// The returns that were last collected from the outbox.
@@ -104,6 +106,7 @@ impl<'a> Service<'a> {
             path,
             announcer: Rc::new(announcer),
             search: Search::default(),
+            errands: Errands::new(conn, &driver.refiller, driver.number()),
             give_backoff: Backoff::default(),
             collected: usize::MAX,
             planned: 0,
@@ -137,9 +140,14 @@ impl<'a> Service<'a> {
 
     async fn serve(&mut self) -> Result<(), Fault> {
         loop {
+            self.errands.recall(self.seat);
             self.announcer.open();
             while self.seat.must_renew_first(self.conn) {
                 self.seat.renew(self.conn).await?;
+            }
+            if self.errands.has_claims() {
+                self.hand_over();
+                self.errands.tend(self.seat).await?;
             }
             if self.has_parts_to_move() && !self.must_give_first() {
                 self.move_parts().await?;
@@ -228,6 +236,7 @@ impl<'a> Service<'a> {
             if !is_search && !plan.leaves && !self.has_parts_to_move() {
                 let wake_at = renew_at.min(give_at);
                 self.refiller.expect_reply(self.server, wake_at);
+                self.errands.lend(self.seat);
                 let work = select(self.refiller.work(self.server), self.parcel_queue.work());
                 select(work, conn.runtime.sleep_until(wake_at)).await;
             }
@@ -384,6 +393,7 @@ impl<'a> Service<'a> {
 
 impl Drop for Service<'_> {
     fn drop(&mut self) {
+        self.errands.end(self.seat);
         self.path.end();
     }
 }

@@ -14,7 +14,10 @@ pub struct Args {
     /// Run over RDMA, on the first device that fits
     #[arg(long)]
     rdma: bool,
-    /// The server's pages; the default is one of Tidewell's servers
+    /// The number of servers
+    #[arg(long, default_value_t = 4)]
+    servers: usize,
+    /// Each server's pages; the default is one of Tidewell's servers
     #[arg(long, default_value_t = 1 << 26)]
     pages: u32,
     /// The pages that the client holds; the default is one of Tidewell's clients on one server
@@ -34,7 +37,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let plan = Plan {
         pool: PoolSpec {
-            servers: 1,
+            servers: args.servers,
             pages_per_server: args.pages,
             rdma: args.rdma.then(Default::default),
             ..PoolSpec::default()
@@ -51,7 +54,9 @@ pub fn run(args: Args) -> Result<()> {
     }
     let ColdGrabs { fabric, cold_grabs, min_us, round_trips, .. } = found;
     let Percentiles { p50, p99, max, .. } = found.grab_us;
-    println!("{cold_grabs} cold grabs on {fabric}, with {round_trips:.1} round trips each");
+    println!(
+        "{cold_grabs} cold grabs on {fabric}, after {round_trips:.1} round trips of the background thread"
+    );
     println!("best {min_us:.1} us, p50 {p50:.1} us, p99 {p99:.1} us, max {max:.1} us");
     Ok(())
 }
