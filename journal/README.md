@@ -158,6 +158,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 472 | [On RDMA, the keep-alive runs on verbs](472-the-keep-alive-runs-on-verbs.md) | stands |
 | 473 | [A TCP node can take its memory up front](473-memory-up-front.md) | stands |
 | 474 | [The build keeps thin LTO and its codegen units](474-the-builds-settings-stay.md) | stands |
+| 480 | [A cold grab claims its own batch](480-a-cold-grab-claims-its-own-batch.md) | stands; the target of 12 us is missed |
 
 ## Running a pool
 
@@ -177,6 +178,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | stands |
 | 400 | [The wardens decide about groups](400-the-wardens-decide-about-groups.md) | stands |
 | 401 | [One limit for a team](401-one-limit-for-a-team.md) | stands |
+| 420 | [A client has a few homes, which it chooses freely](420-homes.md) | stands |
+| 421 | [Wardens write a board of spare pages, and clients date it by asking](421-the-board-of-spare-pages.md) | stands |
 | 460 | [A ledger of positions](460-a-ledger-of-positions.md) | stands |
 | 461 | [A return carries its index](461-a-return-carries-its-index.md) | stands; C returns are still slow |
 
@@ -256,6 +259,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 332 | [A closed parcel writer can be sealed](332-a-closed-writer-can-be-sealed.md) | stands |
 | 350 | [A page that others wait for stays in a reserve for 90 ms](350-a-short-stay-in-each-reserve.md) | stands |
 | 351 | [An overloaded fleet does less, and not more](351-an-overloaded-fleet-sheds-work.md) | stands |
+| 410 | [Plays replay the groups' faults](410-plays-replay-the-groups-faults.md) | stands |
 | 430 | [SQL's rows go straight to the pool, and Spark's own writer is the way back](430-sql-rows-go-straight-to-the-pool.md) | stands |
 | 431 | [Spark's times with the plug-in's own writer and reader](431-spark-with-its-own-writer.md) | met on one machine |
 
