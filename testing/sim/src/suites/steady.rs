@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select};
-use keelring_protocol::Policy;
 use keelring_protocol::layout::{Geometry, LeaseWord, SeatState, Slot, SlotState};
+use keelring_protocol::{Branch, Policy};
 
 use super::storms;
 use crate::Outcome;
@@ -24,6 +24,7 @@ scene!("grabs/idle-round-trips", 0..8, run_idle);
 scene!("grabs/busy-round-trips", 0..4, run_busy, reaches["ClaimsLeftOpen"]);
 scene!("grabs/cold-round-trips", 0..4, run_cold, reaches["ClaimsLeftOpen"]);
 scene!("grabs/ring-runs-dry", 0..8, run_dry, reaches["ClaimsLeftOpen"]);
+scene!("turns/far-racer", 0..8, run_far_racer, reaches["HeadRaceLost"]);
 scene!("storms/deep-ring", 0..300, run_storm, reaches ["ClaimsLeftOpen", "TakeCarriedOver"]);
 scene!("storms/open-take", 0..24, run_open_take);
 
@@ -142,6 +143,33 @@ fn run_dry(seed: u64, traced: bool) -> Outcome {
             }
         };
         beside_churn(world, drain).await;
+    })
+}
+
+/// A near client keeps moving the head of a shallow ring. A far one must not race it again and again.
+fn run_far_racer(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 64, 4, 1, 16) };
+    scenario.geometry.segment_len = 8_192;
+    World::run(scenario, traced, async move |world| {
+        let [far, near] = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
+        world.sleep(ms(1_000)).await;
+        crate::run::faults::slow_link(&far.process, ms(250), ms(60_000));
+        world.sleep(ms(4_000) + world.rng.up_to(ms(450))).await;
+        let race = async {
+            while near.grab(4, ms(50)).await.is_ok() {
+                world.sleep(ms(200)).await;
+            }
+        };
+        let ask = async {
+            while far.grab(1, ms(300)).await.is_err() {
+                world.sleep(ms(5)).await;
+            }
+        };
+        select(pin!(race), pin!(ask)).await;
+        let lost = world.counts.borrow().branches.get(&Branch::HeadRaceLost).copied();
+        if let Some(lost @ 3..) = lost {
+            world.fail("starved", format!("the far client has lost {lost} races for the head"));
+        }
     })
 }
 
