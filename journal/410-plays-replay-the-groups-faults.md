@@ -140,6 +140,7 @@ The scenes of other suites stay, with these changes.
 | `foundings::ask_a_node_that_has_not_caught_up` | A join may succeed, but must give neither the closed group nor its parcel. |
 | `foundings::rejoin_beside_a_stray`, `watchers` | They ask the wardens' state whether the group lives. |
 | `congestion::require_lists_in_turn` | Lists must still end one after another, but in any order, since each asks the leader first. |
+| The lists of `narrow` and `congestion` | Their group gets a share first. Without one a list reads no table, so these scenes had stopped loading the link. The planted bug `searcher-starves-calls` still survives them. |
 | The node's check of verbs | Labels are written, and no atomic may touch them. |
 
 ## On real processes

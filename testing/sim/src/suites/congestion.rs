@@ -66,6 +66,7 @@ async fn congested<T>(client: &Client, work: impl Future<Output = T>) -> T {
 async fn start_member(world: &Rc<World>) -> (Rc<Client>, Rc<Member>) {
     let client = start_holder(world).await;
     let member = client.join_group("job", Duration::ZERO).await.expect("there is room");
+    client.open_a_share(&member).await;
     (client, member)
 }
 

@@ -216,6 +216,7 @@ pub(super) fn run_return_beside_a_paused_server(seed: u64, traced: bool) -> Outc
 async fn many_lists(client: &Client) {
     let member = client.join_group("job", Duration::from_secs(60)).await;
     let Ok(member) = member else { return require(client.world(), false, "no group".into()) };
+    client.open_a_share(&member).await;
     let lists = join_all((0..8).map(|_| client.list_group(&member))).await;
     require(client.world(), lists.iter().all(Result::is_ok), "a list failed".into());
 }

@@ -18,6 +18,13 @@ impl Client {
         self.parcels.join(name, keep, self.until()).await
     }
 
+    /// Gives a group a share without a parcel. A list or a search reads the table only where there is one.
+    pub async fn open_a_share(&self, member: &Member) {
+        let parcel = self.parcels.seal(member, &[], (&[], 0), Instant::NEVER).await;
+        let freed = self.parcels.free(&[parcel.expect("there is room")], Instant::NEVER).await;
+        freed.expect("its server answers");
+    }
+
     pub async fn list_group(&self, member: &Member) -> Result<Listing, Failure> {
         self.parcels.list(member, self.until()).await
     }
