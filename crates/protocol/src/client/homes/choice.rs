@@ -14,7 +14,7 @@ use crate::{Instant, ServerId, planted};
 /// The lenders of a small job.
 const PAIR: usize = 2;
 
-/// The most seats that a client takes for any reason but hunger or a call.
+/// The most homes that a client has. With as many seats, it opens only servers that are far richer than its own.
 pub(super) const SEATS_MAX: usize = 12;
 
 /// A client whose lenders can spare less than this share of their pages is *low*. Its window has begun
@@ -71,6 +71,8 @@ impl Choice {
 
         let trips = hosts.homes().filter_map(|host| Some(host.seen?.round_trip));
         let slow = trips.min().map_or(Duration::MAX, |fastest| 2 * fastest + SLOW);
+        let is_stocked = |(_, host): &(&ServerId, &Host)| host.is_lender && host.has_reserve;
+        let stocked = Vec::from_iter(hosts.0.iter().filter(is_stocked).map(|(&server, _)| server));
         hosts.0.values_mut().for_each(|host| (host.is_home, host.is_lender) = (false, false));
         let (mut homes, mut seats) = (0, 0);
         let for_job = if self.width == PAIR { PAIR } else { 0 };
@@ -89,6 +91,12 @@ impl Choice {
                 host.is_lender = homes < self.width && !is_slow;
                 homes += usize::from(counts);
                 seats += usize::from(!host.is_down);
+            }
+        }
+        // A lender that is replaced goes on for a moment, in which its successor gets a reserve.
+        for server in stocked {
+            if !hosts.entry(server).is_lender {
+                hosts.entry(server).invite(appetite.now);
             }
         }
         if !appetite.is_idle && !planted!("nobody-stands-in") {
@@ -115,11 +123,12 @@ impl Choice {
         let Appetite { now, is_idle, .. } = appetite;
         let lenders = hosts.homes().filter(|host| host.is_lender);
         let standbys = hosts.homes().filter(|host| !host.is_lender);
-        let load = |it: Traffic| it.all;
+        let (load, of_others) = (|it: Traffic| it.all, |it: Traffic| (it.all - it.own).max(0.0));
         let (is_busy, must_spread) = if self.width == PAIR {
             // A light client would spread its job, and relieve nobody.
-            let own = |host: &Host| Some(host.traffic?.own * host.seen?.clients as f64);
-            let (ours, usual) = (traffic(lenders.clone(), load), traffic(standbys.clone(), load));
+            let own = |host: &Host| Some(host.traffic?.used * host.seen?.clients as f64);
+            let (ours, usual) =
+                (traffic(lenders.clone(), load), traffic(standbys.clone(), of_others));
             let weighs = per_page(lenders.clone(), own)
                 .zip(ours)
                 .is_some_and(|(own, all)| own.0 >= 0.75 * all.0);
@@ -129,7 +138,7 @@ impl Choice {
         } else {
             // What other clients take from our lenders is a sample of what any server carries.
             let all = traffic(lenders.clone(), load);
-            let others = traffic(lenders, |it| (it.all - it.own).max(0.0));
+            let others = traffic(lenders, of_others);
             if all.zip(others).is_some_and(|((all, _), (others, _))| all <= 1.125 * others) {
                 self.width = (self.width - PAIR).max(HOMES);
             }
@@ -150,9 +159,10 @@ fn measure(host: &mut Host, now: Instant) {
     let (since, before) = *host.sample.get_or_insert((now, seen));
     if now >= since + SAMPLE {
         let seconds = (now - since).as_secs_f64();
-        let own = seen.grabbed.saturating_sub(before.grabbed) / u64::from(seen.level.batch);
+        let pages = |at: usize| seen.turnover[at].saturating_sub(before.turnover[at]);
+        let batches = |at| pages(at) as f64 / f64::from(seen.level.batch) / seconds;
         let all = seen.taken.wrapping_sub(before.taken) as f64 / seconds;
-        host.traffic = Some(Traffic { all, own: own as f64 / seconds });
+        host.traffic = Some(Traffic { all, own: batches(0), used: batches(1) });
         host.sample = Some((now, seen));
     }
 }
