@@ -75,3 +75,20 @@ A guess lags by 0.5 s, and a shorter lag would cover this seed. That was not tri
 A client now goes on guessing until three renewals in a row were slow with no pause to explain them. Two were enough for this seed, and the third is slack. Of 2,400 further seeds, one failed before that change and none after it. That seed is now part of `leases/uneven-trains`.
 
 Those further guesses hide a late acknowledgement from the scenes. The planted bugs `ack-waits-for-a-request` and `slow-ack-waits-for-a-request` survived 600 and 1,000 more seeds, so a unit test now guards that rule. The rule stays as slack, since a slow link stops guessing.
+
+## Two lists in a row that renewed nothing
+
+Seeds 1644, 1874 and 1978 of the first 4,000 of `leases/any-train` lost a lease, all in one way. This is 1978, whose client is 200 ms away:
+
+    50.96  a renewal lands
+    51.06  the client posts the FAA that leaves the wait list, and is paused for 2 s
+    53.10  it reads the reply, posts the FAA that joins the list again, and is paused for 2 s
+    55.13  a warden fences it
+
+In the other two, shorter pauses let the keep-alive end the session first, and no run was long enough for a new one.
+The first guess was that the overlapped steps of a visit were to blame. But those either carry the lease's CAS or run under `keep_during`, which posts a renewal beside them.
+The wait list's two lists do neither, and the driver asked `must_renew_first` only before the first. It now asks between them too, which costs a client nothing unless it has been held up.
+Running both under `keep_during` was not built. It would add a timer to every poll, and the wait list is borrowed from the seat.
+
+The three seeds are now part of `leases/uneven-trains`. The scene `leases/train-of-a-waiter` pauses a client behind each such list, and the planted bug is `poll-wastes-a-run`.
+It fails in only 1 of 24 seeds, since a plan seldom both leaves and polls. Random trains of the worst shape failed in 1 of 200.

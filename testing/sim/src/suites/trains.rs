@@ -2,9 +2,11 @@
 
 mod members;
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use keelring_protocol::Policy;
 use keelring_protocol::layout::Geometry;
 
@@ -51,9 +53,10 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
 }
 
 scene!("leases/any-train", 0..48, run_any, reaches["channel_lapsed"]);
-// In these, a prompt renewal is followed by a short pause, and then by a long one.
-scene!("leases/uneven-trains", 0..5, |seed, traced| {
-    let found = [1_000_330, 1_000_348, 1_000_550, 1_001_630, 3_001_229];
+// In five of these, a prompt renewal is followed by a short pause, and then by a long one.
+// In the last three, a pause comes between leaving the wait list and joining it again.
+scene!("leases/uneven-trains", 0..8, |seed, traced| {
+    let found = [1_000_330, 1_000_348, 1_000_550, 1_001_630, 3_001_229, 1_644, 1_874, 1_978];
     run_any(found.get(seed as usize).copied().unwrap_or(seed), traced)
 });
 
@@ -79,6 +82,38 @@ fn run_any(seed: u64, traced: bool) -> Outcome {
             Train { round_trip, pause, run, is_irregular, is_busy, is_member, is_stalled },
         )
         .await;
+    })
+}
+
+scene!("leases/train-of-a-waiter", 0..24, run_waiter);
+
+/// A client is paused behind each of its lists for the wait list, which renew nothing.
+fn run_waiter(seed: u64, traced: bool) -> Outcome {
+    let calm = Scenario::calm(seed, 64, 2, 1, 16);
+    let scenario = Scenario { rdma: seed % 2 == 1, held_max: 48, wake_period: ms(10), ..calm };
+    World::run(scenario, traced, async |world| {
+        fleet::start_warden(world);
+        let [rival, client] = [(); 2].map(|()| Client::start(world, Policy::default()));
+        for client in [&rival, &client] {
+            client.process.spawn(work(vec![Worker::new(client)]));
+        }
+        slow_link(&client.process, ms(world.rng.pick(&[20, 200])), HOUR);
+        world.sleep(ms(5_000)).await;
+        let until = world.now() + ms(90_000);
+        while world.now() < until {
+            let posted =
+                Failpoint::at_step("wait", 0, Injection { kind: Kind::Pause, span: ms(0) });
+            let posted = pin!(world.failpoints.spring(posted.only_for(&client.process)));
+            if let Either::Left(_) = select(posted, pin!(world.executor.sleep_until(until))).await {
+                world.sleep(ms(1)).await;
+                inject(world, Kind::Pause, 2_000, &client.process);
+            }
+        }
+        world.failpoints.disarm(&client.process);
+        world.sleep(ms(7_000)).await;
+        if client.cache.counters().leases_lost.get() > 0 {
+            world.fail("evicted", "pauses at the wait list have cost a lease".into());
+        }
     })
 }
 

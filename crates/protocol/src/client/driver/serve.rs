@@ -142,9 +142,7 @@ impl<'a> Service<'a> {
         loop {
             self.errands.recall(self.seat);
             self.announcer.open();
-            while self.seat.must_renew_first(self.conn) {
-                self.seat.renew(self.conn).await?;
-            }
+            self.renew_if_held_up().await?;
             if self.errands.has_claims() {
                 self.hand_over();
                 self.errands.tend(self.seat).await?;
@@ -158,6 +156,14 @@ impl<'a> Service<'a> {
             }
             self.step().await?;
         }
+    }
+
+    /// A client that has just woken may get to post only one list before its next pause.
+    async fn renew_if_held_up(&mut self) -> Result<(), Fault> {
+        while self.seat.must_renew_first(self.conn) {
+            self.seat.renew(self.conn).await?;
+        }
+        Ok(())
     }
 
     fn has_parts_to_move(&self) -> bool {
@@ -201,6 +207,10 @@ impl<'a> Service<'a> {
         let is_search = plan.takes > 0 || plan.polls;
         if plan.leaves {
             self.seat.wait_list.leave(conn).await?;
+            // A poll may come next, and that renews nothing either.
+            if !crate::planted!("poll-wastes-a-run") {
+                self.renew_if_held_up().await?;
+            }
         }
         let takes = if is_search { self.find(&plan).await? } else { Takes::default() };
         // A confirmed return may have begun during the search.
