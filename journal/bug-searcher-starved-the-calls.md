@@ -6,6 +6,6 @@
 
 **The fix.** On a narrow link, a searcher's READs wait in the same queue as the calls.
 
-**The test.** That seed, with the planted bug `searcher-starves-calls`.
+**The test.** That seed caught the planted bug `searcher-starves-calls` until timings changed. A unit test of the queue's order does now.
 
 **The cost.** A searcher on a narrow link frees the parts of dead sealers later while its own client has calls under way.

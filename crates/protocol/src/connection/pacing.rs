@@ -303,6 +303,22 @@ mod tests {
     }
 
     #[test]
+    fn on_a_narrow_link_a_searcher_passes_no_call_that_waits_for_the_window() {
+        for is_narrow in [false, true] {
+            let turns = Window::new().turns;
+            let held = turns.take().now_or_never();
+            let [mut call, mut search] = [steps::PARCEL_READ, steps::ORPHANS].map(|step| {
+                let mut work = WorkList::labelled(step);
+                work.read(0, WINDOW_MIN);
+                Box::pin(turns.wait(turns.position(rank(&work, is_narrow).expect("it is paced"))))
+            });
+            assert!((&mut call).now_or_never().or((&mut search).now_or_never()).is_none());
+            drop(held);
+            assert_eq!((&mut call).now_or_never().is_some(), is_narrow);
+        }
+    }
+
+    #[test]
     fn pieces_read_the_same_bytes_in_the_same_order_and_tear_no_word() {
         let bytes = |work: &WorkList| {
             let range = |verb: &Verb| verb.address..verb.address + verb.op.reply_len() as u64;

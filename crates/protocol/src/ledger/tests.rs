@@ -143,6 +143,24 @@ fn a_reader_finds_the_committed_pages_whatever_the_writer_does() {
 }
 
 #[test]
+fn a_withdrawn_take_is_neither_given_nor_recorded_and_a_kept_one_is() {
+    for count in [1, 70, 3000] {
+        let mut bench = Bench::new(1);
+        bench.commit(count, &[]);
+        bench.place(count);
+        bench.ledger.keep_placed();
+        bench.ledger.place(&vec![1; count], &mut Vec::new());
+        bench.ledger.unplace();
+
+        let mut listed = Vec::new();
+        bench.ledger.list_next(usize::MAX, &mut listed);
+        assert_eq!(listed.len(), 2 * count);
+        bench.commit(count, &[]);
+        assert_eq!(bench.read().held(), 3 * count);
+    }
+}
+
+#[test]
 fn a_busy_ledger_stays_within_its_eight_bytes_a_page_in_any_order_of_returns() {
     for order in ["scattered", "oldest", "newest"] {
         for count in [100, 4000] {

@@ -3,6 +3,7 @@
 
 mod detours;
 mod kept_page;
+mod races;
 
 use std::pin::pin;
 use std::rc::Rc;

@@ -29,6 +29,12 @@ pub(crate) struct Board {
 }
 
 impl Board {
+    #[cfg(test)]
+    pub fn of(hints: &[Hint], proved_at: Instant) -> Board {
+        let hints = hints.iter().map(|hint| hint.encode()).collect();
+        Board { posting: Posting { hints, ..Posting::default() }, proved_at: Some(proved_at) }
+    }
+
     pub fn hint(&self, server: ServerId) -> Hint {
         self.posting.hints.get(server.get()).map_or(Hint::Unknown, |&byte| Hint::decode(byte))
     }

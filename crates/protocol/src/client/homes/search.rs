@@ -240,7 +240,7 @@ impl Search {
             let best = scope.others().map(flow).max().unwrap_or(0);
             let is_faster =
                 |at| flow(at) > ours + Hint::DOUBLING && flow(at) + Hint::DOUBLING >= best;
-            if !scope.invite(1, is_faster) && ours == 0 {
+            if !planted!("flow-is-ignored") && !scope.invite(1, is_faster) && ours == 0 {
                 self.scout(scope, is_unsure);
             }
         }
@@ -275,4 +275,25 @@ fn invite_richest(scope: &mut Scope, board: &Board, count: usize, share: f64) ->
     let spare = |at| board.hint(at).spare_share();
     let richest = scope.others().map(spare).fold(0.0, f64::max);
     scope.invite(count, |at| spare(at) > share.max(richest / 2.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hungry_client_goes_where_most_pages_pass_although_none_lie_there() {
+        let (order, now) = ([0, 1, 2, 3, 4].map(ServerId::new), Instant::default() + EXPECTANT);
+        let board = Board::of(&[0, 10, 0, 40, 20].map(|flow| Hint::Empty { flow }), now);
+        for (span, lenders) in [(LATE_MAX / 2, &[][..]), (LATE_MAX, &[order[3]])] {
+            let (hosts, sight) = (&mut Hosts::default(), Sight::Fresh(&board));
+            let appetite = Appetite { now, is_idle: false, unserved_for: Some(span) };
+            let mut scope = Scope { hosts, order: &order, appetite, sight, temper: 0.0 };
+            Search::default().feed(&mut scope, span, Duration::ZERO);
+            assert_eq!(
+                Vec::from_iter(order.into_iter().filter(|&at| hosts.lends(at, now))),
+                lenders
+            );
+        }
+    }
 }

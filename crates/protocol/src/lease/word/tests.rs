@@ -125,6 +125,22 @@ fn an_acknowledgement_waits_for_a_request_only_while_the_session_has_time() {
     assert_eq!(unsent_acks(Duration::from_millis(850)), [true, false, false, false, false]);
 }
 
+/// A pause that is too short to notice makes a renewal slow. A longer pause may follow.
+#[test]
+fn a_client_guesses_until_three_slow_renewals_in_a_row_have_shown_a_slow_link() {
+    let (link, conn) = connect(PROMPT_REPLY + TICK);
+    let word = LeaseWord { state: SeatState::Live, ..LeaseWord::from_word(0) };
+    let mut lease = Lease::seen(&conn, 0, word);
+    lease.joined_as(HolderWord(1), 0);
+    let wants_to_guess = [(); 4].map(|()| {
+        let renewal = lease.cas(&conn, WorkList::labelled("renew"), lease.word().renewed());
+        assert!(matches!(renewal.now_or_never(), Some(Ok(Ok(_)))));
+        link.now.set(link.now.get() + RENEWAL);
+        lease.wants_to_guess(&conn)
+    });
+    assert_eq!(wants_to_guess, [true, true, false, false]);
+}
+
 #[test]
 fn a_fenced_client_that_borrows_its_own_former_seat_has_not_renewed() {
     for state in [SeatState::Quarantined, SeatState::Free] {
