@@ -3,7 +3,6 @@
 
 mod detours;
 mod kept_page;
-mod races;
 
 use std::pin::pin;
 use std::rc::Rc;
