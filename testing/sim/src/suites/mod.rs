@@ -28,6 +28,7 @@ mod operators;
 mod ordeals;
 mod parcels;
 mod pools;
+mod queues;
 mod reboots;
 mod recoveries;
 mod removals;
