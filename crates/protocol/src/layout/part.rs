@@ -274,6 +274,19 @@ mod tests {
     use crate::layout::Geometry;
 
     #[test]
+    fn a_part_or_a_batch_that_names_a_page_beyond_the_server_is_refused_despite_its_checksum() {
+        let layout = Layout::new(Geometry::new(4096), 7);
+        for page in [4095, 4096, u32::MAX - 1] {
+            let mut part = Part::new(1, 2, &[]);
+            assert!(part.push(0, 5) && part.push(1, page) && part.push(2, 0));
+            let body = layout.encode_part(3, Stamp(9), &part);
+            assert_eq!(layout.decode_part(3, Stamp(9), &body).is_some(), page < 4096);
+            let body = layout.encode_body(3, Stamp(9), &[5, page, 0]);
+            assert_eq!(layout.decode_body(3, Stamp(9), &body).is_some(), page < 4096);
+        }
+    }
+
+    #[test]
     fn the_fullest_parts_fit_and_are_valid_only_whole_and_in_their_own_place() {
         let layout = Layout::new(Geometry::new(4096), 7);
         let [links, far] =

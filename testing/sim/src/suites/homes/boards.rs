@@ -279,7 +279,9 @@ fn run_shortage(seed: u64, traced: bool) -> Outcome {
 }
 
 /// A client on another server returns as many pages as promise 4 speaks of, once, and wants them all back at once.
+/// From the seed `OPEN` on, the asker is 10 ms away, which is a known issue.
 fn run_burst(seed: u64, traced: bool) -> Outcome {
+    const OPEN: u64 = 2_000_000_000;
     const PAGES: usize = 512;
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, PAGES as u32, 256, 1, 8) };
     scenario.geometry.segment_len = 1_024;
@@ -289,6 +291,9 @@ fn run_burst(seed: u64, traced: bool) -> Outcome {
         let hogs = Vec::from_iter(pool.chunks(1).map(|own| Tenant::start(None, own)));
         join_all(hogs.iter().map(|hog| hog.fill(PAGES))).await;
         let asker = Tenant::start(None, pool);
+        for facet in asker.facets.iter().filter(|_| seed >= OPEN) {
+            slow_link(&facet.process, ms(10), ms(60_000));
+        }
         world.sleep(ms(3_000)).await;
         let rival = &hogs[(0..).find(|at| !asker.open().contains(at)).expect("it has four homes")];
         let burst = async {
