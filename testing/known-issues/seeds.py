@@ -26,6 +26,12 @@ def far_caller_beside_one_rival():
     within a second. This seed runs the script `far_caller_beside_one_rival`."""
     require_seed("turns", 2000000001)
 
+@expected_to_fail(r"stuck: Err\(\w+\), not Ok\(\(\)\), after 1s")
+def burst_on_another_server_is_missed() -> None:
+    """In an exhausted pool of twelve servers, a client returns 512 pages and wants them back at once. A caller that
+    is 10 ms away, and has no seat on that server, must get one within a second."""
+    require_seed("homes/burst", 2000000000)
+
 @expected_to_fail(r"late_return: 1 of the pages stayed away")
 def page_is_kept_for_a_caller_that_has_gone():
     """A client that was idle for 3 s is refused, and asks no more. Then the whole pool is returned, and another client
