@@ -117,6 +117,34 @@ fn run_waiter(seed: u64, traced: bool) -> Outcome {
     })
 }
 
+scene!("leases/train-before-a-renewal", 0..4, run_before_a_renewal);
+
+/// A train begins just before an idle client's renewal, when its acknowledged token is oldest.
+/// The seeds from `OPEN` on use RDMA, where that is a known issue.
+fn run_before_a_renewal(seed: u64, traced: bool) -> Outcome {
+    const OPEN: u64 = 2_000_000_000;
+    let scenario = Scenario { rdma: seed >= OPEN, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    World::run(scenario, traced, async |world| {
+        fleet::start_warden(world);
+        let client = Client::start(world, Policy::default());
+        slow_link(&client.process, ms(20), HOUR);
+        world.sleep(ms(5_000)).await;
+        let renewed_at = client.renewed_at.get();
+        while client.renewed_at.get() == renewed_at {
+            world.sleep(ms(1)).await;
+        }
+        world.sleep(ms(420)).await;
+        for _ in 0..5 {
+            inject(world, Kind::Pause, 2_000, &client.process);
+            world.sleep(ms(2_010)).await;
+        }
+        world.sleep(ms(5_000)).await;
+        if client.cache.counters().leases_lost.get() > 0 {
+            world.fail("evicted", "a train just before a renewal has cost a lease".into());
+        }
+    })
+}
+
 scene!("leases/break-in-a-train", 0..8, run_with_a_break);
 
 /// A session breaks in the middle of a train. A lease that outlasts the train by 2 s must survive that.
