@@ -382,6 +382,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A single returned page stayed away for about four seconds](bug-single-return-kept-for-seconds.md)
 - [A returned page stayed away for 2.3 s in a long shortage](bug-late-return-in-a-long-shortage.md)
 - [A train of pauses cost a client its lease or its group](bug-trains-of-pauses.md)
+- [On simulated RDMA, a pause just before a renewal ends an idle client's session](bug-train-just-before-a-renewal.md)
 - [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
 - [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
 - [A watcher that was paused or distant stopped watching](bug-slow-scans-passed-for-a-busy-link.md)
