@@ -18,6 +18,11 @@ impl Layout {
         self.groups_used() + 8
     }
 
+    /// The address of a count of the clients that have offered to catch the node up. Any value is safe.
+    pub fn volunteers(&self) -> u64 {
+        self.relay() - 8
+    }
+
     /// The address of the buffer for the copy of the settings with this serial number.
     pub fn settings(&self, serial: u32) -> u64 {
         self.settings + u64::from(serial % SettingsWord::BUFFERS) * SettingsWord::BUFFER_LEN as u64

@@ -14,7 +14,8 @@ use crate::suites::links::require;
 use crate::world::World;
 
 scene!("homes/silence", 0..16, run_silence);
-scene!("homes/restart", 0..12, run_restart);
+scene!("homes/restart", 0..12, |seed, traced| run_restart(seed, traced, 24, 2));
+scene!("homes/restart-in-a-crowd", 0..24, |seed, traced| run_restart(2 * seed + 1, traced, 120, 1));
 
 const SERVERS: usize = 16;
 
@@ -65,10 +66,10 @@ fn run_silence(seed: u64, traced: bool) -> Outcome {
 
 /// A node is down for long. Its holder redials seldom, and is back in time all the same. Clients that need the
 /// node catch it up without a warden, and a fleet that does not need it leaves that to one of them.
-fn run_restart(seed: u64, traced: bool) -> Outcome {
+fn run_restart(seed: u64, traced: bool, clients: usize, volunteers_max: usize) -> Outcome {
     World::run_pool(scenarios(seed), traced, async move |pool| {
         let world = &pool[0];
-        let tenants = Vec::from_iter((0..24).map(|_| Tenant::start(None, pool)));
+        let tenants = Vec::from_iter((0..clients).map(|_| Tenant::start(None, pool)));
         world.sleep(ms(2_000)).await;
         let (holder, host) =
             (&tenants[0], &pool[tenants[0].open().pop_first().expect("it has homes")]);
@@ -97,7 +98,7 @@ fn run_restart(seed: u64, traced: bool) -> Outcome {
             wide.extend((0..tenants.len()).filter(|&at| tenants[at].open().len() > 8));
             world.sleep(ms(20)).await;
         }
-        let is_cheap = wide.len() <= 2 && !wardens::is_unstamped(host);
+        let is_cheap = wide.len() <= volunteers_max && !wardens::is_unstamped(host);
         require(world, is_cheap, format!("{} clients have opened every server", wide.len()));
     })
 }
