@@ -383,6 +383,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A returned page stayed away for 2.3 s in a long shortage](bug-late-return-in-a-long-shortage.md)
 - [A train of pauses cost a client its lease or its group](bug-trains-of-pauses.md)
 - [On simulated RDMA, a pause just before a renewal ends an idle client's session](bug-train-just-before-a-renewal.md)
+- [Wardens went on governing a founding that was gone](bug-wardens-governed-a-dead-founding.md)
 - [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
 - [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
 - [A watcher that was paused or distant stopped watching](bug-slow-scans-passed-for-a-busy-link.md)
@@ -558,6 +559,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [full-shape-without-witnesses.md](runs/full-shape-without-witnesses.md) | A run at full size that still refuses grabs |
 | [history-check-with-wardens.md](runs/history-check-with-wardens.md) | A check of commit 76758b37 by its history, with three wardens |
 | [history-check-of-groups-and-homes.md](runs/history-check-of-groups-and-homes.md) | A check by history of groups on the wardens, and of large pools |
+- [What the full checks found in the merged tree](runs/failures-of-the-merged-tree.md)
 | [attack-on-the-fix-for-kept-pages.md](runs/attack-on-the-fix-for-kept-pages.md) | An attack on the fix for pages that were kept for a busy worker |
 | [last-test-of-clients-and-connectors.md](runs/last-test-of-clients-and-connectors.md) | A last test of the client libraries and the connectors |
 | [operators-tools-at-8cd8b781.md](runs/operators-tools-at-8cd8b781.md) | A third test of the operator's tools, at 8cd8b781 |

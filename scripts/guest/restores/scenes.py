@@ -65,6 +65,17 @@ def refusal() -> str:
     raise AssertionError(f"a new client lists {found}")
 
 
+def close_partly_lost_group() -> None:
+    """The wardens remember the group, so its list must say that parcels are lost, and must show none."""
+    with closing(Client()) as client:
+        group = Group(client, "job", KEEP_S)
+        status, found = group.list()
+        assert not found, found
+        if status != "GONE":
+            raise RuntimeError(f"the list gave {status}")
+        harness.must(group.close())
+
+
 def seal_around_a_snapshot(guest: Guest) -> None:
     """The long lease is for the sake of a slow guest."""
     eventually(lambda: run("format", "--seats", 64, "--lease-s", 60, "--force"))
@@ -99,6 +110,7 @@ def a_restore_stops_the_node_and_a_pause_does_not(guest: Guest) -> None:
     guest.until("exit 0")
     assert start_node(guest).startswith("listening")
     eventually(lambda: run("format", "--seats", 64, "--force"))
+    eventually(close_partly_lost_group)
     assert eventually(keys) == set()
 
 

@@ -12,6 +12,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
+use crate::process::{SERVER_PRIORITY, promote};
+
 /// The reads that may be in flight in one direction of a connection, and the size of each.
 const CHUNKS_MAX: usize = 1024;
 const CHUNK_LEN: usize = 16 << 10;
@@ -47,7 +49,11 @@ impl Relay {
         let address = listener.local_addr().unwrap().to_string();
         let relay = Relay { address, state: watch::Sender::default() };
         let accepting = relay.clone().accept(listener, node.to_owned());
-        std::thread::spawn(move || runtime.block_on(accepting));
+        std::thread::spawn(move || {
+            // A network does not wait for the test's own threads, and neither does a node.
+            promote(rustix::thread::gettid(), SERVER_PRIORITY);
+            runtime.block_on(accepting)
+        });
         relay
     }
 

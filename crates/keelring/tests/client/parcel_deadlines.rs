@@ -35,6 +35,9 @@ fn no_call_outlasts_its_deadline_for_a_silent_server() {
     let client = Client::connect(&fixture.pool, options).unwrap();
     let group = eventually(|| client.join_group("job", HOUR).ok());
     let reference = eventually(|| group.put(b"", b"rows").ok());
+    // A close ends its group without the server, and the other calls must not meet that end.
+    let closing = eventually(|| client.join_group("closing", HOUR).ok());
+    eventually(|| closing.put(b"", b"rows").ok());
     // A reference to a server that the client does not know makes it ask the servers that it knows.
     let stranger = {
         let other = Fixture::new(2, small(100)).governed();
@@ -50,7 +53,7 @@ fn no_call_outlasts_its_deadline_for_a_silent_server() {
         ("free", &|| client.free_parcels(&[reference])),
         ("list", &|| group.list().map(drop)),
         ("join", &|| client.join_group("other", HOUR).map(drop)),
-        ("close", &|| group.close()),
+        ("close", &|| closing.close()),
     ];
     scope(|scope| {
         for (name, call) in calls {

@@ -140,17 +140,24 @@ fn a_short_cut_only_delays() {
 /// A WRITE that the network holds back outlives its sender's queue pair. Only the node can stop it.
 #[test]
 fn the_keep_alive_stops_a_write_that_the_network_held_back() {
-    run(async {
-        for (keep_alive, landed) in [(false, 1), (true, 0)] {
-            let fixture = RdmaFixture::start(keep_alive);
-            let fabric = fixture.fabric(KEY);
-            let earlier = fabric.connect().await.unwrap();
-            let slow = Damage::at("client0", "delay 600ms");
-            drop(earlier.post(store(0, 1)));
-            drop(slow);
-            let later = fabric.connect().await.unwrap();
-            tokio::time::sleep(SILENCE_MAX).await;
-            assert_eq!(load(&*later, 0).await, Ok(landed));
-        }
-    });
+    for (keep_alive, landed) in [(false, 1), (true, 0)] {
+        let outcome = (0..30).find_map(|_| run(hold_a_write_back(keep_alive)));
+        assert_eq!(outcome, Some(landed));
+    }
+}
+
+/// Gives the word that the WRITE aims at, long after the next session has begun. There is no outcome if
+/// the WRITE was not held back for that long, since the earlier session's next beat had it sent again.
+async fn hold_a_write_back(keep_alive: bool) -> Option<u64> {
+    let fixture = RdmaFixture::start(keep_alive);
+    let fabric = fixture.fabric(KEY);
+    let earlier = fabric.connect().await.unwrap();
+    let slow = Damage::at("client0", "delay 600ms");
+    drop(earlier.post(store(0, 1)));
+    drop(slow);
+    let later = fabric.connect().await.unwrap();
+    let was_held_back = !keep_alive || load(&*later, 0).await.unwrap() == 0;
+    println!("keep-alive {keep_alive}, held back {was_held_back}");
+    tokio::time::sleep(SILENCE_MAX).await;
+    was_held_back.then_some(load(&*later, 0).await.unwrap())
 }
