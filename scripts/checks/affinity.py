@@ -21,6 +21,13 @@ def threads(leaders: set[int]) -> Iterator[int]:
             yield from map(int, os.listdir(f"/proc/{process}/task"))
 
 
+def is_linker(thread: int) -> bool:
+    """LLD counts its cores more than once, and can crash if that number has grown. It ends within seconds."""
+    with suppress(OSError), open(f"/proc/{thread}/cmdline", "rb") as arguments:
+        return arguments.read().split(b"\0")[0].endswith(b"lld")
+    return False
+
+
 def confine(leaders: set[int], cores: set[int]) -> None:
     """A thread may start another just before it is moved, so this repeats until it finds none to move."""
     has_moved = bool(leaders)
@@ -28,6 +35,6 @@ def confine(leaders: set[int], cores: set[int]) -> None:
         has_moved = False
         for thread in threads(leaders):
             with suppress(ProcessLookupError, PermissionError):
-                if os.sched_getaffinity(thread) != cores:
+                if os.sched_getaffinity(thread) != cores and not is_linker(thread):
                     os.sched_setaffinity(thread, cores)
                     has_moved = True
