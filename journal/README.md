@@ -559,7 +559,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [full-shape-without-witnesses.md](runs/full-shape-without-witnesses.md) | A run at full size that still refuses grabs |
 | [history-check-with-wardens.md](runs/history-check-with-wardens.md) | A check of commit 76758b37 by its history, with three wardens |
 | [history-check-of-groups-and-homes.md](runs/history-check-of-groups-and-homes.md) | A check by history of groups on the wardens, and of large pools |
-- [What the full checks found in the merged tree](runs/failures-of-the-merged-tree.md)
+| [failures-of-the-merged-tree.md](runs/failures-of-the-merged-tree.md) | What the full checks found in the merged tree. |
 | [attack-on-the-fix-for-kept-pages.md](runs/attack-on-the-fix-for-kept-pages.md) | An attack on the fix for pages that were kept for a busy worker |
 | [last-test-of-clients-and-connectors.md](runs/last-test-of-clients-and-connectors.md) | A last test of the client libraries and the connectors |
 | [operators-tools-at-8cd8b781.md](runs/operators-tools-at-8cd8b781.md) | A third test of the operator's tools, at 8cd8b781 |

@@ -70,7 +70,7 @@ def close_partly_lost_group() -> None:
     with closing(Client()) as client:
         group = Group(client, "job", KEEP_S)
         status, found = group.list()
-        assert not found, found
+        assert status != "OK" and not found, (status, found)
         if status != "GONE":
             raise RuntimeError(f"the list gave {status}")
         harness.must(group.close())

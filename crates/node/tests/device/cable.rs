@@ -1,6 +1,8 @@
 //! What a bad link does to real verbs. These tamper with the guest's first cable (see
 //! `scripts/guest/cables`), so they run only there, one at a time.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -151,13 +153,21 @@ fn the_keep_alive_stops_a_write_that_the_network_held_back() {
 async fn hold_a_write_back(keep_alive: bool) -> Option<u64> {
     let fixture = RdmaFixture::start(keep_alive);
     let fabric = fixture.fabric(KEY);
+    // A READ would come a round trip after the next session has begun.
+    let region = File::open(&fixture.config.region_path).unwrap();
+    let word = || {
+        let mut bytes = [0; 8];
+        region.read_exact_at(&mut bytes, 0).unwrap();
+        u64::from_le_bytes(bytes)
+    };
     let earlier = fabric.connect().await.unwrap();
     let slow = Damage::at("client0", "delay 600ms");
     drop(earlier.post(store(0, 1)));
     drop(slow);
     let later = fabric.connect().await.unwrap();
-    let was_held_back = !keep_alive || load(&*later, 0).await.unwrap() == 0;
+    let was_held_back = !keep_alive || word() == 0;
     println!("keep-alive {keep_alive}, held back {was_held_back}");
     tokio::time::sleep(SILENCE_MAX).await;
-    was_held_back.then_some(load(&*later, 0).await.unwrap())
+    assert_eq!(load(&*later, 0).await, Ok(word()));
+    was_held_back.then(word)
 }

@@ -160,7 +160,7 @@ async fn troubled_warden(it: &Exhausted<'_>, world: &Rc<World>) {
     }
     it.give_back(1, server);
     if world.scenario.seed % 5 == 2 {
-        world.sleep(ms(1_650)).await;
+        world.sleep(ms(1_550)).await;
     }
     let open = keep_asking(&asker, Ok(()), RETURN).await;
     require(
