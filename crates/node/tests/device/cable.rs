@@ -11,6 +11,9 @@ use keelring_verbs::{ConnectError, SILENCE_MAX, Session, WorkList};
 
 use super::RdmaFixture;
 
+/// A region's file begins with a label of this length.
+const LABEL_LEN: u64 = 64 << 10;
+
 /// What leaves one end of the cable suffers as `netem` is told, until this is dropped.
 struct Damage(&'static str);
 
@@ -157,7 +160,7 @@ async fn hold_a_write_back(keep_alive: bool) -> Option<u64> {
     let region = File::open(&fixture.config.region_path).unwrap();
     let word = || {
         let mut bytes = [0; 8];
-        region.read_exact_at(&mut bytes, 0).unwrap();
+        region.read_exact_at(&mut bytes, LABEL_LEN).unwrap();
         u64::from_le_bytes(bytes)
     };
     let earlier = fabric.connect().await.unwrap();
