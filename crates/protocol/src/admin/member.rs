@@ -131,9 +131,11 @@ impl Operator<'_> {
                 return refusal("is running", how);
             }
             // It may be paused, or have moved, unless the route leads to its own machine and region.
-            if let Some(latest) = known.map.latest_format(server).filter(|_| !format.force) {
+            // Servers that were formatted side by side may not have heard of each other's formats.
+            if !format.force {
                 let survey = RegionSurvey::of(&node).await.map_err(|it| known.blame(server, it))?;
-                if latest.place != survey.hello().place {
+                let place = known.map.latest_format(server).map(|latest| latest.place);
+                if place != Some(survey.hello().place) {
                     return refusal("may still have its pages", "If they are lost, add --force");
                 }
             }
