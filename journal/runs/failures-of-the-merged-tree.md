@@ -15,4 +15,4 @@ A second reader found that the first versions of the second and fourth changes f
 In the next run the linker crashed, in its parallel scan of relocations. We take the cause to be `scripts/test`, which changes the cores of running jobs. It now leaves linkers alone.
 
 A later run failed `a_spare_node_in_an_edited_file_replaces_a_silent_server_only_by_force`, and so did 8 of 48 copies of that test that ran at once. A spare node replaced a silent server without `--force`.
-Servers that are formatted side by side may not hear of each other's formats, and the guard let an unknown format pass. It now refuses in that case too.
+Servers that are formatted side by side may not hear of each other's formats, and the guard let an unknown format pass. It now refuses in that case too, and 48 of 48 copies pass.

@@ -2,7 +2,7 @@
 
 These commits have groups on the wardens, homes, a new ledger, a new transaction and a new event loop. The checker wrote none of that.
 
-**Under random faults no page was held twice, lost or corrupted, and no list was wrong.** Reading the code found one way to lose parcels. Three lesser defects showed too. [All but the slower reclaim are fixed](#after-the-fixes).
+**Under random faults no page was held twice, lost or corrupted, and no list was wrong.** Reading the code found one way to lose parcels. Three lesser defects showed too. [All are fixed](#after-the-fixes).
 
 ## Defects
 
@@ -69,6 +69,8 @@ Twenty further cases needed a warden in their set-up, and have their faults and 
 
 At 8cf80aad, a cold start begins every keep time anew, a leader gives way, and a leader notices a new founding. The cases of those three defects hold, the last in 30 pools of 30. The distant reclaim takes 10.5 s.
 12 more runs with new seeds were clean, with 420,058 calls, 563 faults and 8,918,962 events judged.
+
+At 4519a676, 11 more runs were clean, with 9,418,212 events judged. The cases of all four defects hold there, the distant reclaim's too.
 
 ## Where the documents promise less than the design set out to
 
