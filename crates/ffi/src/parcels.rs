@@ -64,6 +64,10 @@ pub struct StoreOptions {
     // loss of another server spares the bytes, a gain that was not measured. `StoreOptions::one_server`
     // and journal/147-one-server-and-no-wait.md say more.
     pub one_server: u64,
+    /// How many copies are stored: 1 or 2, and zero means 1. Two copies survive the loss of any one
+    /// server or rack.
+    // One is the default, since two take twice the memory and the writes. `StoreOptions::copies` says more.
+    pub copies: u64,
 }
 
 // SAFETY: it has only words.
@@ -74,7 +78,13 @@ unsafe impl Versioned for StoreOptions {
 impl Default for StoreOptions {
     fn default() -> StoreOptions {
         let full_wait_us = keelring::StoreOptions::default().full_wait.as_micros() as u64;
-        StoreOptions { size: size_of::<Self>(), full_wait_us, deadline_us: 0, one_server: 0 }
+        StoreOptions {
+            size: size_of::<Self>(),
+            full_wait_us,
+            deadline_us: 0,
+            one_server: 0,
+            copies: 1,
+        }
     }
 }
 
@@ -82,7 +92,7 @@ impl StoreOptions {
     /// # Safety
     ///
     /// `options` is null, or valid for the size that it gives.
-    unsafe fn load(options: *const StoreOptions) -> Result<keelring::StoreOptions> {
+    pub(crate) unsafe fn load(options: *const StoreOptions) -> Result<keelring::StoreOptions> {
         let mut chosen = keelring::StoreOptions::default();
         if !options.is_null() {
             // SAFETY: the caller's promise.
@@ -91,6 +101,7 @@ impl StoreOptions {
             chosen.deadline =
                 Some(Duration::from_micros(options.deadline_us)).filter(|it| !it.is_zero());
             chosen.one_server = options.one_server != 0;
+            chosen.copies = options.copies.clamp(1, u8::MAX.into()) as u8;
         }
         Ok(chosen)
     }
@@ -109,7 +120,7 @@ pub type ParcelVisitor = Option<
 /// # Safety
 ///
 /// `pointer` is null, or valid for `'a`.
-unsafe fn borrow<'a, T>(pointer: *const T, name: &str) -> Result<&'a T> {
+pub(crate) unsafe fn borrow<'a, T>(pointer: *const T, name: &str) -> Result<&'a T> {
     // SAFETY: the caller's promise.
     Ok(unsafe { args::not_null(pointer, name)?.as_ref() })
 }
@@ -117,7 +128,7 @@ unsafe fn borrow<'a, T>(pointer: *const T, name: &str) -> Result<&'a T> {
 /// # Safety
 ///
 /// `first` is null, or valid for `len` bytes and for `'a`.
-unsafe fn bytes<'a>(first: *const c_void, len: usize, name: &str) -> Result<&'a [u8]> {
+pub(crate) unsafe fn bytes<'a>(first: *const c_void, len: usize, name: &str) -> Result<&'a [u8]> {
     // SAFETY: the caller's promise.
     Ok(unsafe { args::array(first.cast::<u8>(), len, name)?.as_ref() })
 }
@@ -125,7 +136,7 @@ unsafe fn bytes<'a>(first: *const c_void, len: usize, name: &str) -> Result<&'a 
 /// # Safety
 ///
 /// `pointer` is null, or came from `Box::into_raw` and is not used again.
-unsafe fn release<T>(pointer: *mut T, name: &str) -> Result<T> {
+pub(crate) unsafe fn release<T>(pointer: *mut T, name: &str) -> Result<T> {
     // SAFETY: the caller's promise.
     Ok(*unsafe { Box::from_raw(args::not_null(pointer, name)?.as_ptr()) })
 }

@@ -144,4 +144,10 @@ pub enum Invalid {
         /// The most channels of each class that a client can have to one server.
         limit: usize,
     },
+    /// [`StoreOptions::copies`](crate::StoreOptions::copies) is neither 1 nor 2.
+    #[error("the number of copies is out of range; choose 1 or 2")]
+    Copies,
+    /// Two copies were asked for, but the pool has only one server or rack that lends pages.
+    #[error("two copies need two lending servers in different racks; add one, or store one copy")]
+    OneRack,
 }

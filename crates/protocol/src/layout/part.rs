@@ -3,24 +3,37 @@
 //! ```text
 //! checksum u32, nonce u64, the parcel's length u64
 //! flags u8, key length u8, runs u16, links u16, pages u16
-//! the key of a root, or else the part's origin: sealer u64, format u64, revision u64, server u8
+//! pair     if it has a twin: number u32, the twin's slot u32, a checksum of that u32, and
+//!          (server u16, format u16) of the twin and of the second root
+//! birth    if it is a guest: server u16, format u16, slot u32, stamp u32
+//! origin   unless it is a single root: sealer u64, format u64, revision u64, server u8
+//! key      if it is a root
 //! runs     (position u32, count u16) each: where the next pages lie in the parcel
 //! links    (server u8, slot u32, stamp u32) each: further parts
 //! pages    a page id u32 each
 //! ```
 //!
-//! The flags say whether this is the root, and whether each server takes two bytes. A part has that
-//! *wide* form only if it names a server above 255.
+//! The flags say which fields are there, and whether each server takes two bytes. A part has that
+//! *wide* form only if it names a server above 255. The key's length includes the origin's.
 
-use super::{ByteReader, ClientId, Layout, PAGE_SIZE, Slot, SlotState, Stamp, checksum, put_ids};
+use std::ops::Range;
+
+use super::name::{Link, Name, Spot, read_server};
+use super::{ByteReader, ClientId, Layout, PAGE_SIZE, Stamp, checksum, put_ids};
 
 const HEADER_LEN: usize = 28;
 const ORIGIN_LEN: usize = 26;
+const PAIR_LEN: usize = 20;
 const RUN_LEN: usize = 6;
 const LINK_LEN: usize = 10;
 
 const ROOT: u8 = 1;
 const WIDE: u8 = 2;
+const PAIR: u8 = 4;
+const GUEST: u8 = 8;
+
+/// The word with the twin's slot. A CAS may change it, so the body's checksum leaves it out.
+const TWIN_WORD: Range<usize> = 32..40;
 
 /// The low bits of a table slot's stamp name the place of the group's share, and the others count the slot's
 /// uses. So the slots' words alone say which parts are a group's, even while they are being sealed.
@@ -59,38 +72,7 @@ impl Stamp {
     }
 }
 
-/// Where a part is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Link {
-    /// Its server.
-    pub server: u16,
-    /// Its slot there.
-    pub slot: u32,
-    /// That slot's stamp.
-    pub stamp: u32,
-}
-
-impl Link {
-    /// The word that the slot has for as long as the part is sealed.
-    pub fn sealed(self) -> Slot {
-        Slot { state: SlotState::Full, stamp: Stamp(self.stamp) }
-    }
-
-    fn encode(self, out: &mut Vec<u8>, is_wide: bool) {
-        out.extend(&self.server.to_le_bytes()[..1 + usize::from(is_wide)]);
-        put_ids(out, &[self.slot, self.stamp]);
-    }
-
-    pub(crate) fn decode(reader: &mut ByteReader, is_wide: bool) -> Option<Link> {
-        Some(Link { server: server(reader, is_wide)?, slot: reader.u32()?, stamp: reader.u32()? })
-    }
-}
-
-fn server(reader: &mut ByteReader, is_wide: bool) -> Option<u16> {
-    if is_wide { reader.u16() } else { Some(reader.bytes(1)?[0].into()) }
-}
-
-/// Who sealed a part that is not a root, and where that client meant to seal the root.
+/// Who sealed a part, and where that client meant to seal the first root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SealedBy {
     /// The client.
@@ -112,35 +94,106 @@ impl SealedBy {
     fn decode(bytes: &[u8], is_wide: bool) -> Option<SealedBy> {
         let mut reader = ByteReader(bytes);
         let (sealer, format_id, revision) = (ClientId(reader.u64()?), reader.u64()?, reader.u64()?);
-        Some(SealedBy { sealer, format_id, revision, server: server(&mut reader, is_wide)? })
+        Some(SealedBy { sealer, format_id, revision, server: read_server(&mut reader, is_wide)? })
     }
 }
 
-/// What the first bytes of a body say. The checksum has not been checked.
+/// What a part with two copies knows of the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pair {
+    /// Its level in the parcel's tree, in the top four bits, and its place in that level.
+    pub number: u32,
+    /// Where the twin was sealed. Only a root knows the slot, and nobody the stamp.
+    pub twin: Spot,
+    /// The same for the parcel's second root, without its slot.
+    pub second_root: Spot,
+}
+
+impl Pair {
+    const LEVEL: u32 = 1 << 28;
+
+    /// The number of a part. The leaves are level zero.
+    pub fn number(level: usize, place: usize) -> u32 {
+        level as u32 * Pair::LEVEL + place as u32
+    }
+
+    /// The number of the part to which one of this part's pairs of links leads.
+    pub fn child(self, index: usize) -> u32 {
+        let (level, place) = (self.number / Pair::LEVEL, self.number % Pair::LEVEL);
+        let first = place.wrapping_mul(Part::LINKS_MAX as u32 / 2);
+        (level.saturating_sub(1) * Pair::LEVEL).wrapping_add(first).wrapping_add(index as u32)
+    }
+
+    /// The word that names a twin's slot. It depends on the nonce, so a late CAS loses to another part.
+    pub(crate) fn word(nonce: u64, slot: u32) -> u64 {
+        u64::from(checksum([nonce, slot.into()], &[])) << 32 | u64::from(slot)
+    }
+}
+
+/// What the first bytes of a body say. If only those were read, the checksum has not been checked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Head {
+#[expect(missing_docs, reason = "`Part` documents the fields")]
+pub struct Head {
     pub nonce: u64,
     pub is_root: bool,
     pub has_links: bool,
     pub origin: Option<SealedBy>,
+    pub pair: Option<Pair>,
+    pub birth: Option<Spot>,
 }
 
 impl Head {
-    pub const LEN: usize = HEADER_LEN + ORIGIN_LEN;
+    /// So many bytes of a body hold any head.
+    pub const LEN: usize = HEADER_LEN + PAIR_LEN + Spot::LEN + ORIGIN_LEN;
 
+    /// The head of a body, which is the default if the bytes make no sense.
     pub fn decode(body: &[u8]) -> Head {
-        let decode = || {
-            let mut reader = ByteReader(body);
-            let (_sum, nonce, _len) = (reader.u32()?, reader.u64()?, reader.u64()?);
-            let &[flags, key_len] = reader.bytes(2)? else { return None };
-            let (_runs, links) = (reader.u16()?, reader.u16()?);
-            let key = body.get(HEADER_LEN..HEADER_LEN + usize::from(key_len));
-            let origin = key
-                .filter(|_| flags & ROOT == 0)
-                .and_then(|key| SealedBy::decode(key, flags & WIDE != 0));
-            Some(Head { nonce, is_root: flags & ROOT != 0, has_links: links > 0, origin })
-        };
-        decode().unwrap_or_default()
+        Head::split(body).map(|(head, _)| head).unwrap_or_default()
+    }
+
+    /// The head, and where the key is.
+    fn split(body: &[u8]) -> Option<(Head, Range<usize>)> {
+        let mut reader = ByteReader(body);
+        let (_sum, nonce, _len) = (reader.u32()?, reader.u64()?, reader.u64()?);
+        let &[flags, key_len] = reader.bytes(2)? else { return None };
+        let (_runs, links, _pages) = (reader.u16()?, reader.u16()?, reader.u16()?);
+        let (is_root, is_wide) = (flags & ROOT != 0, flags & WIDE != 0);
+        let mut head = Head { nonce, is_root, has_links: links > 0, ..Head::default() };
+        if flags & PAIR != 0 {
+            let (number, word) = (reader.u32()?, reader.u64()?);
+            let slot = Some(word as u32).filter(|&slot| word == Pair::word(nonce, slot))?;
+            let twin = Spot::on(reader.u16()?, reader.u16()?).at(slot);
+            let second_root = Spot::on(reader.u16()?, reader.u16()?);
+            head.pair = Some(Pair { number, twin, second_root });
+        }
+        if flags & GUEST != 0 {
+            head.birth = Some(Spot::decode(&mut reader)?);
+        }
+        let start = body.len() - reader.0.len();
+        let mut key = start..start + usize::from(key_len);
+        if !key.is_empty() && (!is_root || head.pair.is_some()) {
+            head.origin = SealedBy::decode(reader.0, is_wide);
+            key.start += ORIGIN_LEN - usize::from(!is_wide);
+        }
+        Some((head, key))
+    }
+
+    /// The name of the copy that lies `here`.
+    pub fn name(&self, here: Spot) -> Name {
+        let Link { server, slot, .. } = self.birth.unwrap_or(here).link;
+        let piece = if self.is_root { Name::ROOT } else { self.pair.map_or(slot, |it| it.number) };
+        Name { shelf: server, nonce: self.nonce, piece }
+    }
+
+    /// The name of its twin.
+    pub fn twin(&self) -> Option<Name> {
+        let twin = self.pair?.twin;
+        Some(Name { shelf: twin.link.server, ..self.name(twin) })
+    }
+
+    /// Whether this is a second root that has not been told of the first.
+    pub fn is_unpaired(&self) -> bool {
+        self.is_root && self.pair.is_some_and(|it| it.twin.link.slot == Spot::NO_SLOT)
     }
 }
 
@@ -153,9 +206,13 @@ pub struct Part {
     pub len: u64,
     /// The caller's key. Only the root, which the reference names, has one.
     pub key: Option<Vec<u8>>,
-    /// How to find the root. The root itself has none.
+    /// How to find the root. A root without a twin has none.
     pub origin: Option<SealedBy>,
-    /// Whether this root's parcel had lost its first leaf when somebody began to free it.
+    /// Its other copy.
+    pub pair: Option<Pair>,
+    /// Where it was first sealed, if it is a *guest*, which the wardens have put here.
+    pub birth: Option<Spot>,
+    /// Whether somebody has begun to free this root's parcel.
     pub is_abandoned: bool,
     /// Further parts.
     pub links: Vec<Link>,
@@ -170,24 +227,82 @@ impl Part {
     pub const LEN: usize = 1280;
     /// Where a body has its nonce.
     pub const NONCE_AT: u64 = 4;
+    /// Where a body has the slot of its twin.
+    pub const TWIN_AT: u64 = TWIN_WORD.start as u64;
     /// The longest key, in bytes.
     pub const KEY_LEN_MAX: usize = 64;
     /// The most pages in one part: 1 MiB.
     pub const PAGES_MAX: usize = 256;
-    /// The most links in one part.
-    pub const LINKS_MAX: usize = (Part::LEN - HEADER_LEN - Part::KEY_LEN_MAX) / LINK_LEN;
+    /// The most links in a new part. That is even.
+    pub const LINKS_MAX: usize = (Part::LEN - Head::LEN - Part::KEY_LEN_MAX) / (2 * LINK_LEN) * 2;
 
     /// A part that has nothing but links.
     pub(crate) fn new(nonce: u64, len: u64, links: &[Link]) -> Part {
         Part { nonce, len, links: links.to_vec(), ..Part::default() }
     }
 
+    /// What the first bytes of its body say.
+    pub fn head(&self) -> Head {
+        let Part { nonce, origin, pair, birth, .. } = *self;
+        let (is_root, has_links) = (self.key.is_some(), !self.links.is_empty());
+        Head { nonce, is_root, has_links, origin, pair, birth }
+    }
+
+    /// The guest that replaces this copy, which lies `here`. Only a root of format 7 can lack the room
+    /// for that, if it has over 130 links and a long key.
+    pub fn as_guest(&self, here: Spot, pages: Vec<u32>) -> Option<Part> {
+        let guest = Part { birth: self.birth.or(Some(here)), pages, ..self.clone() };
+        (guest.encode().len() <= Part::LEN).then_some(guest)
+    }
+
+    /// The guest that replaces the twin of this copy, if it has one.
+    pub fn as_twin(&self, here: Spot, pages: Vec<u32>) -> Option<Part> {
+        let (pair, own) = (self.pair?, self.birth.unwrap_or(here));
+        let twin = Spot::on(own.link.server, own.format).at(own.link.slot);
+        let (birth, pair) = (Some(pair.twin), Some(Pair { twin, ..pair }));
+        Some(Part { birth, pair, pages, ..self.clone() })
+    }
+
+    /// Its body, with zeros for the checksum.
+    fn encode(&self) -> Vec<u8> {
+        let mut servers =
+            self.links.iter().map(|it| it.server).chain(self.origin.map(|it| it.server));
+        let is_wide = servers.any(|server| server > 255);
+        let origin = self.origin.filter(|_| self.key.is_none() || self.pair.is_some());
+        let key = [origin.map(|it| it.encode(is_wide)), self.key.clone()];
+        let key = key.map(Option::unwrap_or_default).concat();
+        let flags = (ROOT * u8::from(self.key.is_some()))
+            | (WIDE * u8::from(is_wide))
+            | (PAIR * u8::from(self.pair.is_some()))
+            | (GUEST * u8::from(self.birth.is_some()));
+        let mut body = vec![0; 4];
+        body.extend([self.nonce, self.len].map(u64::to_le_bytes).as_flattened());
+        body.extend([flags, key.len() as u8]);
+        let counts = [self.runs.len(), self.links.len(), self.pages.len()];
+        body.extend(counts.map(|count| (count as u16).to_le_bytes()).as_flattened());
+        if let Some(Pair { number, twin, second_root }) = self.pair {
+            body.extend(number.to_le_bytes());
+            body.extend(Pair::word(self.nonce, twin.link.slot).to_le_bytes());
+            let places = [twin, second_root].map(|it| [it.link.server, it.format]);
+            body.extend(places.as_flattened().iter().flat_map(|it| it.to_le_bytes()));
+        }
+        self.birth.inspect(|birth| birth.encode(&mut body));
+        body.extend(key);
+        for (first, count) in &self.runs {
+            body.extend(first.to_le_bytes().into_iter().chain(count.to_le_bytes()));
+        }
+        self.links.iter().for_each(|link| link.encode(&mut body, is_wide));
+        put_ids(&mut body, &self.pages);
+        body
+    }
+
     /// Whether the parts that this one links to may have links themselves.
     pub(crate) fn may_link_to_links(&self) -> bool {
         // A part that is full has well over 100 pages, however they are scattered.
+        let copies = 1 + usize::from(self.pair.is_some());
         let pages_max = match self.key {
-            Some(_) => Part::PAGES_MAX * self.links.len(),
-            None => 100 * Part::LINKS_MAX.pow(2),
+            Some(_) => Part::PAGES_MAX * self.links.len() / copies,
+            None => 100 * (Part::LINKS_MAX / copies).pow(2),
         };
         !self.links.is_empty() && self.len > (pages_max * PAGE_SIZE) as u64
     }
@@ -217,26 +332,9 @@ impl Part {
 impl Layout {
     /// The body that holds a part in one slot under one stamp.
     pub(crate) fn encode_part(&self, slot: u32, stamp: Stamp, part: &Part) -> Vec<u8> {
-        let mut servers =
-            part.links.iter().map(|it| it.server).chain(part.origin.map(|it| it.server));
-        let is_wide = servers.any(|server| server > 255);
-        let key = part.key.clone().or(part.origin.map(|it| it.encode(is_wide))).unwrap_or_default();
-        let mut body = vec![0; 4];
-        body.extend([part.nonce, part.len].map(u64::to_le_bytes).as_flattened());
-        body.extend([
-            (ROOT * u8::from(part.key.is_some())) | (WIDE * u8::from(is_wide)),
-            key.len() as u8,
-        ]);
-        let counts = [part.runs.len(), part.links.len(), part.pages.len()];
-        body.extend(counts.map(|count| (count as u16).to_le_bytes()).as_flattened());
-        body.extend(key);
-        for (first, count) in &part.runs {
-            body.extend(first.to_le_bytes().into_iter().chain(count.to_le_bytes()));
-        }
-        part.links.iter().for_each(|link| link.encode(&mut body, is_wide));
-        put_ids(&mut body, &part.pages);
+        let mut body = part.encode();
         assert!(body.len() <= Part::LEN, "a part must fit its slot");
-        let sum = checksum([self.format_id, slot.into(), stamp.0.into()], &body[4..]);
+        let sum = self.sum_of_part(slot, stamp, part, &body);
         let sum = if part.is_abandoned { sum ^ ABANDONED } else { sum };
         body[..4].copy_from_slice(&sum.to_le_bytes());
         body
@@ -246,14 +344,17 @@ impl Layout {
     pub fn decode_part(&self, slot: u32, stamp: Stamp, body: &[u8]) -> Option<Part> {
         let mut reader = ByteReader(body);
         let (sum, nonce, len) = (reader.u32()?, reader.u64()?, reader.u64()?);
-        let &[flags, key_len] = reader.bytes(2)? else { return None };
+        let &[flags, _] = reader.bytes(2)? else { return None };
         let (runs, links, pages) = (reader.u16()?, reader.u16()?, reader.u16()?);
-        let key = reader.bytes(key_len.into())?;
+        let (Head { origin, pair, birth, .. }, key) = Head::split(body)?;
+        let (mut reader, key) = (ByteReader(body.get(key.end..)?), body.get(key)?);
         let mut part = Part {
             nonce,
             len,
             key: (flags & ROOT != 0).then(|| key.to_vec()),
-            origin: Head::decode(body).origin,
+            origin,
+            pair,
+            birth,
             is_abandoned: false,
             runs: (0..runs).map(|_| reader.u32().zip(reader.u16())).collect::<Option<_>>()?,
             links: (0..links)
@@ -261,10 +362,22 @@ impl Layout {
                 .collect::<Option<_>>()?,
             pages: reader.ids(pages.into(), self.geometry.pages)?,
         };
-        let covered = &body[4..body.len() - reader.0.len()];
-        let flipped = sum ^ checksum([self.format_id, slot.into(), stamp.0.into()], covered);
-        part.is_abandoned = flipped == ABANDONED && part.key.is_some() && links > 0;
+        let used = &body[..body.len() - reader.0.len()];
+        let flipped = sum ^ self.sum_of_part(slot, stamp, &part, used);
+        part.is_abandoned =
+            flipped == ABANDONED && part.key.is_some() && (links > 0 || pair.is_some());
         (flipped == 0 || part.is_abandoned).then_some(part)
+    }
+
+    fn sum_of_part(&self, slot: u32, stamp: Stamp, part: &Part, body: &[u8]) -> u32 {
+        let context = [self.format_id, slot.into(), stamp.0.into()];
+        match part.pair {
+            None => checksum(context, &body[4..]),
+            Some(_) => {
+                let first = checksum(context, &body[4..TWIN_WORD.start]);
+                checksum([first.into()], &body[TWIN_WORD.end..])
+            }
+        }
     }
 }
 
@@ -283,6 +396,28 @@ mod tests {
             assert_eq!(layout.decode_part(3, Stamp(9), &body).is_some(), page < 4096);
             let body = layout.encode_body(3, Stamp(9), &[5, page, 0]);
             assert_eq!(layout.decode_body(3, Stamp(9), &body).is_some(), page < 4096);
+        }
+    }
+
+    #[test]
+    fn the_fullest_root_of_a_pair_keeps_both_names_wherever_it_goes() {
+        let layout = Layout::new(Geometry::new(4096), 7);
+        let [first, second, far] = [1, 1023, 5].map(|at| Spot::on(at, at + 7).at(at.into()));
+        let root = Part {
+            key: Some(vec![7; Part::KEY_LEN_MAX]),
+            origin: Some(SealedBy { sealer: ClientId(3), format_id: 4, revision: 5, server: 1 }),
+            pair: Some(Pair { number: 9, twin: second, second_root: second.at(Spot::NO_SLOT) }),
+            ..Part::new(1, 2, &[second.link; Part::LINKS_MAX])
+        };
+        let (own, twin) = (root.head().name(first), root.head().twin().unwrap());
+        let [guest, mended] = [Part::as_guest, Part::as_twin].map(|it| it(&root, first, vec![]));
+        for (part, names) in [(guest.unwrap(), (own, twin)), (mended.unwrap(), (twin, own))] {
+            let mut body = layout.encode_part(3, Stamp(9), &part);
+            let head = Head::decode(&body[..Head::LEN]);
+            assert_eq!((head.name(far), head.twin().unwrap()), names);
+            assert_eq!(layout.decode_part(3, Stamp(9), &body), Some(part));
+            body[TWIN_WORD.start] ^= 1;
+            assert_eq!(layout.decode_part(3, Stamp(9), &body), None);
         }
     }
 

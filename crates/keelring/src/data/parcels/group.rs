@@ -152,6 +152,9 @@ impl Group {
     /// The same as for [`put`](Self::put).
     pub fn put_with(&self, key: &[u8], bytes: &[u8], options: StoreOptions) -> Result<ParcelRef> {
         check_key(key)?;
+        if options.copies != 1 {
+            return Err(Invalid::Copies.into());
+        }
         let mut store = BlockingStore::new(self.client().get()?, options, None);
         self.seal_until(key, &mut store.write(bytes)?, bytes.len() as u64, store.until())
     }

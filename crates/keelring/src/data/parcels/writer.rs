@@ -96,6 +96,9 @@ impl ParcelWriter {
     pub fn seal(mut self, key: &[u8]) -> Result<ParcelRef> {
         let (shared, len) = (self.group.client().get()?, self.len());
         check_key(key)?;
+        if self.options.copies != 1 {
+            return Err(crate::Invalid::Copies.into());
+        }
         let mut store =
             BlockingStore::new(shared, self.options, self.pages.first().map(Page::server));
         self.pages.append(&mut store.write(&self.buffer)?);

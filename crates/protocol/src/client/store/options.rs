@@ -26,6 +26,13 @@ pub struct StoreOptions {
     /// room. Turn it on for data that is made again server by server, as Spark's map outputs are. See
     /// `journal/147-one-server-and-no-wait.md`.
     pub one_server: bool,
+    /// How many copies of the bytes are stored: 1 or 2. Two copies lie on different servers, and in different
+    /// racks where racks are declared. With [`one_server`](Self::one_server), each copy lies on one server.
+    ///
+    /// Two copies survive the loss of any one server or rack, and a read of a slow server goes to the other.
+    /// One is the default, because two take twice the memory and twice the writes. Choose two for data that
+    /// is costly to make again. See `journal/500-parts-keep-their-names.md`.
+    pub copies: u8,
 }
 
 impl StoreOptions {
@@ -46,10 +53,17 @@ impl StoreOptions {
     pub fn with_one_server(self, one_server: bool) -> StoreOptions {
         StoreOptions { one_server, ..self }
     }
+
+    /// Sets the number of [`copies`](Self::copies).
+    #[must_use]
+    pub fn with_copies(self, copies: u8) -> StoreOptions {
+        StoreOptions { copies, ..self }
+    }
 }
 
 impl Default for StoreOptions {
     fn default() -> StoreOptions {
-        StoreOptions { full_wait: Duration::from_millis(1_500), deadline: None, one_server: false }
+        let full_wait = Duration::from_millis(1_500);
+        StoreOptions { full_wait, deadline: None, one_server: false, copies: 1 }
     }
 }

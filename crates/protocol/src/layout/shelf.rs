@@ -1,0 +1,114 @@
+//! Where the parts of one server's number have gone.
+//!
+//! An index is a hash table, in buckets that one READ fetches:
+//!
+//! ```text
+//! checksum u32, entries u32, and for each entry: nonce u64, piece u32, server u16, format u16, slot u32, stamp u32
+//! ```
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ByteReader, Name, Spot, checksum};
+
+const ENTRY_LEN: usize = 12 + Spot::LEN;
+const ENTRIES_MAX: usize = (Shelf::BUCKET_LEN - 8) / ENTRY_LEN;
+
+/// With so many entries on average, about one bucket in a million overflows.
+const ENTRIES_USUAL: usize = 48;
+
+/// The shelves from which parts have moved, by their servers' numbers.
+pub type Shelves = BTreeMap<usize, Shelf>;
+
+/// Where each part of a shelf is that has moved.
+pub type Index = BTreeMap<Name, Spot>;
+
+/// What the map says of the parts that were first sealed under one server's number.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shelf {
+    /// The parcels that have the bytes of its index. Without any, no part has moved.
+    pub index: Vec<IndexCopy>,
+    /// How many buckets the index has.
+    pub buckets: u32,
+    /// Whether the wardens are changing the index. A part that is missing then proves nothing.
+    pub is_moving: bool,
+    /// Whether the server may still have parts that the index has elsewhere.
+    pub has_strays: bool,
+}
+
+/// A parcel with one copy on one server. It never moves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IndexCopy {
+    /// Its root.
+    pub root: Spot,
+    /// Its nonce.
+    pub nonce: u64,
+}
+
+impl Shelf {
+    /// The bytes of a bucket.
+    pub const BUCKET_LEN: usize = 2048;
+
+    /// Which of so many buckets has a name.
+    pub fn bucket_of(name: Name, buckets: u32) -> usize {
+        let mixed = (name.nonce ^ u64::from(name.piece)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (((mixed >> 32) * u64::from(buckets)) >> 32) as usize
+    }
+
+    /// The buckets of an index.
+    pub fn encode(index: &Index) -> Vec<u8> {
+        let mut count = index.len().div_ceil(ENTRIES_USUAL).max(1);
+        'larger: loop {
+            let mut buckets = vec![vec![0; 8]; count];
+            for (name, spot) in index {
+                let bucket = &mut buckets[Shelf::bucket_of(*name, count as u32)];
+                if usize::from(bucket[4]) == ENTRIES_MAX {
+                    count += count.div_ceil(8);
+                    continue 'larger;
+                }
+                bucket[4] += 1;
+                bucket.extend(name.nonce.to_le_bytes().into_iter().chain(name.piece.to_le_bytes()));
+                spot.encode(bucket);
+            }
+            for bucket in &mut buckets {
+                bucket.resize(Shelf::BUCKET_LEN, 0);
+                let sum = checksum([], &bucket[4..]);
+                bucket[..4].copy_from_slice(&sum.to_le_bytes());
+            }
+            return buckets.concat();
+        }
+    }
+
+    /// The entries in one bucket of this shelf, or `None` if that is damaged.
+    pub fn decode(shelf: u16, bucket: &[u8]) -> Option<Vec<(Name, Spot)>> {
+        let mut reader = ByteReader(bucket);
+        reader.u32().filter(|&sum| sum == checksum([], reader.0))?;
+        let count = reader.u32()?;
+        let entry = |_| {
+            let name = Name { shelf, nonce: reader.u64()?, piece: reader.u32()? };
+            Some((name, Spot::decode(&mut reader)?))
+        };
+        (0..count).map(entry).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_name_is_in_its_own_bucket_and_damage_is_noticed() {
+        let name = |at: u32| Name { shelf: 3, nonce: u64::from(at % 7) << 40, piece: at };
+        let index = Index::from_iter((0..5000).map(|at| (name(at), Spot::on(9, 1).at(at))));
+        let mut bytes = Shelf::encode(&index);
+        let buckets = Vec::from_iter(bytes.chunks(Shelf::BUCKET_LEN));
+        assert!(bytes.len() < 64 * index.len());
+        for (&name, &spot) in &index {
+            let bucket = buckets[Shelf::bucket_of(name, buckets.len() as u32)];
+            assert!(Shelf::decode(3, bucket).unwrap().contains(&(name, spot)));
+        }
+        bytes[100] ^= 1;
+        assert_eq!(Shelf::decode(3, &bytes[..Shelf::BUCKET_LEN]), None);
+    }
+}
