@@ -156,6 +156,9 @@ typedef struct keelring_store_options {
   uint64_t deadline_us;
   // Unless this is zero, the whole parcel goes to one server. keelring_parcel_server() names it.
   uint64_t one_server;
+  // How many copies are stored: 1 or 2, and zero means 1. Two copies survive the loss of any one
+  // server or rack.
+  uint64_t copies;
 } keelring_store_options;
 
 // One range of one parcel, for keelring_read_parcels().

@@ -83,8 +83,8 @@ impl Group {
 #[pymethods]
 impl Group {
     /// Writes a buffer to the pool as a new parcel.
-    #[pyo3(signature = (data, *, key = &b""[..], full_wait = 1.5, one_server = false))]
-    #[pyo3(text_signature = "($self, data, *, key=b'', full_wait=1.5, one_server=False)")]
+    #[pyo3(signature = (data, *, key = &b""[..], full_wait = 1.5, one_server = false, copies = 1))]
+    #[pyo3(text_signature = "($self, data, *, key=b'', full_wait=1.5, one_server=False, copies=1)")]
     fn put(
         &self,
         py: Python<'_>,
@@ -92,20 +92,26 @@ impl Group {
         key: &[u8],
         full_wait: f64,
         one_server: bool,
+        copies: i64,
     ) -> PyResult<ParcelRef> {
-        let (bytes, options) = (data.bytes(), store_options(full_wait, one_server)?);
+        let (bytes, options) = (
+            data.bytes(),
+            store_options(full_wait, one_server)?.with_copies(copies.try_into().unwrap_or(0)),
+        );
         self.group.call(py, |group| Ok(ParcelRef(group.put_with(key, bytes, options)?)))
     }
 
     /// Starts a binary file that becomes a parcel when it is sealed.
-    #[pyo3(signature = (*, full_wait = 1.5, one_server = false))]
+    #[pyo3(signature = (*, full_wait = 1.5, one_server = false, copies = 1))]
     fn writer<'py>(
         &self,
         py: Python<'py>,
         full_wait: f64,
         one_server: bool,
+        copies: i64,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let options = store_options(full_wait, one_server)?;
+        let options =
+            store_options(full_wait, one_server)?.with_copies(copies.try_into().unwrap_or(0));
         let writer =
             Handle::new("writer", self.group.call(py, |group| Ok(group.writer_with(options)))?);
         file_object(py, "ParcelWriter", RawParcelWriter { writer, _client: self.client.clone() })

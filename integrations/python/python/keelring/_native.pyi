@@ -133,15 +133,24 @@ class Group:
     @property
     def name(self) -> str: ...
     def put(
-        self, data: _Buffer, *, key: bytes = b"", full_wait: float = 1.5, one_server: bool = False
+        self,
+        data: _Buffer,
+        *,
+        key: bytes = b"",
+        full_wait: float = 1.5,
+        one_server: bool = False,
+        copies: int = 1,
     ) -> ParcelRef:
         """Writes a buffer to the pool as a new parcel. The key labels it in `parcels`.
 
         A full pool raises `PoolFullError` after `full_wait` seconds, which may be zero. With
-        `one_server`, the whole parcel goes to one server, which `ParcelRef.server` names.
+        `one_server`, the whole parcel goes to one server, which `ParcelRef.server` names. With
+        `copies=2`, it survives the loss of any one server or rack.
         """
 
-    def writer(self, *, full_wait: float = 1.5, one_server: bool = False) -> ParcelWriter:
+    def writer(
+        self, *, full_wait: float = 1.5, one_server: bool = False, copies: int = 1
+    ) -> ParcelWriter:
         """Starts a binary file that becomes a parcel when it is sealed, with `put`'s options."""
 
     def seal(self, pages: Pages, size: int, *, key: bytes = b"") -> ParcelRef:
