@@ -36,15 +36,26 @@ pub enum GroupState {
     Ending,
 }
 
+/// How many copies a part has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Copies {
+    /// It is a *single*.
+    One,
+    /// It is one of a *pair*.
+    Two,
+}
+
 /// The word of a place. All zeros are a place that was never used.
 ///
-/// The state is in bits 63..62, `is_damaged` in 61, `life` in 55..48, and the group in 47..0.
+/// The state is in bits 63..62, `is_damaged` in 61, what it takes in 60..59, `life` in 55..48, and the group in 47..0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShareWord {
     /// Where the share is in its life.
     pub state: GroupState,
     /// Whether a repair has discarded one of its parts.
     pub is_damaged: bool,
+    refuses_singles: bool,
+    takes_pairs: bool,
     /// Rises with each change, so that a deposed leader's late CAS finds no word twice.
     life: u8,
     /// The group that has the place, or that had it last.
@@ -55,7 +66,8 @@ impl ShareWord {
     /// The packed word.
     pub fn word(self) -> u64 {
         let flags = (self.state as u64) << 62 | u64::from(self.is_damaged) << 61;
-        flags | u64::from(self.life) << 48 | self.group.0 & GroupId::MASK
+        let kinds = u64::from(self.refuses_singles) << 60 | u64::from(self.takes_pairs) << 59;
+        flags | kinds | u64::from(self.life) << 48 | self.group.0 & GroupId::MASK
     }
 
     /// Unpacks a word. The unused state reads as live, which endangers no page.
@@ -64,6 +76,8 @@ impl ShareWord {
         ShareWord {
             state: [Free, Live, Ending, Live][(word >> 62) as usize],
             is_damaged: word >> 61 & 1 == 1,
+            refuses_singles: word >> 60 & 1 == 1,
+            takes_pairs: word >> 59 & 1 == 1,
             life: (word >> 48) as u8,
             group: GroupId(word & GroupId::MASK),
         }
@@ -74,6 +88,26 @@ impl ShareWord {
         (self.group, self.state) == (group, state)
     }
 
+    /// Whether the wardens know that the share may have parts with so many copies. No other part may be sealed.
+    pub fn takes(self, copies: Copies) -> bool {
+        match copies {
+            Copies::One => !self.refuses_singles,
+            Copies::Two => self.takes_pairs,
+        }
+    }
+
+    /// The word of this place once it is the group's live share, and also takes parts with so many copies.
+    pub(crate) fn opened(self, group: GroupId, copies: Copies) -> ShareWord {
+        let live = match self.is(group, GroupState::Live) {
+            true => self,
+            false => ShareWord { refuses_singles: true, ..self.becoming(group, GroupState::Live) },
+        };
+        match copies {
+            Copies::One => ShareWord { refuses_singles: false, ..live },
+            Copies::Two => ShareWord { takes_pairs: true, ..live },
+        }
+    }
+
     /// The same word, once a repair has discarded a part.
     pub(crate) fn damaged(self) -> ShareWord {
         ShareWord { is_damaged: true, ..self }
@@ -81,7 +115,7 @@ impl ShareWord {
 
     /// The next word of the place.
     pub(crate) fn becoming(self, group: GroupId, state: GroupState) -> ShareWord {
-        ShareWord { state, is_damaged: false, life: self.life.wrapping_add(1), group }
+        ShareWord { state, life: self.life.wrapping_add(1), group, ..ShareWord::from_word(0) }
     }
 }
 
@@ -136,6 +170,10 @@ mod tests {
             assert_eq!(ShareWord::from_word(next.word()), next);
             word = next;
         }
+        let paired = ShareWord::from_word(word.opened(group, Copies::Two).word());
+        let mixed = ShareWord::from_word(paired.opened(group, Copies::One).word());
+        assert_eq!([paired, mixed].map(|it| it.takes(Copies::One)), [false, true]);
+        assert!(paired.takes(Copies::Two) && mixed.takes(Copies::Two) && !word.takes(Copies::Two));
     }
 
     #[test]

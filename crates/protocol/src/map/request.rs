@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::command::Order;
 use super::groups::Attendance;
 use super::view::Map;
-use crate::layout::GroupId;
+use crate::layout::{Copies, GroupId};
 
 /// Each kind has its own kind of reply. Any request may arrive again, and much later.
 #[derive(Serialize, Deserialize)]
@@ -18,8 +18,8 @@ pub enum Request {
     Roll,
     /// Gets an `Attended`.
     Attend(Attendance),
-    /// Opens a group's share of a server, and gets an `Entered`.
-    Enter(GroupId, usize),
+    /// Opens a group's share of a server for parts with so many copies, and gets an `Entered`.
+    Enter(GroupId, usize, Copies),
     /// Gets the `Records` of one group, or of all.
     Describe(Option<GroupId>),
     /// Ends a group, and gets a `Closed`.

@@ -104,6 +104,11 @@ impl Map {
         Some(&*self.servers.get(&server)?.rack).filter(|rack| !rack.is_empty())
     }
 
+    /// Whether two servers may hold the two copies of a part. A server without a rack is alone in its own.
+    pub fn are_apart(&self, one: usize, other: usize) -> bool {
+        one != other && self.rack(one).is_none_or(|rack| Some(rack) != self.rack(other))
+    }
+
     /// How many pages a server's latest format has.
     pub fn pages(&self, server: usize) -> Option<u32> {
         Some(self.latest_format(server)?.pages)

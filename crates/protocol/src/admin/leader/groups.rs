@@ -11,7 +11,7 @@ use super::shares::Post;
 use crate::base::timing::{PAUSE, RECONNECT, TICK};
 use crate::client::parcels::{read_place, write_label};
 use crate::council::Deposed;
-use crate::layout::{GroupId, GroupState};
+use crate::layout::{Copies, GroupId, GroupState};
 use crate::map::groups::{
     Attendance, Attended, Change, Closed, Entered, GROUPS_MAX, Group, GroupRecord, Groups, Records,
     Share, Stay, digest,
@@ -35,7 +35,7 @@ impl Leader {
         self.leadership.commit(Order { nonce: 0, command: Command::Groups(change) }).await.map(drop)
     }
 
-    fn post(&self, server: usize) -> Option<Rc<Post>> {
+    pub(super) fn post(&self, server: usize) -> Option<Rc<Post>> {
         self.posts.borrow().get(&server).filter(|it| self.expect_current(&it.conn).is_ok()).cloned()
     }
 
@@ -115,31 +115,36 @@ impl Leader {
         })
     }
 
-    pub(super) async fn enter(&self, group: GroupId, server: usize) -> Result<Entered, Deposed> {
+    pub(super) async fn enter(
+        &self,
+        group: GroupId,
+        server: usize,
+        copies: Copies,
+    ) -> Result<Entered, Deposed> {
         let is_surveyed = || self.read_groups(|it| !it.unsurveyed().contains(&server));
-        let place =
-            || self.read_groups(|it| it.get(group).map(|it| it.shares.get(&server).copied()));
+        let share = |it: &Group| self.share(it, server).filter(|it| it.takes(copies));
+        let place = || self.read_groups(|it| it.get(group).map(share));
         self.wait(PATIENCE, || self.post(server).is_some() && is_surveyed()).await;
         let post = self.post(server).filter(|_| is_surveyed());
         match (&post, place()) {
             // Enter 1. A crash after this leaves a place that the next request opens, or that the end frees.
             (Some(post), Some(None)) => {
                 let (format_id, places) = (post.conn.layout.format_id, post.conn.layout.groups);
-                self.change_groups(Change::Enter { group, server, format_id, places }).await?;
+                self.change_groups(Change::Enter { group, server, format_id, places, copies })
+                    .await?;
             }
             (Some(_), Some(Some(_))) => {}
             _ => self.leadership.confirm().await?,
         }
         let has_ended_shares = || self.read_groups(|it| it.ended_on(server).next().is_some());
         match (post, place()) {
-            (Some(post), Some(Some(place))) => match self.open(&post.conn, group, place).await {
-                Ok(true) => {
-                    let format_id = post.conn.layout.format_id;
-                    return Ok(Entered::Open(Share { server, format_id, place }));
+            (Some(post), Some(Some(share))) => {
+                match self.open(&post.conn, (group, share.place), copies).await {
+                    Ok(true) => return Ok(Entered::Open(share)),
+                    // A deposed leader must not keep its caller from the next.
+                    Ok(false) | Err(_) => self.leadership.confirm().await?,
                 }
-                // A deposed leader must not keep its caller from the next.
-                Ok(false) | Err(_) => self.leadership.confirm().await?,
-            },
+            }
             (_, None) => {
                 let unsurveyed = self.read_groups(|it| it.unsurveyed().first().copied());
                 let Some(server) = unsurveyed else { return Ok(Entered::Ended) };
@@ -155,15 +160,31 @@ impl Leader {
         Ok(Entered::Waits(server))
     }
 
-    /// Enter 2. Says whether the share is live.
+    fn share(&self, Group { shares, exposure, .. }: &Group, server: usize) -> Option<Share> {
+        Some(Share {
+            server,
+            format_id: self.map().latest_format_id(server).unwrap_or_default(),
+            place: *shares.get(&server)?,
+            has_singles: exposure.has(server, Copies::One),
+            has_pairs: exposure.has(server, Copies::Two),
+        })
+    }
+
+    /// Enter 2. Says whether the share is live, and takes parts with so many copies.
     ///
     /// The word is read before our majority says that the group lives. Its end comes after that, and changes
     /// the word before it is confirmed. So however late our CAS lands, it opens no share of a closed group.
-    async fn open(&self, conn: &Connection, group: GroupId, place: u16) -> Result<bool, Fault> {
+    async fn open(
+        &self,
+        conn: &Connection,
+        (group, place): (GroupId, u16),
+        copies: Copies,
+    ) -> Result<bool, Fault> {
         self.expect_current(conn)?;
         let (layout, seen) = (&conn.layout, read_place(conn, place).await?);
+        let opening = seen.change(conn, "share.open", seen.word.opened(group, copies));
         if seen.word.is(group, GroupState::Live) {
-            return Ok(true);
+            return Ok(opening.from == opening.to || conn.cas_all(&[opening]).await? == 1);
         } else if !planted!("deposed-leader-opens") {
             self.leadership.confirm().await?;
         }
@@ -184,7 +205,7 @@ impl Leader {
             work.cas(layout.group_pages(place), seen.count as u64, 0);
             work.fence();
         }
-        let (from, to) = (seen.word.word(), seen.word.becoming(group, GroupState::Live).word());
+        let (from, to) = (opening.from, opening.to);
         let found = work.cas(layout.group_word(place), from, to);
         Ok([from, to].contains(&conn.post_and_read_counters(work).await?.word(found)))
     }
@@ -192,13 +213,12 @@ impl Leader {
     pub(super) async fn describe(&self, id: Option<GroupId>) -> Result<Records, Deposed> {
         self.await_surveys().await;
         self.leadership.confirm().await?;
-        let (map, posts) = (self.map(), self.posts.borrow());
-        let share = |(&server, &place): (&usize, &u16)| {
+        let posts = self.posts.borrow();
+        let counted = |share: Share| {
             let seen = posts
-                .get(&server)
-                .and_then(|it| it.places.borrow().get(usize::from(place)).copied());
-            let format_id = map.latest_format_id(server).unwrap_or_default();
-            (Share { server, format_id, place }, seen.map_or(0, |at| at.pages()))
+                .get(&share.server)
+                .and_then(|it| it.places.borrow().get(usize::from(share.place)).copied());
+            (share, seen.map_or(0, |at| at.pages()))
         };
         Ok(self.read_groups(|groups| {
             let record = |(id, group): (GroupId, &Group)| GroupRecord {
@@ -206,8 +226,15 @@ impl Leader {
                 label: group.label.clone(),
                 members: groups.present(group),
                 time_left: groups.time_left(group).unwrap_or(group.label.keep),
-                shares: group.shares.iter().map(share).collect(),
+                shares: group
+                    .shares
+                    .keys()
+                    .filter_map(|&at| self.share(group, at))
+                    .map(counted)
+                    .collect(),
                 lost_on: group.lost_on,
+                covered: group.exposure.covered.iter().copied().collect(),
+                is_exposed: group.exposure.is_exposed(),
             };
             let records = match id {
                 Some(id) => Vec::from_iter(groups.get(id).map(|group| record((id, group)))),

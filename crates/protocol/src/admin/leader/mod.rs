@@ -219,8 +219,8 @@ impl Office for Leader {
                 Some(Request::Commit(order)) => self.leadership.commit(*order).await?,
                 Some(Request::Roll) => return Ok(self.leadership.roll()),
                 Some(Request::Attend(it)) => return Ok(encode(&self.attend_to(it).await?)),
-                Some(Request::Enter(group, at)) => {
-                    return Ok(encode(&self.enter(group, at).await?));
+                Some(Request::Enter(group, at, copies)) => {
+                    return Ok(encode(&self.enter(group, at, copies).await?));
                 }
                 Some(Request::Describe(group)) => return Ok(encode(&self.describe(group).await?)),
                 Some(Request::Close(group)) => return Ok(encode(&self.close(group).await?)),

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attendance, Found, GROUPS_MAX, Group, Groups, KEEP_MAX, Left, Stay, millis};
+use super::{Attendance, Found, GROUPS_MAX, Group, Groups, INDEXES, KEEP_MAX, Left, Stay, millis};
 use crate::base::timing::LEASE;
-use crate::layout::{GroupId, Label, NAME_LEN_MAX};
+use crate::layout::{Copies, GroupId, Label, NAME_LEN_MAX};
+use crate::map::servers::Revision;
 use crate::map::view::Map;
 use crate::planted;
 
@@ -20,8 +21,8 @@ const FORGET_AFTER: Duration = Duration::from_secs(300);
 pub enum Change {
     /// A client joins and leaves groups. New groups get ids from `random` on.
     Attend { attendance: Attendance, random: u64 },
-    /// Gives a group the first free one of the so many `places` that a server's format has.
-    Enter { group: GroupId, server: usize, format_id: u64, places: u32 },
+    /// Gives a group the first free one of the so many `places` that a server's format has, for parts with so many `copies`.
+    Enter { group: GroupId, server: usize, format_id: u64, places: u32, copies: Copies },
     /// Ends a group, which frees its name.
     End(GroupId),
     /// Notes that a repair has discarded a part of a group.
@@ -32,6 +33,14 @@ pub enum Change {
     Survey { server: usize, format_id: u64, found: Vec<Found> },
     /// Lets time pass.
     Tick(Tick),
+    /// Makes the group of the indexes, unless there is one.
+    MakeIndexes { random: u64 },
+    /// Notes that the pairs of some groups are whole without the `silent` servers, if the map is still the one `seen`.
+    Mended { groups: Vec<GroupId>, silent: BTreeSet<usize>, seen: Revision },
+    /// Notes that a server may have copies again that nothing replaces.
+    Uncover { server: usize },
+    /// Notes that some servers may get garbage, or that they have been swept.
+    Litter { servers: BTreeSet<usize>, is_swept: bool },
 }
 
 /// What the leader has seen since its last tick.
@@ -53,8 +62,13 @@ impl Groups {
         let has_format = |server, id| map.lists(server) && map.latest_format_id(server) == Some(id);
         match change {
             Change::Attend { attendance, random } => self.attend(attendance, random),
-            Change::Enter { group, server, format_id, places } if has_format(server, format_id) => {
+            Change::Enter { group, server, format_id, places, copies }
+                if has_format(server, format_id) =>
+            {
                 self.enter(group, server, places);
+                let group =
+                    self.living.get_mut(&group).filter(|it| it.shares.contains_key(&server));
+                group.into_iter().for_each(|it| it.exposure.allow(server, copies));
             }
             Change::End(group) => self.end(group),
             Change::Damaged { group, server } => {
@@ -70,7 +84,23 @@ impl Groups {
                 self.survey(server, found);
             }
             Change::Tick(tick) => self.tick(tick),
-            Change::Enter { .. } | Change::Survey { .. } => {}
+            Change::MakeIndexes { random } => {
+                let label = Label { name: INDEXES.into(), owner: String::new(), keep: KEEP_MAX };
+                self.find_or_make(label, random);
+            }
+            Change::Mended { groups, silent, seen } if seen == map.revision() => {
+                for group in groups {
+                    self.living.entry(group).and_modify(|it| it.exposure.mend(&silent));
+                }
+            }
+            Change::Uncover { server } => {
+                self.living.values_mut().for_each(|it| _ = it.exposure.covered.remove(&server));
+            }
+            Change::Litter { servers, is_swept: true } => self.littered = &self.littered - &servers,
+            Change::Litter { servers, .. } => {
+                self.littered.extend(servers.into_iter().filter(|&server| map.lists(server)));
+            }
+            Change::Enter { .. } | Change::Survey { .. } | Change::Mended { .. } => {}
         }
     }
 
@@ -95,6 +125,7 @@ impl Groups {
                 group.left = Left::Lately(self.serial);
             }
             let owner = &name[..name.floor_char_boundary(NAME_LEN_MAX)];
+            let joins = joins.into_iter().filter(|(name, _)| name != INDEXES);
             let joins = (0..).zip(joins).filter_map(|(count, (name, keep))| {
                 let label = Label { name, owner: owner.into(), keep: keep.clamp(LEASE, KEEP_MAX) };
                 self.find_or_make(label, random.wrapping_add(count).wrapping_mul(random | 1))
@@ -133,8 +164,8 @@ impl Groups {
         // A group whose label was spoiled may be this one's namesake.
         let nameless = self.named("").filter(|_| !planted!("nameless-group-is-no-namesake"));
         let lost_on = nameless.and_then(|it| self.living[&it].lost_on);
-        let (members, shares, born_at) = (BTreeSet::new(), Default::default(), self.serial);
-        self.living.insert(id, Group { label, members, shares, lost_on, left, born_at });
+        let ((members, shares, exposure), born_at) = (Default::default(), self.serial);
+        self.living.insert(id, Group { label, members, shares, lost_on, exposure, left, born_at });
     }
 
     /// Makes joins of its name lead to a group.

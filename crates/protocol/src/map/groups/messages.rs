@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{GroupId, Label};
+use crate::layout::{Copies, GroupId, Label};
 
 /// A client's change to its memberships. It has one of these under way at a time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +63,20 @@ pub struct Share {
     pub format_id: u64,
     /// Its place there.
     pub place: u16,
+    /// Whether it may have parts with one copy.
+    pub has_singles: bool,
+    /// Whether it may have parts with two.
+    pub has_pairs: bool,
+}
+
+impl Share {
+    /// Whether parts with so many copies may be sealed into it.
+    pub fn takes(self, copies: Copies) -> bool {
+        match copies {
+            Copies::One => self.has_singles,
+            Copies::Two => self.has_pairs,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,6 +105,10 @@ pub struct GroupRecord {
     pub shares: Vec<(Share, u64)>,
     /// A server on which it may have lost parcels.
     pub lost_on: Option<usize>,
+    /// The silent servers whose copies of its pairs have all been replaced.
+    pub covered: Vec<usize>,
+    /// Whether a pair may lack a copy, or have both in one rack, even if every server answers.
+    pub is_exposed: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 //! the leader has freed their parts. So nothing is ever freed because something is missing.
 
 mod change;
+mod exposure;
 mod messages;
 mod recovery;
 
@@ -14,6 +15,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use change::{Change, Tick};
+pub use exposure::Exposure;
 pub use messages::{Attendance, GroupRecord, Share, Stay};
 pub(crate) use messages::{Attended, Closed, Entered, Records, digest};
 pub use recovery::Found;
@@ -25,6 +27,9 @@ pub const KEEP_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// The most groups that live at once.
 pub const GROUPS_MAX: usize = 1 << 17;
+
+/// The name of the wardens' own group, which holds the indexes of the shelves. Nobody joins it, and it never expires.
+pub const INDEXES: &str = "keelring:indexes";
 
 /// Milliseconds on the wardens' clock, which runs only while they can see who is present.
 type Time = i64;
@@ -45,6 +50,8 @@ pub struct Groups {
     /// The servers whose shares nobody has read since the last cold start, and the serial of that.
     unsurveyed: BTreeSet<usize>,
     started_at: u64,
+    /// The servers on which a move may have left parts that nothing leads to.
+    littered: BTreeSet<usize>,
     clock: Time,
     /// How much time must pass before the clock runs again.
     grace: Time,
@@ -65,6 +72,8 @@ pub struct Group {
     pub shares: BTreeMap<usize, u16>,
     /// A server on which it may have lost parcels.
     pub lost_on: Option<usize>,
+    /// Which further losses it could bear.
+    pub exposure: Exposure,
     left: Left,
     born_at: u64,
 }
@@ -123,6 +132,11 @@ impl Groups {
         &self.unsurveyed
     }
 
+    /// The servers that the leader has yet to sweep after a move.
+    pub fn littered(&self) -> &BTreeSet<usize> {
+        &self.littered
+    }
+
     /// The shares on a server whose parts are yet to be freed.
     pub fn ended_on(&self, server: usize) -> impl Iterator<Item = (GroupId, u16)> {
         self.servers.get(&server).into_iter().flat_map(|it| &it.ended).map(|(id, at)| (*id, *at))
@@ -162,6 +176,7 @@ impl Groups {
     /// For how much longer a group lasts, if no member is present and its keep time has begun.
     pub(crate) fn time_left(&self, group: &Group) -> Option<Duration> {
         let left = match group.left {
+            _ if group.label.name == INDEXES => return None,
             Left::Never => Time::MIN,
             Left::Lately(_) => return None,
             Left::At(time) => time,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Group, Groups, Left, millis};
-use crate::layout::{GroupId, GroupState, Label, ShareWord};
+use crate::layout::{Copies, GroupId, GroupState, Label, ShareWord};
 use crate::map::view::Map;
 use crate::planted;
 
@@ -36,25 +36,38 @@ pub struct Found {
 
 impl Groups {
     /// Drops the shares of the formats that a command has taken out of the map. Unless that `is_orderly`,
-    /// their parcels are lost.
+    /// their parts are lost.
     pub(in crate::map) fn follow(&mut self, before: &Map, after: &Map, is_orderly: bool) {
         let is_gone = |&server: &usize| {
             let format = before.latest_format_id(server);
             !after.lists(server) || format.is_some() && format != after.latest_format_id(server)
         };
-        let known = self.servers.keys().chain(&self.unsurveyed).copied();
+        let known = self.servers.keys().chain(&self.unsurveyed).chain(&self.littered).copied();
         for server in BTreeSet::from_iter(known.filter(is_gone)) {
             self.servers.remove(&server);
+            self.littered.remove(&server);
             // Whatever the wardens may have forgotten about this server can no longer be found out.
             let was_unsurveyed =
                 self.unsurveyed.remove(&server) && !planted!("unsurveyed-server-had-nothing");
             for group in self.living.values_mut() {
-                let may_have_lost = group.shares.remove(&server).is_some()
-                    || was_unsurveyed && group.born_at <= self.started_at;
+                let is_unknown = was_unsurveyed && group.born_at <= self.started_at;
                 let is_lost = !is_orderly || planted!("retired-is-lost");
-                if may_have_lost && is_lost && !planted!("lost-share-goes-unnoted") {
+                if is_lost
+                    && (group.exposure.lose(server, before) || is_unknown)
+                    && !planted!("lost-share-goes-unnoted")
+                {
                     group.lost_on = Some(server);
                 }
+                group.shares.remove(&server);
+                group.exposure.retire(server);
+            }
+        }
+        let has_joined_a_rack =
+            |&at: &usize| after.rack(at).is_some_and(|it| Some(it) != before.rack(at));
+        for server in after.members().filter(has_joined_a_rack) {
+            for Group { exposure, .. } in self.living.values_mut() {
+                exposure.may_share_racks |=
+                    exposure.has(server, Copies::Two) && !planted!("new-rack-goes-unchecked");
             }
         }
     }
@@ -78,7 +91,10 @@ impl Groups {
     pub(crate) fn is_news(&self, server: usize, Found { place, word, label }: &Found) -> bool {
         let is_behind = |group: &Group| {
             let says_more = |it: &Label| it.keep > group.label.keep || group.label.name < it.name;
-            word.state != GroupState::Live || label.as_ref().is_some_and(says_more)
+            let takes_more = |copies| word.takes(copies) && !group.exposure.has(server, copies);
+            word.state != GroupState::Live
+                || label.as_ref().is_some_and(says_more)
+                || [Copies::One, Copies::Two].into_iter().any(takes_more)
         };
         word.state != GroupState::Free && self.holder(server, *place) != Some(word.group)
             || self.get(word.group).is_some_and(is_behind)
@@ -97,10 +113,17 @@ impl Groups {
                 let places = self.servers.entry(server).or_default();
                 if let Some(former) = places.taken.insert(place, id).filter(|&it| it != id) {
                     places.ended.remove(&former);
-                    self.living.entry(former).and_modify(|it| _ = it.shares.remove(&server));
+                    self.living.entry(former).and_modify(|it| {
+                        it.shares.remove(&server);
+                        it.exposure.retire(server);
+                    });
                 }
                 self.take_in(id, label, is_cold && !has_ended);
-                self.living.entry(id).and_modify(|it| _ = it.shares.insert(server, place));
+                self.living.entry(id).and_modify(|it| {
+                    it.shares.insert(server, place);
+                    let kinds = [Copies::One, Copies::Two].into_iter().filter(|&it| word.takes(it));
+                    kinds.for_each(|copies| it.exposure.allow(server, copies));
+                });
             }
             // Only a committed end takes a share out of the live state.
             if has_ended {
