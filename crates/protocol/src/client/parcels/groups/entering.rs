@@ -14,7 +14,7 @@ use crate::base::turns::Turns;
 use crate::client::parcels::shares::{read_place, read_places};
 use crate::client::parcels::{Failure, ParcelError};
 use crate::council::within;
-use crate::layout::GroupState;
+use crate::layout::{Copies, GroupState};
 use crate::map::Request;
 use crate::map::groups::{Entered, Records, Share};
 use crate::{Connection, Fault, Instant};
@@ -82,7 +82,7 @@ impl Groups {
         server: usize,
         until: Instant,
     ) -> Result<Share, Failure> {
-        let (request, mut silent) = (Request::Enter(member.id, server), None);
+        let (request, mut silent) = (Request::Enter(member.id, server, Copies::One), None);
         loop {
             match self.ask(&request, until).await {
                 Ok(Entered::Open(share)) => {
@@ -161,7 +161,10 @@ async fn find(member: &Member, conn: &Connection) -> Result<Option<Share>, Fault
     let places = read_places(conn).await?;
     let (server, format_id) = (conn.server, conn.layout.format_id);
     let own = places.iter().find(|at| at.word.is(member.id, GroupState::Live));
-    let share = own.map(|at| Share { server, format_id, place: at.number });
+    let share = own.filter(|at| at.word.takes(Copies::One)).map(|at| {
+        let [has_singles, has_pairs] = [Copies::One, Copies::Two].map(|it| at.word.takes(it));
+        Share { server, format_id, place: at.number, has_singles, has_pairs }
+    });
     member.shares.borrow_mut().extend(share.map(|share| (server, share)));
     Ok(share)
 }
