@@ -56,8 +56,9 @@ impl Shelf {
         (((mixed >> 32) * u64::from(buckets)) >> 32) as usize
     }
 
-    /// The buckets of an index.
-    pub fn encode(index: &Index) -> Vec<u8> {
+    /// The buckets of an index, for the parcel with this nonce. Each checksum covers the nonce and the
+    /// bucket's number, so a reader needs no other proof that it has read that very bucket.
+    pub fn encode(index: &Index, nonce: u64) -> Vec<u8> {
         let mut count = index.len().div_ceil(ENTRIES_USUAL).max(1);
         'larger: loop {
             let mut buckets = vec![vec![0; 8]; count];
@@ -71,9 +72,9 @@ impl Shelf {
                 bucket.extend(name.nonce.to_le_bytes().into_iter().chain(name.piece.to_le_bytes()));
                 spot.encode(bucket);
             }
-            for bucket in &mut buckets {
+            for (number, bucket) in (0..).zip(&mut buckets) {
                 bucket.resize(Shelf::BUCKET_LEN, 0);
-                let sum = checksum([], &bucket[4..]);
+                let sum = checksum([nonce, number], &bucket[4..]);
                 bucket[..4].copy_from_slice(&sum.to_le_bytes());
             }
             return buckets.concat();
@@ -81,9 +82,14 @@ impl Shelf {
     }
 
     /// The entries in one bucket of this shelf, or `None` if that is damaged.
-    pub fn decode(shelf: u16, bucket: &[u8]) -> Option<Vec<(Name, Spot)>> {
+    pub fn decode(
+        shelf: u16,
+        nonce: u64,
+        number: usize,
+        bucket: &[u8],
+    ) -> Option<Vec<(Name, Spot)>> {
         let mut reader = ByteReader(bucket);
-        reader.u32().filter(|&sum| sum == checksum([], reader.0))?;
+        reader.u32().filter(|&sum| sum == checksum([nonce, number as u64], reader.0))?;
         let count = reader.u32()?;
         let entry = |_| {
             let name = Name { shelf, nonce: reader.u64()?, piece: reader.u32()? };
@@ -101,14 +107,15 @@ mod tests {
     fn each_name_is_in_its_own_bucket_and_damage_is_noticed() {
         let name = |at: u32| Name { shelf: 3, nonce: u64::from(at % 7) << 40, piece: at };
         let index = Index::from_iter((0..5000).map(|at| (name(at), Spot::on(9, 1).at(at))));
-        let mut bytes = Shelf::encode(&index);
+        let mut bytes = Shelf::encode(&index, 8);
         let buckets = Vec::from_iter(bytes.chunks(Shelf::BUCKET_LEN));
         assert!(bytes.len() < 64 * index.len());
         for (&name, &spot) in &index {
-            let bucket = buckets[Shelf::bucket_of(name, buckets.len() as u32)];
-            assert!(Shelf::decode(3, bucket).unwrap().contains(&(name, spot)));
+            let at = Shelf::bucket_of(name, buckets.len() as u32);
+            assert!(Shelf::decode(3, 8, at, buckets[at]).unwrap().contains(&(name, spot)));
         }
+        assert_eq!(Shelf::decode(3, 9, 0, buckets[0]), None);
         bytes[100] ^= 1;
-        assert_eq!(Shelf::decode(3, &bytes[..Shelf::BUCKET_LEN]), None);
+        assert_eq!(Shelf::decode(3, 8, 0, &bytes[..Shelf::BUCKET_LEN]), None);
     }
 }
