@@ -13,6 +13,8 @@ tests:
       - { series: 'keelring_server_free_pages{pool="p",server="0"}', values: 60x20 }
       - { series: 'keelring_server_seats{pool="p",server="0"}', values: 100x20 }
       - { series: 'keelring_server_used_seats{pool="p",server="0"}', values: 90x20 }
+      - { series: 'keelring_server_parcel_slots{pool="p",server="0"}', values: 100x20 }
+      - { series: 'keelring_server_used_parcel_slots{pool="p",server="0"}', values: 90x20 }
       - { series: 'keelring_server_sparse_bytes{pool="p",server="0"}', values: 4096x20 }
       - { series: 'keelring_server_file_system_free_bytes{pool="p",server="0"}', values: 8192x20 }
       - { series: 'keelring_server_set_aside_pages{pool="p",server="0"}', values: 0x8 7 0x10 }
@@ -33,6 +35,8 @@ tests:
       - { series: 'keelring_server_free_pages{pool="p",server="1"}', values: 1000x1500 }
       - { series: 'keelring_server_seats{pool="p",server="0"}', values: 100x1500 }
       - { series: 'keelring_server_used_seats{pool="p",server="0"}', values: 91x1500 }
+      - { series: 'keelring_server_parcel_slots{pool="p",server="0"}', values: 100x1500 }
+      - { series: 'keelring_server_used_parcel_slots{pool="p",server="0"}', values: 91x1500 }
       - { series: 'keelring_server_sparse_bytes{pool="p",server="0"}', values: 8192x1500 }
       - { series: 'keelring_server_file_system_free_bytes{pool="p",server="0"}', values: 4096x1500 }
       - { series: 'keelring_server_set_aside_pages{pool="p",server="0"}', values: 7x1500 }
@@ -47,6 +51,7 @@ tests:
           - { labels: '{alertname="KeelringServerDown"}', value: 1 }
           - { labels: '{alertname="KeelringPoolNearlyFull"}', value: 1 }
           - { labels: '{alertname="KeelringSeatsNearlyFull"}', value: 1 }
+          - { labels: '{alertname="KeelringParcelTableNearlyFull"}', value: 1 }
           - { labels: '{alertname="KeelringFileSystemNearlyFull"}', value: 1 }
           - { labels: '{alertname="KeelringPagesNotComingBack"}', value: 1 }
           - { labels: '{alertname="KeelringCorruption"}', value: 1 }

@@ -39,6 +39,14 @@ groups:
           summary: Server {{ $labels.server }} of {{ $labels.pool }} will soon refuse new clients.
           description: Look for clients that crash again and again, or add a server with more --seats.
 
+      - alert: KeelringParcelTableNearlyFull
+        expr: max by (pool, server) (keelring_server_used_parcel_slots / keelring_server_parcel_slots) > 0.9
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Server {{ $labels.server }} of {{ $labels.pool }} will soon refuse new parcels.
+          description: Find the groups with the most parts in `keelring status`. Free parcels, or make larger ones.
+
       - alert: KeelringFileSystemNearlyFull
         expr: |
           max by (pool, server) (

@@ -283,6 +283,9 @@ impl Report {
             let finding = format!("{} of {} {what} are in use", grouped(used), grouped(all));
             self.check(20 * used < 19 * all, finding, advice);
         }
+        let (used, all) = (grouped(usage.parcel_slots_used), grouped(usage.parcel_slots));
+        let finding = format!("{used} of {all} parcel slots are in use");
+        self.check(!usage.is_table_nearly_full(), finding, Usage::TABLE_ADVICE);
         let count = |lease| usage.clients.iter().filter(|client| client.lease == lease).count();
         let stopped = count(LeaseHealth::Silent) + count(LeaseHealth::Expired);
         self.check(

@@ -24,8 +24,8 @@ pub struct Shape {
     /// Independent rings on each server [default: 8]
     #[arg(long, value_name = "N")]
     lanes: Option<u32>,
-    /// Slots in each server's parcel table. A parcel takes one for each MiB or part of one
-    /// [default: one for each MiB of the server, and up to 32768 more]
+    /// A fixed number of slots for each parcel table. A parcel takes one for each MiB or part of one
+    /// [default: the table grows, to about one for every six pages]
     #[arg(long, value_name = "N")]
     parcel_slots: Option<u32>,
     // This gives a baseline to compare with, and no gain was measured. It is off by default, because with
@@ -82,6 +82,7 @@ impl Shape {
             lanes: self.lanes.unwrap_or(base.lanes),
             seats: self.seats.unwrap_or(shared.seats),
             parcel_slots: self.parcel_slots.unwrap_or(base.parcel_slots),
+            annexes: if self.parcel_slots.is_some() { 0 } else { base.annexes },
             lease: self.lease_s.map_or(shared.lease, Duration::from_secs),
             quarantine: self.quarantine_s.map_or(shared.quarantine, Duration::from_secs),
             ..base

@@ -9,7 +9,7 @@ use serde::Serialize;
 use crate::base::timing::TICK;
 use crate::client::parcels::read_places;
 use crate::connection::CHUNK;
-use crate::layout::{GroupState, LeaseWord, Part, SeatState, Slot, SlotState};
+use crate::layout::{GroupState, LeaseWord, Part, SeatState, SlotState};
 use crate::ledger::{Recovered, segments_by_seat};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault};
@@ -44,6 +44,8 @@ pub struct Audit {
     pub held: u64,
     /// Pages in parcels.
     pub sealed: u64,
+    /// Those of the sealed pages by which the parcel table has grown.
+    pub table: u64,
     /// The pages that the audit found nowhere.
     #[serde(serialize_with = "summarise")]
     pub missing: Vec<u32>,
@@ -57,7 +59,7 @@ pub struct Audit {
     #[serde(rename = "damaged_seats")]
     pub corrupt_seats: Vec<u16>,
     /// Slots with a committed move that nobody will finish, because its generation is closed, and
-    /// slots with a part that nobody will free, because its group is no more.
+    /// slots with a part that nobody will free, because its group is no more or its annex is closed.
     pub orphaned_slots: Vec<u32>,
 }
 
@@ -111,12 +113,11 @@ pub(super) async fn audit_renewing(
         whereabouts,
     };
     let lease_words = conn.read_lease_words("audit").await?;
-    let slots = conn.read_words("audit", layout.slot(0), layout.all_slots()).await?;
+    let slots = read_all_slots(conn, "audit", &mut renew_or_yield).await?;
 
     let committed = count.ledgers(conn, &lease_words, &mut renew_or_yield).await?;
     let mut stocked = Vec::new();
-    for (slot, &word) in (0..).zip(&slots) {
-        let slot_ref = SlotRef { slot, word: Slot::from_word(word) };
+    for &slot_ref @ SlotRef { slot, .. } in &slots {
         let Some(owner_tag) = slot_ref.word.owner_tag() else {
             stocked.extend((slot_ref.word.state == SlotState::Full).then_some(slot_ref));
             continue;
@@ -138,6 +139,8 @@ pub(super) async fn audit_renewing(
     let (batches, parts) = stocked.split_at(stocked.partition_point(|at| at.slot < layout.slots()));
     count.batches(conn, batches, &mut renew_or_yield).await?;
     count.parts(conn, parts, &mut renew_or_yield).await?;
+    let end = layout.annexed_slots(0..conn.read_extent("audit").await?.used(layout)).end;
+    count.audit.orphaned_slots.extend(parts.iter().map(|at| at.slot).filter(|&slot| slot >= end));
 
     let Count { mut audit, seen, .. } = count;
     for (first, word) in (0..).step_by(64).zip(seen).filter(|(_, word)| *word != u64::MAX) {
@@ -150,9 +153,25 @@ pub(super) async fn audit_renewing(
     let ledgers = |lease_words: Vec<LeaseWord>| {
         lease_words.into_iter().map(|lease_word| (lease_word.generation, lease_word.log_tail))
     };
-    audit.quiet = conn.read_words("audit", layout.slot(0), layout.all_slots()).await? == slots
+    audit.quiet = read_all_slots(conn, "audit", &mut renew_or_yield).await? == slots
         && ledgers(conn.read_lease_words("audit").await?).eq(ledgers(lease_words));
     Ok(audit)
+}
+
+/// Reads the slots of the ring and of the table, and each annexed slot that has ever been used.
+pub(super) async fn read_all_slots(
+    conn: &Connection,
+    step: &'static str,
+    renew_or_yield: &mut impl AsyncFnMut() -> Result<(), Fault>,
+) -> Result<Vec<SlotRef>, Fault> {
+    let mut slots = conn.read_slots(step, 0..conn.layout.all_slots()).await?;
+    if let annexes @ 1.. = conn.layout.geometry.annexes
+        && conn.groups_used() > 0
+    {
+        renew_or_yield().await?;
+        slots.extend(conn.read_annexes(step, annexes, |word| word.word() != 0).await?.slots);
+    }
+    Ok(slots)
 }
 
 struct Count<'a> {
@@ -232,7 +251,8 @@ impl Count<'_> {
     ) -> Result<(), Fault> {
         let groups = read_places(conn).await?;
         for slot_refs in slot_refs.chunks(CHUNK / Part::LEN) {
-            for (at, part) in slot_refs.iter().zip(conn.read_parts("audit", slot_refs).await?) {
+            let pointers = slot_refs.iter().zip(conn.read_pointers("audit", slot_refs).await?);
+            for ((at, pointer), part) in pointers.zip(conn.read_parts("audit", slot_refs).await?) {
                 let Some(part) = part else {
                     self.audit.corrupt_slots.push(at.slot);
                     continue;
@@ -245,6 +265,10 @@ impl Count<'_> {
                     self.audit.orphaned_slots.push(at.slot);
                 }
                 self.add(Holder::Group(place), &part.pages);
+                if let Some(pointer) = pointer {
+                    self.add(Holder::Group(place), &[conn.layout.pointed_page(pointer)]);
+                    self.audit.table += 1;
+                }
             }
             renew_or_yield().await?;
         }

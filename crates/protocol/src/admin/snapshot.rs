@@ -8,8 +8,8 @@ use serde::Serialize;
 use crate::client::parcels::{Place, read_labels, read_places};
 use crate::connection::CHUNK;
 use crate::layout::{
-    ClientId, ClientInfo, Geometry, GroupId, GroupState, Label, OwnerTag, Part, SeatState,
-    ServerState, Slot, SlotState,
+    ANNEX_LEN, ClientId, ClientInfo, Geometry, GroupId, GroupState, Label, OwnerTag, Part,
+    SeatState, ServerState, Slot, SlotState,
 };
 use crate::ring::SlotRef;
 use crate::{Connection, Fault};
@@ -28,6 +28,8 @@ pub struct Snapshot {
     pub held: u64,
     /// Pages that groups hold.
     pub sealed: u64,
+    /// The most slots that the parcel table can grow to.
+    pub parcel_slots: u32,
     /// Slots of the parcel table that are not empty.
     pub parcel_slots_used: u32,
     /// Slots that a closed generation left tagged.
@@ -131,7 +133,17 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
     let owners = owners.into_iter().filter_map(OwnerTag::from_owner);
     let table = (0..).zip(slots.clone()).skip(layout.slots() as usize);
     let table = table.filter(|(_, word)| word.state != SlotState::Empty);
-    let table: Vec<_> = table.map(|(slot, word)| SlotRef { slot, word }).collect();
+    let mut table: Vec<_> = table.map(|(slot, word)| SlotRef { slot, word }).collect();
+    let (mut annexed, mut parcel_slots) = (Vec::new(), geometry.parts_max());
+    if conn.groups_used() > 0 {
+        annexed = conn.read_annexed("survey", |word| word.state != SlotState::Empty).await?;
+        // After an upgrade, old parts may lie where annexes would be.
+        let marked = conn.read_marks("survey", geometry.annexes).await?.len() as u32;
+        parcel_slots -= ANNEX_LEN * (geometry.annexes - marked);
+        parcel_slots += table.iter().filter(|at| at.slot >= layout.host(0)).count() as u32;
+    }
+    table.extend(&annexed);
+    let slots = slots.chain(annexed.iter().map(|at| at.word));
     let groups = groups(conn, &table).await?;
     let sealed = groups.iter().map(|group| group.pages).sum();
     let held = seats.iter().map(|seat| seat.held).sum();
@@ -141,6 +153,7 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
         free: u64::from(geometry.pages).saturating_sub(held).saturating_sub(sealed),
         held,
         sealed,
+        parcel_slots,
         parcel_slots_used: table.len() as u32,
         slots_quarantined: slots.filter_map(Slot::owner_tag).filter(closed).count() as u32,
         segments: layout.segments,
@@ -165,7 +178,8 @@ async fn groups(conn: &Connection, table: &[SlotRef]) -> Result<Vec<GroupSnapsho
     let ending = table.iter().filter(|at| left.contains_key(&at.word.stamp.group()));
     for slots in Vec::from_iter(ending.copied()).chunks(CHUNK / Part::LEN) {
         for (at, part) in slots.iter().zip(conn.read_parts("survey", slots).await?) {
-            let pages = part.map_or(0, |part| part.pages.len() as u64);
+            let body = u64::from(conn.layout.is_annexed(at.slot));
+            let pages = part.map_or(0, |part| part.pages.len() as u64 + body);
             *left.entry(at.word.stamp.group()).or_default() += pages;
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Layout;
+use super::annex::{ANNEX_LEN, Extent};
 use crate::base::timing::{LEASE, QUARANTINE};
 
 /// The size of a page in bytes.
@@ -25,6 +26,10 @@ pub struct Geometry {
     pub segment_len: u32,
     /// Slots in the parcel table. A parcel takes one for each MiB or part of one, on each server.
     pub parcel_slots: u32,
+    /// How far the parcel table can grow. An annex takes the place of two slots, and has 160 slots
+    /// whose parts each need one more page.
+    #[serde(default)]
+    pub annexes: u32,
     /// How long a silent client keeps its pages.
     pub lease: Duration,
     /// For how long memory is left unused while a fenced client's WRITE could still hit it.
@@ -48,9 +53,11 @@ impl Geometry {
             segment_len: 8192,
             // Enough to seal every page in parts of 1 MiB, and for many small parcels on top.
             parcel_slots: pages / 256 + (pages / 16).clamp(16, 1 << 15),
+            annexes: 0,
             lease: LEASE,
             quarantine: QUARANTINE,
         }
+        .with_usual_annexes()
     }
 
     /// The textbook ring: one lane, and one page id a slot.
@@ -73,9 +80,19 @@ impl Geometry {
         Geometry { seats, ..self }
     }
 
-    /// This geometry with another size of parcel table.
+    /// This geometry with a parcel table of a fixed size.
     pub fn with_parcel_slots(self, parcel_slots: u32) -> Geometry {
-        Geometry { parcel_slots, ..self }
+        Geometry { parcel_slots, annexes: 0, ..self }
+    }
+
+    /// This geometry with a parcel table that can grow to a slot for about every six pages.
+    pub fn with_usual_annexes(self) -> Geometry {
+        Geometry { annexes: self.pages.div_ceil(6 * ANNEX_LEN).min(self.parcel_slots / 4), ..self }
+    }
+
+    /// The most parts that the parcel table has room for, once it has grown.
+    pub fn parts_max(&self) -> u32 {
+        self.parcel_slots + (ANNEX_LEN - 2) * self.annexes
     }
 
     /// This geometry with another length of quarantine.
@@ -94,6 +111,7 @@ impl Geometry {
             ("seats", self.seats, 1, Self::SEATS_MAX),
             ("segment length", self.segment_len, 256, 1 << 16),
             ("parcel slots", self.parcel_slots, 0, 1 << 24),
+            ("annexes", self.annexes, 0, Extent::MAX.min(self.parcel_slots.saturating_sub(1) / 2)),
             ("lease in ms", millis(self.lease), millis(LEASE), day),
             ("quarantine in ms", millis(self.quarantine), millis(LEASE), day),
         ];

@@ -48,7 +48,10 @@ impl Layout {
 
     /// The address of a slot's word.
     pub fn slot(&self, slot: u32) -> u64 {
-        self.slot_words + 8 * u64::from(slot)
+        match self.is_annexed(slot) {
+            true => self.annexed_word(slot),
+            false => self.slot_words + 8 * u64::from(slot),
+        }
     }
 
     /// The address of a slot's body.

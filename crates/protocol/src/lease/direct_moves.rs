@@ -19,23 +19,39 @@ impl Seat {
     }
 
     /// Step 2: posts `work`, whose CASes try to make these claims. The caller must add each claim
-    /// that has won to the [`Claims`] that this gives.
+    /// that has won to the [`claims`](Self::claims).
     pub async fn claim(
         &mut self,
         conn: &Connection,
         work: WorkList,
         claims: &[SlotRef],
-    ) -> Result<(Replies, &mut Claims), Fault> {
+    ) -> Result<Replies, Fault> {
         self.transaction.claims.in_doubt = claims.to_vec();
         let replies = self.keep_during(conn, conn.post(work)).await?;
         self.transaction.claims.in_doubt.clear();
-        Ok((replies, &mut self.transaction.claims))
+        Ok(replies)
+    }
+
+    /// The claims that the next commit covers.
+    pub fn claims(&mut self) -> &mut Claims {
+        &mut self.transaction.claims
     }
 
     /// Gives up the claims that have won.
     pub async fn unclaim(&mut self, conn: &Connection) -> Result<(), Fault> {
         self.withdraw(conn, None);
         self.finish(conn).await
+    }
+
+    /// Gives up some of the FILLING slots, to which nothing has been written.
+    pub async fn unclaim_some(
+        &mut self,
+        conn: &Connection,
+        slots: &[SlotRef],
+    ) -> Result<(), Fault> {
+        let unused = self.transaction.claims.filling.extract_if(.., |at| slots.contains(at));
+        self.transaction.due.extend(unused.map(|at| at.undo(&conn.layout)));
+        self.transaction.finish(conn).await
     }
 
     /// Step 3: commits the claims behind `work`, which writes the pages `gave` into the FILLING

@@ -11,6 +11,7 @@ mod claim;
 mod read;
 mod scan_start;
 mod sweep;
+mod table;
 mod ticket;
 mod wait_list;
 

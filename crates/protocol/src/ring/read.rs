@@ -5,7 +5,7 @@ use std::ops::Range;
 use keelring_verbs::{Step, WORK_LIST_VERBS_MAX, WorkList};
 
 use super::SlotRef;
-use crate::layout::{Part, Slot, SlotState};
+use crate::layout::Slot;
 use crate::{Connection, Fault};
 
 impl Connection {
@@ -21,16 +21,6 @@ impl Connection {
             .zip(words)
             .map(|(slot, word)| SlotRef { slot, word: Slot::from_word(word) })
             .collect())
-    }
-
-    /// Reads the slots of the parcel table that are not empty.
-    pub(crate) async fn read_table(
-        &self,
-        step: impl Into<Step> + Copy,
-    ) -> Result<Vec<SlotRef>, Fault> {
-        let mut slots = self.read_slots(step, self.layout.table()).await?;
-        slots.retain(|at| at.word.state != SlotState::Empty);
-        Ok(slots)
     }
 
     /// Reads the words that these slots have now.
@@ -49,22 +39,5 @@ impl Connection {
             found.extend(slots.iter().zip(words).map(|(at, word)| SlotRef { word, ..*at }));
         }
         Ok(found)
-    }
-
-    /// Reads the bodies of some slots of the parcel table, in one round trip. A body that was not
-    /// written under its slot's stamp is `None`.
-    pub(crate) async fn read_parts(
-        &self,
-        step: impl Into<Step> + Copy,
-        slots: &[SlotRef],
-    ) -> Result<Vec<Option<Part>>, Fault> {
-        let (layout, mut work) = (&self.layout, WorkList::labelled(step));
-        let reads: Vec<_> =
-            slots.iter().map(|at| work.read(layout.part(at.slot), Part::LEN)).collect();
-        let replies = self.post(work).await?;
-        let decode = |(at, read): (&SlotRef, _)| {
-            layout.decode_part(at.slot, at.word.stamp, replies.bytes(read))
-        };
-        Ok(slots.iter().zip(reads).map(decode).collect())
     }
 }

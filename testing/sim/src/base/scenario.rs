@@ -60,6 +60,7 @@ impl Scenario {
                 seats,
                 segment_len,
                 parcel_slots: 0,
+                annexes: 0,
                 lease,
                 quarantine,
             },

@@ -4,6 +4,7 @@
 mod scene;
 
 mod additions;
+mod annexes;
 mod coincidences;
 mod congestion;
 mod corners;

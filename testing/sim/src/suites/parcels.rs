@@ -106,7 +106,7 @@ fn run_crash_point(place: usize, injection: Injection, keep_alive: bool, traced:
 }
 
 /// It goes by the clock, so that it goes on whoever is struck.
-async fn script(pool: &[Rc<World>]) {
+pub(super) async fn script(pool: &[Rc<World>]) {
     let world = pool[0].clone();
     pool.iter().for_each(|world| drop(fleet::start_warden(world)));
     world.sleep(ms(800)).await;

@@ -9,18 +9,20 @@
 //! | 2. claim  | EMPTY to FILLING; then READ the share's word     | FULL to TAKING; READ the body |
 //! | 3. commit | WRITE the body and a record; CAS the lease word  | WRITE a record; CAS the lease word |
 //! | 4. finish | FILLING to FULL; then READ the share's word      | TAKING to EMPTY |
+//!
+//! The body of an annexed part lies in a page, which moves in the same commit as the part's other pages.
 
 use keelring_verbs::WorkList;
 
 use super::ParcelError;
+use super::vacancies::{Reach, find_empty_slots};
 use crate::connection::CasOp;
-use crate::layout::{GroupId, GroupState, MOVES_MAX, Part, ShareWord, Slot, SlotState};
+use crate::layout::{
+    Extent, GroupId, GroupState, Layout, MOVES_MAX, Part, ShareWord, Slot, SlotState,
+};
 use crate::lease::Seat;
 use crate::ring::{SlotRef, closed_claims};
-use crate::{Branch, Connection, Fault, HeldPage};
-
-/// How many slots a sealer reads at first, and by what factor that grows if none is empty.
-const SLOTS_READ: u32 = 64;
+use crate::{Branch, Connection, Fault, HeldPage, planted};
 
 /// The most parts that one commit moves. Their pages must fit a record, and a sealer that dies
 /// must leave only a small share of the table quarantined.
@@ -38,9 +40,10 @@ pub(super) async fn claim_for_parts(
     conn: &Connection,
     (group, place): (GroupId, u16),
     count: usize,
+    reach: Reach,
 ) -> Result<Result<Vec<SlotRef>, ParcelError>, Fault> {
     let server = conn.server;
-    let empty = seat.keep_during(conn, find_empty_slots(conn, count)).await?;
+    let empty = seat.keep_during(conn, find_empty_slots(conn, count, reach)).await?;
     if empty.is_empty() {
         conn.took(Branch::TableFull);
         return Ok(Err(ParcelError::TableFull { server }));
@@ -53,25 +56,38 @@ pub(super) async fn claim_for_parts(
         (work.cas(layout.slot(at.slot), at.word.word(), word.word()), SlotRef { word, ..*at })
     };
     let (found, claims): (Vec<_>, Vec<_>) = empty.iter().map(claim).unzip();
+    // Whoever closes an annex after this READ finds our claims there, and so does whoever ends the group.
+    let last = claims.iter().map(|at| at.slot).max().filter(|&slot| layout.is_annexed(slot));
+    let extent = last.filter(|_| !planted!("seal-into-a-closed-annex")).map(|last| {
+        work.fence();
+        (last, work.read_word(Layout::EXTENT))
+    });
     // The group is read after the claims have landed. So if we find it live, whoever ends it
     // finds our claims, and waits for them. No part can outlive its group.
     work.fence();
     let group_word = work.read_word(layout.group_word(place));
-    let (replies, ours) = seat.claim(conn, work, &claims).await?;
+    let replies = seat.claim(conn, work, &claims).await?;
 
     let has_won = found.iter().zip(&empty).map(|(&at, was)| replies.word(at) == was.word.word());
     let won: Vec<_> = has_won.zip(claims).filter_map(|(won, at)| won.then_some(at)).collect();
-    ours.filling.clone_from(&won);
+    seat.claims().filling.clone_from(&won);
     if !ShareWord::from_word(replies.word(group_word)).is(group, GroupState::Live) {
         conn.took(Branch::SealedTooLate);
         return seat.unclaim(conn).await.map(|()| Err(ParcelError::GroupEnded { server }));
+    }
+    if let Some((last, extent)) = extent
+        && !layout.annexed_slots(0..Extent(replies.word(extent)).open(layout)).contains(&last)
+    {
+        conn.took(Branch::AnnexClosedOnSealer);
+        conn.groups.annex.set(None);
+        return seat.unclaim(conn).await.map(|()| Ok(Vec::new()));
     }
     Ok(Ok(won))
 }
 
 /// Seal 3 and 4, with each claimed slot and its part. [`Seat::commits`] then says
 /// whether the commit won. If the session breaks, it says so after the resume. This gives whether the share
-/// was seen live after step 4.
+/// was seen live after step 4. A part for an annexed slot has one more held page, the last, for its body.
 ///
 /// A crash before the commit leaves the pages in our ledger, and they go back to the ring. A
 /// crash after it leaves committed moves, which our reclaimer finishes.
@@ -82,8 +98,14 @@ pub(super) async fn seal(
     parts: &[(SlotRef, &Part, &[HeldPage])],
 ) -> Result<bool, Fault> {
     let (layout, mut work) = (&conn.layout, WorkList::labelled("seal.commit"));
-    for (at, part, _) in parts {
-        work.write(layout.part(at.slot), &layout.encode_part(at.slot, at.word.stamp, part));
+    for (at, part, held) in parts {
+        let pointer =
+            held.get(part.pages.len()).map(|it| Layout::pointer_to(it.index(), part.nonce));
+        let body = layout.encode_part(at.slot, at.word.stamp, part);
+        work.write(layout.part_at(at.slot, pointer), &body);
+        if let Some((address, pointer)) = layout.pointer(at.slot).zip(pointer) {
+            work.write(address, &pointer.to_le_bytes());
+        }
     }
     let pages: Vec<_> = parts.iter().flat_map(|(.., held)| *held).copied().collect();
     if !seat.commit_claims(conn, work, &pages).await? {
@@ -118,24 +140,47 @@ pub(super) async fn free(
     };
     let found: Vec<_> = parts.iter().zip(&claims).map(claim).collect();
     work.fence();
-    let bodies: Vec<_> =
-        parts.iter().map(|at| work.read(layout.part(at.slot), Part::LEN)).collect();
-    let (replies, ours) = seat.claim(conn, work, &claims).await?;
+    let read = |at: &SlotRef| match layout.pointer(at.slot) {
+        Some(pointer) => work.read(pointer, 8),
+        None => work.read(layout.part(at.slot), Part::LEN),
+    };
+    let reads = Vec::from_iter(parts.iter().map(read));
+    let replies = seat.claim(conn, work, &claims).await?;
+
+    // Only a pointer that was read after the claim is sure to be that of the claimed part.
+    let mut work = WorkList::labelled("free.claim");
+    let follow = |(at, &read): (&SlotRef, _)| {
+        let pointer = replies.words(read).next().filter(|_| layout.is_annexed(at.slot))?;
+        let page = layout.pointed_page(pointer);
+        Some((page, work.read(layout.page(page), Part::LEN)))
+    };
+    let annexed = Vec::from_iter(parts.iter().zip(&reads).map(follow));
+    let bodies = match work.is_empty() {
+        true => None,
+        false => Some(seat.claim(conn, work, &claims).await?),
+    };
+    let pages_of = |index: usize| {
+        let annexed = annexed[index].zip(bodies.as_ref());
+        let body = annexed.map_or(replies.bytes(reads[index]), |((_, read), it)| it.bytes(read));
+        let mut pages = layout.decode_part(parts[index].slot, parts[index].word.stamp, body)?.pages;
+        pages.extend(annexed.filter(|_| !planted!("free-forgets-the-body")).map(|it| it.0.0));
+        Some(pages)
+    };
+    let ours = seat.claims();
 
     // The groups' counts fall along with the commit. If that loses, they are too low.
     let mut work = WorkList::labelled("free.commit");
     let (mut outcomes, mut contenders) = (Vec::new(), Vec::new());
-    for ((claim, found), body) in claims.into_iter().zip(found).zip(bodies) {
+    for (index, (claim, found)) in claims.into_iter().zip(found).enumerate() {
         let (found, stamp) = (Slot::from_word(replies.word(found)), claim.word.stamp);
         outcomes.push(if found.stamp != stamp || found.state == SlotState::Empty {
             Some(Ok(true))
         } else if found.state != SlotState::Full {
             contenders.push(SlotRef { word: found, ..claim });
             Some(Ok(false))
-        } else if let Some(part) = layout.decode_part(claim.slot, stamp, replies.bytes(body)) {
-            let pages = part.pages.len() as u64;
-            work.faa(layout.group_pages(stamp.group()), pages.wrapping_neg());
-            ours.taking.push((claim, part.pages));
+        } else if let Some(pages) = pages_of(index) {
+            work.faa(layout.group_pages(stamp.group()), (pages.len() as u64).wrapping_neg());
+            ours.taking.push((claim, pages));
             None
         } else {
             ours.unreadable.push(claim);
@@ -146,26 +191,6 @@ pub(super) async fn free(
     seat.finish(conn).await?;
     seat.keep_during(conn, undo_abandoned_frees(conn, &contenders)).await?;
     Ok(outcomes.into_iter().map(|outcome| outcome.unwrap_or(Ok(is_committed))).collect())
-}
-
-/// Finds up to `count` empty slots of the table, and at least one if there is any.
-async fn find_empty_slots(conn: &Connection, count: usize) -> Result<Vec<SlotRef>, Fault> {
-    let (table, mut len) = (conn.layout.table(), 0);
-    let slots = table.len() as u32;
-    while len < slots {
-        len = slots.min(len.max(1) * SLOTS_READ);
-        let first = table.start + (conn.pick(slots as usize) as u32 / len * len).min(slots - len);
-        let mut empty = conn.read_slots("seal.find", first..first + len).await?;
-        empty.retain(|at| at.word.state == SlotState::Empty);
-        if !empty.is_empty() {
-            // Other sealers may have read the same slots. Start somewhere else than they do.
-            let start = conn.pick(empty.len());
-            empty.rotate_left(start);
-            empty.truncate(count);
-            return Ok(empty);
-        }
-    }
-    Ok(Vec::new())
 }
 
 /// Makes the slots FULL again whose freers will never commit.

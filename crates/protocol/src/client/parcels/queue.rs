@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 
-use super::Failure;
 use super::moves::{self, parts_per_commit};
 use super::recount::Recounts;
 use super::sessions::Sessions;
+use super::vacancies::Reach;
+use super::{Failure, ParcelError};
 use crate::base::notify::Notify;
 use crate::base::timing::TICK;
 use crate::client::cache::{Refiller, Refusal};
@@ -39,8 +40,21 @@ pub(super) enum PartMove {
     Free(Placed),
 }
 
+/// The page that a seal needs for its part's body, if its slot is annexed.
+#[derive(Clone, Copy, Default)]
+enum Body {
+    #[default]
+    Unasked,
+    /// The driver has found none in the reserve.
+    Awaited,
+    Held(HeldPage),
+    /// The server has none, so only a direct slot will do.
+    Refused,
+}
+
 pub(super) struct PartRequest {
     work: PartMove,
+    body: Cell<Body>,
     /// The slot that a seal has claimed, and the number of the commit that would fill that slot.
     claim: Cell<Option<(Placed, u64)>>,
     /// If an attempt ends without an outcome, nothing has changed, and the work may succeed later.
@@ -55,8 +69,8 @@ pub(super) struct PartRequest {
 
 impl PartRequest {
     pub fn new(work: PartMove) -> Rc<PartRequest> {
-        let (claim, outcome, was_live, done, is_abandoned) = Default::default();
-        Rc::new(PartRequest { work, claim, outcome, was_live, done, is_abandoned })
+        let (body, claim, outcome, was_live, done, is_abandoned) = Default::default();
+        Rc::new(PartRequest { work, body, claim, outcome, was_live, done, is_abandoned })
     }
 
     /// Where the part of a seal that the driver has ended may be. Without a place, no commit has won.
@@ -69,6 +83,46 @@ impl PartRequest {
         if let PartMove::Seal { lease, held, .. } = &self.work {
             refiller.take_back(*lease, held);
         }
+        self.return_body(refiller);
+    }
+
+    fn return_body(&self, refiller: &Refiller) {
+        if let (PartMove::Seal { lease, .. }, Body::Held(page)) = (&self.work, self.body.take()) {
+            refiller.take_back(*lease, &[page]);
+        }
+    }
+
+    /// The page for the body, if that is at hand.
+    fn body(&self, refiller: &Refiller, server: ServerId) -> Option<HeldPage> {
+        let page = match self.body.get() {
+            Body::Held(page) => Some(page),
+            _ => refiller.pop_for_body(server),
+        };
+        self.body.set(page.map_or(Body::Awaited, Body::Held));
+        page
+    }
+
+    /// Tries to get the page that the driver has lacked. Fails with a refusal that the caller must hear of.
+    async fn await_body(&self, sessions: &Sessions, until: Instant) -> Result<(), Refusal> {
+        let (Sessions { refiller, runtime, .. }, PartMove::Seal { lease, .. }) =
+            (sessions, &self.work)
+        else {
+            return Ok(());
+        };
+        match refiller.grab_for_body(lease.server_id(), &**runtime, until).await {
+            Ok(page) if page.lease() == *lease => self.body.set(Body::Held(page.held())),
+            Ok(page) => refiller.take_back(page.lease(), &[page.held()]),
+            Err(Refusal::Contention | Refusal::Unreachable(_)) => {}
+            Err(why @ (Refusal::LeaseLost(_) | Refusal::Closed | Refusal::Evicted)) => {
+                return Err(why);
+            }
+            Err(_) => self.body.set(Body::Refused),
+        }
+        Ok(())
+    }
+
+    fn reach(&self) -> Reach {
+        if matches!(self.body.get(), Body::Refused) { Reach::Direct } else { Reach::Annexes }
     }
 
     fn end(&self, outcome: Option<Result<Placed, Failure>>) {
@@ -106,10 +160,11 @@ impl PartQueue {
     /// Has the server's driver do some work, in as many attempts as that takes.
     pub(super) async fn run(
         &self,
-        Sessions { refiller, runtime, known }: &Sessions,
+        sessions: &Sessions,
         (server, request): (usize, &Rc<PartRequest>),
         until: Instant,
     ) -> Result<Placed, Failure> {
+        let Sessions { refiller, runtime, known } = sessions;
         let _seat = known.want(server, Need::Seat);
         let push = || {
             self.waiting.borrow_mut().push(request.clone());
@@ -123,8 +178,13 @@ impl PartQueue {
                 if let Some(outcome) = request.outcome.get() {
                     return outcome;
                 }
-                runtime.sleep_until(runtime.now() + pause).await;
-                pause = TICK.min(2 * pause);
+                if !matches!(request.body.get(), Body::Awaited) {
+                    runtime.sleep_until(runtime.now() + pause).await;
+                    pause = TICK.min(2 * pause);
+                } else if let Err(refusal) = request.await_body(sessions, until).await {
+                    request.return_pages(refiller);
+                    return Err(Failure::Refused(refusal));
+                }
                 push();
             }
             match runtime.now() >= until {
@@ -191,7 +251,7 @@ impl PartQueue {
         let begun = self.begun.borrow().clone();
         match begun.first().map(|first| first.share()) {
             None => {}
-            Some(Some(share)) => seal(conn, seat, share, &begun).await?,
+            Some(Some(share)) => seal((conn, seat, refiller), share, &begun).await?,
             Some(None) => free(conn, seat, &begun).await?,
         }
         self.settle(conn, seat, refiller);
@@ -226,9 +286,10 @@ impl PartQueue {
     /// Chooses the oldest request, and others of its kind.
     fn begin(&self, conn: &Connection, refiller: &Refiller) {
         let (mut waiting, mut begun) = (self.waiting.borrow_mut(), self.begun.borrow_mut());
-        let (kind, most) = (waiting.first().map(|first| first.share()), parts_per_commit(conn));
+        let kind_of = |request: &Rc<PartRequest>| (request.share(), request.reach());
+        let (kind, most) = (waiting.first().map(kind_of), parts_per_commit(conn));
         waiting.retain(|request| {
-            if begun.len() == most || Some(request.share()) != kind {
+            if begun.len() == most || Some(kind_of(request)) != kind {
                 return true;
             }
             match request.work {
@@ -252,7 +313,12 @@ impl PartQueue {
             let filled = request.claim.take().filter(|(_, commit)| *commit == seat.commits());
             match (&request.work, filled, request.outcome.get()) {
                 (PartMove::Seal { part, .. }, Some((placed, _)), _) => {
-                    refiller.sealed(ServerId::new(conn.server), part.pages.len());
+                    let is_annexed = conn.layout.is_annexed(placed.1.slot);
+                    if !is_annexed {
+                        request.return_body(refiller);
+                    }
+                    let pages = part.pages.len() + usize::from(is_annexed);
+                    refiller.sealed(ServerId::new(conn.server), pages);
                     request.outcome.set(Some(Ok(placed)));
                 }
                 (_, _, None) if !request.is_abandoned.get() => {}
@@ -264,29 +330,37 @@ impl PartQueue {
 }
 
 async fn seal(
-    conn: &Connection,
-    seat: &mut Seat,
+    (conn, seat, refiller): (&Connection, &mut Seat, &Refiller),
     share: (GroupId, u16),
     begun: &[Rc<PartRequest>],
 ) -> Result<(), Fault> {
-    let mut parts = Vec::new();
-    match moves::claim_for_parts(seat, conn, share, begun.len()).await? {
-        Err(error) => begun.iter().for_each(|at| at.outcome.set(Some(Err(error.into())))),
-        Ok(claims) => {
-            for (request, claim) in begun.iter().zip(claims) {
-                let PartMove::Seal { part, held, .. } = &request.work else { continue };
-                let link = Link {
-                    server: conn.server as u16,
-                    slot: claim.slot,
-                    stamp: claim.word.stamp.0,
-                };
-                request.claim.set(Some(((conn.layout.format_id, link), seat.commits() + 1)));
-                parts.push((claim, part, &held[..]));
-            }
+    let claims = moves::claim_for_parts(seat, conn, share, begun.len(), begun[0].reach()).await?;
+    let refuse = |&error: &ParcelError| {
+        begun.iter().for_each(|at| at.outcome.set(Some(Err(Failure::from(error)))))
+    };
+    let (mut filled, mut unused) = (Vec::new(), Vec::new());
+    for (request, claim) in begun.iter().zip(claims.inspect_err(refuse).unwrap_or_default()) {
+        let PartMove::Seal { part, held, .. } = &request.work else { continue };
+        let mut held = held.clone();
+        if conn.layout.is_annexed(claim.slot) {
+            let Some(page) = request.body(refiller, ServerId::new(conn.server)) else {
+                conn.took(Branch::BodyAwaited);
+                unused.push(claim);
+                continue;
+            };
+            held.push(page);
         }
+        let link = Link { server: conn.server as u16, slot: claim.slot, stamp: claim.word.stamp.0 };
+        request.claim.set(Some(((conn.layout.format_id, link), seat.commits() + 1)));
+        filled.push((request, claim, part, held));
     }
+    if !unused.is_empty() {
+        seat.unclaim_some(conn, &unused).await?;
+    }
+    let parts =
+        Vec::from_iter(filled.iter().map(|(_, claim, part, held)| (*claim, *part, &held[..])));
     if !parts.is_empty() && moves::seal(seat, conn, share, &parts).await? {
-        begun[..parts.len()].iter().for_each(|request| request.was_live.set(true));
+        filled.iter().for_each(|(request, ..)| request.was_live.set(true));
     }
     Ok(())
 }

@@ -48,6 +48,11 @@ impl PageListener for Servers {
         client.checker(|checker, this| checker.unreserved(this, &indices(pages)));
     }
 
+    fn sealing(&self, server: ServerId, page: HeldPage) {
+        let Some(client) = self.get(server.get()).filter(|it| !it.is_closing()) else { return };
+        client.checker(|checker, this| checker.offered(this, page.index()));
+    }
+
     fn delivered(&self, server: ServerId, except: usize) {
         let Some(client) = self.get(server.get()) else { return };
         let last = client.last_collected.borrow();

@@ -1,0 +1,55 @@
+//! A parcel table that grows.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use keelring::{Error, PAGE_SIZE, ParcelError};
+use keelring_harness::fixture::{Fixture, drain};
+
+use crate::small;
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+#[test]
+fn small_parcels_fill_half_of_a_server_and_leave_no_page_behind() {
+    const PAGES: usize = 1 << 14;
+    let fixture = Fixture::new(1, small(PAGES as u32)).governed();
+    let (writer, reader) = (fixture.client(), fixture.client());
+    let group = writer.join_group("job", HOUR).unwrap();
+    let bytes = |number: u32| number.to_le_bytes().repeat(PAGE_SIZE);
+    let references = Vec::from_iter((0..).map_while(|number| group.put(b"", &bytes(number)).ok()));
+    assert!(references.len() > PAGES / 8, "only {} parcels fit", references.len());
+    assert!(matches!(group.put(b"", b"row"), Err(Error::Parcel(ParcelError::TableFull { .. }))));
+    assert_eq!(writer.stats().servers[0].held, 0);
+    let audit = fixture.audit(0);
+    assert_eq!(audit.sealed - audit.table, 4 * references.len() as u64);
+
+    let listed = BTreeSet::from_iter(group.list().unwrap().into_iter().map(|it| it.reference));
+    assert_eq!(listed, BTreeSet::from_iter(references.iter().copied()));
+    let mut read = bytes(0);
+    for (number, reference) in (0..).zip(&references) {
+        reader.read_parcel(reference, 0, &mut read).unwrap();
+        assert!(read == bytes(number));
+    }
+
+    // The pages of the freed bodies get a new holder, whose bytes no stale reference reads or changes.
+    let freed = &references[references.len() / 2..];
+    let open = Vec::from_iter(freed.iter().map(|it| reader.open_parcel(it).unwrap()));
+    writer.free_parcels(freed).unwrap();
+    let mut pages = drain(&writer);
+    let mut ones = vec![0xff; pages.len() * PAGE_SIZE];
+    writer.write_pages(&mut pages, &ones).unwrap();
+    for parcel in &open {
+        let by_reference = reader.read_parcel(&parcel.reference(), 0, &mut read);
+        for outcome in [by_reference, parcel.read_at(0, &mut read)] {
+            assert!(matches!(outcome, Err(Error::Parcel(ParcelError::Gone))), "{outcome:?}");
+        }
+    }
+    reader.free_parcels(freed).unwrap();
+    writer.read_pages(&pages, &mut ones).unwrap();
+    assert!(ones.iter().all(|&byte| byte == 0xff));
+
+    group.close().unwrap();
+    drop((writer, reader));
+    fixture.assert_all_free();
+}

@@ -1,0 +1,134 @@
+//! Step 1 of a seal: finding empty slots, by READs whose size does not grow with the table.
+//!
+//! A direct slot needs no page for its body, so those come first. A quarter of them are kept for sealers that
+//! can get no such page. Other parts go to an annex. A session stays with its annex until that is full, then
+//! looks into a few at random, and opens a new one only if those are full too.
+
+use std::ops::Range;
+
+use futures_util::future::try_join;
+use keelring_verbs::WorkList;
+
+use crate::connection::CasOp;
+use crate::layout::{Extent, Layout, Part, Slot, SlotState};
+use crate::ring::SlotRef;
+use crate::{Connection, Fault, planted};
+
+const STEP: &str = "seal.find";
+
+/// How many direct slots a sealer reads at first, and by what factor that grows if none is empty.
+const SLOTS_READ: u32 = 64;
+
+/// Into how many annexes a sealer looks before it opens one, and before it calls them all full.
+const ANNEXES_SAMPLED: u32 = 4;
+const ANNEXES_SEARCHED: u32 = 256;
+
+/// Which slots a sealer can use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Reach {
+    /// It expects to have a page for each body that needs one.
+    Annexes,
+    /// It has no such page.
+    Direct,
+}
+
+/// Finds up to `count` empty slots. It finds none only if the table is full, or all but a few in a thousand annexes are.
+pub(super) async fn find_empty_slots(
+    conn: &Connection,
+    count: usize,
+    reach: Reach,
+) -> Result<Vec<SlotRef>, Fault> {
+    let (mut empty, mut len) = (Vec::new(), 0);
+    if reach == Reach::Annexes && conn.layout.geometry.annexes > 0 {
+        empty = find_sparingly(conn).await?;
+    }
+    while empty.is_empty() && len < conn.layout.direct_slots().len() as u32 {
+        len = len.max(1) * SLOTS_READ;
+        (empty, _) = sample_direct(conn, len).await?;
+    }
+    if !empty.is_empty() {
+        // Other sealers may have read the same slots. Start somewhere else than they do.
+        let start = conn.pick(empty.len());
+        empty.rotate_left(start);
+        empty.truncate(count);
+    }
+    Ok(empty)
+}
+
+/// The empty slots in some run of direct slots, and the length of that run.
+async fn sample_direct(conn: &Connection, len: u32) -> Result<(Vec<SlotRef>, usize), Fault> {
+    let table = conn.layout.direct_slots();
+    let (slots, len) = (table.len() as u32, len.min(table.len() as u32));
+    let first = table.start + (conn.pick(slots as usize) as u32 / len * len).min(slots - len);
+    let mut empty = conn.read_slots(STEP, first..first + len).await?;
+    empty.retain(|at| at.word.state == SlotState::Empty);
+    Ok((empty, len as usize))
+}
+
+/// The same, but for the quarter that is kept.
+async fn spare_direct(conn: &Connection, len: u32) -> Result<Vec<SlotRef>, Fault> {
+    let (mut empty, len) = sample_direct(conn, len).await?;
+    let kept = if planted!("no-direct-slot-is-kept") { 0 } else { len.div_ceil(4) };
+    empty.truncate(empty.len().saturating_sub(kept));
+    Ok(empty)
+}
+
+async fn find_sparingly(conn: &Connection) -> Result<Vec<SlotRef>, Fault> {
+    let (layout, last) = (&conn.layout, conn.groups.annex.get());
+    let (direct, annexed) = try_join(spare_direct(conn, SLOTS_READ), look_into(conn, last)).await?;
+    let mut empty = if direct.is_empty() { annexed } else { direct };
+    if empty.is_empty() {
+        empty = spare_direct(conn, SLOTS_READ * SLOTS_READ).await?;
+    }
+    while empty.is_empty() {
+        let extent = conn.read_extent(STEP).await?;
+        let open = extent.open(layout);
+        empty = look_into(conn, spread(conn, open, ANNEXES_SAMPLED)).await?;
+        if empty.is_empty() && open == layout.geometry.annexes {
+            return look_into(conn, spread(conn, open, ANNEXES_SEARCHED)).await;
+        } else if empty.is_empty() && open_next(conn, extent).await? {
+            empty = look_into(conn, [open]).await?;
+        }
+    }
+    Ok(empty)
+}
+
+/// Up to `count` numbers below `end`, evenly spaced from a random start.
+fn spread(conn: &Connection, end: u32, count: u32) -> impl Iterator<Item = u32> {
+    let stride = end.div_ceil(count).max(1) as usize;
+    (conn.pick(stride) as u32..end).step_by(stride)
+}
+
+/// Says whether the CAS won. A crash after it leaves an empty annex, which other sealers fill or a reader closes.
+async fn open_next(conn: &Connection, extent: Extent) -> Result<bool, Fault> {
+    let open = extent.open(&conn.layout) + 1;
+    let (from, to) = (extent.0, extent.becoming(open, open.max(extent.used(&conn.layout))).0);
+    Ok(conn.cas_all(&[CasOp { step: "annex.open", address: Layout::EXTENT, from, to }]).await? == 1)
+}
+
+/// The empty slots of the emptiest of some annexes, with which the session then stays.
+async fn look_into(
+    conn: &Connection,
+    annexes: impl IntoIterator<Item = u32>,
+) -> Result<Vec<SlotRef>, Fault> {
+    let (layout, mut work) = (&conn.layout, WorkList::labelled(STEP));
+    let reads = Vec::from_iter(annexes.into_iter().map(|annex| {
+        let slots = layout.annexed_slots(annex..annex + 1);
+        let host = work.read_word(layout.slot(layout.host(annex)));
+        (annex, host, work.read(layout.slot(slots.start), Part::LEN), slots)
+    }));
+    if reads.is_empty() {
+        return Ok(Vec::new());
+    }
+    let replies = conn.post(work).await?;
+    let empty = |words, slots: Range<u32>| {
+        let slots = slots.zip(replies.words(words).map(Slot::from_word));
+        let empty = slots.filter(|(_, word)| word.state == SlotState::Empty);
+        Vec::from_iter(empty.map(|(slot, word)| SlotRef { slot, word }))
+    };
+    let marked = reads.into_iter().filter(|(_, host, ..)| Layout::is_marked(replies.word(*host)));
+    let found = marked.map(|(annex, _, words, slots)| (Some(annex), empty(words, slots)));
+    let (annex, empty) = found.max_by_key(|(_, empty)| empty.len()).unwrap_or_default();
+    conn.groups.annex.set(annex);
+    Ok(empty)
+}

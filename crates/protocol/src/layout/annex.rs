@@ -1,0 +1,156 @@
+//! Annexes: the slots by which a parcel table grows.
+//!
+//! The table's last slots take no parts. The bodies of two of them make an *annex*: one has the words of 160
+//! further slots, and the other has a *pointer* for each. An annexed part has its body in a page of the pool.
+//! The pointer names that page, which is sealed and freed together with the part's other pages.
+//!
+//! So a slot's word never lies in a page, and no late CAS on that word can hit a page's next holder.
+
+use std::ops::Range;
+
+use super::{Layout, Part, Slot, SlotState};
+
+/// The number of slots in an annex.
+pub(crate) const ANNEX_LEN: u32 = Part::LEN as u32 / 8;
+
+/// The low half of the word of a slot whose body has an annex's words. That reads as EMPTY, and no claim expects it.
+const MARK: u32 = 1;
+
+/// A pointer has a page in its low bits, and the high bits of the part's nonce.
+const PAGE_MASK: u64 = (1 << 29) - 1;
+
+/// How far the table has grown: `open` in bits 19..0, `used` in 39..20, and `changes` in 63..40.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Extent(pub u64);
+
+impl Extent {
+    const BITS: u32 = 20;
+
+    /// The most annexes that a table can have.
+    pub(super) const MAX: u32 = (1 << Self::BITS) - 1;
+
+    /// Parts may be sealed into so many annexes, from the first.
+    pub fn open(self, layout: &Layout) -> u32 {
+        (self.0 as u32 & Self::MAX).min(self.used(layout))
+    }
+
+    /// No part lies beyond so many annexes.
+    pub fn used(self, layout: &Layout) -> u32 {
+        ((self.0 >> Self::BITS) as u32 & Self::MAX).min(layout.geometry.annexes)
+    }
+
+    /// The next word. It counts the changes, so that a late CAS finds no word twice.
+    pub fn becoming(self, open: u32, used: u32) -> Extent {
+        let rise = u64::from(!crate::planted!("extent-comes-round"));
+        let changes = (self.0 >> (2 * Self::BITS)) + rise;
+        Extent((changes << Self::BITS | u64::from(used)) << Self::BITS | u64::from(open))
+    }
+}
+
+impl Layout {
+    /// The address of the [`Extent`].
+    pub const EXTENT: u64 = Self::FOUNDING_WORD - 16;
+
+    /// The slots of the parcel table that take new parts into their own bodies.
+    pub fn direct_slots(&self) -> Range<u32> {
+        self.slots()..self.all_slots() - 2 * self.geometry.annexes
+    }
+
+    /// The slots of some annexes.
+    pub fn annexed_slots(&self, annexes: Range<u32>) -> Range<u32> {
+        self.all_slots() + ANNEX_LEN * annexes.start..self.all_slots() + ANNEX_LEN * annexes.end
+    }
+
+    /// Whether this is a slot of the parcel table or of one of its annexes.
+    pub fn has_part_slot(&self, slot: u32) -> bool {
+        (self.slots()..self.annexed_slots(0..self.geometry.annexes).end).contains(&slot)
+    }
+
+    /// Whether a slot lies in an annex.
+    pub fn is_annexed(&self, slot: u32) -> bool {
+        slot >= self.all_slots()
+    }
+
+    /// The slot whose body has the words of an annex, if its word says so.
+    pub fn host(&self, annex: u32) -> u32 {
+        self.direct_slots().end + annex
+    }
+
+    /// Whether a [host](Self::host) with this word has its annex. Only a format changes that.
+    pub(crate) fn is_marked(word: u64) -> bool {
+        word as u32 == MARK || crate::planted!("old-part-passes-for-an-annex")
+    }
+
+    /// Marks the annexes among the `words` that a format gives all slots, and lists the addresses of the
+    /// bodies that must be zeroed for them. An upgrade may find a part where an annex would be. That annex is left out.
+    pub(crate) fn mark_annexes(&self, words: &mut [u64]) -> Vec<u64> {
+        let mut bodies = Vec::new();
+        for host in self.host(0)..self.host(self.geometry.annexes) {
+            let is_empty = |slot| Slot::from_word(words[slot as usize]).state == SlotState::Empty;
+            if is_empty(host) && is_empty(host + self.geometry.annexes) {
+                words[host as usize] |= u64::from(MARK);
+                bodies.push(self.part(host));
+            }
+        }
+        bodies
+    }
+
+    pub(super) fn annexed_word(&self, slot: u32) -> u64 {
+        self.part(self.host(0)) + 8 * u64::from(slot - self.all_slots())
+    }
+
+    /// The address of a slot's pointer, if the slot is annexed. Its FILLING claimer WRITEs that with the body.
+    pub fn pointer(&self, slot: u32) -> Option<u64> {
+        let words_len = Part::LEN as u64 * u64::from(self.geometry.annexes);
+        self.is_annexed(slot).then(|| self.annexed_word(slot) + words_len)
+    }
+
+    /// The pointer to the body of a part with this nonce.
+    pub(crate) fn pointer_to(page: u32, nonce: u64) -> u64 {
+        nonce & !PAGE_MASK | u64::from(page)
+    }
+
+    /// The page that a pointer names. A damaged pointer names some page, whose bytes then fail their checksum.
+    pub(crate) fn pointed_page(&self, pointer: u64) -> u32 {
+        ((pointer & PAGE_MASK) as u32).min(self.geometry.pages - 1)
+    }
+
+    /// The address of the body of any part. An annexed slot needs the word that its pointer has.
+    pub fn part_at(&self, slot: u32, pointer: Option<u64>) -> u64 {
+        assert_eq!(pointer.is_some(), self.is_annexed(slot), "only an annexed slot has a pointer");
+        pointer.map_or_else(|| self.part(slot), |word| self.page(self.pointed_page(word)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::{Geometry, Stamp};
+
+    #[test]
+    fn parcels_of_four_pages_can_fill_half_of_any_server_with_no_more_metadata() {
+        let sizes = (0..=29).flat_map(|bits| [1 << bits, (1u32 << bits) / 4 * 3 + 1]);
+        for geometry in sizes.chain(1..3_000).map(Geometry::new) {
+            geometry.check().unwrap();
+            assert!(geometry.parts_max() > geometry.pages / 8, "{geometry:?}");
+            let fixed = geometry.with_parcel_slots(geometry.parcel_slots);
+            assert_eq!((fixed.annexes, fixed.metadata_len()), (0, geometry.metadata_len()));
+        }
+    }
+
+    #[test]
+    fn words_and_pointers_fill_the_bodies_of_the_last_slots_and_spare_an_old_part() {
+        let layout = Layout::new(Geometry::new(2_880), 7);
+        let (slots, end) = (layout.annexed_slots(0..3), layout.all_slots());
+        assert_eq!(layout.slot(slots.start), layout.part(end - 6));
+        assert_eq!(layout.pointer(slots.start), Some(layout.slot(slots.end - 1) + 8));
+        assert_eq!(layout.pointer(slots.end - 1), Some(layout.part(end) - 8));
+
+        let full = Slot { state: SlotState::Full, stamp: Stamp(9) }.word();
+        let mut words = vec![0; end as usize];
+        (words[end as usize - 6], words[end as usize - 1]) = (full, full);
+        assert_eq!(layout.mark_annexes(&mut words), [layout.part(end - 5)]);
+        let marks = [0, 1, 2].map(|annex| Layout::is_marked(words[layout.host(annex) as usize]));
+        assert_eq!(marks, [false, true, false]);
+    }
+}

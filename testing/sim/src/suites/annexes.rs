@@ -1,0 +1,197 @@
+//! Parcel tables that grow. Most of these have one direct slot, so nearly every part has its body in a page.
+
+use std::rc::Rc;
+
+use keelring_protocol::Policy;
+use keelring_protocol::layout::{Extent, Layout, PAGE_SIZE, Part};
+
+use super::crash_points::{CrashPoints, SPRUNG};
+use super::{parcels, storms};
+use crate::Outcome;
+use crate::actors::client::Client;
+use crate::actors::fleet;
+use crate::actors::shipper::{Joined, Shipper};
+use crate::base::executor::ms;
+use crate::base::rng::Rng;
+use crate::base::scenario::Scenario;
+use crate::run::lifecycle;
+use crate::world::World;
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
+
+/// The steps that differ for an annexed part.
+const STEPS: [&str; 8] = [
+    "annex.open",
+    "annex.close",
+    "seal.claim",
+    "seal.commit",
+    "seal.finish",
+    "free.claim",
+    "free.commit",
+    "take.finish",
+];
+
+const ANNEXES: u32 = 3;
+
+fn with_annexes(mut scenario: Scenario, direct_slots: u32) -> Scenario {
+    scenario.geometry.parcel_slots = direct_slots + 2 * ANNEXES;
+    scenario.geometry.annexes = ANNEXES;
+    scenario
+}
+
+/// Lets the node keep whole pages, where it usually keeps a word of each.
+fn widen(world: &Rc<World>) {
+    let node = &world.node;
+    node.page_len.set(PAGE_SIZE);
+    node.memory.borrow_mut().resize(node.layout.page(node.layout.geometry.pages) as usize, 0);
+}
+
+fn extent(world: &World) -> Extent {
+    Extent(world.node.word(Layout::EXTENT))
+}
+
+/// Leaves what sealers leave who each die when they have opened an annex. Further parts then go to the last annex.
+fn open_all(world: &World) {
+    world.node.set_word(Layout::EXTENT, extent(world).becoming(ANNEXES, ANNEXES).0);
+}
+
+/// Begins a run on one server, with so many members of one group.
+async fn members(pool: &[Rc<World>], count: usize) -> Vec<(Shipper, Joined)> {
+    let (world, mut members) = (&pool[0], Vec::new());
+    widen(world);
+    lifecycle::supervise(world);
+    fleet::start_warden(world);
+    let job = world.parcels.borrow_mut().new_job(world, world.scenario.geometry.lease);
+    for _ in 0..count {
+        let shipper = Shipper(Client::start_on(pool, Policy::PLAIN));
+        world.sleep(ms(900)).await;
+        let joined = shipper.join(job).await.expect("no fault has struck yet");
+        members.push((shipper, joined));
+    }
+    members
+}
+
+static HANDOVERS: CrashPoints = CrashPoints::new(run_crash_point);
+scene!(
+    "handovers/annexes",
+    0..64,
+    |seed, traced| HANDOVERS.run(seed, traced),
+    reaches["BodyAwaited"]
+);
+
+/// The script of all handovers, with one fault between two verbs.
+fn run_crash_point(place: usize, injection: Injection, keep_alive: bool, traced: bool) -> Outcome {
+    let scenario = with_annexes(Scenario { keep_alive, ..Scenario::calm(1, 14, 2, 1, 8) }, 1);
+    World::run_pool(vec![scenario; 2], traced, async move |pool| {
+        pool.iter().for_each(widen);
+        pool.iter().for_each(lifecycle::supervise);
+        let stage = pool[0].clone();
+        pool[0].spawn(async move {
+            stage.failpoints.spring(Failpoint::after(place, injection).among(STEPS.into())).await;
+            stage.count_fault(SPRUNG);
+        });
+        parcels::script(pool).await;
+        lifecycle::conclude_pool(pool).await;
+    })
+}
+
+scene!("parcels/annexes", 0..150, storm, reaches ["BodyAwaited", "parcel_spanned_servers"]);
+
+/// The storms of the suite.
+fn storm(seed: u64, traced: bool) -> Outcome {
+    let rng = Rng::new(seed);
+    let scenarios = parcels::scenarios(seed, &rng, &[1, 1, 2, 3]).into_iter();
+    let scenarios = scenarios.map(|it| with_annexes(it, rng.pick(&[1, 2, 4]))).collect();
+    storms::run_beside(scenarios, &rng, traced, async |pool: &[Rc<World>], length| {
+        pool.iter().for_each(widen);
+        parcels::harass(pool, length).await;
+    })
+}
+
+scene!("parcels/closing-annexes", 0..24, closing, reaches ["AnnexClosed", "AnnexClosedOnSealer"]);
+
+/// Lists close annexes under sealers, and both are paused at their worst moments. The audit finds a part that no
+/// list would. The middle annex is one that an upgrade has left out, and its bytes must stay as they are.
+fn closing(seed: u64, traced: bool) -> Outcome {
+    let scenario = with_annexes(Scenario { disorder: 30, ..Scenario::calm(seed, 24, 4, 1, 8) }, 1);
+    World::run_pool(vec![scenario], traced, async move |pool| {
+        let (world, node, end) = (&pool[0], &pool[0].node, ms(20_000));
+        let host = node.layout.host(1);
+        let old_part = (node.layout.part(host)..).step_by(8).take(Part::LEN / 8);
+        node.set_word(node.layout.slot(host), 0);
+        old_part.clone().for_each(|address| node.set_word(address, !address));
+        for (shipper, group) in members(pool, 3).await {
+            let (process, world) = (shipper.0[0].process.clone(), world.clone());
+            process.spawn(async move {
+                while world.now() < end {
+                    world.sleep(world.rng.up_to(ms(200))).await;
+                    if world.rng.percent(60) {
+                        shipper.list(&group).await;
+                    } else if shipper.seal(&group, 1).await.is_ok() {
+                        let parcel = world.parcels.borrow().sealed.len() - 1;
+                        shipper.read(parcel).await;
+                        shipper.free(parcel).await;
+                    }
+                }
+            });
+        }
+        while world.now() < end {
+            open_all(world);
+            let step = world.rng.pick(&["annex.close", "annex.close", "seal.claim", "seal.commit"]);
+            let pause = Injection { kind: Kind::Pause, span: world.rng.up_to(ms(700)) };
+            world.failpoints.arm(Failpoint::at_step(step, 0, pause));
+            world.sleep(world.rng.up_to(ms(900))).await;
+        }
+        lifecycle::conclude_pool(pool).await;
+        if old_part.into_iter().any(|address| node.word(address) != !address) {
+            world.fail("corrupt", "an annex has overwritten an old part".into());
+        }
+    })
+}
+
+scene!("parcels/growing-table", 0..2, growing, reaches ["TableFull", "AnnexClosed"]);
+
+/// Every slot of every annex can be filled. Once the parcels are freed, two lists close all annexes but one.
+fn growing(seed: u64, traced: bool) -> Outcome {
+    let scenario = with_annexes(Scenario::calm(seed, 512, 16, 1, 8), 2);
+    World::run_pool(vec![scenario], traced, async move |pool| {
+        let (world, (shipper, group)) = (&pool[0], members(pool, 1).await.remove(0));
+        while shipper.seal(&group, 0).await.is_ok() {}
+        let count = world.parcels.borrow().sealed.len();
+        if count != world.scenario.geometry.parts_max() as usize {
+            world.fail("stuck", format!("the table is full with {count} parcels"));
+        }
+        shipper.list(&group).await;
+        futures_util::future::join_all((0..count).map(|parcel| shipper.free(parcel))).await;
+        shipper.list(&group).await;
+        shipper.list(&group).await;
+        if extent(world).used(&world.node.layout) != 1 {
+            world.fail("leaked", "an empty table has kept its annexes".into());
+        }
+        drop(group);
+        lifecycle::conclude_pool(pool).await;
+    })
+}
+
+scene!("parcels/last-page", 0..2, last_page, reaches["BodyAwaited"]);
+
+/// A server's last page can be sealed, although that leaves none for a body.
+fn last_page(seed: u64, traced: bool) -> Outcome {
+    let scenario = with_annexes(Scenario::calm(seed, 12 + seed as u32 % 2, 1, 1, 8), 4);
+    World::run_pool(vec![scenario], traced, async move |pool| {
+        let (world, (shipper, group)) = (&pool[0], members(pool, 1).await.remove(0));
+        while lifecycle::snapshot(world).is_some_and(|it| it.sealed < it.geometry.pages.into()) {
+            if let Err(failure) = shipper.seal(&group, 1).await {
+                return world.fail("stuck", format!("a free page cannot be sealed: {failure:?}"));
+            }
+        }
+        drop(group);
+        lifecycle::conclude_pool(pool).await;
+    })
+}
+
+#[test]
+fn the_tests_strike_every_place_of_the_handovers() {
+    let seeds = crate::Scene::named("handovers/annexes").unwrap().seeds;
+    assert!(seeds.end >= HANDOVERS.count(), "the script has {} seeds", HANDOVERS.count());
+}
