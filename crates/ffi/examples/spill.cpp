@@ -140,6 +140,16 @@ static void scatter_and_gather(const keelring::Client& client) {
     }
 }
 
+// A run hides where its pages begin and end.
+static void use_a_run(const keelring::Client& client) {
+    keelring::Run run(client, 10000, patience);
+    std::string rows = "rows";
+    run.write(keelring::page_size - 2, "keys", 4);
+    run.read(keelring::page_size - 2, rows.data(), 4);
+    require(rows == "keys", "a run keeps what was written");
+    require(!client.next_drain(0s) && !run.is_draining(), "no server is draining");
+}
+
 int main(int argc, char** argv) try {
     keelring_options options = keelring::default_options();
     options.name = "spill";
@@ -148,6 +158,7 @@ int main(int argc, char** argv) try {
     sort(client);
     use_scratch_pages(client);
     scatter_and_gather(client);
+    use_a_run(client);
 
     client.flush(patience);
     keelring_stats stats = client.stats();

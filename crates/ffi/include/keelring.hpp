@@ -19,6 +19,7 @@
 #include <optional>
 #include <stdexcept>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -97,6 +98,24 @@ inline keelring_status close_queue(keelring_queue* queue) {
 template <class T, keelring_status (*close)(T*)>
 struct Closer {
     void operator()(T* owned) const noexcept { close(owned); }
+};
+
+// Calls `open` with the place for a new object, and owns that object.
+template <class T, keelring_status (*close)(T*)>
+class Owner {
+  public:
+    T* get() const noexcept { return owned_.get(); }
+
+  protected:
+    template <class Open, class... Arguments>
+    Owner(Open* open, Arguments... arguments) {
+        T* opened = nullptr;
+        check(open(arguments..., &opened));
+        owned_.reset(opened);
+    }
+
+  private:
+    std::unique_ptr<T, Closer<T, close>> owned_;
 };
 }  // namespace detail
 
@@ -288,6 +307,21 @@ class Client {
         return stats;
     }
 
+    // How much of the whole pool is free. This asks every server.
+    keelring_space space() const {
+        keelring_space space{};
+        space.size = sizeof space;
+        detail::check(keelring_get_space(get(), &space));
+        return space;
+    }
+
+    // Waits up to `wait` for an operator to drain a server, and gives that server's number.
+    std::optional<uint32_t> next_drain(Deadline wait) const {
+        uint32_t server;
+        detail::check(keelring_next_drain(get(), detail::us(wait), &server));
+        return server == KEELRING_NO_SERVER ? std::nullopt : std::optional(server);
+    }
+
   private:
     // It allocates first, so that no handle is ever without an owner.
     template <class Grab>
@@ -308,6 +342,67 @@ class Client {
     }
 
     std::unique_ptr<keelring_client, detail::Closer<keelring_client, keelring_close>> client_;
+};
+
+// Owns enough pages for `len` bytes, and addresses them by byte.
+class Run : public detail::Owner<keelring_run, keelring_return_run> {
+  public:
+    Run(const Client& client, size_t len, Deadline deadline)
+        : Owner(keelring_grab_run, client.get(), detail::us(deadline), len) {}
+
+    void read(size_t offset, void* into, size_t len) const {
+        detail::check(keelring_read_run(get(), offset, into, len));
+    }
+    void write(size_t offset, const void* from, size_t len) {
+        detail::check(keelring_write_run(get(), offset, from, len));
+    }
+    bool is_draining() const {
+        bool is_draining;
+        detail::check(keelring_run_is_draining(get(), &is_draining));
+        return is_draining;
+    }
+};
+
+inline keelring_store_options default_store_options() {
+    keelring_store_options options{};
+    options.size = sizeof options;
+    detail::check(keelring_default_store_options(&options));
+    return options;
+}
+
+// Owns a temporary file in the pool. With an `overflow` directory, it continues there when the pool is full.
+class Stream : public detail::Owner<keelring_stream, keelring_close_stream> {
+  public:
+    explicit Stream(const Client& client, const char* overflow = nullptr,
+                    const keelring_store_options& options = default_store_options())
+        : Owner(keelring_open_stream, client.get(), &options, overflow) {}
+
+    void append(const void* from, size_t len) { detail::check(keelring_append_to_stream(get(), from, len)); }
+    void trim() { detail::check(keelring_trim_stream(get())); }
+    uint64_t size() const {
+        uint64_t len;
+        detail::check(keelring_stream_len(get(), &len));
+        return len;
+    }
+};
+
+// A position in a stream. It keeps the stream's bytes, so it may outlive the Stream.
+class Reader : public detail::Owner<keelring_reader, keelring_close_reader> {
+  public:
+    explicit Reader(const Stream& stream) : Owner(keelring_open_reader, stream.get()) {}
+
+    // Gives fewer than `len` bytes only at the end.
+    size_t read(void* into, size_t len) {
+        detail::check(keelring_read_stream(get(), into, len, &len));
+        return len;
+    }
+    // The same without a copy. The bytes are valid until the next call.
+    std::string_view view(size_t len) {
+        const void* bytes;
+        detail::check(keelring_view_stream(get(), len, &bytes, &len));
+        return {static_cast<const char*>(bytes), len};
+    }
+    void seek(uint64_t offset) { detail::check(keelring_seek_reader(get(), offset)); }
 };
 
 }  // namespace keelring

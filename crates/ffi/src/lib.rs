@@ -20,8 +20,11 @@ mod parcels;
 mod queue;
 mod ranges;
 mod returns;
+mod run;
+mod space;
 mod stats;
 mod status;
+mod stream;
 mod table;
 mod transfer;
 
@@ -33,8 +36,11 @@ pub use parcels::*;
 pub use queue::*;
 pub use ranges::*;
 pub use returns::*;
+pub use run::*;
+pub use space::*;
 pub use stats::*;
 pub use status::Status;
+pub use stream::*;
 pub use transfer::*;
 
 /// The size of a page in bytes.

@@ -87,6 +87,8 @@ pub struct ServerStats {
     pub reserved: u64,
     /// Its pages that workers have.
     pub held: u64,
+    /// One if an operator is draining it, and otherwise zero. See keelring_next_drain().
+    pub draining: u64,
 }
 
 // SAFETY: it has only words.
@@ -165,6 +167,7 @@ pub unsafe extern "C" fn keelring_get_server_stats(
             reachable: now.reachable.into(),
             reserved: now.reserved,
             held: now.held,
+            draining: now.draining.into(),
         };
         figures.store(stats, "stats")
     })

@@ -15,6 +15,7 @@ use keelring_verbs::channel::Direction;
 use smallvec::SmallVec;
 
 use crate::data::parcels;
+use crate::data::stream::Keeper;
 use crate::data::transfer::{TransferPlan, lay_out, run, whole_pages};
 use crate::io::{CHANNELS_MAX, is_io_thread};
 use crate::os::clock::CycleCounter;
@@ -37,6 +38,7 @@ pub struct Client {
     cache: Arc<Cache<Os>>,
     cycles: CycleCounter,
     shared: Arc<Shared>,
+    pub(crate) keeper: Arc<Keeper>,
     deadline: Duration,
     thread: Option<JoinHandle<Result<()>>>,
     /// Whether an I/O thread has handed the client to the disposer.
@@ -89,6 +91,7 @@ impl Client {
             cycles: cache.platform().cycles,
             cache,
             shared: shared.clone(),
+            keeper: Arc::default(),
             deadline,
             thread: None,
             is_disposed: false,
@@ -681,7 +684,8 @@ impl Drop for Client {
             // A waker has dropped its task. Closing waits for writes that this thread must finish.
             let (cache, shared, thread) =
                 (self.cache.clone(), self.shared.clone(), self.thread.take());
-            let heir = Client { cache, shared, thread, is_disposed: true, ..*self };
+            let keeper = self.keeper.clone();
+            let heir = Client { cache, shared, keeper, thread, is_disposed: true, ..*self };
             return self.shared.io.disposer.dispose(Box::new(heir));
         }
         if let Err(error) = self.stop() {

@@ -53,11 +53,13 @@ mod pool;
 mod runtime;
 mod shared;
 mod sinks;
+mod space;
 mod stats;
 
 pub use admin::warden::Warden;
 pub use client::Client;
 pub use data::parcels::{Group, Parcel, ParcelRead, ParcelWriter};
+pub use data::run::Run;
 pub use data::stream;
 pub use data::transfer::{Buffer, ReadRange, RegisteredMemory, Transfer, WriteRange};
 pub use error::invalid::Invalid;
@@ -74,6 +76,7 @@ pub use options::Intercept;
 pub use options::Options;
 pub use page::Page;
 pub use pool::{Pool, Transport};
+pub use space::Space;
 #[cfg(feature = "prometheus")]
 pub use stats::metrics;
 pub use stats::{ServerStats, Stats};

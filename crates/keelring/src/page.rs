@@ -69,6 +69,12 @@ impl Page {
         registry::is_current(self.lease())
     }
 
+    /// Whether an operator is draining the page's server, and so is waiting for this page. See
+    /// [`Client::next_drain`](crate::Client::next_drain).
+    pub fn is_draining(&self) -> bool {
+        client_of(self.lease()).is_ok_and(|it| it.cache.sites().is_draining(self.0.server()))
+    }
+
     /// Fills `into` from the page, starting at `offset`.
     ///
     /// # Errors
@@ -144,7 +150,7 @@ fn handle(raw: u128) -> Handle {
     Handle::new(LeaseId::from_raw(lease), HeldPage::new(index, position))
 }
 
-fn client_of(lease: LeaseId) -> Result<std::sync::Arc<Shared>> {
+pub(crate) fn client_of(lease: LeaseId) -> Result<std::sync::Arc<Shared>> {
     fork::check(lease.client())?;
     Shared::of(lease).ok_or(Error::Closed)
 }

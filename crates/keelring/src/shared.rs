@@ -3,13 +3,13 @@
 use std::cell::UnsafeCell;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use keelring_protocol::client::SMALL_POOL;
 use keelring_protocol::client::cache::{Cache, Refusal};
-use keelring_protocol::{Fault, Instant, ServerId, ServerTable, Unusable};
+use keelring_protocol::{Fault, Instant, ServerId, ServerSet, ServerTable, Unusable};
 
 use crate::io::Io;
 use crate::os::platform::{self, Os};
@@ -67,6 +67,8 @@ pub(crate) struct Shared {
     /// The channels that page data travels on.
     pub io: Io,
     pub calls: Calls,
+    /// The draining servers of which a caller has been told.
+    pub drains_told: Mutex<ServerSet>,
 }
 
 impl Shared {
@@ -88,6 +90,7 @@ impl Shared {
             cache,
             servers: ServerTable::default(),
             stopped: AtomicBool::new(false),
+            drains_told: Mutex::default(),
         });
         shared.set_entry(Some(shared.clone()));
         Ok(shared)
@@ -251,6 +254,7 @@ impl Shared {
             let server = ServerStats {
                 address: pool.address(server.get()).unwrap_or_default().into(),
                 reachable: cache.is_valid(server, clock::now()),
+                draining: cache.sites().is_draining(server),
                 problem: None,
                 reserved: levels.reserved,
                 held: levels.held,

@@ -56,7 +56,7 @@ impl PoolSpill {
     }
 
     /// Sets where the bytes go that the pool cannot take. The default is the system's temporary
-    /// directory. With a disabled disk manager, such a query fails.
+    /// directory. With a disk manager that is disabled, or whose files have no paths, such a query fails.
     pub fn with_disk(self, disk: Arc<DiskManager>) -> PoolSpill {
         PoolSpill { disk, ..self }
     }
@@ -69,7 +69,7 @@ impl TempFileFactory for PoolSpill {
         if is_absent && let Ok(file) = self.disk.create_tmp_file(description) {
             return Ok(file);
         }
-        let stream = Stream::new(self.client.clone(), self.options);
-        Ok(Arc::new(PoolFile::new(stream, self.disk.clone(), description)))
+        let overflow = file::overflow(self.disk.clone(), description);
+        Ok(Arc::new(PoolFile(Stream::with_overflow(self.client.clone(), self.options, overflow))))
     }
 }

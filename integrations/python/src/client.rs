@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelring::stream::{Overflow, Stream};
 use keelring::{Options, ParcelRead, Pool};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
@@ -70,15 +71,24 @@ impl Client {
     }
 
     /// Starts a temporary file that lives in the pool.
-    #[pyo3(signature = (*, full_wait = 1.5, one_server = false))]
+    #[pyo3(signature = (*, full_wait = 1.5, one_server = false, copies = 1, overflow = None))]
     fn stream<'py>(
         &self,
         py: Python<'py>,
         full_wait: f64,
         one_server: bool,
+        copies: i64,
+        overflow: Option<PathBuf>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let options = store_options(full_wait, one_server)?;
-        let start = |client: &_| Ok(RawStream::new(client, options, &self.dependents));
+        let options =
+            store_options(full_wait, one_server)?.with_copies(copies.try_into().unwrap_or(0));
+        let start = |client: &Arc<keelring::Client>| {
+            let overflow = overflow.map(Overflow::directory).transpose()?;
+            let stream = Stream::with_overflow(client.clone(), options, overflow);
+            // This checks the options.
+            stream.append(&[])?;
+            Ok(RawStream::new(stream, &self.dependents))
+        };
         file_object(py, "Stream", self.client.call(py, start)?)
     }
 
@@ -181,6 +191,27 @@ impl Client {
     /// Returns this client's counters.
     fn stats<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         report(py, &self.client.call(py, |client| Ok(client.stats()))?)
+    }
+
+    /// Asks every server how many of its pages are free.
+    fn space<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        report(py, &self.client.call(py, |client| Ok(client.space()?))?)
+    }
+
+    /// Waits up to `timeout` seconds for an operator to drain a server, and returns its number.
+    #[pyo3(signature = (*, timeout = 0.0))]
+    fn next_drain(&self, py: Python<'_>, timeout: f64) -> PyResult<Option<usize>> {
+        let mut left = seconds("timeout", timeout)?;
+        loop {
+            // Short waits let Ctrl-C through, and another thread's `close`.
+            let wait = left.min(Duration::from_millis(100));
+            left -= wait;
+            let server = self.client.call(py, |client| Ok(client.next_drain(wait)?))?;
+            if server.is_some() || left.is_zero() {
+                return Ok(server);
+            }
+            py.check_signals()?;
+        }
     }
 
     /// Gives back all pages and streams, and leaves the pool. Parcels stay with their groups.

@@ -64,6 +64,12 @@ impl Pages {
         (self.count * PAGE_SIZE) as u64
     }
 
+    /// Whether an operator is draining a server that has some of these pages.
+    #[getter]
+    fn draining(&self, py: Python<'_>) -> PyResult<bool> {
+        self.pages.call(py, |pages| Ok(pages.iter().any(Page::is_draining)))
+    }
+
     /// Writes a buffer at `offset`.
     #[pyo3(signature = (data, *, offset = 0))]
     fn write(&self, py: Python<'_>, data: Source<'_>, offset: u64) -> PyResult<()> {

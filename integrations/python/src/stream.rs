@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use keelring::StoreOptions;
 use keelring::stream::Stream;
 use pyo3::prelude::*;
 
@@ -17,12 +16,8 @@ pub struct RawStream {
 }
 
 impl RawStream {
-    pub fn new(
-        client: &Arc<keelring::Client>,
-        options: StoreOptions,
-        dependents: &Dependents,
-    ) -> Self {
-        let stream = dependents.add("stream", Stream::new(client.clone(), options));
+    pub fn new(stream: Stream, dependents: &Dependents) -> Self {
+        let stream = dependents.add("stream", stream);
         RawStream { stream, dependents: dependents.clone() }
     }
 }

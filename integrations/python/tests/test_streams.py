@@ -76,3 +76,26 @@ def test_a_lost_server_is_an_error_and_not_a_short_file(pool, client):
         pool.replace_server(1)
         with pytest.raises(keelring.LeaseLostError):
             stream.reader().read()
+
+
+def test_a_stream_that_outgrows_the_pool_continues_in_a_directory(client, tmp_path):
+    data = random.Random(3).randbytes(POOL_SIZE * 3 // 2)
+    before = client.space()
+    with client.stream(overflow=tmp_path, full_wait=0) as stream:
+        stream.write(data)
+        assert client.space()["free"] < before["pages"] / 10 < before["free"]
+        assert stream.reader().read() == data
+    with pytest.raises(FileNotFoundError):
+        client.stream(overflow=tmp_path / "missing")
+
+
+def test_two_copies_outlive_a_server(pool, client):
+    data = random.Random(4).randbytes(2**23)
+    with client.stream(copies=2) as stream:
+        stream.write(data)
+        stream.trim()
+        pool.replace_server(0)
+        assert stream.reader().read() == data
+    for copies in -1, 0, 3, 258:
+        with pytest.raises(keelring.InvalidError):
+            client.stream(copies=copies)

@@ -8,5 +8,6 @@ mod arguments;
 mod handles;
 mod parcels;
 mod races;
+mod streams;
 mod transfers;
 mod zeros;

@@ -13,7 +13,7 @@ use crate::runtime::{self, OsRuntime};
 use crate::{Error, Invalid, Options, Pool, Result};
 
 /// Runs a task to its end on a new event loop.
-pub(super) fn on_event_loop<T: Send>(task: impl AsyncFnOnce() -> T + Send) -> Result<T> {
+pub(crate) fn on_event_loop<T: Send>(task: impl AsyncFnOnce() -> T + Send) -> Result<T> {
     let run = || Ok(OsRuntime::new()?.block_on(async { task().await }));
     thread::scope(|scope| {
         let thread = thread::Builder::new().spawn_scoped(scope, run);
@@ -48,7 +48,7 @@ pub(super) fn check(pool: &Pool, server: usize) -> Result<()> {
 }
 
 /// The way to a server, for an operator. It must be called inside an event loop.
-pub(super) fn dial(pool: &Pool, index: usize) -> Server {
+pub(crate) fn dial(pool: &Pool, index: usize) -> Server {
     runtime::server(pool, index, &Options::default(), 0, Default::default())
 }
 

@@ -25,7 +25,7 @@
 
 #![allow(clippy::missing_errors_doc, reason = "the errors of all these calls are listed above")]
 
-mod blocking;
+pub(crate) mod blocking;
 mod configuration;
 pub(crate) mod warden;
 mod wardens;

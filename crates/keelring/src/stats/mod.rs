@@ -74,6 +74,8 @@ pub struct ServerStats {
     pub reachable: bool,
     /// If not, the last thing that went wrong.
     pub problem: Option<String>,
+    /// Whether an operator is draining the server, and waits for its pages.
+    pub draining: bool,
     /// The server's pages that are in the client's reserve.
     pub reserved: u64,
     /// The server's pages that the client's workers have.

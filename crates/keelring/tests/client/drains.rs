@@ -1,10 +1,10 @@
-//! What grabs say while an operator drains servers, and calls that off.
+//! What a client is told while an operator drains servers, and calls that off.
 
 use std::time::{Duration, Instant};
 
 use keelring::admin::{self, Format};
 use keelring::{Client, Error, Options};
-use keelring_harness::fixture::Fixture;
+use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 use crate::small;
 
@@ -28,4 +28,34 @@ fn a_server_that_has_just_stopped_draining_is_not_unusable() {
             std::thread::sleep(Duration::from_millis(1));
         }
     }
+}
+
+#[test]
+fn an_idle_holder_is_told_of_each_drain_once() {
+    let fixture = Fixture::new(8, small(64)).governed();
+    let client = fixture.client();
+    let pages = drain(&client);
+    assert_eq!(client.next_drain(Duration::ZERO).unwrap(), None);
+    for server in 0..3 {
+        admin::drain_server(&fixture.pool, server).unwrap();
+        assert_eq!(client.next_drain(TIMEOUT).unwrap(), Some(server));
+        assert_eq!(client.next_drain(Duration::from_millis(100)).unwrap(), None);
+        assert!(pages.iter().all(|page| page.is_draining() == (page.server() <= server)));
+        assert_eq!(client.stats().servers.iter().filter(|it| it.draining).count(), server + 1);
+    }
+}
+
+#[test]
+fn the_free_space_is_that_of_all_servers_that_lend_and_answer() {
+    let mut fixture = Fixture::new(12, small(1_000)).governed();
+    let (client, mut pages) = (fixture.client(), Vec::new());
+    client.grab_exact(3_000, TIMEOUT, &mut pages).unwrap();
+    let is_exact = |space: &keelring::Space| space.free + client.stats().reserved == 9_000;
+    let space = eventually(|| client.space().ok().filter(is_exact));
+    assert_eq!((space.pages, space.silent_servers), (12_000, 0));
+
+    admin::drain_server(&fixture.pool, 0).unwrap();
+    fixture.stop(1);
+    let space = client.space().unwrap();
+    assert_eq!((space.pages, space.silent_servers), (10_000, 1));
 }

@@ -9,6 +9,7 @@ mod parcel_deadlines;
 mod parcel_outages;
 mod parcels;
 mod stream;
+mod stream_copies;
 mod transfer_faults;
 mod transfers;
 mod wide;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelring::admin::Geometry;
-use keelring::stream::{CHUNK_LEN, Stream};
+use keelring::stream::{CHUNK_LEN, Overflow, Stream};
 use keelring::{Client, Error, PAGE_SIZE, Page, StoreOptions};
 use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
@@ -17,7 +17,7 @@ fn pool(servers: usize) -> (Fixture, Arc<Client>) {
     (fixture, client)
 }
 
-fn noise(len: usize) -> Vec<u8> {
+pub fn noise(len: usize) -> Vec<u8> {
     let mut bytes = vec![0; len];
     fastrand::Rng::with_seed(len as u64).fill(&mut bytes);
     bytes
@@ -30,7 +30,7 @@ fn stream_of(client: &Arc<Client>, bytes: &[u8]) -> Stream {
     stream
 }
 
-fn contents(stream: &Stream) -> Result<Vec<u8>, Error> {
+pub fn contents(stream: &Stream) -> Result<Vec<u8>, Error> {
     let mut reader = stream.reader();
     let chunks = std::iter::from_fn(|| reader.next_chunk().transpose());
     Ok(chunks.collect::<Result<Vec<_>, _>>()?.concat())
@@ -293,4 +293,56 @@ fn a_stream_outlasts_a_writer_that_panics_while_it_is_drained() {
     assert!(std::panic::catch_unwind(drain).is_err());
     stream.append(b" and more").unwrap();
     assert_eq!(contents(&stream).unwrap(), b"rows and more");
+}
+
+#[test]
+fn a_stream_continues_on_disk_and_outlasts_a_disk_that_fails_for_a_while() {
+    /// Writes a part of its first bytes, and then fails.
+    struct Flaky(std::fs::File, bool);
+
+    impl Write for Flaky {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            match std::mem::take(&mut self.1) {
+                true => self.0.write(&bytes[..99]).and(Err(std::io::ErrorKind::StorageFull.into())),
+                false => self.0.write(bytes),
+            }
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    let ((_fixture, client), file) = (pool(1), tempfile::tempfile().unwrap());
+    let disk = file.try_clone().unwrap();
+    let overflow = Overflow::file(move || Ok((Flaky(file.try_clone()?, true), file.try_clone()?)));
+    let options = StoreOptions::default().with_full_wait(Duration::ZERO);
+    let stream = Stream::with_overflow(client, options, overflow);
+    let bytes = noise(2 * PAGES as usize * PAGE_SIZE);
+    let (mut reader, mut read, mut errors) = (stream.reader(), Vec::new(), Vec::new());
+    for part in bytes.chunks(700_001) {
+        while let Err(error) = stream.append(part) {
+            errors.push(error.to_string());
+        }
+        reader.read_to_end(&mut read).unwrap();
+    }
+    assert!(matches!(&errors[..], [error] if error.contains("pool is full")), "{errors:?}");
+    assert!(read == bytes && contents(&stream).unwrap() == bytes);
+    assert!(disk.metadata().unwrap().len() < bytes.len() as u64 * 5 / 8);
+
+    std::os::unix::fs::FileExt::write_all_at(&disk, b"other bytes", 1000).unwrap();
+    assert!(matches!(contents(&stream), Err(Error::Corrupt { .. })));
+}
+
+#[test]
+fn a_stream_overflows_while_no_server_answers_and_leaves_no_file() {
+    let ((mut fixture, client), folder) = (pool(1), tempfile::tempdir().unwrap());
+    assert!(Overflow::directory(folder.path().join("missing")).is_err());
+    let options = StoreOptions::default().with_deadline(Duration::from_secs(1));
+    let stream = Stream::with_overflow(client, options, Overflow::directory(&folder).unwrap());
+    let bytes = noise(40 * CHUNK_LEN + 1);
+    fixture.stop(0);
+    stream.append(&bytes).unwrap();
+    assert!(contents(&stream).unwrap() == bytes);
+    assert_eq!(std::fs::read_dir(&folder).unwrap().count(), 0);
 }

@@ -1,132 +1,149 @@
-//! A run of a stream's bytes, in pages that are written once.
+//! A run of a stream's bytes, and the places that have it.
 
-use std::sync::Arc;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex};
 
+use keelring_protocol::ServerId;
 use keelring_protocol::client::store::StoreError;
 use keelring_verbs::channel::Direction;
+use smallvec::SmallVec;
 
-use crate::data::store::{BlockingStore, classify, plan};
+use crate::data::store::{Attempt, BlockingStore, classify, plan};
 use crate::data::transfer::attempt;
-use crate::{Client, Error, PAGE_SIZE, Page, Result, Transfer};
+use crate::os::lock::lock;
+use crate::shared::Shared;
+use crate::{Error, LeaseId, Page, Result};
 
-/// Consecutive bytes of a stream that are in the pool, in whole pages.
+/// One copy of a chunk, in pages that are written once.
+pub(super) struct Replica {
+    pub pages: Vec<Page>,
+    leases: SmallVec<[LeaseId; 2]>,
+}
+
+pub(super) type Replicas = SmallVec<[Arc<Replica>; 2]>;
+
+impl Replica {
+    pub fn new(pages: Vec<Page>) -> Arc<Replica> {
+        let runs = pages.chunk_by(|one, next| one.lease() == next.lease());
+        Arc::new(Replica { leases: runs.map(|run| run[0].lease()).collect(), pages })
+    }
+
+    /// The server of the first page. It has all of them, unless this is the chunk's only copy.
+    pub fn server(&self) -> ServerId {
+        self.leases[0].server_id()
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = ServerId> {
+        self.leases.iter().map(|lease| lease.server_id())
+    }
+
+    pub fn is_held(&self, shared: &Shared) -> bool {
+        self.leases.iter().all(|&lease| shared.holds(lease))
+    }
+}
+
+/// Where a chunk is.
+#[derive(Clone)]
+pub(super) enum Place {
+    Pool(Replicas),
+    /// In the stream's overflow, at this offset.
+    Disk(Arc<File>, u64),
+}
+
+/// Consecutive bytes of a stream that have left local memory. They fill whole pages.
 pub(super) struct Chunk {
     pub start: u64,
-    pages: Vec<Page>,
+    pub len: usize,
     /// Kept here and not in the pages, where another holder's would be as valid as ours.
     checksum: u32,
+    place: Mutex<Place>,
 }
 
 impl Chunk {
+    pub fn new(start: u64, len: usize, checksum: u32, place: Place) -> Chunk {
+        Chunk { start, len, checksum, place: place.into() }
+    }
+
     pub fn end(&self) -> u64 {
-        self.start + self.len() as u64
+        self.start + self.len as u64
     }
 
-    pub fn first_server(&self) -> usize {
-        self.pages[0].server()
+    pub fn place(&self) -> Place {
+        lock(&self.place).clone()
     }
 
-    fn len(&self) -> usize {
-        self.pages.len() * PAGE_SIZE
+    /// The copies in the pool.
+    pub fn replicas(&self) -> Replicas {
+        if let Place::Pool(replicas) = self.place() { replicas } else { Replicas::new() }
     }
 
-    /// Reads the chunk, and checks it.
-    pub fn read(&self, client: &Client, mut store: BlockingStore<'_>) -> Result<Vec<u8>> {
-        let (shared, mut bytes) = (client.shared()?, vec![0; self.len()]);
+    /// The old pages go back once the reads that are using them have ended.
+    pub fn move_to(&self, place: Place) {
+        *lock(&self.place) = place;
+    }
+
+    pub fn matches(&self, bytes: &[u8]) -> bool {
+        crc32fast::hash(bytes) == self.checksum
+    }
+
+    /// Reads the chunk and checks it, and waits for its servers. The error must reach the user.
+    pub fn read(&self, shared: &Shared, mut store: BlockingStore<'_>) -> Result<Vec<u8>> {
+        let (mut bytes, corrupt) = (vec![0; self.len], || Error::Corrupt { offset: self.start });
         store.persist(async |deadline| {
-            let held = self.pages.iter().try_for_each(|page| shared.check(page.lease()));
-            let plan =
-                held.and_then(|()| plan(Direction::Read, &self.pages, &mut *bytes, deadline, true));
-            // SAFETY: `bytes` is borrowed for the call.
-            unsafe { attempt(shared, &mut plan.map_err(StoreError::Final)?) }.map_err(classify)
-        })?;
-        match crc32fast::hash(&bytes) == self.checksum {
-            true => Ok(bytes),
-            false => Err(Error::Corrupt { offset: self.start }),
-        }
-    }
-}
-
-/// What a write owns while it runs.
-type Owned = (Vec<Page>, Arc<Vec<u8>>);
-
-/// A chunk on its way to the pool. It keeps its bytes until they are there.
-pub(super) struct Writing {
-    pub start: u64,
-    pub bytes: Arc<Vec<u8>>,
-    /// The first attempt, until somebody has waited for it.
-    transfer: Option<Transfer<Owned>>,
-}
-
-impl Writing {
-    /// Starts to write bytes that fill the pages.
-    pub fn start(
-        client: &Client,
-        store: &BlockingStore<'_>,
-        (start, bytes): (u64, Vec<u8>),
-        pages: Vec<Page>,
-    ) -> Writing {
-        let bytes = Arc::new(bytes);
-        let lay_out = |(pages, bytes): &mut Owned| {
-            let bytes = std::ptr::from_ref(bytes.as_slice()).cast_mut();
-            plan(Direction::Write, &*pages, bytes, store.time_left(), false)
-        };
-        // SAFETY: the plan's memory is borrowed from what the transfer owns, and is only read.
-        let transfer = unsafe { Transfer::start(client, (pages, bytes.clone()), lay_out) };
-        Writing { start, bytes, transfer: Some(transfer) }
-    }
-
-    /// Waits for the write, and repeats it on other pages if it has failed. After an error this
-    /// can be called again.
-    pub fn finish(&mut self, store: &mut BlockingStore<'_>) -> Result<Chunk> {
-        let pages = match self.transfer.take().map(Transfer::end) {
-            Some((Ok(()), (pages, _))) => pages,
-            Some((Err(failure), pages)) => {
-                drop(pages);
-                store.recover(classify(failure))?;
-                store.write(&self.bytes)?
+            let replicas = match self.place() {
+                Place::Pool(replicas) => replicas,
+                Place::Disk(file, offset) => {
+                    let read = file.read_exact_at(&mut bytes, offset);
+                    read.map_err(Error::io("read a stream's overflow"))
+                        .map_err(StoreError::Final)?;
+                    return self.matches(&bytes).then_some(()).ok_or(StoreError::Final(corrupt()));
+                }
+            };
+            let held = Vec::from_iter(replicas.iter().filter(|it| it.is_held(shared)));
+            let mut read = |replica: &Replica| -> Attempt<()> {
+                let waits = held.len() == 1;
+                let plan = plan(Direction::Read, &replica.pages, &mut *bytes, deadline, waits);
+                // SAFETY: `bytes` is borrowed for the call.
+                unsafe { attempt(shared, &mut plan.map_err(StoreError::Final)?) }
+                    .map_err(classify)?;
+                self.matches(&bytes).then_some(()).ok_or(StoreError::Final(corrupt()))
+            };
+            // The call goes on for as long as waiting may help any copy.
+            let mut failure = None;
+            for replica in &held {
+                let Err(error) = read(replica) else { return Ok(()) };
+                failure = failure.filter(|it| !matches!(it, StoreError::Final(_))).or(Some(error));
             }
-            None => store.write(&self.bytes)?,
-        };
-        Ok(Chunk { start: self.start, pages, checksum: crc32fast::hash(&self.bytes) })
-    }
-
-    /// Returns the pages before this call does.
-    pub fn discard(self) {
-        self.transfer.map(Transfer::discard);
+            Err(failure.unwrap_or_else(|| {
+                let lost = replicas[0].leases.iter().find_map(|&lease| shared.check(lease).err());
+                StoreError::Final(lost.unwrap_or(Error::Closed))
+            }))
+        })?;
+        Ok(bytes)
     }
 }
 
-/// A chunk on its way from the pool.
-pub(super) struct Reading {
-    pub chunk: Arc<Chunk>,
-    transfer: Transfer<(Arc<Chunk>, Vec<u8>)>,
-}
+/// A stream's chunks, in order. The lock is never held during a wait for the pool.
+#[derive(Default)]
+pub(super) struct Chunks(Mutex<Vec<Arc<Chunk>>>);
 
-impl Reading {
-    /// Starts to read a chunk into `buffer`, whatever that holds.
-    pub fn start(
-        client: &Client,
-        store: &BlockingStore<'_>,
-        chunk: Arc<Chunk>,
-        mut buffer: Vec<u8>,
-    ) -> Self {
-        buffer.resize(chunk.len(), 0);
-        let lay_out = |(chunk, buffer): &mut (Arc<Chunk>, Vec<u8>)| {
-            plan(Direction::Read, &chunk.pages, buffer.as_mut_slice(), store.time_left(), true)
-        };
-        // SAFETY: the plan's memory is borrowed from what the transfer owns.
-        let transfer = unsafe { Transfer::start(client, (chunk.clone(), buffer), lay_out) };
-        Reading { chunk, transfer }
+impl Chunks {
+    pub fn push(&self, chunk: Chunk) {
+        lock(&self.0).push(chunk.into());
     }
 
-    pub fn is_finished(&self) -> bool {
-        self.transfer.is_finished()
+    /// Forgets the chunks that start at `offset` or later.
+    pub fn truncate(&self, offset: u64) {
+        let mut chunks = lock(&self.0);
+        let kept = chunks.partition_point(|chunk| chunk.start < offset);
+        chunks.truncate(kept);
     }
 
-    /// The chunk's bytes, if the read worked and they are right. It does not try again.
-    pub fn finish(self) -> Option<Vec<u8>> {
-        let (outcome, (_, bytes)) = self.transfer.end();
-        (outcome.is_ok() && crc32fast::hash(&bytes) == self.chunk.checksum).then_some(bytes)
+    /// Up to `count` chunks, from the one that has the byte at `offset`.
+    pub fn from(&self, offset: u64, count: usize) -> Vec<Arc<Chunk>> {
+        let chunks = lock(&self.0);
+        let first = chunks.partition_point(|chunk| chunk.end() <= offset);
+        chunks[first..].iter().take(count).cloned().collect()
     }
 }

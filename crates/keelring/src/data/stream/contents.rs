@@ -1,143 +1,169 @@
-//! Where each byte of a stream is: in the pool, on its way there, or still in local memory.
+//! The end of a stream: the bytes that are on their way to the pool, or still in local memory.
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use super::chunk::{Chunk, Writing};
-use super::{CHUNK_LEN, IN_FLIGHT_MAX};
+use super::chunk::{Chunk, Chunks, Replicas};
+use super::target::{Target, Writes};
+use super::{BEHIND_MAX, CHUNK_LEN};
 use crate::data::store::BlockingStore;
-use crate::{Client, PAGE_SIZE, Result, StoreOptions};
+use crate::{Error, PAGE_SIZE, Result};
 
-/// The three parts follow one another in the stream. A byte leaves local memory only when it is in
-/// the pool, so no failure loses one.
-#[derive(Default)]
+/// A byte leaves local memory only when all its copies are stored, so no failure loses one.
 pub(super) struct Contents {
-    stored: Vec<Arc<Chunk>>,
+    target: Arc<Target>,
+    /// These three follow one another in the stream.
+    stored: Arc<Chunks>,
     writing: VecDeque<Writing>,
     /// Readers are served from here, so no page is ever written twice.
     tail: Vec<u8>,
     tail_start: u64,
     /// The buffer of a write that has ended, for the next tail.
     spare: Vec<u8>,
+    /// Why the stream continues on disk. Each further try of the pool might take as long as that one.
+    refusal: Option<Error>,
 }
 
-/// Where the byte at some offset is.
-pub(super) enum Location {
-    Stored(Arc<Chunk>),
-    /// A copy of some bytes from that offset on. It is empty at the end.
-    Local(Vec<u8>),
-}
-
-/// Where a stream's chunks go.
-pub(super) struct Target {
-    pub client: Arc<Client>,
-    pub options: StoreOptions,
-}
-
-impl Target {
-    pub fn store(&self, first_server: Option<usize>) -> Result<BlockingStore<'_>> {
-        Ok(BlockingStore::new(self.client.shared()?, self.options, first_server))
-    }
+/// A chunk on its way to the pool.
+struct Writing {
+    start: u64,
+    bytes: Arc<Vec<u8>>,
+    checksum: u32,
+    /// The first attempt, until somebody has waited for it.
+    writes: Writes,
 }
 
 impl Contents {
+    pub fn new(target: Arc<Target>, stored: Arc<Chunks>) -> Contents {
+        let (writing, tail, tail_start, spare, refusal) = Default::default();
+        Contents { target, stored, writing, tail, tail_start, spare, refusal }
+    }
+
     /// Appends all of the bytes, or none.
-    pub fn append(&mut self, bytes: &[u8], target: &Target) -> Result<()> {
-        if self.tail.len() + bytes.len() >= CHUNK_LEN {
-            self.write_tail(target)?;
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        if self.tail.len() + bytes.len() > CHUNK_LEN {
+            self.write_tail()?;
         }
-        if self.tail.len() + bytes.len() < CHUNK_LEN {
-            self.tail.extend_from_slice(bytes);
-            return Ok(());
+        let before = self.tail.len();
+        if before + bytes.len() <= CHUNK_LEN {
+            return self.append_chunks(bytes).inspect_err(|_| self.tail.truncate(before));
         }
         // The tail has less than a page now, and a chunk begins with it.
         let (tail_start, tail) = (self.tail_start, self.tail.clone());
-        self.append_chunks(bytes, target).inspect_err(|_| {
-            let kept = self.writing.partition_point(|writing| writing.start < tail_start);
-            self.writing.drain(kept..).for_each(Writing::discard);
-            self.stored.truncate(self.stored.partition_point(|chunk| chunk.start < tail_start));
-            (self.tail_start, self.tail) = (tail_start, tail);
+        self.append_chunks(bytes).inspect_err(|_| {
+            self.cut(tail_start);
+            self.tail = tail;
         })
     }
 
-    fn append_chunks(&mut self, mut bytes: &[u8], target: &Target) -> Result<()> {
+    fn append_chunks(&mut self, mut bytes: &[u8]) -> Result<()> {
         while let Some(part) = bytes.split_off(..CHUNK_LEN - self.tail.len()) {
             self.tail.extend_from_slice(part);
-            self.write_tail(target)?;
+            self.write_tail()?;
         }
         self.tail.extend_from_slice(bytes);
         Ok(())
     }
 
-    pub fn trim(&mut self, target: &Target) -> Result<()> {
-        self.write_tail(target)?;
-        self.settle(0, target)?;
+    /// Forgets the chunks from `offset` on, and returns their pages before this call does.
+    fn cut(&mut self, offset: u64) {
+        let kept = self.writing.partition_point(|writing| writing.start < offset);
+        self.writing.drain(kept..).flat_map(|it| it.writes).for_each(|it| drop(it.discard()));
+        self.stored.truncate(offset);
+        self.tail_start = offset;
+        if offset == 0 {
+            self.target.leave_home();
+        }
+    }
+
+    pub fn trim(&mut self) -> Result<()> {
+        self.write_tail()?;
+        self.settle(0)?;
         self.tail.shrink_to_fit();
         self.spare = Vec::new();
         Ok(())
     }
 
     /// Waits until at most `in_flight` chunks are being written.
-    pub fn settle(&mut self, in_flight: usize, target: &Target) -> Result<()> {
+    pub fn settle(&mut self, in_flight: usize) -> Result<()> {
+        let target = self.target.clone();
         while self.writing.len() > in_flight {
-            let mut store = target.store(self.first_server())?;
-            self.stored.push(Arc::new(self.writing[0].finish(&mut store)?));
-            let written = self.writing.pop_front().expect("it was just counted");
-            self.spare = Arc::into_inner(written.bytes).unwrap_or_default();
+            self.settle_first(&mut target.store()?)?;
         }
         Ok(())
     }
 
-    /// Moves out every byte that is not known to be in the pool, and says how many are left.
+    /// Waits for the oldest write, and says whether there was one. After an error this can be called again.
+    pub fn settle_first(&mut self, store: &mut BlockingStore<'_>) -> Result<bool> {
+        let Some(first) = self.writing.front_mut() else { return Ok(false) };
+        let begun = (Replicas::new(), std::mem::take(&mut first.writes));
+        let place = self.target.finish(store, &first.bytes, begun).or_else(|why| {
+            self.target.spill(&first.bytes, why.repeat()).inspect(|_| self.refusal = Some(why))
+        })?;
+        self.stored.push(Chunk::new(first.start, first.bytes.len(), first.checksum, place));
+        let written = self.writing.pop_front().and_then(|it| Arc::into_inner(it.bytes));
+        self.spare = written.unwrap_or_default();
+        Ok(true)
+    }
+
+    /// Moves out every byte that is not known to be stored, and says how many are left.
     pub fn drain_local(&mut self, into: &mut impl Write) -> io::Result<u64> {
         self.writing.iter().try_for_each(|writing| into.write_all(&writing.bytes))?;
         into.write_all(&self.tail)?;
-        self.tail_start = self.writing.front().map_or(self.tail_start, |writing| writing.start);
-        self.writing.drain(..).for_each(Writing::discard);
+        self.cut(self.writing.front().map_or(self.tail_start, |writing| writing.start));
         (self.tail, self.spare) = Default::default();
         Ok(self.tail_start)
     }
 
-    pub fn find(&self, offset: u64) -> Location {
-        if let Some(chunk) = self.stored_from(offset).first() {
-            return Location::Stored(chunk.clone());
-        }
+    /// A copy of some bytes from `offset` on, which is empty at the end. `None` if they are stored.
+    pub fn find(&self, offset: u64) -> Option<Vec<u8>> {
         let writing = self.writing.iter().map(|writing| (writing.start, &*writing.bytes));
         let mut local = writing.chain([(self.tail_start, &self.tail)]);
-        let rest = local
-            .rfind(|&(start, _)| start <= offset)
-            .and_then(|(start, bytes)| bytes.get(usize::try_from(offset - start).ok()?..));
-        Location::Local(rest.unwrap_or_default().to_vec())
+        let (start, bytes) = local.rfind(|&(start, _)| start <= offset)?;
+        let rest = usize::try_from(offset - start).ok().and_then(|at| bytes.get(at..));
+        Some(rest.unwrap_or_default().to_vec())
     }
 
-    /// The chunks in the pool that end after `offset`.
-    pub fn stored_from(&self, offset: u64) -> &[Arc<Chunk>] {
-        &self.stored[self.stored.partition_point(|chunk| chunk.end() <= offset)..]
-    }
-
-    fn first_server(&self) -> Option<usize> {
-        self.stored.first().map(|chunk| chunk.first_server())
-    }
-
-    /// Starts to write the tail's whole pages.
-    fn write_tail(&mut self, target: &Target) -> Result<()> {
+    /// Starts to write the tail's whole pages. After an error the tail is unchanged.
+    fn write_tail(&mut self) -> Result<()> {
         let whole = self.tail.len() - self.tail.len() % PAGE_SIZE;
         if whole == 0 {
             return Ok(());
         }
+        // The bytes are still in the processor's cache now.
+        let (start, checksum) = (self.tail_start, crc32fast::hash(&self.tail[..whole]));
         // The first chunk may yet move, so the chunks that must follow it wait until it is stored.
-        let must_follow = target.options.one_server && self.stored.is_empty();
-        self.settle(if must_follow { 0 } else { IN_FLIGHT_MAX - 1 }, target)?;
-        let mut store = target.store(self.first_server())?;
-        let pages = store.grab(whole / PAGE_SIZE)?;
-        let mut bytes = std::mem::replace(&mut self.tail, std::mem::take(&mut self.spare));
-        self.tail.clear();
-        self.tail.reserve_exact(CHUNK_LEN);
-        self.tail.extend(bytes.drain(whole..));
-        let writing = Writing::start(&target.client, &store, (self.tail_start, bytes), pages);
-        self.writing.push_back(writing);
-        self.tail_start += whole as u64;
+        let must_follow = self.target.options.one_server && self.target.home().is_none();
+        self.settle(if must_follow { 0 } else { BEHIND_MAX - 1 })?;
+
+        let rest = self.tail.split_off(whole);
+        let bytes = Arc::new(std::mem::take(&mut self.tail));
+        let outcome = self.write(start, &bytes, checksum);
+        self.tail = Arc::into_inner(bytes).unwrap_or_else(|| std::mem::take(&mut self.spare));
+        if outcome.is_ok() {
+            self.tail_start += whole as u64;
+            self.tail.clear();
+            self.tail.reserve_exact(CHUNK_LEN);
+        }
+        self.tail.extend(rest);
+        outcome
+    }
+
+    /// After an error, nothing refers to the bytes.
+    fn write(&mut self, start: u64, bytes: &Arc<Vec<u8>>, checksum: u32) -> Result<()> {
+        let begin = || self.target.start(&mut self.target.store()?, bytes, &Replicas::new());
+        match self.refusal.take().map_or_else(begin, Err) {
+            Ok(writes) => {
+                self.writing.push_back(Writing { start, bytes: bytes.clone(), checksum, writes });
+            }
+            Err(why) => {
+                let place = self.target.spill(bytes, why.repeat())?;
+                self.refusal = Some(why);
+                self.settle(0)?;
+                self.stored.push(Chunk::new(start, bytes.len(), checksum, place));
+            }
+        }
         Ok(())
     }
 }

@@ -25,46 +25,72 @@
 //!
 //! A reader gets exactly the bytes that were appended, or an error. An append that fails has
 //! appended nothing, so it can be repeated, or its bytes can be kept elsewhere.
+//!
+//! With [`StoreOptions::copies`], each chunk is stored twice, and an [`Overflow`] takes the chunks that the
+//! pool has no room for. A thread of the client replaces lost copies, and moves chunks off draining servers.
 
+mod body;
 mod chunk;
 mod contents;
+mod fetch;
+mod keeper;
+mod overflow;
 mod reader;
+mod target;
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::{Arc, MutexGuard};
 use std::{fmt, io};
 
-use contents::{Contents, Target};
+use body::Body;
+use contents::Contents;
+pub(crate) use keeper::Keeper;
+pub use overflow::Overflow;
 pub use reader::Reader;
 
+use crate::os::fork;
 use crate::os::lock::lock;
-use crate::{Client, PAGE_SIZE, Result, StoreOptions};
+use crate::{Client, Error, PAGE_SIZE, Result, StoreOptions};
 
 /// The most bytes in one chunk. A stream that is being written keeps up to three chunks in local
 /// memory, and so does each reader.
 pub const CHUNK_LEN: usize = 128 * PAGE_SIZE;
 
 /// How many chunks a stream writes behind, and a reader reads ahead.
-const IN_FLIGHT_MAX: usize = 2;
+const BEHIND_MAX: usize = 2;
+const AHEAD_MAX: usize = 2;
 
 /// A handle to a stream. Its pages are returned when the last handle and the last reader are gone.
 #[derive(Clone)]
-pub struct Stream(Arc<StreamInner>);
-
-struct StreamInner {
-    /// Locked while an append waits for the pool, but not while a reader fetches a chunk.
-    contents: Mutex<Contents>,
-    len: AtomicU64,
+pub struct Stream {
+    body: Arc<Body>,
+    keeper: Arc<Keeper>,
     /// Comes last, so that the pages are dropped while their client is open.
-    target: Target,
+    _client: Option<Arc<Client>>,
 }
 
 impl Stream {
     /// An empty stream.
     pub fn new(client: Arc<Client>, options: StoreOptions) -> Stream {
-        let target = Target { client, options };
-        Stream(Arc::new(StreamInner { contents: Mutex::default(), len: 0.into(), target }))
+        Stream::with_overflow(client, options, None)
+    }
+
+    /// An empty stream that continues in the overflow once the pool has refused a chunk, because it was
+    /// full for [`StoreOptions::full_wait`] or silent until the deadline.
+    pub fn with_overflow(
+        client: Arc<Client>,
+        options: StoreOptions,
+        overflow: impl Into<Option<Overflow>>,
+    ) -> Stream {
+        let stream = Stream::detached(&client, options, overflow.into());
+        Stream { _client: Some(client), ..stream }
+    }
+
+    /// An empty stream that does not keep its client open, for the C library.
+    #[doc(hidden)]
+    pub fn detached(client: &Client, options: StoreOptions, overflow: Option<Overflow>) -> Stream {
+        let body = Body::new(client.shared_unchecked().clone(), options, overflow);
+        Stream { body: body.into(), keeper: client.keeper.clone(), _client: None }
     }
 
     /// Appends bytes, which readers see at once.
@@ -72,11 +98,16 @@ impl Stream {
     /// # Errors
     ///
     /// The same as for [`ParcelWriter::append`](crate::ParcelWriter::append). Nothing has then been
-    /// appended, and the stream can still be used.
+    /// appended, and the stream can still be used. The first append checks the options, even if it is empty.
     pub fn append(&self, bytes: &[u8]) -> Result<()> {
         let mut contents = self.contents()?;
-        contents.append(bytes, &self.0.target)?;
-        self.0.len.fetch_add(bytes.len() as u64, Relaxed);
+        if !self.body.is_adopted.load(Relaxed) {
+            self.body.target.check()?;
+            self.keeper.adopt(&self.body)?;
+            self.body.is_adopted.store(true, Relaxed);
+        }
+        contents.append(bytes)?;
+        self.body.len.fetch_add(bytes.len() as u64, Release);
         Ok(())
     }
 
@@ -87,7 +118,7 @@ impl Stream {
     ///
     /// The same as for [`append`](Self::append).
     pub fn trim(&self) -> Result<()> {
-        self.contents()?.trim(&self.0.target)
+        self.contents()?.trim()
     }
 
     /// Moves the stream's last bytes, which are not in the pool yet, to `into`. A program that
@@ -99,13 +130,13 @@ impl Stream {
     /// The writer has failed. The stream is then unchanged.
     pub fn drain_local(&self, into: &mut impl io::Write) -> io::Result<()> {
         let mut contents = self.contents()?;
-        self.0.len.store(contents.drain_local(into)?, Relaxed);
+        self.body.len.store(contents.drain_local(into)?, Release);
         Ok(())
     }
 
     /// How many bytes the stream has.
     pub fn len(&self) -> u64 {
-        self.0.len.load(Relaxed)
+        self.body.len.load(Acquire)
     }
 
     /// Whether nothing has been appended.
@@ -118,10 +149,15 @@ impl Stream {
         Reader::new(self.clone())
     }
 
+    /// In a forked child, any lock may belong to a thread of the parent.
+    fn check(&self) -> Result<()> {
+        let shared = &self.body.target.shared;
+        fork::check(shared.number())?;
+        if shared.cache.is_closing() { Err(Error::Closed) } else { Ok(()) }
+    }
+
     fn contents(&self) -> Result<MutexGuard<'_, Contents>> {
-        // In a forked child, the lock may belong to a thread of the parent.
-        self.0.target.client.shared()?;
-        Ok(lock(&self.0.contents))
+        self.check().map(|()| lock(&self.body.contents))
     }
 }
 
@@ -133,7 +169,7 @@ impl io::Write for Stream {
 
     /// Waits for the chunks that are being written. Readers see every append without this.
     fn flush(&mut self) -> io::Result<()> {
-        Ok(self.contents()?.settle(0, &self.0.target)?)
+        Ok(self.contents()?.settle(0)?)
     }
 }
 

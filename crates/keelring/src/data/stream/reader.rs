@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::fmt;
 use std::io::{self, BufRead, Read, Seek, SeekFrom};
+use std::sync::Arc;
 
-use super::chunk::Reading;
-use super::contents::{Contents, Location};
-use super::{IN_FLIGHT_MAX, Stream};
+use super::chunk::Chunk;
+use super::fetch::Fetch;
+use super::{AHEAD_MAX, Stream};
 use crate::Result;
 
 /// A position in a [`Stream`]. As with a file, the end is not final: a later call sees what has
@@ -17,7 +18,7 @@ use crate::Result;
 pub struct Reader {
     /// The chunks that follow `bytes`, in order. They come first, so that their pages are dropped
     /// while the stream keeps the client open.
-    ahead: VecDeque<Reading>,
+    ahead: VecDeque<Fetch>,
     stream: Stream,
     position: u64,
     /// The bytes that were fetched last, and where they start in the stream.
@@ -52,13 +53,12 @@ impl Reader {
     /// async task can try it before it calls [`next_chunk`](Self::next_chunk) on another thread.
     pub fn try_next_chunk(&mut self) -> Option<Vec<u8>> {
         if self.unread().is_empty() {
-            let stream = self.stream.clone();
-            let contents = stream.0.contents.try_lock().ok()?;
-            let is_next = |next: &mut Reading| next.chunk.start == self.position;
-            let next = self.ahead.pop_front_if(|next| is_next(next) && next.is_finished())?;
-            self.read_ahead(&contents, next.chunk.end());
-            drop(contents);
-            (self.bytes, self.start) = (next.finish()?, self.position);
+            self.stream.check().ok()?;
+            let next = self.ahead.front_mut().filter(|next| next.chunk.start == self.position)?;
+            let ((_, bytes), end) = (next.try_finish()?, next.chunk.end());
+            self.ahead.pop_front();
+            self.read_ahead(end);
+            (self.bytes, self.start) = (bytes, self.position);
         }
         self.take_unread()
     }
@@ -80,37 +80,44 @@ impl Reader {
     /// Replaces `bytes` with those around the position, or with none at the end.
     fn fetch(&mut self) -> Result<()> {
         let is_sequential = self.position == self.start + self.bytes.len() as u64;
-        let stream = self.stream.clone();
-        let (contents, target) = (stream.contents()?, &stream.0.target);
-        let store = target.store(None)?;
-        let chunk = match contents.find(self.position) {
-            Location::Stored(chunk) => chunk,
-            Location::Local(bytes) => {
+        self.stream.check()?;
+        let body = self.stream.body.clone();
+        let chunk = loop {
+            if let Some(chunk) = self.stored(self.position, 1).next() {
+                break chunk;
+            } else if let Some(bytes) = self.stream.contents()?.find(self.position) {
                 (self.bytes, self.start) = (bytes, self.position);
                 return Ok(());
             }
         };
         while self.ahead.pop_front_if(|next| next.chunk.start != chunk.start).is_some() {}
-        let prefetched = self.ahead.pop_front();
-        if is_sequential {
-            self.read_ahead(&contents, chunk.end());
+        let (store, mut begun) = (body.target.store()?, self.ahead.pop_front());
+        if begun.is_none() && body.target.copies() > 1 {
+            begun = Some(body.fetch(&chunk, std::mem::take(&mut self.bytes), store.time_left()));
         }
-        drop(contents);
-        // If the read ahead failed, reading again finds out why, and waits if that may help.
-        let read = || chunk.read(&target.client, store);
-        let bytes = prefetched.and_then(Reading::finish).map_or_else(read, Ok)?;
-        (self.bytes, self.start) = (bytes, chunk.start);
+        if is_sequential {
+            self.read_ahead(chunk.end());
+        }
+        // If that read fails, reading again finds out why, and waits if that may help.
+        let read = || chunk.read(&body.target.shared, store);
+        (self.bytes, self.start) =
+            (begun.and_then(Fetch::finish).map_or_else(read, Ok)?, chunk.start);
         Ok(())
     }
 
+    /// Up to `count` chunks from `offset` on. Those of an append that may yet fail are left out.
+    fn stored(&self, offset: u64, count: usize) -> impl Iterator<Item = Arc<Chunk>> + use<> {
+        let len = self.stream.len();
+        self.stream.body.chunks.from(offset, count).into_iter().filter(move |it| it.end() <= len)
+    }
+
     /// Keeps the chunks from `offset` on in flight. The first new one reuses the spent buffer.
-    fn read_ahead(&mut self, contents: &Contents, offset: u64) {
-        let target = &self.stream.0.target;
-        let Ok(store) = target.store(None) else { return };
-        let wanted = contents.stored_from(offset).iter().take(IN_FLIGHT_MAX);
-        for chunk in wanted.skip(self.ahead.len()) {
+    fn read_ahead(&mut self, offset: u64) {
+        let body = &self.stream.body;
+        let Ok(store) = body.target.store() else { return };
+        for chunk in self.stored(offset, AHEAD_MAX).skip(self.ahead.len()) {
             let buffer = std::mem::take(&mut self.bytes);
-            self.ahead.push_back(Reading::start(&target.client, &store, chunk.clone(), buffer));
+            self.ahead.push_back(body.fetch(&chunk, buffer, store.time_left()));
         }
     }
 }

@@ -99,7 +99,18 @@ impl<T: Send + 'static> Transfer<T> {
         owned: T,
         plan: impl FnOnce(&mut T) -> Result<TransferPlan>,
     ) -> Transfer<T> {
-        let shared = client.shared_unchecked();
+        // SAFETY: the caller's promise.
+        unsafe { Transfer::start_on(client.shared_unchecked(), owned, plan) }
+    }
+
+    /// # Safety
+    ///
+    /// The same as for [`start`](Self::start).
+    pub(crate) unsafe fn start_on(
+        shared: &Arc<Shared>,
+        owned: T,
+        plan: impl FnOnce(&mut T) -> Result<TransferPlan>,
+    ) -> Transfer<T> {
         let status = JobTally {
             jobs_left: 0,
             outcome: Ok(()),
@@ -114,8 +125,7 @@ impl<T: Send + 'static> Transfer<T> {
             ended: Condvar::new(),
             owned: Mutex::new(Some(owned)),
         });
-        let planned = client
-            .shared()
+        let planned = fork::check(shared.number())
             .and_then(|_| plan(lock(&state.owned).as_mut().expect("it was just put there")));
         let client = shared.number();
         let mut plan = match planned {

@@ -1,0 +1,69 @@
+//! The file in which a stream continues when the pool takes no more.
+
+use std::fmt;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use rustix::fs::{Access, access};
+
+use crate::{Error, Result};
+
+type Opened = (Box<dyn Write + Send>, Arc<File>);
+
+/// Where a stream keeps the bytes that the pool cannot take. No file is made until there are some.
+pub struct Overflow {
+    open: Box<dyn FnMut() -> io::Result<Opened> + Send>,
+    opened: Option<Opened>,
+}
+
+impl Overflow {
+    /// A file in this directory. The file has no name, so it goes with its stream or its process.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Io`]: this is not a directory in which the process may make files.
+    pub fn directory(path: impl AsRef<Path>) -> Result<Overflow> {
+        let path = path.as_ref();
+        let check = || -> io::Result<_> {
+            let absolute = std::path::absolute(path)?;
+            access(absolute.join("."), Access::WRITE_OK | Access::EXEC_OK)?;
+            Ok(absolute)
+        };
+        let path = check().map_err(Error::io(format!("overflow to the directory {path:?}")))?;
+        Ok(Overflow::file(move || {
+            let file = tempfile::tempfile_in(&path)?;
+            Ok((file.try_clone()?, file))
+        }))
+    }
+
+    /// A file that `open` makes, for an engine that keeps accounts of its disks. `open` gives a writer
+    /// that appends to the file, and the same file opened for reading.
+    pub fn file<W: Write + Send + 'static>(
+        mut open: impl FnMut() -> io::Result<(W, File)> + Send + 'static,
+    ) -> Overflow {
+        let open = move || open().map(|(writer, file)| (Box::new(writer) as _, Arc::new(file)));
+        Overflow { open: Box::new(open), opened: None }
+    }
+
+    /// Appends bytes, and says where they are.
+    pub(super) fn append(&mut self, bytes: &[u8]) -> io::Result<(Arc<File>, u64)> {
+        let (writer, file) = match &mut self.opened {
+            Some(opened) => opened,
+            none => none.insert((self.open)()?),
+        };
+        // A write that failed may have left any part of its bytes.
+        writer.flush()?;
+        let offset = file.metadata()?.len();
+        writer.write_all(bytes)?;
+        writer.flush()?;
+        Ok((file.clone(), offset))
+    }
+}
+
+impl fmt::Debug for Overflow {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Overflow").field("is_used", &self.opened.is_some()).finish_non_exhaustive()
+    }
+}

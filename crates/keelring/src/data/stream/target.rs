@@ -1,0 +1,137 @@
+//! Chooses the places for a stream's chunks, and writes them there.
+
+use std::sync::{Arc, Mutex};
+
+use keelring_protocol::{ServerId, planted};
+use keelring_verbs::channel::Direction;
+use smallvec::SmallVec;
+
+use super::Overflow;
+use super::chunk::{Place, Replica, Replicas};
+use crate::data::store::{BlockingStore, classify, plan};
+use crate::os::fork;
+use crate::os::lock::lock;
+use crate::shared::Shared;
+use crate::{Error, Invalid, PAGE_SIZE, Result, ServerSet, StoreOptions, Transfer};
+
+/// The writes of a chunk's copies, which run at once.
+pub(super) type Writes = SmallVec<[Transfer<(Arc<Replica>, Arc<Vec<u8>>)>; 2]>;
+
+/// Where a stream's chunks go.
+pub(super) struct Target {
+    pub shared: Arc<Shared>,
+    pub options: StoreOptions,
+    overflow: Option<Mutex<Overflow>>,
+    /// The server that has the chunks of a stream on one server.
+    home: Mutex<Option<ServerId>>,
+}
+
+impl Target {
+    pub fn new(shared: Arc<Shared>, options: StoreOptions, overflow: Option<Overflow>) -> Target {
+        let options = options.with_one_server(options.one_server && options.copies == 1);
+        Target { shared, options, overflow: overflow.map(Mutex::new), home: Mutex::default() }
+    }
+
+    pub fn copies(&self) -> usize {
+        self.options.copies.into()
+    }
+
+    /// Fails unless the pool has places for the copies.
+    pub fn check(&self) -> Result<()> {
+        match self.copies() {
+            2 if !self.shared.cache.sites().has_two_racks() => Err(Invalid::OneRack.into()),
+            1 | 2 => Ok(()),
+            _ => Err(Invalid::Copies.into()),
+        }
+    }
+
+    /// Begins a call of the user's. A stream that can do without a server is not failed by the notice of its loss.
+    pub fn store(&self) -> Result<BlockingStore<'_>> {
+        fork::check(self.shared.number())?;
+        Ok(self.store_with(self.options, self.copies() > 1 || self.overflow.is_some()))
+    }
+
+    pub fn store_with(&self, options: StoreOptions, leaves_notices: bool) -> BlockingStore<'_> {
+        let store = BlockingStore::new(&self.shared, options, self.home().map(ServerId::get));
+        store.leaving_notices(leaves_notices)
+    }
+
+    /// The server that the next chunk must follow the earlier ones to.
+    pub fn home(&self) -> Option<ServerId> {
+        lock(&self.home).filter(|&home| self.shared.cache.sites().lending().any(|at| at == home))
+    }
+
+    /// Hears that the stream has no chunk any more.
+    pub fn leave_home(&self) {
+        *lock(&self.home) = None;
+    }
+
+    /// Starts to write the copies that a chunk lacks, apart from those that it has.
+    pub fn start(
+        &self,
+        store: &mut BlockingStore<'_>,
+        bytes: &Arc<Vec<u8>>,
+        kept: &Replicas,
+    ) -> Result<Writes> {
+        let (count, mut fresh) = (bytes.len() / PAGE_SIZE, Replicas::new());
+        match self.copies() {
+            1 => fresh.push(Replica::new(store.grab(count)?)),
+            _ if self.shared.cache.sites().has_two_racks() => {
+                while kept.len() + fresh.len() < 2 {
+                    let others =
+                        ServerSet::from_iter(kept.iter().chain(&fresh).map(|it| it.server()));
+                    fresh.push(Replica::new(store.grab_apart(count, others)?));
+                }
+            }
+            _ => return Err(Invalid::OneRack.into()),
+        }
+        let lay_out = |(replica, bytes): &mut (Arc<Replica>, Arc<Vec<u8>>)| {
+            let bytes = std::ptr::from_ref(bytes.as_slice()).cast_mut();
+            // A chunk that has nowhere else to go keeps what it has written so far.
+            let waits = self.home().is_some() || self.shared.cache.lenders().count() == 1;
+            plan(Direction::Write, &replica.pages, bytes, store.time_left(), waits)
+        };
+        // SAFETY: the plan's memory is borrowed from what the transfer owns, and is only read.
+        let write = |it| unsafe { Transfer::start_on(&self.shared, (it, bytes.clone()), lay_out) };
+        Ok(fresh.into_iter().map(write).collect())
+    }
+
+    /// Waits for the writes, and repeats those that fail on other pages, until the chunk has all its copies.
+    pub fn finish(
+        &self,
+        store: &mut BlockingStore<'_>,
+        bytes: &Arc<Vec<u8>>,
+        (mut kept, mut writes): (Replicas, Writes),
+    ) -> Result<Place> {
+        loop {
+            let mut failures = Vec::new();
+            for (outcome, (replica, _)) in writes.into_iter().map(Transfer::end) {
+                outcome.map_or_else(|failure| failures.push(failure), |()| kept.push(replica));
+            }
+            // A write may have ended long ago.
+            kept.retain(|replica| replica.is_held(&self.shared));
+            if kept.len() == self.copies() || planted!("one-copy-counts-as-two") && kept.len() == 1
+            {
+                if self.options.one_server && self.home().is_none() {
+                    *lock(&self.home) = Some(kept[0].server());
+                }
+                return Ok(Place::Pool(kept));
+            }
+            failures.into_iter().try_for_each(|failure| store.recover(classify(failure)))?;
+            writes = self.start(store, bytes, &kept)?;
+        }
+    }
+
+    /// Writes a chunk that the pool has refused to the overflow, if there is one.
+    pub fn spill(&self, bytes: &[u8], why: Error) -> Result<Place> {
+        let is_pools_fault = !matches!(why, Error::Closed | Error::Forked);
+        let Some(overflow) = self.overflow.as_ref().filter(|_| is_pools_fault) else {
+            return Err(why);
+        };
+        let state = if why.is_full() { "is full" } else { "has failed" };
+        let (file, offset) = lock(overflow).append(bytes).map_err(|error| {
+            Error::io(format!("overflow to disk while the Keelring pool {state} ({why})"))(error)
+        })?;
+        Ok(Place::Disk(file, offset))
+    }
+}

@@ -1,0 +1,228 @@
+//! Streams that outlive a server: two copies, and chunks that leave a draining server.
+
+use std::io::Read;
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelring::stream::{CHUNK_LEN, Overflow, Stream};
+use keelring::{Client, Error, Invalid, PAGE_SIZE, StoreOptions, admin};
+use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
+
+use crate::small;
+use crate::stream::{contents, noise};
+
+const CHUNKS: usize = 24;
+const PAGES: u64 = (CHUNKS * CHUNK_LEN / PAGE_SIZE) as u64;
+
+fn pool(racks: &[&str]) -> (Fixture, Arc<Client>) {
+    let fixture = Fixture::new(racks.len(), small(16_384)).governed();
+    for (server, rack) in racks.iter().enumerate().filter(|(_, rack)| !rack.is_empty()) {
+        admin::set_rack(&fixture.pool, server, rack).unwrap();
+    }
+    let client = Arc::new(fixture.client());
+    (fixture, client)
+}
+
+fn twice() -> StoreOptions {
+    StoreOptions::default().with_copies(2)
+}
+
+fn filled(client: &Arc<Client>, options: StoreOptions) -> Stream {
+    let stream = Stream::new(client.clone(), options);
+    stream.append(&noise(CHUNKS * CHUNK_LEN)).unwrap();
+    stream.trim().unwrap();
+    stream
+}
+
+#[track_caller]
+fn assert_whole(stream: &Stream) {
+    assert!(contents(stream).unwrap() == noise(CHUNKS * CHUNK_LEN));
+}
+
+/// Waits until the client holds just so many pages of these servers.
+#[track_caller]
+fn await_held(client: &Client, servers: impl Iterator<Item = usize> + Clone, pages: u64) {
+    let held = || servers.clone().map(|at| client.stats().servers[at].held).sum::<u64>();
+    eventually(|| (held() == pages).then_some(()));
+}
+
+fn fullest(client: &Client) -> usize {
+    let servers = client.stats().servers;
+    (0..servers.len()).max_by_key(|&server| servers[server].held).unwrap()
+}
+
+fn retire(fixture: &Fixture, server: usize) {
+    admin::drain_server(&fixture.pool, server).unwrap();
+    eventually(|| admin::remove_server(&fixture.pool, server).ok());
+}
+
+#[test]
+fn two_copies_outlive_a_rack_and_then_another() {
+    let (mut fixture, client) = pool(&["a", "a", "a", "b", "b", "b", "c", "c", "c"]);
+    let stream = filled(&client, twice());
+    let first = fullest(&client) / 3;
+    (0..3).for_each(|at| fixture.stop(3 * first + at));
+    assert_whole(&stream);
+    let later = filled(&client, twice());
+
+    let others = (0..3).filter(|&rack| rack != first);
+    others.for_each(|rack| await_held(&client, 3 * rack..3 * rack + 3, 2 * PAGES));
+    (0..3).for_each(|at| fixture.stop(3 * ((first + 1) % 3) + at));
+    [stream, later].iter().for_each(assert_whole);
+}
+
+#[test]
+fn the_second_copy_finds_the_one_server_of_another_rack() {
+    let (fixture, _) = pool(&[&["a"; 11][..], &["b"]].concat());
+    // Few clients have that server among their homes.
+    for _ in 0..4 {
+        let client = Arc::new(fixture.client());
+        let _stream = filled(&client, twice());
+        await_held(&client, 11..12, PAGES);
+        await_held(&client, 0..11, PAGES);
+    }
+}
+
+#[test]
+fn copies_part_when_their_servers_are_declared_one_rack() {
+    let (fixture, client) = pool(&[""; 3]);
+    let stream = filled(&client, twice());
+    (0..2).for_each(|server| drop(admin::set_rack(&fixture.pool, server, "a").unwrap()));
+    await_held(&client, 2..3, PAGES);
+    await_held(&client, 0..2, PAGES);
+    assert_whole(&stream);
+}
+
+#[test]
+fn a_copy_is_restored_on_a_wiped_server_and_the_holder_of_a_page_is_still_told() {
+    let (fixture, client) = pool(&[""; 2]);
+    let stream = filled(&client, twice());
+    for server in 0..2 {
+        fixture.format(server, true).unwrap();
+        eventually(|| (client.stats().leases_lost > server as u64).then_some(()));
+        assert_whole(&stream);
+        eventually(|| {
+            (client.stats().writes.completed >= ((3 + server) * CHUNKS) as u64).then_some(())
+        });
+        assert!(
+            matches!(client.grab(), Err(Error::LeaseLost { server: lost, .. }) if lost == server)
+        );
+    }
+    assert_whole(&stream);
+    drop((stream, client));
+    fixture.assert_all_free();
+}
+
+#[test]
+fn one_copy_is_never_confirmed_as_two() {
+    let fixture = Fixture::new(2, small(2_048));
+    let (relay, client) = fixture.relayed_client(None);
+    let (client, bytes) = (Arc::new(client), noise(CHUNK_LEN));
+    let stream = Stream::new(client.clone(), twice().with_deadline(Duration::from_secs(2)));
+    relay.hold(1..usize::MAX);
+    stream.append(&bytes).unwrap();
+    assert!(matches!(stream.trim(), Err(Error::Busy(_))));
+    relay.hold(0..0);
+    eventually(|| stream.trim().ok());
+
+    let mut others = drain(&client);
+    others.retain(|page| page.server() == 0);
+    assert!(stream.append(&bytes).unwrap_err().is_full());
+    assert!(contents(&stream).unwrap() == bytes);
+    await_held(&client, 1..2, (CHUNK_LEN / PAGE_SIZE) as u64);
+}
+
+#[test]
+fn copies_that_the_pool_cannot_have_are_refused_at_once() {
+    let (_fixture, client) = pool(&["a", "a"]);
+    for (copies, why) in [(0, Invalid::Copies), (2, Invalid::OneRack), (3, Invalid::Copies)] {
+        let refusal = Stream::new(client.clone(), twice().with_copies(copies)).append(b"rows");
+        assert!(matches!(refusal, Err(Error::Invalid(found)) if found == why));
+    }
+}
+
+#[test]
+fn a_read_of_a_slow_copy_goes_to_the_other() {
+    let fixture = Fixture::new(2, small(16_384));
+    let (relay, client) = fixture.relayed_client(None);
+    let client = Arc::new(client);
+    let streams = Vec::from_iter((0..16).map(|_| Stream::new(client.clone(), twice())));
+    let bytes = noise(PAGE_SIZE);
+    streams.iter().for_each(|it| it.append(&bytes).and_then(|()| it.trim()).unwrap());
+    // The server renews the lease as ever, and only its channels are stuck.
+    relay.hold(1..usize::MAX);
+    let mut overtaken = 0;
+    for stream in &streams {
+        let failed = client.stats().reads.failed;
+        assert!(contents(stream).unwrap() == bytes);
+        overtaken += usize::from(client.stats().reads.failed == failed);
+    }
+    // Without a second read, each stream that begins at that server waits for its first to fail.
+    assert!(overtaken >= 14, "{overtaken}");
+    relay.hold(0..0);
+}
+
+#[test]
+fn idle_streams_leave_a_draining_server() {
+    let (fixture, client) = pool(&[""; 3]);
+    let alone = filled(&client, StoreOptions::default().with_one_server(true));
+    let server = fullest(&client);
+    let streams = [alone, filled(&client, twice()), filled(&client, StoreOptions::default())];
+    // These readers have read ahead, and nobody has waited for these writes.
+    let mut readers = streams.each_ref().map(|stream| (stream.reader(), vec![0; 9]));
+    readers.iter_mut().for_each(|(reader, read)| reader.read_exact(read).unwrap());
+    let behind = Vec::from_iter((0..8).map(|_| Stream::new(client.clone(), twice())));
+    behind.iter().for_each(|stream| stream.append(&noise(CHUNK_LEN)).unwrap());
+
+    retire(&fixture, server);
+    for (mut reader, mut read) in readers {
+        reader.read_to_end(&mut read).unwrap();
+        assert!(read == noise(CHUNKS * CHUNK_LEN));
+    }
+    streams.iter().for_each(assert_whole);
+    behind.into_iter().for_each(|stream| assert!(contents(&stream).unwrap() == noise(CHUNK_LEN)));
+    let alone = streams.into_iter().next().unwrap();
+    alone.append(&noise(CHUNKS * CHUNK_LEN)).unwrap();
+    client.flush(TIMEOUT).or_else(|_| client.flush(TIMEOUT)).unwrap();
+    let stats = client.stats();
+    assert_eq!([stats.held, stats.servers[fullest(&client)].held], [2 * PAGES; 2]);
+}
+
+#[test]
+fn streams_are_written_and_read_through_a_drain_and_a_loss() {
+    let (mut fixture, client) = pool(&[""; 4]);
+    let (sender, ended) = std::sync::mpsc::channel::<()>();
+    let owner = client.clone();
+    let worker = std::thread::spawn(move || {
+        let old = filled(&owner, twice());
+        while ended.try_recv() == Err(std::sync::mpsc::TryRecvError::Empty) {
+            [&old, &filled(&owner, twice())].into_iter().for_each(assert_whole);
+        }
+        old
+    });
+    eventually(|| (client.stats().reads.completed > 0).then_some(()));
+    retire(&fixture, 0);
+    fixture.stop(1);
+    let written = client.stats().writes.completed + 8 * CHUNKS as u64;
+    eventually(|| {
+        (client.stats().writes.completed > written || worker.is_finished()).then_some(())
+    });
+    drop(sender);
+    let old = worker.join().unwrap();
+    await_held(&client, 2..4, 2 * PAGES);
+    // The server that returns keeps none of the copies that were replaced.
+    fixture.restart(1);
+    await_held(&client, 1..2, 0);
+    assert_whole(&old);
+}
+
+#[test]
+fn chunks_that_a_drain_leaves_no_room_for_go_to_the_overflow() {
+    let fixture = Fixture::new(2, small(2_048)).governed();
+    let folder = tempfile::tempdir().unwrap();
+    let (client, overflow) = (Arc::new(fixture.client()), Overflow::directory(&folder).unwrap());
+    let stream = Stream::with_overflow(client, StoreOptions::default(), overflow);
+    stream.append(&noise(CHUNKS * CHUNK_LEN)).unwrap();
+    retire(&fixture, 0);
+    assert_whole(&stream);
+}
