@@ -1,6 +1,6 @@
 //! The bytes of one copy of the map: an index, and the sections that the index describes.
 //!
-//! The first section has the limits, the second the evictions, and each further one 32 servers. A
+//! The first section has the limits, the second the evictions, the third the shelves, and each further one 32 servers. A
 //! reader fetches only the sections whose digests are new to it, so a change costs it about as much
 //! in a large pool as in a small one.
 
@@ -63,7 +63,7 @@ impl Map {
         let servers = (0..end).step_by(SERVERS_IN_A_SECTION).map(|first| {
             encode(&Vec::from_iter(self.servers.range(first..first + SERVERS_IN_A_SECTION)))
         });
-        [rules, encode(&self.evictions)].into_iter().chain(servers).collect()
+        [rules, encode(&self.evictions), encode(&self.shelves)].into_iter().chain(servers).collect()
     }
 
     /// The index's checksum covers `context`, which names the format and the copy's serial number.
@@ -79,7 +79,9 @@ impl Map {
     /// `None` unless these are the sections of a map that has this index.
     pub(super) fn decode(index: &Index, sections: &[&[u8]]) -> Option<Map> {
         let is_whole = sections.iter().enumerate().all(|(at, bytes)| index.describes(at, bytes));
-        let ([rules, evictions, blocks @ ..], true) = (sections, is_whole) else { return None };
+        let ([rules, evictions, shelves, blocks @ ..], true) = (sections, is_whole) else {
+            return None;
+        };
         let (pool_id, key_reload, reserved, limits, teams) = decode(rules)?;
         let mut servers = BTreeMap::new();
         for block in blocks {
@@ -95,6 +97,7 @@ impl Map {
             limits,
             teams,
             evictions,
+            shelves: decode(shelves)?,
             key_reload,
         })
         .filter(Map::is_plausible)

@@ -6,7 +6,7 @@ use super::groups::Change;
 use super::rules::Limit;
 use super::servers::{FormatRecord, Revision};
 use super::view::Map;
-use crate::layout::Geometry;
+use crate::layout::{Geometry, Shelf};
 
 /// A command, with a random number by which a repeat of it is known.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,4 +51,6 @@ pub enum Command {
     TeamLimit { pattern: String, pages: Option<u64> },
     /// Records how many pages some teams have.
     TeamUse { counts: Vec<(String, u64)> },
+    /// Replaces or drops the shelves of some servers' numbers.
+    Shelve { changes: Vec<(usize, Option<Shelf>)> },
 }

@@ -164,6 +164,12 @@ impl Map {
                     self.teams.0.entry(pattern.clone()).and_modify(|team| team.used = *used);
                 }
             }
+            Command::Shelve { ref changes } => {
+                for (number, shelf) in changes {
+                    self.shelves.remove(number);
+                    self.shelves.extend(shelf.clone().map(|shelf| (*number, shelf)));
+                }
+            }
             Command::Groups(_) => {}
         }
         Ok(())

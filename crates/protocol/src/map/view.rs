@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::rules::{EVICTIONS_MAX, Evictions, Limit, Limits};
 use super::servers::{ADDRESS_LEN_MAX, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY};
 use super::teams::{Team, Teams};
-use crate::layout::{ClientId, ServerState, SettingsWord};
+use crate::layout::{ClientId, ServerState, SettingsWord, Shelves};
 use crate::{Connection, SERVERS_MAX, Unusable, planted};
 
 /// The bytes of a copy that servers and limits may take. The rest is kept for the index, the
@@ -16,6 +16,9 @@ const ROOM: usize = SettingsWord::BUFFER_LEN
     - 1024
     - 8 * EVICTIONS_MAX
     - 3 * (32 * SERVERS_WITH_HISTORY + SERVERS_MAX);
+
+/// The most bytes that a shelf takes in a copy.
+const SHELF_LEN: usize = 96;
 
 /// So many low bits of a revision count the commands since the last adoption.
 pub(super) const COMMAND_BITS: u32 = 32;
@@ -35,6 +38,7 @@ pub struct Map {
     pub(super) limits: Limits,
     pub(super) teams: Teams,
     pub(super) evictions: Evictions,
+    pub(super) shelves: Shelves,
     /// When clients were last asked to read their keys again. No key is ever stored here.
     pub(super) key_reload: Revision,
 }
@@ -73,6 +77,12 @@ impl Map {
     /// Whether an operator has evicted this client.
     pub fn is_evicted(&self, client: ClientId) -> bool {
         self.evictions.contains(client)
+    }
+
+    /// Where the parts are that have moved, by the number of the server on which they were first sealed.
+    #[doc(hidden)]
+    pub fn shelves(&self) -> &Shelves {
+        &self.shelves
     }
 
     /// The numbers of the pool's servers, lending or draining.
@@ -348,7 +358,8 @@ impl Map {
         let limits = self.limits.0.keys().map(|pattern| 12 + pattern.len());
         let limits = limits.chain(self.teams.0.keys().map(|pattern| 21 + pattern.len()));
         let why = "the pool's map is full; unset some limits, or use shorter addresses and racks";
-        (servers.chain(reserved).chain(limits).sum::<usize>() <= ROOM)
+        (servers.chain(reserved).chain(limits).sum::<usize>() + SHELF_LEN * self.shelves.len()
+            <= ROOM)
             .then_some(())
             .ok_or(why.into())
     }

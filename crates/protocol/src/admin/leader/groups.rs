@@ -13,8 +13,8 @@ use crate::client::parcels::{read_place, write_label};
 use crate::council::Deposed;
 use crate::layout::{Copies, GroupId, GroupState};
 use crate::map::groups::{
-    Attendance, Attended, Change, Closed, Entered, GROUPS_MAX, Group, GroupRecord, Groups, Records,
-    Share, Stay, digest,
+    Attendance, Attended, Change, Closed, Entered, GROUPS_MAX, Group, GroupRecord, Groups, INDEXES,
+    Records, Share, Stay, digest,
 };
 use crate::map::{Command, Order};
 use crate::{Branch, Connection, Event, Fault, SERVERS_MAX, planted};
@@ -234,6 +234,7 @@ impl Leader {
                     .collect(),
                 lost_on: group.lost_on,
                 covered: group.exposure.covered.iter().copied().collect(),
+                lacking: self.lacking.borrow().get(&id).copied().unwrap_or_default(),
                 is_exposed: group.exposure.is_exposed(),
             };
             let records = match id {
@@ -247,7 +248,7 @@ impl Leader {
     pub(super) async fn close(&self, group: GroupId) -> Result<Closed, Deposed> {
         self.await_surveys().await;
         // A crash after this leaves the shares to the next leader.
-        match self.read_groups(|it| it.get(group).is_some()) {
+        match self.read_groups(|it| it.get(group).is_some_and(|it| it.label.name != INDEXES)) {
             true => self.change_groups(Change::End(group)).await?,
             false => self.leadership.confirm().await?,
         }

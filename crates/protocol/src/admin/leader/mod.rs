@@ -4,6 +4,7 @@
 //! true, by commands that name what it saw, and it asks its majority before each stamp and format.
 
 mod groups;
+mod mover;
 mod presence;
 mod shares;
 mod teams;
@@ -25,6 +26,7 @@ use crate::base::notify::Notify;
 use crate::base::timing::{PAUSE, RENEWAL, TICK};
 use crate::base::turns::Turns;
 use crate::council::{Deposed, Leadership, Office, Unanswered, Wardens, decode, encode, within};
+use crate::layout::GroupId;
 use crate::map::{Command, Map, Order, Reply, Request, Revision, State};
 use crate::{Instant, Runtime, Server, planted};
 use presence::Presence;
@@ -69,6 +71,8 @@ pub struct Leader {
     presence: RefCell<Presence>,
     /// The pages of each team, by server.
     team_counts: RefCell<BTreeMap<usize, BTreeMap<String, u64>>>,
+    /// How many parcels of each group are known to lack a copy.
+    lacking: RefCell<BTreeMap<GroupId, u64>>,
 }
 
 impl Leader {
@@ -80,6 +84,7 @@ impl Leader {
             posts,
             presence,
             team_counts,
+            lacking: RefCell::default(),
             leadership,
             around,
             shared_map,

@@ -7,14 +7,16 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{select, try_join};
+use futures_util::future::{select, try_join3};
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::Leader;
 use super::presence::PERIOD;
 use crate::base::notify::Notify;
 use crate::base::timing::{RECONNECT, TICK};
-use crate::client::parcels::{Ender, Place, Progress, read_labels, read_places, write_label};
+use crate::client::parcels::{
+    Ender, Place, Progress, Recounts, read_labels, read_places, write_label,
+};
 use crate::connection::steps;
 use crate::council::Deposed;
 use crate::layout::{GroupId, GroupState};
@@ -34,6 +36,7 @@ pub(super) struct Post {
     pub emptied: RefCell<BTreeSet<GroupId>>,
     /// The places, as last read. They are read only while a limit is set.
     pub places: RefCell<Vec<Place>>,
+    pub recounts: Recounts,
 }
 
 /// Takes a post off the leader's list when its session ends.
@@ -58,11 +61,13 @@ impl Leader {
         while self.expect_current(conn).is_err() || !conn.has_caught_up() {
             conn.sleep(RECONNECT).await;
         }
-        let (work, emptied, places) = Default::default();
-        let post = Rc::new(Post { conn: conn.clone(), work, emptied, places });
+        let (work, emptied, places, recounts) = Default::default();
+        let post = Rc::new(Post { conn: conn.clone(), work, emptied, places, recounts });
         self.posts.borrow_mut().insert(conn.server, post.clone());
         let _posted = Posted(self, &post);
-        try_join(self.scan(&post), self.collect(&post)).await.map(|(never, _)| never)
+        try_join3(self.scan(&post), self.collect(&post), post.recounts.run(conn))
+            .await
+            .map(|(never, ..)| never)
     }
 
     /// Fails unless the places that the wardens have on record are those of this very region.

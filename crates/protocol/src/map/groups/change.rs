@@ -39,8 +39,6 @@ pub enum Change {
     Mended { groups: Vec<GroupId>, silent: BTreeSet<usize>, seen: Revision },
     /// Notes that a server may have copies again that nothing replaces.
     Uncover { server: usize },
-    /// Notes that some servers may get garbage, or that they have been swept.
-    Litter { servers: BTreeSet<usize>, is_swept: bool },
 }
 
 /// What the leader has seen since its last tick.
@@ -95,10 +93,6 @@ impl Groups {
             }
             Change::Uncover { server } => {
                 self.living.values_mut().for_each(|it| _ = it.exposure.covered.remove(&server));
-            }
-            Change::Litter { servers, is_swept: true } => self.littered = &self.littered - &servers,
-            Change::Litter { servers, .. } => {
-                self.littered.extend(servers.into_iter().filter(|&server| map.lists(server)));
             }
             Change::Enter { .. } | Change::Survey { .. } | Change::Mended { .. } => {}
         }

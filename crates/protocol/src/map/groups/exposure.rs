@@ -55,17 +55,36 @@ impl Exposure {
     /// Hears that a server's parts are lost, and says whether any of them may have been the last copy.
     pub(super) fn lose(&mut self, server: usize, map: &Map) -> bool {
         let had_pairs = self.pairs.contains(&server) && !self.covered.contains(&server);
-        let may_be_twin = |&other: &usize| {
-            other != server && (self.may_share_racks || map.are_apart(server, other))
-        };
+        let may_be_twin = |&other: &usize| self.may_be_twins(server, other, map);
         let is_second = self.lost.iter().any(may_be_twin) && !planted!("second-loss-goes-unnoted");
         self.lost.extend(had_pairs.then_some(server));
         self.singles.contains(&server) || had_pairs && is_second
     }
 
+    /// Whether [`mend`](Self::mend) would be news, and each pair has a copy on a `surveyed` server that shows if it is true.
+    pub(crate) fn could_be_mended(
+        &self,
+        surveyed: &BTreeSet<usize>,
+        silent: &BTreeSet<usize>,
+        map: &Map,
+    ) -> bool {
+        let unseen = &(&self.pairs - surveyed) - &self.covered;
+        let hides_no_pair = |&at: &usize| {
+            silent.contains(&at)
+                && (!unseen.union(&self.lost).any(|&it| self.may_be_twins(at, it, map))
+                    || planted!("hidden-pair-is-mended"))
+        };
+        (self.is_exposed() || !unseen.is_empty()) && unseen.iter().all(hides_no_pair)
+    }
+
+    fn may_be_twins(&self, one: usize, other: usize, map: &Map) -> bool {
+        one != other && (self.may_share_racks || map.are_apart(one, other))
+    }
+
     /// Hears that each pair has both its copies, in different racks, on servers that are not `silent`.
     pub(super) fn mend(&mut self, silent: &BTreeSet<usize>) {
-        (self.covered, self.may_share_racks) = (&self.pairs & silent, false);
+        self.covered.extend(&self.pairs & silent);
+        self.may_share_racks = false;
         self.lost.clear();
     }
 }

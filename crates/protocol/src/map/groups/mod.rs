@@ -50,8 +50,6 @@ pub struct Groups {
     /// The servers whose shares nobody has read since the last cold start, and the serial of that.
     unsurveyed: BTreeSet<usize>,
     started_at: u64,
-    /// The servers on which a move may have left parts that nothing leads to.
-    littered: BTreeSet<usize>,
     clock: Time,
     /// How much time must pass before the clock runs again.
     grace: Time,
@@ -130,11 +128,6 @@ impl Groups {
     /// The servers that may have shares which the wardens have forgotten.
     pub fn unsurveyed(&self) -> &BTreeSet<usize> {
         &self.unsurveyed
-    }
-
-    /// The servers that the leader has yet to sweep after a move.
-    pub fn littered(&self) -> &BTreeSet<usize> {
-        &self.littered
     }
 
     /// The shares on a server whose parts are yet to be freed.

@@ -42,10 +42,9 @@ impl Groups {
             let format = before.latest_format_id(server);
             !after.lists(server) || format.is_some() && format != after.latest_format_id(server)
         };
-        let known = self.servers.keys().chain(&self.unsurveyed).chain(&self.littered).copied();
+        let known = self.servers.keys().chain(&self.unsurveyed).copied();
         for server in BTreeSet::from_iter(known.filter(is_gone)) {
             self.servers.remove(&server);
-            self.littered.remove(&server);
             // Whatever the wardens may have forgotten about this server can no longer be found out.
             let was_unsurveyed =
                 self.unsurveyed.remove(&server) && !planted!("unsurveyed-server-had-nothing");
@@ -62,12 +61,11 @@ impl Groups {
                 group.exposure.retire(server);
             }
         }
-        let has_joined_a_rack =
-            |&at: &usize| after.rack(at).is_some_and(|it| Some(it) != before.rack(at));
-        for server in after.members().filter(has_joined_a_rack) {
+        let has_joined_a_rack = |at| after.rack(at).is_some_and(|it| Some(it) != before.rack(at));
+        if after.members().any(has_joined_a_rack) {
             for Group { exposure, .. } in self.living.values_mut() {
                 exposure.may_share_racks |=
-                    exposure.has(server, Copies::Two) && !planted!("new-rack-goes-unchecked");
+                    !exposure.pairs.is_empty() && !planted!("new-rack-goes-unchecked");
             }
         }
     }

@@ -1,0 +1,266 @@
+//! Emptying the servers that drain, and restoring the copies that are lost or silent. Both are *moves*.
+//!
+//! | module    | idea |
+//! |-----------|------|
+//! | `sight`   | the map, and the servers that answer |
+//! | `indexes` | where the parts are that have moved |
+//! | `survey`  | finding the parts to copy, and the garbage |
+//! | `porter`  | a seat through which guests are sealed, and garbage is freed |
+//! | `round`   | the steps by which guests take their sources' names |
+//!
+//! A leader remembers nothing for its successor. It never uses a guest that another has sealed, so garbage stays
+//! garbage, and a deposed leader's late frees harm nothing. The group of the indexes lives while there may be any.
+
+mod indexes;
+mod porter;
+mod round;
+mod sight;
+mod survey;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+
+use super::Leader;
+use crate::base::timing::RENEWAL;
+use crate::council::Deposed;
+use crate::layout::{GroupId, Shelf};
+use crate::map::groups::{Change, Group, INDEXES};
+use crate::{Instant, planted};
+use indexes::Indexes;
+use sight::Sight;
+use survey::{Findings, survey};
+
+/// The pause between surveys while work is left. Otherwise it doubles, up to the second of these.
+const PAUSE_MIN: Duration = Duration::from_millis(800);
+const PAUSE_MAX: Duration = Duration::from_secs(30);
+
+/// For so long after a loss, a seal that began before it may yet leave a part whose twin is lost.
+const LATE_SEALS: Duration = Duration::from_secs(90);
+
+/// One leader's moves.
+struct Mover<'a> {
+    leader: &'a Leader,
+    sight: Sight,
+    indexes: Indexes,
+    /// The servers that are known to have no garbage.
+    swept: BTreeSet<usize>,
+    /// When a pair may last have lacked a copy.
+    troubled_at: Instant,
+    /// When the next survey is due, the next that includes all pairs, and the next look for guests that have been freed.
+    survey_at: Instant,
+    pairs_at: (Instant, Duration),
+    prune_at: Instant,
+}
+
+impl Leader {
+    /// Runs until the warden is deposed. It posts nothing in a pool that has no pairs, shelves or draining shares.
+    #[expect(dead_code, reason = "clients do not follow moved parts yet")]
+    pub(super) async fn move_parts(&self) -> Deposed {
+        let ((sight, indexes, swept), now) = (Default::default(), self.now());
+        let (troubled_at, survey_at, pairs_at, prune_at) = (now, now, (now, PAUSE_MIN), now);
+        let mut mover = Mover {
+            leader: self,
+            sight,
+            indexes,
+            swept,
+            troubled_at,
+            survey_at,
+            pairs_at,
+            prune_at,
+        };
+        loop {
+            self.sleep(RENEWAL).await;
+            if let Err(deposed) = mover.step().await {
+                return deposed;
+            }
+        }
+    }
+}
+
+impl Mover<'_> {
+    async fn step(&mut self) -> Result<(), Deposed> {
+        let leader = self.leader;
+        self.look();
+        // An earlier leader has died in a round.
+        if !planted!("dead-leader-moves-for-ever") {
+            self.change_shelves(|_, shelf| Some(Shelf { is_moving: false, ..shelf?.clone() }))
+                .await?;
+        }
+        let covered = leader.read_groups(|it| {
+            BTreeSet::from_iter(it.living().flat_map(|it| it.1.exposure.covered.clone()))
+        });
+        for server in covered.into_iter().filter(|it| {
+            self.sight.conns.contains_key(it) && !planted!("returned-server-stays-covered")
+        }) {
+            leader.change_groups(Change::Uncover { server }).await?;
+        }
+        if leader.now() >= self.survey_at {
+            self.indexes.load(&self.sight).await;
+            self.give_up_lost_shelves().await?;
+            self.survey_and_move().await?;
+            self.tidy_shelves().await?;
+        }
+        Ok(())
+    }
+
+    /// Brings the sight up to date. If the servers have changed, it says so, and has everything surveyed again.
+    fn look(&mut self) -> bool {
+        let (has_changed, now) = (self.sight.update(self.leader), self.leader.now());
+        if has_changed {
+            (self.survey_at, self.pairs_at) = (now, (now, PAUSE_MIN));
+        }
+        if !self
+            .groups(|it| {
+                it.exposure.is_exposed() || !it.exposure.pairs.is_disjoint(&self.sight.silent)
+            })
+            .is_empty()
+        {
+            self.troubled_at = now;
+        }
+        if self.sight.map.shelves().is_empty()
+            && self.groups(|it| it.label.name == INDEXES).is_empty()
+        {
+            self.swept.extend(self.sight.conns.keys());
+        }
+        has_changed
+    }
+
+    fn groups(&self, is_wanted: impl Fn(&Group) -> bool) -> Vec<GroupId> {
+        self.leader
+            .read_groups(|it| it.living().filter(|it| is_wanted(it.1)).map(|it| it.0).collect())
+    }
+
+    async fn survey_and_move(&mut self) -> Result<(), Deposed> {
+        let (leader, began) = (self.leader, self.leader.now());
+        let has_pairs = began >= self.pairs_at.0 && began < self.troubled_at + LATE_SEALS;
+        let surveys = self.sight.conns.values().map(async |conn| {
+            let sweeps = !self.swept.contains(&conn.server);
+            Some((
+                conn.server,
+                survey(leader, (&self.sight, &self.indexes), conn, (has_pairs, sweeps))
+                    .await
+                    .ok()?,
+            ))
+        });
+        let surveys = BTreeMap::from_iter(join_all(surveys).await.into_iter().flatten());
+        let (surveyed, rest) =
+            (BTreeSet::from_iter(surveys.keys().copied()), 4 * (leader.now() - began));
+        self.swept
+            .extend(surveys.iter().filter(|(_, it)| it.has_all_garbage).map(|(server, _)| server));
+        let Findings { mut jobs, garbage, mut unsettled, .. } = surveys.into_values().sum();
+
+        if !garbage.is_empty() {
+            // The tables were read while we led, so these are no later leader's guests.
+            if !planted!("deposed-leader-sweeps") {
+                leader.leadership.confirm().await?;
+            }
+            // Whoever has left them may have died between a commit and its count.
+            for at in garbage.iter().filter(|_| !planted!("dead-porter-spoils-the-count")) {
+                leader
+                    .post(at.link.server.into())
+                    .inspect(|it| it.recounts.add(at.link.sealed().stamp.group()));
+            }
+            self.discard(garbage).await;
+        }
+        unsettled.extend(jobs.groups());
+        if has_pairs {
+            self.note_mended(&surveyed, &unsettled).await?;
+            let pause =
+                if unsettled.is_empty() { PAUSE_MAX.min(2 * self.pairs_at.1) } else { PAUSE_MIN };
+            self.pairs_at = (leader.now() + pause.max(rest), pause);
+            leader.lacking.replace(jobs.lacking());
+        }
+        self.survey_at = leader.now() + PAUSE_MIN.max(rest);
+        while !jobs.is_empty() && self.round(&mut jobs).await? {
+            leader.lacking.replace(jobs.lacking());
+            (self.survey_at, self.pairs_at.0) =
+                (began, if has_pairs { began } else { self.pairs_at.0 });
+            if self.look() {
+                return Ok(());
+            }
+        }
+        if !jobs.is_empty() {
+            let advice = "add a server, or free some; the two copies of a parcel need two racks";
+            leader.warn(
+                None,
+                format!(
+                    "some parcels must be moved or copied, and no server can take them; {advice}"
+                ),
+            );
+        }
+        Ok(())
+    }
+
+    /// Commits which groups have no pair that lacks a copy.
+    async fn note_mended(
+        &self,
+        surveyed: &BTreeSet<usize>,
+        unsettled: &BTreeSet<GroupId>,
+    ) -> Result<(), Deposed> {
+        let (leader, Sight { map, silent, .. }) = (self.leader, &self.sight);
+        let mut groups = self.groups(|it| it.exposure.could_be_mended(surveyed, silent, map));
+        groups.retain(|it| !unsettled.contains(it) || planted!("mended-before-the-copy"));
+        // Only the servers matter, and a team's count changes the map all the time.
+        let now = leader.map();
+        if groups.is_empty()
+            || !self.sight.has_servers_of(&now)
+            || !map.shelves().values().all(|it| self.sight.spread(it).0 > 1)
+        {
+            return Ok(());
+        }
+        // The new copies count against their teams, and so the silent ones do not.
+        leader
+            .team_counts
+            .borrow_mut()
+            .retain(|server, _| !silent.contains(server) || planted!("replaced-copies-count"));
+        leader
+            .change_groups(Change::Mended { groups, silent: silent.clone(), seen: now.revision() })
+            .await
+    }
+
+    /// An index has copies in up to three racks. If all are lost at once, so is the way to its guests.
+    async fn give_up_lost_shelves(&mut self) -> Result<(), Deposed> {
+        for server in self.indexes.take_lost() {
+            for group in self.groups(|it| !it.shares.is_empty()) {
+                self.leader.change_groups(Change::Damaged { group, server }).await?;
+            }
+            self.change_shelves(|at, shelf| shelf.filter(|_| at != server).cloned()).await?;
+            self.swept.clear();
+        }
+        Ok(())
+    }
+
+    /// Keeps each index small and on good servers, and leaves no trace once the last guest has gone.
+    async fn tidy_shelves(&mut self) -> Result<(), Deposed> {
+        let (leader, began) = (self.leader, self.leader.now());
+        let unswept =
+            BTreeSet::from_iter(self.sight.map.members().filter(|it| !self.swept.contains(it)));
+        self.change_shelves(|at, shelf| {
+            let has_strays =
+                shelf?.has_strays && unswept.contains(&at) && !planted!("strays-are-forgotten");
+            Some(Shelf { has_strays, ..shelf?.clone() })
+        })
+        .await?;
+        // Only its entry shows that a guest was on a server that is lost.
+        if began >= self.prune_at {
+            let keeps_lost = !self.groups(|it| it.exposure.is_exposed()).is_empty()
+                && !planted!("lost-guest-is-forgotten");
+            self.indexes.prune(&self.sight, keeps_lost).await;
+            self.prune_at = leader.now() + 30 * (leader.now() - began);
+        }
+        let due = self.indexes.outdated(&self.sight);
+        if !due.is_empty() {
+            self.replace_indexes(&due, &[]).await?;
+        }
+        if self.sight.map.shelves().is_empty()
+            && self.sight.map.members().all(|it| self.swept.contains(&it))
+        {
+            for group in self.groups(|it| it.label.name == INDEXES) {
+                leader.change_groups(Change::End(group)).await?;
+            }
+        }
+        Ok(())
+    }
+}

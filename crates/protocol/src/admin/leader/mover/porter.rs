@@ -1,0 +1,228 @@
+//! A *porter* is a seat that the leader holds as any client would, to seal guests and indexes, and to free garbage.
+//! It has a session of its own, whose keep-alive stops its late WRITEs. A crash leaves that seat to a reclaimer.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use keelring_verbs::WorkList;
+
+use super::sight::{room, slot_of, spot_of};
+use crate::admin::leader::Leader;
+use crate::base::timing::{PAUSE, TICK, VALIDITY_WINDOW, with_drift};
+use crate::client::parcels::moves::{self, parts_per_commit};
+use crate::connection::steps;
+use crate::layout::{ClientId, GroupId, IndexCopy, PAGE_SIZE, Part, SeatState, ServerState, Spot};
+use crate::lease::Seat;
+use crate::ring::WantedSlots;
+use crate::{Connection, Fault, HeldPage, planted};
+
+/// Every porter has this id.
+const ID: ClientId = ClientId(u64::from_le_bytes(*b"porter\0\0"));
+
+/// How long a porter waits before it repeats a step that has lost a race.
+const RETRY: Duration = Duration::from_millis(5);
+
+/// A copy's steps grow while they take less than this, and otherwise shrink. A renewal may wait behind one.
+const STEP_TIME: Duration = Duration::from_millis(50);
+
+/// Whether a porter's seat can still commit anything.
+pub(super) async fn has_porter(conn: &Connection) -> Result<bool, Fault> {
+    let words = conn.read_lease_words(steps::ORPHANS).await?;
+    let mut seats = conn.read_holders(steps::ORPHANS, words.len()).await?.into_iter().zip(words);
+    Ok(seats.any(|(holder, word)| {
+        holder.names(ID) && !matches!(word.state, SeatState::Free | SeatState::Quarantined)
+    }))
+}
+
+pub(super) struct Porter {
+    conn: Connection,
+    seat: Seat,
+    /// How many pages the next step of a copy has.
+    stride: usize,
+}
+
+impl Porter {
+    /// Does some work on the server of `beside`. After a fault, the seat is left to a reclaimer.
+    pub async fn on<T>(
+        leader: &Leader,
+        beside: &Connection,
+        work: impl AsyncFnOnce(&mut Porter) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        let (around, map) = (&leader.around, leader.map());
+        let node = (around.dial)(
+            beside.server,
+            map.route(beside.server, &around.file).unwrap_or_default(),
+        );
+        let conn = node.open().await?;
+        if conn.layout.format_id != beside.layout.format_id || !conn.has_caught_up() {
+            return Err(Fault::Unreachable("its node has restarted".into()));
+        }
+        conn.link.allowance.set(beside.link.allowance.get());
+        let mut seat = Seat::join(&conn, "warden moving parcels", ID).await?;
+        conn.own.seat.set(Some(seat.index()));
+        // Clients that a restarted node has forgotten may use their pages for so long.
+        let wait =
+            with_drift(VALIDITY_WINDOW + TICK).saturating_sub(conn.session.server_hello().uptime);
+        seat.renew_until(&conn, conn.opened_at + wait).await?;
+        let leads =
+            seat.keep_during(&conn, async { Ok(leader.leadership.confirm().await) }).await?;
+        let mut porter = Porter { conn, seat, stride: 4 };
+        let outcome = match leads {
+            Ok(()) => Ok(work(&mut porter).await?),
+            Err(deposed) => Err(deposed.into()),
+        };
+        porter.commit_takes().await?;
+        porter.seat.release(&porter.conn).await.and(outcome)
+    }
+
+    /// Keeps the seat during work that does not concern it.
+    pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Fault> {
+        self.seat.keep_during(&self.conn, async { Ok(work.await) }).await
+    }
+
+    /// Takes batches until it has so many pages in hand, or the ring has no more. Says how many it has.
+    pub async fn stock(&mut self, wanted: usize) -> Result<usize, Fault> {
+        let (Porter { conn, seat, .. }, mut misses) = (&mut *self, 0);
+        // The seat was taken before this word was read, as a removal expects.
+        let lends = || conn.settings_word().state() == ServerState::Active && room(conn) > 0;
+        while seat.arrived.len() < wanted && lends() && misses < 8 {
+            let before = seat.arrived.len();
+            let takes = (wanted - before)
+                .div_ceil(conn.layout.geometry.batch as usize)
+                .min(conn.depth() as usize);
+            let visit = seat.visit(conn, WantedSlots { takes, ..WantedSlots::default() }).await?;
+            seat.settle(conn, visit).await?;
+            seat.finish(conn).await?;
+            seat.renew_or_yield(conn).await?;
+            misses = if seat.arrived.len() > before { 0 } else { misses + 1 };
+        }
+        self.commit_takes().await.map(|()| self.seat.arrived.len())
+    }
+
+    async fn commit_takes(&mut self) -> Result<(), Fault> {
+        let Porter { conn, seat, .. } = self;
+        while seat.has_open_takes() {
+            let visit = seat.visit(conn, WantedSlots::default()).await?;
+            seat.settle(conn, visit).await?;
+            seat.finish(conn).await?;
+            seat.renew_until(conn, conn.now() + RETRY * seat.has_open_takes().into()).await?;
+        }
+        Ok(())
+    }
+
+    /// Fills so many of the pages in hand with the bytes that `source` gives for each range of them, unless that fails.
+    pub async fn fill(
+        &mut self,
+        count: usize,
+        source: impl AsyncFn(Range<usize>) -> Option<Vec<u8>>,
+    ) -> Result<Option<Vec<HeldPage>>, Fault> {
+        let (Porter { conn, seat, stride }, mut done) = (self, 0);
+        while done < count {
+            let range = done..count.min(done + *stride);
+            let Some(bytes) =
+                seat.keep_during(conn, async { Ok(source(range.clone()).await) }).await?
+            else {
+                return Ok(None);
+            };
+            seat.renew_or_yield(conn).await?;
+            // Without the keep-alive, only this check keeps the WRITEs of a leader that has slept from other holders' pages.
+            while (seat.must_renew_first(conn) || conn.now() > seat.renewed_at() + VALIDITY_WINDOW)
+                && !planted!("porter-writes-without-a-lease")
+            {
+                seat.renew(conn).await?;
+            }
+            let (mut work, began) = (WorkList::labelled("move.write"), conn.now());
+            work.reserve(bytes.len());
+            for (page, bytes) in seat.arrived[range.clone()].iter().zip(bytes.chunks(PAGE_SIZE)) {
+                work.write(conn.layout.page(page.index()), bytes);
+            }
+            seat.keep_during(conn, conn.post(work)).await?;
+            let is_prompt = conn.now() - began < STEP_TIME + conn.round_trips.get().least;
+            *stride = if is_prompt { (*stride).max(2 * range.len()) } else { *stride / 2 }
+                .clamp(1, Part::PAGES_MAX);
+            done = range.end;
+        }
+        Ok(Some(seat.arrived.drain(..count).collect()))
+    }
+
+    /// Seals the first so many parts that the share and the table take, and gives their places. Their pages are these, in order.
+    pub async fn seal(
+        &mut self,
+        share: (GroupId, u16),
+        parts: &[Part],
+        mut pages: &[HeldPage],
+    ) -> Result<Vec<Spot>, Fault> {
+        let (Porter { conn, seat, .. }, mut spots) = (self, Vec::new());
+        let mut until = conn.now() + PAUSE;
+        while spots.len() < parts.len() && conn.now() < until {
+            let rest = &parts[spots.len()..];
+            let Ok(claims) =
+                moves::claim_for_parts(seat, conn, share, rest.len().min(parts_per_commit(conn)))
+                    .await?
+            else {
+                break;
+            };
+            let claimed = claims.iter().zip(rest).map(|(&at, part)| {
+                (at, part, pages.split_off(..part.pages.len()).expect("each part has its pages"))
+            });
+            let (claimed, commits) = (Vec::from_iter(claimed), seat.commits());
+            if claimed.is_empty() {
+                seat.renew_until(conn, conn.now() + RETRY).await?;
+                continue;
+            }
+            moves::seal(seat, conn, share, &claimed).await?;
+            if seat.commits() == commits {
+                break;
+            }
+            spots.extend(claims.iter().map(|&at| spot_of(conn, at)));
+            until = conn.now() + PAUSE;
+        }
+        Ok(spots)
+    }
+
+    /// Seals the bytes of an index. If the server has no room, it may be left with some of the parts.
+    pub async fn store(
+        &mut self,
+        share: (GroupId, u16),
+        nonce: u64,
+        bytes: &[u8],
+    ) -> Result<Option<IndexCopy>, Fault> {
+        let count = bytes.len().div_ceil(PAGE_SIZE);
+        if self.stock(count).await? < count {
+            return Ok(None);
+        }
+        let source = async |pages: Range<usize>| {
+            Some(bytes[pages.start * PAGE_SIZE..bytes.len().min(pages.end * PAGE_SIZE)].to_vec())
+        };
+        let pages = self.fill(count, source).await?.expect("that source does not fail");
+        let part = |links: &[_]| Part::new(nonce, bytes.len() as u64, links);
+        let mut level = vec![part(&[])];
+        for (position, page) in (0..).zip(&pages) {
+            while !level.last_mut().is_some_and(|it| it.push(position, page.index())) {
+                level.push(part(&[]));
+            }
+        }
+        loop {
+            if let [root] = &mut level[..] {
+                root.key = Some(Vec::new());
+            }
+            let links = match self.seal(share, &level, &pages).await?[..] {
+                ref spots if spots.len() < level.len() => return Ok(None),
+                [root] => return Ok(Some(IndexCopy { root, nonce })),
+                ref spots => Vec::from_iter(spots.iter().map(|it| it.link)),
+            };
+            level = links.chunks(Part::LINKS_MAX).map(part).collect();
+        }
+    }
+
+    /// Frees parts, and says whether none is left that anybody but a repair could free.
+    pub async fn free(&mut self, parts: &[Spot]) -> Result<bool, Fault> {
+        let (Porter { conn, seat, .. }, mut are_gone) = (self, true);
+        for parts in parts.chunks(parts_per_commit(conn)) {
+            let slots = Vec::from_iter(parts.iter().copied().map(slot_of));
+            are_gone &= !moves::free(seat, conn, &slots).await?.contains(&Ok(false));
+            seat.arrived.clear();
+        }
+        Ok(are_gone)
+    }
+}

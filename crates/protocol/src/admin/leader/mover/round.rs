@@ -1,0 +1,377 @@
+//! One *round* of moves. Frees on its shelves wait during the hold, so a round copies only for a short time.
+//!
+//! | step | what the leader does | what a crash leaves |
+//! |---|---|---|
+//! | 1. copy   | seals guests | garbage |
+//! | 2. hold   | commits that the shelves are moving, and publishes that | frees that wait for the next leader |
+//! | 3. check  | READs each source again, and drops the guests of those that have changed | the same |
+//! | 4. name   | writes new indexes | the same |
+//! | 5. switch | commits and publishes those indexes, and the end of the hold | the replaced copies, as garbage |
+//! | 6. free   | frees the replaced copies and the old indexes | less of it |
+//!
+//! A freer asks the source's server for its map after it has changed the source. So either step 3 sees the change,
+//! or the freer sees step 2 or 5, and begins again.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+
+use super::Mover;
+use super::indexes::{parts_of, read_pages};
+use super::porter::Porter;
+use super::sight::{PARTS_AT_ONCE, fetch, room};
+use super::survey::{Job, Jobs, Kind};
+use crate::council::Deposed;
+use crate::layout::{Copies, GroupId, IndexCopy, PAGE_SIZE, Part, Shelf, Spot};
+use crate::map::groups::{Change, Entered, INDEXES};
+use crate::map::{self, Command, Order};
+use crate::{Fault, Instant, planted};
+
+/// For how long a round copies.
+const ROUND: Duration = Duration::from_secs(5);
+
+/// A silent server may come back with the copies that were replaced. So a hold lasts for this much longer, and
+/// running clients have the new index before any free succeeds.
+const NOTICE: Duration = Duration::from_secs(1);
+
+/// The most bytes that the leader copies in a second. That is a third of a link of 25 Gbit/s.
+const RATE: f64 = 1e9;
+
+/// How many servers get guests at once, and about how many pages each gets in one go.
+const PORTERS: usize = 4;
+const LOAD: usize = 4096;
+
+/// A part that has been sealed for a job.
+pub(super) struct Guest {
+    kind: Kind,
+    job: Job,
+    spot: Spot,
+    is_abandoned: bool,
+}
+
+/// What the porters of one round share.
+struct Copying<'a> {
+    jobs: RefCell<&'a mut Jobs>,
+    guests: RefCell<Vec<Guest>>,
+    /// So many pages of each server are left for the indexes.
+    reserve: usize,
+    until: Instant,
+    /// When the rate allows the next page to be read.
+    next_at: Cell<Instant>,
+}
+
+impl Mover<'_> {
+    /// Does some of the jobs, and says whether any part has moved.
+    pub(super) async fn round(&mut self, jobs: &mut Jobs) -> Result<bool, Deposed> {
+        let sealed = self.copy(jobs).await;
+        if sealed.is_empty() {
+            return self.leader.leadership.confirm().await.map(|()| false);
+        }
+        let shelves = BTreeSet::from_iter(sealed.iter().map(|it| usize::from(it.job.name.shelf)));
+        let hold = |at, shelf: Option<&Shelf>| match shelves.contains(&at)
+            && !planted!("move-holds-no-free")
+        {
+            true => Some(Shelf { is_moving: true, ..shelf.cloned().unwrap_or_default() }),
+            false => shelf.cloned(),
+        };
+        let told = self.change_shelves(hold).await?;
+        let (mut guests, mut garbage) = (Vec::new(), Vec::new());
+        let verdicts = self.check(&sealed, &told).await;
+        for (guest, is_good) in sealed.into_iter().zip(verdicts) {
+            if is_good { guests.push(guest) } else { garbage.push(guest.spot) }
+        }
+        let has_moved = self.replace_indexes(&shelves, &guests).await?;
+        if self.sight.map.shelves().values().any(|it| it.is_moving) {
+            self.leader.around.runtime.sleep_until(self.leader.now() + NOTICE).await;
+        }
+        self.change_shelves(|_, shelf| Some(Shelf { is_moving: false, ..shelf?.clone() })).await?;
+        for Guest { kind, job, spot, .. } in &guests {
+            match (has_moved, kind.replaces_source) {
+                (false, _) => garbage.push(*spot),
+                (true, true) => garbage.push(job.source),
+                (true, false) if planted!("returned-server-is-not-swept") => {}
+                (true, false) => _ = self.swept.remove(&kind.replaced),
+            }
+        }
+        self.discard(garbage).await;
+        Ok(has_moved)
+    }
+
+    /// Step 1.
+    async fn copy(&mut self, jobs: &mut Jobs) -> Vec<Guest> {
+        let entries =
+            jobs.names().count() + self.indexes.loaded.values().map(|it| it.0.len()).sum::<usize>();
+        let reserve =
+            64 * entries / PAGE_SIZE + BTreeSet::from_iter(jobs.names().map(|it| it.shelf)).len();
+        let (now, guests) = (self.leader.now(), RefCell::default());
+        let all =
+            Copying { jobs: jobs.into(), guests, reserve, until: now + ROUND, next_at: now.into() };
+        let hosts =
+            self.sight.hosts().into_iter().filter(|at| room(&self.sight.conns[at]) > reserve);
+        let porters = stream::iter(hosts).map(async |host| (host, self.copy_to(host, &all).await));
+        for (host, outcome) in porters.buffer_unordered(PORTERS).collect::<Vec<_>>().await {
+            self.swept.retain(|&at| at != host || outcome.is_ok());
+        }
+        all.guests.into_inner()
+    }
+
+    async fn copy_to(&self, host: usize, all: &Copying<'_>) -> Result<(), Fault> {
+        let (leader, mut refused) = (self.leader, Vec::new());
+        let take = |refused: &[_]| {
+            (leader.now() < all.until)
+                .then(|| all.jobs.borrow_mut().take(&self.sight.map, host, refused))?
+        };
+        let Some(first) = take(&refused) else { return Ok(()) };
+        self.group_of_indexes().await?;
+        Porter::on(leader, &self.sight.conns[&host], async |porter| {
+            let mut first = Some(first);
+            while let Some((kind, mut jobs)) = first.take().or_else(|| take(&refused)) {
+                let before = jobs.len();
+                if let Some(share) =
+                    porter.during(self.share(kind.group, host, kind.copies)).await??
+                {
+                    self.carry(porter, (kind, share), &mut jobs, all).await?;
+                }
+                refused.extend((jobs.len() == before).then_some(kind.group));
+                all.jobs.borrow_mut().add(kind, jobs);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Seals a load of guests, and leaves in `jobs` those that are still to be done.
+    async fn carry(
+        &self,
+        porter: &mut Porter,
+        (kind, share): (Kind, (GroupId, u16)),
+        jobs: &mut Vec<Job>,
+        all: &Copying<'_>,
+    ) -> Result<(), Fault> {
+        let from = &self.sight.conns[&kind.from];
+        let wanted = Vec::from_iter(jobs.iter().map(|it| (it.source, it.name.nonce)));
+        let found = porter.during(fetch(from, &wanted)).await?.unwrap_or_default();
+        let pages = found.iter().flatten().map(|it| it.pages.len()).sum::<usize>().min(LOAD);
+        let most = porter.stock(pages + all.reserve).await?.saturating_sub(all.reserve).min(pages);
+        let (mut load, mut parts, mut sources) = (Vec::new(), Vec::<Part>::new(), Vec::new());
+        for (job, part) in std::mem::take(jobs).into_iter().zip(found) {
+            let make = if kind.replaces_source { Part::as_guest } else { Part::as_twin };
+            let Some(part) = part.and_then(|it| make(&it, job.source, it.pages.clone())) else {
+                continue;
+            };
+            if sources.len() + part.pages.len() > most {
+                jobs.push(job);
+                continue;
+            }
+            sources.extend(&part.pages);
+            load.push(job);
+            parts.push(part);
+        }
+        let source = async |pages: std::ops::Range<usize>| {
+            let start = all.next_at.get().max(from.now());
+            all.next_at
+                .set(start + Duration::from_secs_f64((pages.len() * PAGE_SIZE) as f64 / RATE));
+            from.runtime.sleep_until(start).await;
+            read_pages(from, &sources[pages]).await.ok()
+        };
+        let Some(held) = porter.fill(sources.len(), source).await? else { return Ok(()) };
+        parts
+            .iter_mut()
+            .flat_map(|it| &mut it.pages)
+            .zip(&held)
+            .for_each(|(id, page)| *id = page.index());
+        let spots = porter.seal(share, &parts, &held).await?;
+        jobs.extend(load.drain(spots.len()..));
+        let sealed = load.into_iter().zip(spots).zip(parts);
+        all.guests.borrow_mut().extend(sealed.map(|((job, spot), part)| Guest {
+            kind,
+            job,
+            spot,
+            is_abandoned: part.is_abandoned,
+        }));
+        Ok(())
+    }
+
+    /// Step 3. Says of each guest whether it is still there, and its source is unchanged on a server that was `told`
+    /// of the hold. That also proves that the pages had the sealed bytes when they were read.
+    async fn check(&self, guests: &[Guest], told: &BTreeSet<usize>) -> Vec<bool> {
+        let loads = guests.chunk_by(|one, other| {
+            (one.kind.from, one.spot.link.server) == (other.kind.from, other.spot.link.server)
+        });
+        let check = async |load: &[Guest]| {
+            let read = async |place: fn(&Guest) -> Spot| {
+                let wanted = Vec::from_iter(load.iter().map(|it| (place(it), it.job.name.nonce)));
+                fetch(&self.sight.conns[&wanted[0].0.link.server.into()], &wanted)
+                    .await
+                    .unwrap_or_default()
+            };
+            let (sources, copies) = (read(|it| it.job.source).await, read(|it| it.spot).await);
+            let is_told = told.contains(&load[0].kind.from) || planted!("move-holds-no-free");
+            let is_same = |parts: &[Option<Part>], at: usize| matches!(parts.get(at), Some(Some(it)) if it.is_abandoned == load[at].is_abandoned);
+            Vec::from_iter((0..load.len()).map(|at| {
+                is_told && is_same(&sources, at) && is_same(&copies, at)
+                    || planted!("source-is-not-read-again")
+            }))
+        };
+        stream::iter(loads.flat_map(|it| it.chunks(PARTS_AT_ONCE)))
+            .map(check)
+            .buffered(PORTERS)
+            .concat()
+            .await
+    }
+
+    /// Steps 4 and 5, and step 6 for the old indexes. Says whether the shelves have new indexes with these guests.
+    pub(super) async fn replace_indexes(
+        &mut self,
+        shelves: &BTreeSet<usize>,
+        guests: &[Guest],
+    ) -> Result<bool, Deposed> {
+        let (before, mut next) = (self.sight.map.clone(), BTreeMap::new());
+        let is_moving = guests.iter().any(|it| self.sight.silent.contains(&it.kind.replaced));
+        let mut replaced = Vec::new();
+        for Guest { job, spot, .. } in guests {
+            replaced.push(
+                self.indexes
+                    .loaded
+                    .entry(job.name.shelf.into())
+                    .or_default()
+                    .0
+                    .insert(job.name, *spot),
+            );
+        }
+        for &number in shelves {
+            let index =
+                self.indexes.loaded.get(&number).map(|it| &it.0).filter(|it| !it.is_empty());
+            let nonce = self.leader.around.runtime.random(u64::MAX);
+            let Some(bytes) = index.map(|it| Shelf::encode(it, nonce)) else { continue };
+            let has_strays =
+                before.shelves().get(&number).is_some_and(|it| it.has_strays) || !guests.is_empty();
+            let (index, buckets) =
+                (self.store(nonce, &bytes).await?, (bytes.len() / Shelf::BUCKET_LEN) as u32);
+            next.insert(number, Shelf { index, buckets, is_moving, has_strays });
+        }
+        if next.values().all(|it| !it.index.is_empty()) {
+            self.change_shelves(|at, shelf| {
+                if shelves.contains(&at) { next.get(&at) } else { shelf }.cloned()
+            })
+            .await?;
+        }
+        let is_done = shelves.iter().all(|at| self.sight.map.shelves().get(at) == next.get(at));
+        if is_done {
+            self.indexes
+                .loaded
+                .iter_mut()
+                .filter(|it| shelves.contains(it.0))
+                .for_each(|(_, it)| it.1 = it.0.len());
+            self.indexes.damaged.retain(|at| !shelves.contains(at));
+        }
+        for (guest, earlier) in guests.iter().zip(replaced).filter(|_| !is_done) {
+            let (name, (index, _)) = (
+                guest.job.name,
+                self.indexes.loaded.entry(guest.job.name.shelf.into()).or_default(),
+            );
+            index.remove(&name);
+            index.extend(earlier.map(|spot| (name, spot)));
+        }
+        let (unused, mut garbage) = (if is_done { before.shelves() } else { &next }, Vec::new());
+        for &copy in shelves.iter().filter_map(|at| unused.get(at)).flat_map(|it| &it.index) {
+            match async { parts_of(self.sight.conn(copy.root)?, copy).await.ok() }.await {
+                Some(parts) => garbage.extend(parts.into_iter().map(|(spot, _)| spot)),
+                None => _ = self.swept.remove(&copy.root.link.server.into()),
+            }
+        }
+        self.discard(garbage).await;
+        Ok(is_done)
+    }
+
+    /// Writes an index in as many racks as it needs and can have.
+    async fn store(&mut self, nonce: u64, bytes: &[u8]) -> Result<Vec<IndexCopy>, Deposed> {
+        let (group, mut hosts, mut copies) =
+            (self.group_of_indexes().await?, self.sight.hosts(), BTreeMap::new());
+        loop {
+            let spread = |more: Option<usize>| {
+                self.sight.spread_of(&Vec::from_iter(copies.keys().copied().chain(more)))
+            };
+            let best = hosts.iter().rev().copied().max_by_key(|&at| spread(Some(at)));
+            let Some(host) = best.filter(|_| spread(best) > spread(None)) else {
+                return Ok(copies.into_values().collect());
+            };
+            hosts.retain(|&at| at != host);
+            let Some(share) = self.share(group, host, Copies::One).await? else { continue };
+            match Porter::on(self.leader, &self.sight.conns[&host], async |it| {
+                it.store(share, nonce, bytes).await
+            })
+            .await
+            {
+                Ok(Some(copy)) => _ = copies.insert(host, copy),
+                _ => _ = self.swept.remove(&host),
+            }
+        }
+    }
+
+    /// Step 6. A reader that misses a part must find the map that says where it is.
+    pub(super) async fn discard(&mut self, mut garbage: Vec<Spot>) {
+        garbage.sort_by_key(|at| at.link.server);
+        let frees = garbage.chunk_by(|one, other| one.link.server == other.link.server).map(
+            async |parts| {
+                let conn = &self.sight.conns[&parts[0].link.server.into()];
+                let free = Porter::on(self.leader, conn, async |it| it.free(parts).await);
+                (
+                    conn.server,
+                    map::publish(conn, &self.sight.map).await.is_ok() && free.await == Ok(true),
+                )
+            },
+        );
+        for (server, are_gone) in join_all(frees).await {
+            self.swept.retain(|&at| at != server || are_gone);
+        }
+    }
+
+    /// Commits what `change` makes of each server's shelf, if that is news. Gives the servers that have it then.
+    pub(super) async fn change_shelves(
+        &mut self,
+        change: impl Fn(usize, Option<&Shelf>) -> Option<Shelf>,
+    ) -> Result<BTreeSet<usize>, Deposed> {
+        let (leader, map) = (self.leader, &self.sight.map);
+        let changes = map.numbers().map(|at| (at, change(at, map.shelves().get(&at))));
+        let changes =
+            Vec::from_iter(changes.filter(|(at, shelf)| shelf.as_ref() != map.shelves().get(at)));
+        if changes.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        let order = Order {
+            nonce: leader.around.runtime.random(u64::MAX),
+            command: Command::Shelve { changes },
+        };
+        if let Err(why) = leader.leadership.commit(order).await? {
+            leader.warn(None, format!("parcels cannot be moved: {why}"));
+            return Ok(BTreeSet::new());
+        }
+        self.sight.see_map(leader.map());
+        Ok(self.sight.publish().await)
+    }
+
+    async fn group_of_indexes(&self) -> Result<GroupId, Deposed> {
+        let group = || self.leader.read_groups(|it| it.named(INDEXES));
+        if group().is_none() {
+            let random = self.leader.around.runtime.random(u64::MAX);
+            self.leader.change_groups(Change::MakeIndexes { random }).await?;
+        }
+        Ok(group().unwrap_or_default())
+    }
+
+    async fn share(
+        &self,
+        group: GroupId,
+        host: usize,
+        copies: Copies,
+    ) -> Result<Option<(GroupId, u16)>, Deposed> {
+        Ok(match self.leader.enter(group, host, copies).await? {
+            Entered::Open(share) => Some((group, share.place)),
+            _ => None,
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! The map and the servers, as a mover last saw them.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+
+use crate::admin::leader::Leader;
+use crate::connection::steps;
+use crate::layout::{Link, Part, ServerState, Shelf, Spot, short_format};
+use crate::map::{self, Map};
+use crate::ring::SlotRef;
+use crate::{Connection, Fault, Instant};
+
+/// A server's copies are replaced once it has been silent for so long. A node restarts much sooner.
+const SILENCE: Duration = Duration::from_secs(12);
+
+/// The most parts that are read in one round trip.
+pub(super) const PARTS_AT_ONCE: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Sight {
+    pub map: Rc<Map>,
+    /// The servers that answer, and whose shares the wardens know.
+    pub conns: BTreeMap<usize, Rc<Connection>>,
+    /// Since when each other member has not.
+    missed_since: BTreeMap<usize, Instant>,
+    /// Those of them whose copies are to be replaced.
+    pub silent: BTreeSet<usize>,
+    /// Whether the map's servers have changed since the last look at them.
+    is_stale: bool,
+}
+
+pub(super) fn spot_of(conn: &Connection, at: SlotRef) -> Spot {
+    let link = Link { server: conn.server as u16, slot: at.slot, stamp: at.word.stamp.0 };
+    Spot { link, format: short_format(conn.layout.format_id) }
+}
+
+pub(super) fn slot_of(spot: Spot) -> SlotRef {
+    SlotRef { slot: spot.link.slot, word: spot.link.sealed() }
+}
+
+/// At most so many pages are in a server's ring.
+pub(super) fn room(conn: &Connection) -> usize {
+    conn.depth() as usize * conn.layout.geometry.batch as usize
+}
+
+/// Reads the parts that have these places and nonces. Each is `None` unless it is whole, and still FULL afterwards.
+pub(super) async fn fetch(
+    conn: &Connection,
+    wanted: &[(Spot, u64)],
+) -> Result<Vec<Option<Part>>, Fault> {
+    let mut found = Vec::new();
+    for wanted in wanted.chunks(PARTS_AT_ONCE) {
+        let slots = Vec::from_iter(wanted.iter().map(|(spot, _)| slot_of(*spot)));
+        let parts = conn.read_parts(steps::PARCEL_READ, &slots).await?;
+        let now = conn.reread_slots(steps::PARCEL_READ, &slots).await?;
+        found.extend(parts.into_iter().zip(now).zip(wanted).map(
+            |((part, now), &(spot, nonce))| {
+                part.filter(|it| it.nonce == nonce && now == slot_of(spot))
+            },
+        ));
+    }
+    Ok(found)
+}
+
+impl Sight {
+    /// Looks again, and says whether any server has changed.
+    pub fn update(&mut self, leader: &Leader) -> bool {
+        let (map, now) = (leader.map(), leader.now());
+        let known =
+            map.members().filter(|at| !leader.read_groups(|it| it.unsurveyed().contains(at)));
+        let conns =
+            BTreeMap::from_iter(known.filter_map(|at| Some((at, leader.post(at)?.conn.clone()))));
+        let missed = map.members().filter(|at| !conns.contains_key(at));
+        let missed_since =
+            BTreeMap::from_iter(missed.map(|at| (at, *self.missed_since.get(&at).unwrap_or(&now))));
+        let silent = BTreeSet::from_iter(
+            missed_since.keys().copied().filter(|at| now >= missed_since[at] + SILENCE),
+        );
+        let is_same = !self.is_stale
+            && self.has_servers_of(&map)
+            && silent == self.silent
+            && conns.keys().eq(self.conns.keys());
+        *self = Sight { map, conns, missed_since, silent, is_stale: false };
+        !is_same
+    }
+
+    pub fn see_map(&mut self, map: Rc<Map>) {
+        self.is_stale |= !self.has_servers_of(&map);
+        self.map = map;
+    }
+
+    pub fn has_servers_of(&self, other: &Map) -> bool {
+        let [ours, theirs] = [&*self.map, other].map(|map| {
+            map.members()
+                .map(move |at| (at, map.server_state(at), map.latest_format_id(at), map.rack(at)))
+        });
+        ours.eq(theirs)
+    }
+
+    /// Whether the memory of a place is gone for good.
+    pub fn is_lost(&self, spot: Spot) -> bool {
+        let server = spot.link.server.into();
+        !self.map.lists(server)
+            || self.map.latest_format_id(server).map(short_format) != Some(spot.format)
+    }
+
+    /// The way to a place, unless that is silent or lost.
+    pub fn conn(&self, spot: Spot) -> Option<&Connection> {
+        self.conns
+            .get(&spot.link.server.into())
+            .map(|it| &**it)
+            .filter(|it| short_format(it.layout.format_id) == spot.format)
+    }
+
+    /// The servers that can get guests. Those with the most room come first.
+    pub fn hosts(&self) -> Vec<usize> {
+        let mut hosts = Vec::from_iter(
+            self.conns
+                .keys()
+                .copied()
+                .filter(|&at| self.map.server_state(at) == ServerState::Active),
+        );
+        hosts.sort_by_key(|at| Reverse(room(&self.conns[at])));
+        hosts
+    }
+
+    /// In how many racks these servers lie, and how many they are. An index needs no more than three and two.
+    pub fn spread_of(&self, servers: &[usize]) -> (usize, usize) {
+        let is_first = |&(at, &server): &(usize, &usize)| {
+            servers[..at].iter().all(|&it| self.map.are_apart(it, server))
+        };
+        (servers.iter().enumerate().filter(is_first).count().min(3), servers.len().min(2))
+    }
+
+    /// The same for the copies of an index that are neither lost nor silent.
+    pub fn spread(&self, shelf: &Shelf) -> (usize, usize) {
+        let servers = shelf
+            .index
+            .iter()
+            .filter(|it| !self.is_lost(it.root))
+            .map(|it| it.root.link.server.into());
+        self.spread_of(&Vec::from_iter(servers.filter(|at| !self.silent.contains(at))))
+    }
+
+    /// Gives the map to the servers that answer, and says which have it now.
+    pub async fn publish(&self) -> BTreeSet<usize> {
+        let publish =
+            async |conn: &Rc<Connection>| map::publish(conn, &self.map).await.map(|_| conn.server);
+        join_all(self.conns.values().map(publish)).await.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,207 @@
+//! Finding, from the heads of one server's parts, what must be copied and what is garbage.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::Sum;
+
+use keelring_verbs::WORK_LIST_VERBS_MAX;
+
+use super::indexes::{Indexes, Unread};
+use super::porter::has_porter;
+use super::sight::{PARTS_AT_ONCE, Sight, spot_of};
+use crate::admin::leader::Leader;
+use crate::client::parcels::heads;
+use crate::connection::steps;
+use crate::layout::{Copies, GroupId, Head, Name, ServerState, SlotState, Spot};
+use crate::map::Map;
+use crate::map::groups::{Group, INDEXES};
+use crate::{Connection, Fault, planted};
+
+/// A guest to seal.
+#[derive(Clone, Copy)]
+pub(super) struct Job {
+    /// The part to copy. In a repair, that is the twin of the one that has this name.
+    pub source: Spot,
+    pub name: Name,
+}
+
+/// What the jobs have in common that can be done together. Repairs come first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Kind {
+    pub replaces_source: bool,
+    pub group: GroupId,
+    pub copies: Copies,
+    /// The servers of the source, of the copy that is replaced, and of the one that stays.
+    pub from: usize,
+    pub replaced: usize,
+    kept: Option<usize>,
+}
+
+#[derive(Default)]
+pub(super) struct Jobs(BTreeMap<Kind, Vec<Job>>);
+
+impl Jobs {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = Name> {
+        self.0.values().flatten().map(|job| job.name)
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.0.keys().filter(|kind| kind.copies == Copies::Two).map(|kind| kind.group)
+    }
+
+    /// How many parcels of each group lack a copy of some part.
+    pub fn lacking(&self) -> BTreeMap<GroupId, u64> {
+        let mut nonces = BTreeMap::<_, Vec<_>>::new();
+        for (kind, jobs) in self.0.iter().filter(|(kind, _)| !kind.replaces_source) {
+            nonces.entry(kind.group).or_default().extend(jobs.iter().map(|job| job.name.nonce));
+        }
+        nonces
+            .into_iter()
+            .map(|(group, nonces)| (group, BTreeSet::from_iter(nonces).len() as u64))
+            .collect()
+    }
+
+    pub fn add(&mut self, kind: Kind, jobs: impl IntoIterator<Item = Job>) {
+        jobs.into_iter().for_each(|job| self.0.entry(kind).or_default().push(job));
+    }
+
+    /// Takes some jobs whose guests may lie on this server, and whose groups it has not `refused`.
+    pub fn take(
+        &mut self,
+        map: &Map,
+        host: usize,
+        refused: &[GroupId],
+    ) -> Option<(Kind, Vec<Job>)> {
+        let is_apart =
+            |kept| map.are_apart(kept, host) || kept != host && planted!("guest-ignores-racks");
+        let suits = |kind: &Kind| kind.kept.is_none_or(is_apart) && !refused.contains(&kind.group);
+        let (&kind, jobs) = self.0.iter_mut().find(|(kind, _)| suits(kind))?;
+        let taken = jobs.split_off(jobs.len().saturating_sub(PARTS_AT_ONCE));
+        self.0.retain(|_, jobs| !jobs.is_empty());
+        Some((kind, taken))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Findings {
+    pub jobs: Jobs,
+    /// The parts to which nothing will ever lead.
+    pub garbage: Vec<Spot>,
+    /// Whether the server has no other such part, and no earlier leader can leave one.
+    pub has_all_garbage: bool,
+    /// The groups that have a part which could not be judged.
+    pub unsettled: BTreeSet<GroupId>,
+}
+
+impl Sum for Findings {
+    fn sum<I: Iterator<Item = Findings>>(each: I) -> Findings {
+        each.fold(Findings::default(), |mut all, one| {
+            one.jobs.0.into_iter().for_each(|(kind, jobs)| all.jobs.add(kind, jobs));
+            all.garbage.extend(one.garbage);
+            all.unsettled.extend(one.unsettled);
+            all
+        })
+    }
+}
+
+/// Looks at all parts of a server that drains or is to be swept. Otherwise it looks at the pairs, or at nothing.
+pub(super) async fn survey(
+    leader: &Leader,
+    (sight, indexes): (&Sight, &Indexes),
+    conn: &Connection,
+    (has_pairs, sweeps): (bool, bool),
+) -> Result<Findings, Fault> {
+    let (server, shelves) = (conn.server, sight.map.shelves());
+    let wants_all = sweeps || sight.map.server_state(server) == ServerState::Draining;
+    let is_wanted = |it: &Group| wants_all || has_pairs && it.exposure.has(server, Copies::Two);
+    let mut found = Findings::default();
+    // A porter asks its majority after it has taken its seat, so no earlier leader's can come later.
+    found.has_all_garbage =
+        sweeps && (planted!("sweep-passes-a-porter") || !has_porter(conn).await?);
+    let places = leader.read_groups(|groups| {
+        let wanted = groups.living().filter(|(_, it)| is_wanted(it));
+        BTreeMap::from_iter(wanted.filter_map(|(id, it)| {
+            Some((*it.shares.get(&server)?, (id, it.label.name == INDEXES)))
+        }))
+    });
+    if places.is_empty() {
+        return Ok(found);
+    }
+    let mut table = conn.read_table(steps::ORPHANS).await?;
+    // A place may have passed to another group meanwhile.
+    let places =
+        BTreeMap::from_iter(places.into_iter().filter(|&(place, (id, _))| {
+            leader.read_groups(|it| it.holder(server, place)) == Some(id)
+        }));
+    table.retain(|at| !at.word.is_filling() && places.contains_key(&at.word.stamp.group()));
+    for slots in table.chunks(WORK_LIST_VERBS_MAX) {
+        for (&at, head) in slots.iter().zip(heads(conn, slots).await?) {
+            let ((group, is_index), source) = (places[&at.word.stamp.group()], spot_of(conn, at));
+            if is_index {
+                let is_used = shelves
+                    .values()
+                    .flat_map(|it| &it.index)
+                    .any(|it| (it.nonce, it.root.link.server) == (head.nonce, source.link.server));
+                found.garbage.extend((!is_used).then_some(source));
+                continue;
+            }
+            let has_name =
+                |spot: Option<Spot>| spot.map_or(head.birth.is_none(), |it| it == source);
+            match indexes.find(sight, head.name(source)).map(has_name) {
+                Ok(false) => found.garbage.push(source),
+                Ok(true) if at.word.state != SlotState::Full || head.is_unpaired() => {}
+                has_name => match has_name
+                    .and_then(|_| job_for((sight, indexes), group, source, head))
+                {
+                    Ok(job) => job.into_iter().for_each(|(kind, job)| found.jobs.add(kind, [job])),
+                    Err(Unread) => {
+                        found.has_all_garbage = false;
+                        found.unsettled.insert(group);
+                    }
+                },
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// A part leaves a server that drains, or that shares a rack with its twin. Otherwise it replaces a twin that
+/// is lost or silent. Only one of a pair moves at a time, so that the other says where it must not go.
+fn job_for(
+    (sight, indexes): (&Sight, &Indexes),
+    group: GroupId,
+    source: Spot,
+    head: Head,
+) -> Result<Option<(Kind, Job)>, Unread> {
+    let (map, from, name) = (&sight.map, usize::from(source.link.server), head.name(source));
+    let drains = |server| map.server_state(server) == ServerState::Draining;
+    let own = Kind {
+        replaces_source: true,
+        group,
+        copies: Copies::One,
+        from,
+        replaced: from,
+        kept: None,
+    };
+    let Some((pair, twin)) = head.pair.zip(head.twin()) else {
+        return Ok(drains(from).then_some((own, Job { source, name })));
+    };
+    let there = indexes.find(sight, twin)?.unwrap_or(pair.twin);
+    let (other, is_lost) = (usize::from(there.link.server), sight.is_lost(there));
+    let own = Kind { copies: Copies::Two, kept: (!is_lost).then_some(other), ..own };
+    let lacks_twin = is_lost || sight.silent.contains(&other);
+    let goes_first =
+        (drains(from), name) > (drains(other), twin) || planted!("both-twins-move-at-once");
+    Ok(match lacks_twin {
+        true if drains(from) => Some((own, Job { source, name })),
+        true => Some((
+            Kind { replaces_source: false, replaced: other, kept: Some(from), ..own },
+            Job { source, name: twin },
+        )),
+        false => (goes_first && (drains(from) || !map.are_apart(from, other)))
+            .then_some((own, Job { source, name })),
+    })
+}
