@@ -117,10 +117,10 @@ pub(super) async fn survey(
     let (server, shelves) = (conn.server, sight.map.shelves());
     let wants_all = sweeps || sight.map.server_state(server) == ServerState::Draining;
     let is_wanted = |it: &Group| wants_all || has_pairs && it.exposure.has(server, Copies::Two);
-    let mut found = Findings::default();
     // A porter asks its majority after it has taken its seat, so no earlier leader's can come later.
-    found.has_all_garbage =
+    let has_all_garbage =
         sweeps && (planted!("sweep-passes-a-porter") || !has_porter(conn).await?);
+    let mut found = Findings { has_all_garbage, ..Findings::default() };
     let places = leader.read_groups(|groups| {
         let wanted = groups.living().filter(|(_, it)| is_wanted(it));
         BTreeMap::from_iter(wanted.filter_map(|(id, it)| {
