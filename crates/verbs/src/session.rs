@@ -77,8 +77,8 @@ pub trait Session {
     /// The newest timestamp that the node has sent. It may be [`VOUCHED`] older than the newest reply.
     fn token(&self) -> KeepAliveToken;
 
-    /// Extends the session's life to [`KEEP_ALIVE`] after the node issued `token`. The ack leaves
-    /// with the next work list, or on a channel of its own within a round trip.
+    /// Extends the session's life to [`KEEP_ALIVE`] after the node's clock showed `token`, unless that
+    /// is still to come. The ack leaves with the next work list, or on a channel of its own within a round trip.
     fn ack(&self, token: KeepAliveToken);
 
     /// Sends a guess at the node's clock. It extends the session as an ack does, but not the session's

@@ -197,6 +197,11 @@ const _: () = assert!(sum(&[WRITE_AGE_MAX]) < sum(&[LEASE]));
 // Promise 2, for the living. A session survives a pause: the node's newest acknowledgement left
 // with the last renewal, and names the reply to the renewal before that.
 const _: () = assert!(sum(&[RENEWAL, RENEWAL, RENEWAL_GAP_MIN, PAUSE]) < sum(&[KEEP_ALIVE]));
+// On RDMA that token may be a ping older than its reply, so the client stretches it by half of the gap.
+const _: () = assert!(
+    sum(&[VOUCHED, RENEWAL, RENEWAL, RENEWAL_GAP_MIN, PAUSE])
+        < sum(&[KEEP_ALIVE]) + sum(&[RENEWAL]) / 2
+);
 // So does that of a client which needs no guess. On RDMA, a token may be a ping older than its reply.
 const _: () = assert!(sum(&[VOUCHED, ACK_AGE_MAX, PAUSE]) < sum(&[KEEP_ALIVE]));
 // A guess carries it over the next pause, and the run before that.

@@ -199,6 +199,26 @@ impl Lease {
         true
     }
 
+    /// Acknowledges the latest time that the last renewal allows, which is a prompt reply after it was posted.
+    ///
+    /// That renewal's own ack may have waited for this list, and its token may be older than its reply. With that
+    /// token alone, the session might not outlast a pause that begins just before the next renewal.
+    fn stretch_ack(&self, conn: &Connection) {
+        let allowed = PROMPT_REPLY.checked_sub(self.confirmed_at - self.renewed_at);
+        // The node ignores an ack that is ahead, so only half of the time since the reply counts.
+        let passed = (conn.now() - self.confirmed_at) / 2;
+        if let Some(allowed) = allowed
+            && passed >= TICK
+            && self.is_own(conn)
+            && self.confirmed_at > conn.opened_at
+            && !planted!("ack-is-as-old-as-its-token")
+        {
+            let span =
+                if planted!("ack-outruns-its-renewal") { passed } else { passed.min(allowed) };
+            conn.session.ack(KeepAliveToken(self.token.0.saturating_add(span.as_nanos() as u64)));
+        }
+    }
+
     /// Posts `work`, and behind it a CAS that changes the lease word to `to`.
     pub async fn cas(
         &mut self,
@@ -225,6 +245,7 @@ impl Lease {
     ) -> Result<(Replies, Result<(), Loss>), Fault> {
         let is_renewal = to.state == SeatState::Live && work.payload().is_empty();
         let has_guessed = is_renewal && self.wants_to_guess(conn) && self.guess(conn);
+        self.stretch_ack(conn);
         let (posted_at, token) = (conn.now(), conn.session.token());
         if self.word.has_same_client(to) {
             to.heartbeat = self.word.heartbeat_after(posted_at - self.renewed_at);

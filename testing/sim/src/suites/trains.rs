@@ -118,12 +118,16 @@ fn run_waiter(seed: u64, traced: bool) -> Outcome {
 }
 
 scene!("leases/train-before-a-renewal", 0..4, run_before_a_renewal);
+scene!("leases/rdma-train-before-a-renewal", 0..32, |seed, traced| {
+    run_before_a_renewal(ON_RDMA + seed, traced)
+});
+
+/// The seeds from this one on use RDMA, whose tokens have a random age.
+const ON_RDMA: u64 = 2_000_000_000;
 
 /// A train begins just before an idle client's renewal, when its acknowledged token is oldest.
-/// The seeds from `OPEN` on use RDMA, where that is a known issue.
 fn run_before_a_renewal(seed: u64, traced: bool) -> Outcome {
-    const OPEN: u64 = 2_000_000_000;
-    let scenario = Scenario { rdma: seed >= OPEN, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    let scenario = Scenario { rdma: seed >= ON_RDMA, ..Scenario::calm(seed, 64, 2, 1, 16) };
     World::run(scenario, traced, async |world| {
         fleet::start_warden(world);
         let client = Client::start(world, Policy::default());

@@ -21,6 +21,9 @@ struct Distant {
     sequence: Cell<u64>,
     /// Whether an acknowledgement waits for a request to carry it.
     has_unsent_ack: Cell<bool>,
+    /// The newest acknowledgement, and the one that the last renewal carried.
+    ack: Cell<KeepAliveToken>,
+    sent_ack: Cell<KeepAliveToken>,
 }
 
 impl Session for Distant {
@@ -45,6 +48,9 @@ impl Session for Distant {
             bytes.resize(end, 0);
         }
         self.has_unsent_ack.set(false);
+        if work.labels() == ["renew"] {
+            self.sent_ack.set(self.ack.get());
+        }
         self.reply_at.set(self.now.get() + self.round_trip);
         Box::pin(poll_fn(move |_| match self.now < self.reply_at {
             true => Poll::Pending,
@@ -56,7 +62,8 @@ impl Session for Distant {
         KeepAliveToken(self.now.get().0)
     }
 
-    fn ack(&self, _: KeepAliveToken) {
+    fn ack(&self, token: KeepAliveToken) {
+        self.ack.update(|ack| ack.max(token));
         self.has_unsent_ack.set(true);
     }
 
@@ -123,6 +130,21 @@ fn unsent_acks(round_trip: Duration) -> [bool; 5] {
 fn an_acknowledgement_waits_for_a_request_only_while_the_session_has_time() {
     assert_eq!(unsent_acks(Duration::from_millis(10)), [true; 5]);
     assert_eq!(unsent_acks(Duration::from_millis(850)), [true, false, false, false, false]);
+}
+
+/// If the next renewal loses, the session must still die before the lease does.
+#[test]
+fn an_acknowledgement_reaches_at_most_a_prompt_reply_beyond_its_renewal() {
+    let (link, conn) = connect(Duration::from_millis(10));
+    let word = LeaseWord { state: SeatState::Live, ..LeaseWord::from_word(0) };
+    let mut lease = Lease::seen(&conn, 0, word);
+    lease.joined_as(HolderWord(1), 0);
+    for now in [Instant(0), Instant(0) + PAUSE] {
+        link.now.set(now);
+        let renewal = lease.cas(&conn, WorkList::labelled("renew"), lease.word().renewed());
+        assert!(matches!(renewal.now_or_never(), Some(Ok(Ok(_)))));
+    }
+    assert_eq!(Duration::from_nanos(link.sent_ack.get().0), PROMPT_REPLY);
 }
 
 /// A pause that is too short to notice makes a renewal slow. A longer pause may follow.
