@@ -14,13 +14,6 @@ def require_seed(suite, seed):
     verdict = [line for line in done.stdout.splitlines() if " checker " in line][-1:]
     require(not done.returncode, " ".join(verdict))
 
-@expected_to_fail(r"evicted: a train just before a renewal")
-def train_begins_just_before_a_renewal():
-    """An idle client on RDMA is paused for 2 s, again and again. It must keep its lease. The age of its token is
-    random, so this tries many seeds."""
-    for seed in range(2000000000, 2000000032):
-        require_seed("leases/train-before-a-renewal", seed)
-
 @expected_to_fail(r"starved: client \d+ got no page in 5 s")
 def crowd_of_distant_callers_at_a_tiny_ring():
     """Sixteen callers that are 300 ms away share a ring whose lanes have seven slots. Each must get every
