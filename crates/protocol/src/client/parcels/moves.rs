@@ -24,7 +24,7 @@ const SLOTS_READ: u32 = 64;
 
 /// The most parts that one commit moves. Their pages must fit a record, and a sealer that dies
 /// must leave only a small share of the table quarantined.
-pub(super) fn parts_per_commit(conn: &Connection) -> usize {
+pub(crate) fn parts_per_commit(conn: &Connection) -> usize {
     let geometry = conn.layout.geometry;
     let by_record = MOVES_MAX * geometry.batch as usize / Part::PAGES_MAX;
     let by_record = by_record.min(conn.pages_allowed() / Part::PAGES_MAX);
@@ -33,7 +33,7 @@ pub(super) fn parts_per_commit(conn: &Connection) -> usize {
 
 /// Seal 1 and 2. A crash after a claim leaves a slot that holds no page, and is quarantined
 /// with our seat. Gives the slots for the first so many parts. If there are any, [`seal`] comes next.
-pub(super) async fn claim_for_parts(
+pub(crate) async fn claim_for_parts(
     seat: &mut Seat,
     conn: &Connection,
     (group, place): (GroupId, u16),
@@ -75,7 +75,7 @@ pub(super) async fn claim_for_parts(
 ///
 /// A crash before the commit leaves the pages in our ledger, and they go back to the ring. A
 /// crash after it leaves committed moves, which our reclaimer finishes.
-pub(super) async fn seal(
+pub(crate) async fn seal(
     seat: &mut Seat,
     conn: &Connection,
     (group, place): (GroupId, u16),
@@ -101,7 +101,7 @@ pub(super) async fn seal(
 ///
 /// A crash before the commit leaves tagged slots, which the next free makes FULL again once our
 /// generation is closed. A crash after it leaves the pages in our ledger.
-pub(super) async fn free(
+pub(crate) async fn free(
     seat: &mut Seat,
     conn: &Connection,
     parts: &[SlotRef],

@@ -21,7 +21,7 @@ const RETRY_MAX: Duration = Duration::from_secs(60);
 
 /// The places of one server whose counts are in doubt.
 #[derive(Default)]
-pub(super) struct Recounts {
+pub(crate) struct Recounts {
     places: RefCell<BTreeSet<u16>>,
     work: Notify,
 }
