@@ -24,6 +24,9 @@
 // The longest key of a parcel, in bytes.
 #define KEELRING_KEY_MAX 64
 
+// What keelring_next_drain() gives if no drain has begun.
+#define KEELRING_NO_SERVER 4294967295
+
 // How a call ended. Later versions may add codes.
 typedef enum keelring_status {
   // It succeeded.
@@ -95,6 +98,16 @@ typedef struct keelring_parcel_writer keelring_parcel_writer;
 // Holds submitted transfers until their completions are collected. Any threads may share a queue,
 // and it may serve any clients.
 typedef struct keelring_queue keelring_queue;
+
+// Pages that are addressed as one run of bytes. Its pages have no handles.
+typedef struct keelring_run keelring_run;
+
+// A temporary file in the pool, which can only be appended to. It gathers small appends, writes behind
+// and checksums its bytes. Once the client has closed, calls that need the pool fail with KEELRING_CLOSED.
+typedef struct keelring_stream keelring_stream;
+
+// A position in a stream, which reads ahead. One thread at a time may use it.
+typedef struct keelring_reader keelring_reader;
 
 // How a client behaves. Start from keelring_default_options().
 typedef struct keelring_options {
@@ -196,6 +209,18 @@ typedef struct keelring_completion {
   enum keelring_status status;
 } keelring_completion;
 
+// The pages of the servers that lend and have answered.
+typedef struct keelring_space {
+  // The sizeof this struct.
+  size_t size;
+  // All of their pages.
+  uint64_t pages;
+  // Those that no client and no group holds. A client's reserve counts as held.
+  uint64_t free_pages;
+  // How many servers have not answered.
+  uint64_t silent_servers;
+} keelring_space;
+
 // A client's figures since it connected. They are read one by one while work goes on.
 typedef struct keelring_stats {
   // The sizeof this struct.
@@ -270,6 +295,8 @@ typedef struct keelring_server_stats {
   uint64_t reserved;
   // Its pages that workers have.
   uint64_t held;
+  // One if an operator is draining it, and otherwise zero. See keelring_next_drain().
+  uint64_t draining;
 } keelring_server_stats;
 
 #ifdef __cplusplus
@@ -556,6 +583,47 @@ enum keelring_status keelring_return_confirmed(const struct keelring_client *cli
 // Waits until every page of this client that any thread returned before is in the ring.
 enum keelring_status keelring_flush(const struct keelring_client *client, uint64_t deadline_us);
 
+// Grabs a run of `len` bytes, rounded up to whole pages. It fails as keelring_grab_exact() does.
+enum keelring_status keelring_grab_run(const struct keelring_client *client,
+                                       uint64_t deadline_us,
+                                       size_t len,
+                                       struct keelring_run **run);
+
+// Reads `len` bytes of a run from `offset` on, from all their servers at once. After a failure the
+// buffer may hold anything.
+enum keelring_status keelring_read_run(const struct keelring_run *run,
+                                       size_t offset,
+                                       void *into,
+                                       size_t len);
+
+// Writes `len` bytes of a run from `offset` on. After a failure any part may have been written.
+enum keelring_status keelring_write_run(const struct keelring_run *run,
+                                        size_t offset,
+                                        const void *from,
+                                        size_t len);
+
+// Says whether an operator is draining a server that has some of a run's pages.
+enum keelring_status keelring_run_is_draining(const struct keelring_run *run, bool *is_draining);
+
+// Returns a run's pages without waiting, and frees `run`. No other call that was given this run may
+// be running. The client may have closed.
+enum keelring_status keelring_return_run(struct keelring_run *run);
+
+// Asks every server how many of its pages are free, and waits up to 3 s for a silent one. The call opens
+// a brief connection to each, so make it for a query and not for a grab. An operator's limit may allow
+// the client fewer pages than are free.
+enum keelring_status keelring_get_space(const struct keelring_client *client,
+                                        struct keelring_space *space);
+
+// Waits up to `wait_us` for an operator to drain a server, and gives that server's number, or else
+// KEELRING_NO_SERVER. Each drain is given once, to one caller.
+//
+// The server cannot be removed until its pages are back, so copy each page whose handle names it to a
+// fresh page. Streams and parcels move by themselves.
+enum keelring_status keelring_next_drain(const struct keelring_client *client,
+                                         uint64_t wait_us,
+                                         uint32_t *server);
+
 // Fills in a client's figures.
 enum keelring_status keelring_get_stats(const struct keelring_client *client,
                                         struct keelring_stats *stats);
@@ -564,6 +632,53 @@ enum keelring_status keelring_get_stats(const struct keelring_client *client,
 enum keelring_status keelring_get_server_stats(const struct keelring_client *client,
                                                uint32_t server,
                                                struct keelring_server_stats *stats);
+
+// Makes an empty stream. `options` may be null, for the defaults. Unless `overflow` is null, it names
+// a directory, in which the stream continues once the pool takes no more.
+enum keelring_status keelring_open_stream(const struct keelring_client *client,
+                                          const struct keelring_store_options *options,
+                                          const char *overflow,
+                                          struct keelring_stream **stream);
+
+// Appends all of the bytes, or none. Readers see them at once.
+enum keelring_status keelring_append_to_stream(const struct keelring_stream *stream,
+                                               const void *from,
+                                               size_t len);
+
+// Waits until all but the last partial page has left local memory, and frees the stream's buffers.
+// Call this when nothing will be appended for a while.
+enum keelring_status keelring_trim_stream(const struct keelring_stream *stream);
+
+// Gives a stream's length in bytes.
+enum keelring_status keelring_stream_len(const struct keelring_stream *stream, uint64_t *len);
+
+// Frees `stream`. Its pages go back once its readers are closed too. No other call that was given
+// this stream may be running.
+enum keelring_status keelring_close_stream(struct keelring_stream *stream);
+
+// Makes a reader at the start of a stream. A stream may have any number of them.
+enum keelring_status keelring_open_reader(const struct keelring_stream *stream,
+                                          struct keelring_reader **reader);
+
+// Reads the next `len` bytes, and says in `got` how many there were. They are fewer only at the
+// stream's present end. A failure does not move the position, and the buffer may then hold anything.
+enum keelring_status keelring_read_stream(struct keelring_reader *reader,
+                                          void *into,
+                                          size_t len,
+                                          size_t *got);
+
+// The same as keelring_read_stream(), but `bytes` gets the address of the reader's own bytes, which
+// usually saves a copy. They have no particular alignment, and are valid until the reader's next call.
+enum keelring_status keelring_view_stream(struct keelring_reader *reader,
+                                          size_t len,
+                                          const void **bytes,
+                                          size_t *got);
+
+// Moves a reader to this offset. A position beyond the end reads as the end does.
+enum keelring_status keelring_seek_reader(struct keelring_reader *reader, uint64_t offset);
+
+// Frees `reader`.
+enum keelring_status keelring_close_reader(struct keelring_reader *reader);
 
 // Says whether a handle is good, without a round trip.
 enum keelring_status keelring_check(struct keelring_page page);

@@ -34,6 +34,12 @@ impl<'a> BlockingStore<'a> {
         BlockingStore { shared, inner }
     }
 
+    /// Leaves the notice of a lost lease to another call.
+    pub fn leaving_notices(mut self, leaves_notices: bool) -> Self {
+        self.inner.leaves_notices = leaves_notices;
+        self
+    }
+
     pub fn until(&self) -> Instant {
         self.inner.until()
     }
@@ -44,6 +50,14 @@ impl<'a> BlockingStore<'a> {
 
     pub fn grab(&mut self, count: usize) -> Result<Vec<Page>> {
         finish(self.shared, self.inner.grab(count)).map(own)
+    }
+
+    pub fn grab_apart(&mut self, count: usize, others: ServerSet) -> Result<Vec<Page>> {
+        finish(self.shared, self.inner.grab_apart(count, others)).map(own)
+    }
+
+    pub fn may_grab_apart(&self, others: ServerSet) -> bool {
+        self.inner.may_grab_apart(others)
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> Result<Vec<Page>> {

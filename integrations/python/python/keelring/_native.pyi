@@ -46,8 +46,19 @@ class Client:
         A count that is larger than the whole pool raises `InvalidError`.
         """
 
-    def stream(self, *, full_wait: float = 1.5, one_server: bool = False) -> Stream:
-        """Starts a temporary file that lives in the pool. The options are those of `Group.put`."""
+    def stream(
+        self,
+        *,
+        full_wait: float = 1.5,
+        one_server: bool = False,
+        copies: int = 1,
+        overflow: str | os.PathLike[str] | None = None,
+    ) -> Stream:
+        """Starts a temporary file that lives in the pool.
+
+        Once the pool takes no more, the stream continues in the directory `overflow`, if one is
+        given. The other options are those of `Group.put`.
+        """
 
     def join_group(self, name: str, *, keep: float = 0.0) -> Group:
         """Joins a group, and creates it if it does not exist.
@@ -86,6 +97,15 @@ class Client:
     def stats(self) -> dict[str, Any]:
         """Returns this client's counters."""
 
+    def space(self) -> dict[str, int]:
+        """Asks every server, and returns the pool's `pages`, `free` pages and `silent_servers`."""
+
+    def next_drain(self, *, timeout: float = 0.0) -> int | None:
+        """Waits for an operator to drain a server, and returns its number. Each drain comes once.
+
+        Copy the `Pages` that are `draining` to fresh ones. Streams and parcels move by themselves.
+        """
+
     def close(self) -> None:
         """Gives back all pages and streams, and leaves the pool. Parcels stay with their groups."""
 
@@ -103,6 +123,10 @@ class Pages:
     @property
     def nbytes(self) -> int:
         """How many bytes the pages have."""
+
+    @property
+    def draining(self) -> bool:
+        """Whether an operator is draining a server that has some of these pages."""
 
     def write(self, data: _Buffer, *, offset: int = 0) -> None:
         """Writes a buffer at `offset`."""

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use super::sites::Sites;
 use crate::Instant;
 use crate::base::server_set::SharedServerSet;
 use crate::base::timing::EMPTY_AGE_MAX;
@@ -27,6 +28,7 @@ pub(super) struct Elsewhere {
     /// The servers on which workers need a seat, and whether one of them lacks it.
     pub asked_for: SharedServerSet,
     pub is_awaited: AtomicBool,
+    pub sites: Sites,
 }
 
 impl Elsewhere {

@@ -83,6 +83,7 @@ pub struct Grab<'a, P: Platform + ?Sized> {
     /// The only server whose pages will do, if there is one.
     only: Option<ServerId>,
     gives_up: Option<GiveUp>,
+    leaves_notices: bool,
 }
 
 /// When a grab takes dry rings for a full pool, and does not wait for a proof that they are empty.
@@ -104,7 +105,18 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             false => deadline,
         };
         let (began, only, gives_up) = (None, None, None);
-        Grab { cache, least, most, deadline, began, got: 0, wanted: 0, only, gives_up }
+        Grab {
+            cache,
+            least,
+            most,
+            deadline,
+            began,
+            got: 0,
+            wanted: 0,
+            only,
+            gives_up,
+            leaves_notices: false,
+        }
     }
 
     /// Takes only this server's pages, if a server is given. `least` must then be one. A refusal
@@ -122,6 +134,12 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         self
     }
 
+    /// Leaves the notice of a lost lease to another call. The pages must then never reach a user.
+    pub(crate) fn leaving_notices(mut self, leaves_notices: bool) -> Self {
+        self.leaves_notices = leaves_notices;
+        self
+    }
+
     /// The servers of the pool whose pages will do.
     fn servers(&self) -> ServerSet {
         let members: ServerSet = self.cache.server_numbers().collect();
@@ -133,7 +151,9 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         let (cache, now) = (self.cache, self.cache.platform().now());
         let is_first = self.began.is_none();
         let began = *self.began.get_or_insert(now);
-        if let Some(lease) = cache.report_any_loss() {
+        if !self.leaves_notices
+            && let Some(lease) = cache.report_any_loss()
+        {
             return self.refuse(Refusal::LeaseLost(lease));
         } else if cache.is_closing() {
             return self.refuse(Refusal::Closed);
@@ -232,9 +252,11 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
 
     fn pop_from(&mut self, number: ServerId, sink: &mut impl Sink) {
         let (cache, mut pages, before) = (self.cache, [HeldPage::default(); POP_MAX], self.got);
-        while let Some((lease, count)) =
-            cache.pop(&cache.servers[number], &mut pages[..POP_MAX.min(self.most - self.got)])
-        {
+        while let Some((lease, count)) = cache.pop(
+            &cache.servers[number],
+            &mut pages[..POP_MAX.min(self.most - self.got)],
+            self.leaves_notices,
+        ) {
             sink.append(lease, &pages[..count]);
             self.got += count;
         }

@@ -37,6 +37,7 @@ mod return_set;
 mod reused;
 mod server_cache;
 mod shortage;
+mod sites;
 mod state;
 mod sync;
 mod waiters;
@@ -55,6 +56,7 @@ pub use platform::Platform;
 pub use refiller::{PageListener, Plan, Refiller};
 pub use return_set::{Pushed, ReturnSet};
 pub use server_cache::Availability;
+pub use sites::Sites;
 pub use state::Cache;
 
 #[cfg(test)]

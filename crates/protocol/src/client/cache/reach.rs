@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use super::platform::Platform;
+use super::sites::Sites;
 use super::state::Cache;
 use crate::{Instant, ServerId};
 
@@ -17,6 +18,11 @@ impl<P: Platform + ?Sized> Cache<P> {
                 self.platform().wake_background();
             }
         }
+    }
+
+    /// Which of the pool's servers lend, and in which racks they are.
+    pub fn sites(&self) -> &Sites {
+        &self.elsewhere.sites
     }
 
     /// Names each server that was asked for since the last call.

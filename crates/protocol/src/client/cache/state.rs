@@ -96,7 +96,7 @@ impl<P: Platform + ?Sized> Cache<P> {
             return None;
         }
         let mut page = [HeldPage::default()];
-        self.pop(server, &mut page).map(|(lease, _)| Handle::new(lease, page[0]))
+        self.pop(server, &mut page, false).map(|(lease, _)| Handle::new(lease, page[0]))
     }
 
     /// The server whose page the calling thread is likely to get next.
@@ -126,11 +126,14 @@ impl<P: Platform + ?Sized> Cache<P> {
         &self,
         server: &ServerCache,
         out: &mut [HeldPage],
+        leaves_notices: bool,
     ) -> Option<(LeaseId, usize)> {
         self.platform.preemption_point();
         let popped = server.reserve.pop(out, || {
             self.platform.preemption_point();
-            server.lease.settled().inspect(|_| self.platform.preemption_point())
+            let lease = server.lease.settled();
+            let lease = lease.or_else(|| leaves_notices.then(|| server.lease.current()));
+            lease.inspect(|_| self.platform.preemption_point())
         })?;
         if popped.left % POP_MAX < popped.count {
             std::hint::cold_path();

@@ -9,6 +9,7 @@
 //!
 //! A chunk's pages are held like any others, so a crash at any step leaves them to the lease.
 
+mod apart;
 mod host;
 mod options;
 
@@ -37,6 +38,8 @@ pub struct Store<H> {
     /// The servers that this call has found silent or full.
     avoided: ServerSet,
     pause: Duration,
+    /// Whether the notice of a lost lease is left to the user's other calls, and does not end this one.
+    pub leaves_notices: bool,
 }
 
 impl<H: StoreHost> Store<H> {
@@ -52,6 +55,7 @@ impl<H: StoreHost> Store<H> {
             home: None,
             avoided: ServerSet::default(),
             pause: STORE_PAUSE_MIN,
+            leaves_notices: false,
         }
     }
 
@@ -175,6 +179,7 @@ impl<H: StoreHost> Store<H> {
             let deadline = STORE_GRAB_DEADLINE.min(self.time_left());
             let at = if has_other { began } else { full_at.min(began + deadline) };
             let grab = Grab::new(self.host.cache(), least, most, deadline).on(server);
+            let grab = grab.leaving_notices(self.leaves_notices);
             let refusal = match self.host.grab(grab.giving_up(GiveUp { at, findings_from })).await {
                 Ok(more) => {
                     pages.extend(more);
