@@ -1,7 +1,9 @@
 //! The violations that one call shows, and the final count of pages.
 
+use std::collections::HashMap;
+
 use crate::terms::{HANG, OUTAGE};
-use crate::{Event, FaultKind, History, Seen, Span, Verdict, Violation};
+use crate::{Event, FaultKind, History, Lease, Seen, Span, Verdict, Violation};
 
 pub(crate) fn check(history: &History, verdict: &mut Verdict) {
     for &Event { client, span, seen } in &history.events {
@@ -65,6 +67,15 @@ fn paused_s(history: &History, client: u32, span: Span) -> f64 {
 }
 
 fn check_outages(history: &History, verdict: &mut Verdict) {
+    // By server, for all clients and for each.
+    let mut successes = HashMap::<_, Vec<(Span, Lease)>>::new();
+    for event in &history.events {
+        if let Seen::Served(lease) = event.seen {
+            for victim in [None, Some(lease.client)] {
+                successes.entry((victim, lease.server)).or_default().push((event.span, lease));
+            }
+        }
+    }
     for fault in &history.faults {
         let (victim, server) = match fault.kind {
             FaultKind::Cut(client, server) => (Some(client), server),
@@ -76,15 +87,12 @@ fn check_outages(history: &History, verdict: &mut Verdict) {
         };
         verdict.checked(Violation::Guessed);
         let refusing = Span::new(outage.from + OUTAGE, outage.to);
-        for event in history.events.iter().filter(|event| refusing.contains(event.span)) {
-            if let Seen::Served(lease) = event.seen
-                && lease.server == server
-                && victim.is_none_or(|victim| victim == lease.client)
-            {
-                let into = event.span.from - outage.from;
+        for &(span, lease) in successes.get(&(victim, server)).into_iter().flatten() {
+            if refusing.contains(span) {
+                let into = span.from - outage.from;
                 let finding = format_args!(
                     "at {:.3} s, {into:.3} s into an outage, {lease:?} worked",
-                    event.span.to
+                    span.to
                 );
                 verdict.found(Violation::Guessed, 1, finding);
             }

@@ -142,6 +142,15 @@ impl<'a> Owners<'a> {
         }
     }
 
+    /// The index of each held page of one server, with its lease.
+    pub fn held_on(self, server: u16) -> impl Iterator<Item = (u32, Lease)> {
+        let entries = self.entries.chunks(self.pages_per_server as usize).nth(server.into());
+        let entries =
+            (0..).zip(entries.unwrap_or_default().iter().map(|it| it.load(Relaxed) as u16));
+        let held = entries.filter(|(_, entry)| entry & HELD != 0);
+        held.map(move |(index, entry)| (index, self.lease(Holder { server, entry })))
+    }
+
     /// How many pages each lease holds.
     pub fn held_by_lease(&self) -> HashMap<Lease, u64> {
         let mut held_by_lease = HashMap::new();

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::terms::{ASKING_GAP, OUTAGE, RETURN, RETURNS_PER_ASKER, SELDOM_GAP, STARVATION};
-use crate::{ClientId, FaultKind, History, Span, Traffic, Verdict, Violation};
+use crate::{ClientId, Fault, FaultKind, History, Span, Traffic, Verdict, Violation};
 
 /// The parts of a wait that are tried begin this far apart.
 const STEP: f64 = 0.1;
@@ -21,7 +21,10 @@ pub(crate) fn check(history: &History, verdict: &mut Verdict) {
         by_client.entry(traffic.client).or_default().push(traffic);
     }
     let clients = by_client.into_iter().map(|(id, traffic)| (id, Calls::of(&traffic))).collect();
-    let fleet = Fleet { history, clients };
+    let mut faults = BTreeMap::<_, Vec<_>>::new();
+    history.faults.iter().for_each(|it| faults.entry(it.kind.client()).or_default().push(it));
+    let servers = history.traffic.iter().map(|it| it.returned.len() as u32).max().unwrap_or(0);
+    let fleet = Fleet { history, clients, faults, servers };
     for (&client, calls) in &fleet.clients {
         let mut is_found = false;
         for wait in calls.waits(ASKING_GAP) {
@@ -109,6 +112,10 @@ fn overlapping(spans: &[Span], span: Span) -> impl Iterator<Item = &Span> {
 struct Fleet<'a> {
     history: &'a History,
     clients: BTreeMap<ClientId, Calls<'a>>,
+    /// The faults that struck one client, and those that struck all.
+    faults: BTreeMap<Option<ClientId>, Vec<&'a Fault>>,
+    /// No page was returned to a server from this number on.
+    servers: u32,
 }
 
 impl Fleet<'_> {
@@ -117,26 +124,29 @@ impl Fleet<'_> {
     fn judge(&self, client: ClientId, part: Span, rivals_max: usize) -> Option<String> {
         let error = self.history.clock_error;
         let around = part.widened(error);
-        let faults = self.history.faults.iter().filter(|fault| {
+        let is_around = |fault: &Fault| {
             let is_crash = matches!(fault.kind, FaultKind::Crash(_));
             let Span { from, to } = fault.possible;
             // After any fault, a client has a second to get going again.
             Span::new(from - if is_crash { UNREPORTED } else { 0.0 }, to + OUTAGE).overlaps(around)
-        });
-        let faults: Vec<FaultKind> = faults.map(|fault| fault.kind).collect();
-        let reaches = |client, server| {
-            !faults.iter().any(|fault| {
-                fault.client().is_none_or(|only| only == client)
-                    && fault.server().is_none_or(|only| only == server)
-            })
         };
+        let reaches = |client, server| {
+            let faults = [Some(client), None].into_iter().filter_map(|it| self.faults.get(&it));
+            !faults
+                .flatten()
+                .any(|it| it.kind.server().is_none_or(|only| only == server) && is_around(it))
+        };
+        if !(0..self.servers).any(|server| reaches(client, server)) {
+            return None;
+        }
 
         let with = |of: for<'b> fn(&'b Calls) -> &'b [Span]| {
             let clients = self.clients.iter();
             let clients = clients.filter(move |it| overlapping(of(it.1), around).next().is_some());
             clients.map(|(&id, _)| id)
         };
-        let crashed = faults.iter().filter(|fault| matches!(fault, FaultKind::Crash(_)));
+        let faults = self.history.faults.iter().filter(|it| is_around(it)).map(|fault| fault.kind);
+        let crashed = faults.filter(|fault| matches!(fault, FaultKind::Crash(_)));
         let refused = with(|it| &it.refused).chain(crashed.filter_map(|fault| fault.client()));
         let mut asking = BTreeSet::from([client]);
         for other in refused {
@@ -150,7 +160,9 @@ impl Fleet<'_> {
         let others = self.clients.iter().filter(|(id, _)| **id != client);
         let returns = others.flat_map(|(&other, calls)| {
             let returns = calls.returned(first_half);
-            returns.filter(move |&(server, _)| reaches(other, server) && reaches(client, server))
+            returns.filter(move |&(server, pages)| {
+                pages > 0 && reaches(other, server) && reaches(client, server)
+            })
         });
         let (pages, askers) = (returns.map(|(_, pages)| pages).sum::<u64>(), asking.len());
         (pages >= RETURNS_PER_ASKER * askers as u64).then(|| {

@@ -11,6 +11,7 @@ use super::notes::Notes;
 use super::worker::Worker;
 use super::worker_pool::{WorkerPool, spawn};
 use super::{Allocator, Assignment, Order, Site};
+use crate::record::lives::Stage;
 use crate::workload::Clients;
 
 /// Confines a busy client to a few cores. Threads that start later inherit that, the library's too.
@@ -38,7 +39,9 @@ pub(super) fn work<A: Allocator>(site: Site<'_, A>, number: u32) -> Result<()> {
         _ = rustix::process::nice(workload.clients.nice.into());
         let mut worker = Worker::new(site, &worker_pool, thread);
         if agent.assignment.start.is_none() {
-            worker.fill().unwrap_or_else(|error| agent.fail(&error));
+            let mut fill = || worker.fill();
+            let filled = if thread == 0 { agent.pass(Stage::Fill, fill) } else { fill() };
+            filled.unwrap_or_else(|error| agent.fail(&error));
         }
         filled.wait();
         if thread == 0 {

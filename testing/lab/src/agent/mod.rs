@@ -47,7 +47,7 @@ use self::table::Table;
 use crate::allocators::redis;
 use crate::allocators::{Allocator, Counters};
 use crate::clock::Clock;
-use crate::record::service::Timed;
+use crate::record::lives::{Passage, Stage};
 use crate::workload::Interface;
 use crate::{Record, Workload};
 
@@ -180,10 +180,15 @@ fn play_redis(agent: &Arc<Agent>, pool: Pool) -> Result<()> {
 
 /// Plays any role that holds pages.
 fn serve<A: Allocator>(agent: &Agent, connect: impl FnOnce() -> Result<A>) -> Result<()> {
-    let began = agent.clock().nanos();
-    let allocator = connect()?;
-    let connect_ns = agent.clock().nanos() - began;
     let table = Table::open(&agent.assignment.table, &agent.assignment.workload.pool)?;
+    let allocator = match agent.pass(Stage::Connect, connect) {
+        // Its machine may be cut off. If not, the report shows the failure.
+        Err(_) if agent.assignment.role == Role::Brief && agent.assignment.partial_table => {
+            agent.send(&Message::Done);
+            return Ok(());
+        }
+        connected => connected?,
+    };
     let counters = || allocator.counters();
     let recorder = Recorder::new(agent, &counters);
     let registry = Registry::new(&agent.assignment, table.owners());
@@ -196,8 +201,7 @@ fn serve<A: Allocator>(agent: &Agent, connect: impl FnOnce() -> Result<A>) -> Re
         Role::Drain | Role::Warden(_) => probe::drain(site)?,
     }
     recorder.flush();
-    let began = agent.clock().nanos();
-    if let Err(error) = allocator.close() {
+    if let Err(error) = agent.pass(Stage::Close, || allocator.close()) {
         // What it could not give back must be reclaimed, as after a crash.
         let client = agent.assignment.client;
         eprintln!("client {client} could not close: {error}");
@@ -206,16 +210,6 @@ fn serve<A: Allocator>(agent: &Agent, connect: impl FnOnce() -> Result<A>) -> Re
             .history
             .faults
             .push(Fault::suspected(FaultKind::Crash(client), Span::at(agent.clock().now())));
-        agent.send(&Message::Seen(Box::new(record)));
-    }
-    if agent.assignment.role == Role::Brief {
-        let mut record = Record::default();
-        let close_ns = agent.clock().nanos() - began;
-        for (kind, nanos) in [(Timed::Connect, connect_ns), (Timed::Close, close_ns)] {
-            let mut times = histogram::histogram();
-            times.saturating_record(nanos as u64);
-            record.service.times.insert(kind, histogram::empty(&mut times));
-        }
         agent.send(&Message::Seen(Box::new(record)));
     }
     agent.send(&Message::Done);
@@ -317,6 +311,16 @@ impl Agent {
     /// When the measured seconds end.
     fn end(&self) -> f64 {
         self.start.wait() + f64::from(self.assignment.workload.seconds)
+    }
+
+    /// Goes through a stage of the client's life, and reports how long that took.
+    fn pass<T, E>(&self, stage: Stage, work: impl FnOnce() -> Result<T, E>) -> Result<T, E> {
+        let (began, outcome) = (self.clock().now(), work());
+        let (client, is_brief) = (self.assignment.client, self.assignment.role == Role::Brief);
+        let (span, has_failed) = (Span::new(began, self.clock().now()), outcome.is_err());
+        let passages = vec![Passage { client, is_brief, stage, span, has_failed }];
+        self.send(&Message::Seen(Box::new(Record { passages, ..Record::default() })));
+        outcome
     }
 
     /// Reports ready, and learns when the measured seconds begin.

@@ -14,7 +14,7 @@ use super::histogram::{empty, histogram};
 use super::meter::Meter;
 use super::notes::{Notes, STALL_S};
 use super::service_log::ServiceLog;
-use super::{Agent, Counters, Message};
+use super::{Agent, Counters, Message, Role};
 use crate::process::{connections, private_bytes};
 use crate::record::calls::Calls;
 use crate::record::service::SLICE_S;
@@ -144,6 +144,7 @@ impl<'a> Recorder<'a> {
             let (client, held) = (self.agent.assignment.client, state.held.max(0) as u64);
             let tick = Tick {
                 client,
+                is_warden: matches!(self.agent.assignment.role, Role::Warden(_)),
                 second,
                 calls,
                 used,

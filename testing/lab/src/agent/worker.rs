@@ -25,6 +25,8 @@ use crate::record::service::{LATE_S, Timed};
 
 /// A grab is a miss if it takes longer than this for each 64 pages.
 pub(crate) const MISS_NS: i64 = 12_000;
+/// A call that takes longer than this is delayed.
+const DELAY_S: f64 = 0.001;
 /// A grab that cannot begin within this long of its due time is dropped.
 const LATE_S_MAX: f64 = 1.0;
 /// A thread's newest pages, from which the short-lived ones are picked, are this many runs' worth.
@@ -146,7 +148,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
             match step {
                 Step::Run(due) => {
                     self.notes.due_second = (due >= 0.0).then_some(due as u32);
-                    self.run(calls, pages, start + due);
+                    self.run(calls, pages, start + due, Timed::WakeGrab);
                     let load = &self.workload.load;
                     if load.bursts.is_none() && load.phase_at(due).0.returns {
                         // Returns follow the schedule, within bounds that steer the holdings.
@@ -177,7 +179,8 @@ impl<'a, A: Allocator> Worker<'a, A> {
         for due in dues.take_while(|&due| due < self.site.agent.end()) {
             let (calls, pages) = self.next_run();
             self.notes.due_second = (due >= start).then_some((due - start) as u32);
-            self.run(calls, pages, due);
+            let first_call = if due == began { Timed::FirstGrab } else { Timed::WakeGrab };
+            self.run(calls, pages, due, first_call);
             self.site.recorder.add(&mut self.notes);
         }
     }
@@ -246,7 +249,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
         deck[self.card..].iter().chain(deck.iter().cycle()).map(|&size| size.into())
     }
 
-    fn run(&mut self, calls: usize, pages: usize, due: f64) {
+    fn run(&mut self, calls: usize, pages: usize, due: f64, first_call: Timed) {
         if self.moving.capacity() < pages {
             // The generator's own page faults must not be timed as the allocator's.
             self.moving.reserve_exact(pages);
@@ -258,7 +261,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
         if self.chance(self.workload.load.fresh_thread_share) {
             self.grab_on_fresh_thread(calls, due);
         } else {
-            self.grab(calls, due, Timed::WakeGrab);
+            self.grab(calls, due, first_call);
         }
         self.notes.calls.pages += self.moving.len() as u64;
         self.keep(asked);
@@ -325,6 +328,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
         {
             self.notes.seen.push((call, Seen::Overdue { by: overdue_s - queued, queued }));
         }
+        self.notes.calls.delayed += u64::from(call.seconds() > DELAY_S);
         match result {
             Ok(()) => self.notes.calls.slow += 1,
             Err(error) => {
@@ -406,6 +410,10 @@ impl<'a, A: Allocator> Worker<'a, A> {
         self.moving.iter().for_each(|page| self.notes.traffic.count_return(A::id(page).server));
         let call = self.return_moving(is_confirmed);
         self.notes.traffic.give_back(call);
+        if !is_confirmed {
+            self.notes.calls.returns += 1;
+            self.notes.calls.delayed_returns += u64::from(call.seconds() > DELAY_S);
+        }
     }
 
     fn handed_over(&self) -> MutexGuard<'a, Vec<A::Page>> {

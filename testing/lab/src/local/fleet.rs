@@ -1,6 +1,7 @@
 //! The agents on this machine, seen from the process that starts them.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -39,6 +40,7 @@ pub(crate) struct Fleet {
     program: PathBuf,
     /// The next agent's assignment, but for its role.
     next: Assignment,
+    first: ClientId,
     start: Option<f64>,
     crashed: Vec<ClientId>,
     roll_called: f64,
@@ -98,6 +100,7 @@ impl Fleet {
             clock,
             pool_files: HashMap::new(),
             program: program.into(),
+            first: next.client,
             next,
             start: None,
             crashed: Vec::new(),
@@ -165,6 +168,11 @@ impl Fleet {
         self.members.iter().map(|(&client, member)| (client, member.role))
     }
 
+    /// Every agent that has ever been started.
+    pub(crate) fn started(&self) -> Range<ClientId> {
+        self.first..self.next.client
+    }
+
     /// When an agent was started, as its assignment says.
     pub(crate) fn born(&self, client: ClientId) -> f64 {
         self.members[&client].born
@@ -195,6 +203,23 @@ impl Fleet {
         let held_by_lease = self.table.owners().held_by_lease();
         let held = held_by_lease.iter().filter(|(lease, _)| !self.crashed.contains(&lease.client));
         self.next.workload.pool.pages() - held.map(|(_, pages)| pages).sum::<u64>()
+    }
+
+    /// For each server, a summary of the pages that agents hold which have not crashed.
+    pub(crate) fn summarise_held<T: Send>(
+        &self,
+        summary: fn(&mut dyn Iterator<Item = u32>) -> T,
+    ) -> Vec<T> {
+        let (owners, crashed) = (self.table.owners(), &self.crashed);
+        let of_server = move |server| {
+            let held = owners.held_on(server).filter(|(_, lease)| !crashed.contains(&lease.client));
+            summary(&mut held.map(|(index, _)| index))
+        };
+        std::thread::scope(|scope| {
+            let servers = 0..self.next.workload.pool.servers as u16;
+            let threads = Vec::from_iter(servers.map(|it| scope.spawn(move || of_server(it))));
+            threads.into_iter().map(|it| it.join().expect("summing does not panic")).collect()
+        })
     }
 
     /// Waits a moment, and takes in what the agents have said.

@@ -9,7 +9,7 @@ use keelring_check::{Fault, FaultKind, Span};
 
 use super::declared::{Declaration, Kind};
 use super::record_file::{self, Header, Part};
-use super::{DRAIN_MACHINE, Declared};
+use super::{DRAIN_MACHINE, Declared, census};
 use crate::{Mark, Record, Report};
 
 /// Longer than any run, and still a number in JSON.
@@ -26,6 +26,11 @@ pub fn merge(record_files: &[PathBuf], declared: &Declared) -> Result<Report> {
     let (Header { workload, share }, mut parts) = read_all(record_files)?;
     declared.validate(share.machines, workload.pool.servers)?;
     let drain = parts.remove(&DRAIN_MACHINE);
+    // A machine that lost its record, and not its clients, may have held any page at the final count.
+    let sums = Vec::from_iter(parts.values().filter_map(|part| part.census.clone()));
+    let uncounted =
+        (0..share.machines).filter(|it| parts.get(it).is_none_or(|it| it.census.is_none()));
+    let uncounted = Vec::from_iter(uncounted);
     let mut merged =
         Merged { record: Record::default(), declared: &declared.faults, start_at: share.start_at };
     merged.record.history.clock_error = align(&mut parts);
@@ -43,13 +48,23 @@ pub fn merge(record_files: &[PathBuf], declared: &Declared) -> Result<Report> {
         shift(&mut drain, AGES * 2.0);
         merged.add(DRAIN_MACHINE, drain);
     }
-    Ok(Report::new(&workload, merged.record, None))
+    let is_counted = uncounted.iter().all(|&machine| merged.declared_kill(machine).is_some());
+    let mut report = Report::new(&workload, merged.record, None);
+    if is_counted {
+        census::judge(&sums, workload.pool.pages_per_server, &mut report.verdict);
+    }
+    Ok(report)
 }
 
 fn read_all(record_files: &[PathBuf]) -> Result<(Header, BTreeMap<u32, Part>)> {
     let (mut run, mut parts) = (None::<Header>, BTreeMap::new());
-    for path in record_files {
-        let (header, part) = record_file::read(path)?;
+    let records: Vec<_> = std::thread::scope(|scope| {
+        let readers = record_files.iter().map(|path| scope.spawn(|| record_file::read(path)));
+        let readers = Vec::from_iter(readers).into_iter();
+        readers.map(|reader| reader.join().expect("reading does not panic")).collect()
+    });
+    for (path, record) in record_files.iter().zip(records) {
+        let (header, part) = record?;
         let machine = header.share.machine;
         ensure!(
             parts.insert(machine, part).is_none(),

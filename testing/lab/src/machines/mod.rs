@@ -1,21 +1,24 @@
 //! One workload on many machines, against a pool that is already running.
 //!
 //! Each machine runs its [`share`] of the clients and writes a record. They never talk to each
-//! other, and nothing listens for commands: a start time is all that they have in common. After one
-//! [`drain`], [`merge`] puts the records on one clock and checks them.
+//! other, and nothing listens for commands: a start time is all that they have in common. They count
+//! the pages together, or one [`drain`] does. [`merge`] then puts the records on one clock and checks them.
 
+mod census;
 mod declared;
 mod merge;
 mod poller;
 mod record_file;
+mod thinning;
 
 use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
-use keelring::Pool;
-use keelring::admin::Observer;
+use keelring::{Pool, admin};
+use keelring_check::Span;
 
+use census::Sum;
 pub use declared::Declared;
 pub use merge::merge;
 use poller::Poller;
@@ -33,6 +36,10 @@ use crate::{Progress, Workload};
 const DRAIN_MACHINE: u32 = 1023;
 /// How much of its record a machine can lose with its power.
 const SYNC_S: f64 = 1.0;
+/// For how long after the final count has begun the clients keep their pages, so that all machines can finish.
+const COUNT_S: f64 = 2.0;
+/// That time is longer by a second for so many pages of the pool.
+const COUNTED_PAGES_PER_S: f64 = 4e8;
 const START_AHEAD_S_MAX: f64 = 1800.0;
 
 /// One machine's part in a run.
@@ -47,12 +54,17 @@ pub struct Share {
     /// Whether neighbouring clients run on different machines, instead of on the same one.
     #[serde(default)]
     pub spread: bool,
+    /// For how long after the load the machines drain the pool together, before they count every page.
+    #[serde(default)]
+    pub count_after_s: Option<u32>,
 }
 
 impl Share {
     fn plays(&self, workload: &Workload, role: Role) -> bool {
         self.machine
             == match role {
+                // Wardens that decide are part of the running pool, as its servers are.
+                Role::Warden(_) if workload.pool.has_deciding_wardens() => return false,
                 Role::Load(number) if self.spread => number % self.machines,
                 Role::Load(number) => number * self.machines / workload.clients.count,
                 Role::Warden(number) => number % self.machines,
@@ -104,24 +116,54 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
     fleet.tell(Order::Start(0.0));
     let mut nemesis = Nemesis::new(workload, 0.0, Relays::default())?;
     let mut synced = clock.now();
+    let brief_starts = run::brief_starts(workload, 0.0).skip(share.machine as usize);
+    let mut brief_starts = brief_starts.step_by(share.machines as usize).peekable();
     while fleet.busy().0 > 0 || !nemesis.is_done(clock.now()) {
         fleet.poll()?;
+        while brief_starts.next_if(|&at| at <= clock.now()).is_some() {
+            fleet.spawn(Role::Brief)?;
+        }
         nemesis.act(&mut fleet, None)?;
         progress(load_progress(workload, clock.now()));
         if clock.now() > synced + SYNC_S {
             synced = clock.now();
-            writer.write(&Part::take(&mut fleet, &poller, false))?;
+            writer.write(Part::take(&mut fleet, &poller, false))?;
         }
     }
     nemesis.end_blindness(&mut fleet);
     run::reaffirm(&mut fleet, progress)?;
+    if let Some(after_s) = share.count_after_s {
+        let at = f64::from(workload.seconds) + f64::from(after_s);
+        let until = at + COUNT_S + workload.pool.pages() as f64 / COUNTED_PAGES_PER_S;
+        let census = Some(count(&mut fleet, Span::new(at, until), progress)?);
+        writer.write(Part { census, ..Part::take(&mut fleet, &poller, false) })?;
+    }
     end(fleet, writer, &poller, progress)
+}
+
+/// Helps to drain the pool, and sums up this machine's pages during `still`, in which no machine returns any.
+fn count(fleet: &mut Fleet, still: Span, progress: &mut dyn FnMut(Progress)) -> Result<Vec<Sum>> {
+    let (began, _) = (fleet.clock.now(), fleet.spawn(Role::Drain)?);
+    while let Some(now) = Some(fleet.clock.now()).filter(|&now| now < still.from) {
+        progress(Progress { phase: "draining", done: (now - began) / (still.from - began) });
+        fleet.poll()?;
+    }
+    let sums = fleet.summarise_held(|pages| Sum::of(pages));
+    ensure!(fleet.clock.now() < still.to, "this machine counted too late; raise --count-after");
+    fleet.clock.sleep_until(still.to + SYNC_S);
+    Ok(sums)
 }
 
 /// Takes every page of the pool with a fresh client, and gives them back. Run it once, after all
 /// shares have ended. Returns how many pages did not turn up.
 pub fn drain(job: Job<'_>, progress: &mut dyn FnMut(Progress)) -> Result<u64> {
-    let share = Share { machine: DRAIN_MACHINE, machines: 0, start_at: 0.0, spread: false };
+    let share = Share {
+        machine: DRAIN_MACHINE,
+        machines: 0,
+        start_at: 0.0,
+        spread: false,
+        count_after_s: None,
+    };
     let (mut fleet, writer, poller) = begin(job, Clock::zero_in(0.0), share)?;
     let drainer = fleet.spawn(Role::Drain)?;
     let missing = run::drain(&mut fleet, drainer, progress)?;
@@ -142,10 +184,8 @@ fn begin(job: Job<'_>, clock: Clock, share: Share) -> Result<(Fleet, Writer, Pol
     );
     for server in 0..servers {
         // A server that is down now may be part of the experiment.
-        if let Ok(snapshot) =
-            Observer::connect(&pool, server).and_then(|mut observer| observer.snapshot())
-        {
-            let actual = snapshot.geometry.pages;
+        if let Ok(geometry) = admin::geometry(&pool, server) {
+            let actual = geometry.pages;
             ensure!(
                 actual == pages,
                 "server {server} has {actual} pages; add --set pool.pages_per_server={actual}"
@@ -163,9 +203,9 @@ fn end(
     poller: &Poller,
     progress: &mut dyn FnMut(Progress),
 ) -> Result<()> {
-    writer.write(&Part::take(&mut fleet, poller, false))?;
+    writer.write(Part::take(&mut fleet, poller, false))?;
     fleet.tell(Order::Close);
     await_agents(&mut fleet, "closing", progress)?;
-    writer.write(&Part::take(&mut fleet, poller, true))?;
+    writer.write(Part::take(&mut fleet, poller, true))?;
     writer.finish()
 }

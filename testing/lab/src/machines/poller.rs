@@ -16,9 +16,9 @@ use crate::clock::Clock;
 
 /// The least and the most time between a machine's handshakes with one server.
 const PING_GAP_S: (f64, f64) = (0.2, 1.0);
-/// Within those bounds, a server gets this many handshakes a second from all machines together.
-/// Many more would cost the server more than the workload does.
-const PINGS_PER_S: f64 = 500.0;
+/// Within those bounds, the servers get this many handshakes a second from all machines together.
+/// Many more would cost them more than the workload does.
+const PINGS_PER_S: f64 = 2000.0;
 /// A handshake that takes longer than this may have waited out a cut.
 const SLOW_S: f64 = 0.3;
 const BEAT_EVERY: Duration = Duration::from_millis(20);
@@ -74,8 +74,8 @@ pub(super) struct Poller(Arc<Mutex<Observations>>);
 
 impl Poller {
     pub(super) fn start(pool: &Pool, clock: Clock, share: Share) -> Self {
-        let gap_s = (f64::from(share.machines) / PINGS_PER_S).clamp(PING_GAP_S.0, PING_GAP_S.1);
-        let gap = Duration::from_secs_f64(gap_s);
+        let gap_s = f64::from(share.machines) * pool.servers.len() as f64 / PINGS_PER_S;
+        let gap = Duration::from_secs_f64(gap_s.clamp(PING_GAP_S.0, PING_GAP_S.1));
         let observations = Arc::default();
         for server in 0..pool.servers.len() {
             let (pool, observations) = (pool.clone(), Arc::downgrade(&observations));

@@ -14,7 +14,9 @@ use keelring_check::ClientId;
 use serde::{Deserialize, Serialize};
 
 use super::Share;
+use super::census::Sum;
 use super::poller::{Observations, Poller};
+use super::thinning::{CLIENTS_MIN, Thinner};
 use crate::local::fleet::Fleet;
 use crate::{Record, Workload};
 
@@ -31,6 +33,8 @@ pub(super) struct Part {
     #[serde(rename = "sightings")]
     pub(super) observations: Observations,
     pub(super) clients: BTreeSet<ClientId>,
+    /// What the clients held on each server at the final count.
+    pub(super) census: Option<Vec<Sum>>,
     pub(super) written_at: f64,
     /// Whether all clients have closed.
     pub(super) is_last: bool,
@@ -41,14 +45,15 @@ impl Part {
         Self {
             record: std::mem::take(&mut fleet.record),
             observations: poller.take(),
-            clients: fleet.clients().map(|(client, _)| client).collect(),
+            clients: fleet.started().collect(),
+            census: None,
             written_at: fleet.clock.now(),
             is_last,
         }
     }
 }
 
-pub(super) struct Writer(GzEncoder<File>);
+pub(super) struct Writer(GzEncoder<File>, Option<Thinner>);
 
 impl Writer {
     pub(super) fn create(path: &Path, header: &Header) -> Result<Self> {
@@ -58,17 +63,22 @@ impl Writer {
                 path.display()
             )
         };
-        let mut writer = Self(GzEncoder::new(
-            File::create_new(path).with_context(remedy)?,
-            Compression::default(),
-        ));
-        writer.write(header)?;
+        let file = File::create_new(path).with_context(remedy)?;
+        let thinner = (header.workload.clients.count >= CLIENTS_MIN).then(Thinner::default);
+        let mut writer = Self(GzEncoder::new(file, Compression::default()), thinner);
+        writer.write_line(header)?;
         let dir = std::path::absolute(path)?;
         File::open(dir.parent().unwrap_or(&dir))?.sync_all()?;
         Ok(writer)
     }
 
-    pub(super) fn write(&mut self, line: &impl Serialize) -> Result<()> {
+    pub(super) fn write(&mut self, mut part: Part) -> Result<()> {
+        let now = if part.is_last { f64::MAX } else { part.written_at };
+        self.1.iter_mut().for_each(|thinner| thinner.thin(&mut part.record.history, now));
+        self.write_line(&part)
+    }
+
+    fn write_line(&mut self, line: &impl Serialize) -> Result<()> {
         let line = serde_json::to_string(line)? + "\n";
         let written = self.0.write_all(line.as_bytes()).and_then(|()| self.0.flush());
         written.and_then(|()| self.0.get_ref().sync_data()).context("cannot write the record")
@@ -93,6 +103,7 @@ pub(super) fn read(path: &Path) -> Result<(Header, Part)> {
         sum.record.add(part.record);
         sum.observations.add(part.observations);
         sum.clients.extend(part.clients);
+        sum.census = part.census.or(sum.census);
         (sum.written_at, sum.is_last) = (part.written_at, part.is_last);
     }
     Ok((header, sum))

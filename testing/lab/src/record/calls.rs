@@ -13,6 +13,12 @@ pub(crate) struct Calls {
     pub(crate) empty: u64,
     /// Grabs that began too late or never, whatever their outcome.
     pub(crate) late: u64,
+    /// Grabs that took over a millisecond, whatever their outcome.
+    pub(crate) delayed: u64,
+    /// The deferred returns that followed their runs. All the pages of one count as one call.
+    pub(crate) returns: u64,
+    /// Those returns that took over a millisecond.
+    pub(crate) delayed_returns: u64,
     /// The pages that they received.
     pub(crate) pages: u64,
     /// The pages that they wrote and read back whole.
@@ -31,6 +37,9 @@ impl Calls {
         self.dropped += other.dropped;
         self.empty += other.empty;
         self.late += other.late;
+        self.delayed += other.delayed;
+        self.returns += other.returns;
+        self.delayed_returns += other.delayed_returns;
         self.pages += other.pages;
         self.bulk_pages += other.bulk_pages;
         self.failed_transfers += other.failed_transfers;
@@ -49,7 +58,7 @@ impl Calls {
         self.share(self.refused)
     }
 
-    fn share(self, calls: u64) -> f64 {
+    pub(crate) fn share(self, calls: u64) -> f64 {
         calls as f64 / self.scheduled.max(1) as f64
     }
 }

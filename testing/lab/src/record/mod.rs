@@ -3,6 +3,7 @@
 
 pub mod calls;
 pub mod distribution;
+pub mod lives;
 pub mod service;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use self::calls::Calls;
 use self::distribution::Distribution;
+use self::lives::Passage;
 use self::service::Service;
 
 /// Measurements, and the history that is held against the promises.
@@ -27,6 +29,7 @@ pub struct Record {
     /// How long after its due time each run of grabs began.
     pub(crate) lateness: Distribution,
     pub(crate) service: Service,
+    pub(crate) passages: Vec<Passage>,
 }
 
 impl Record {
@@ -42,6 +45,7 @@ impl Record {
         }
         self.lateness.add(&other.lateness);
         self.service.add(other.service);
+        self.passages.extend(other.passages);
     }
 
     /// Moves it to a clock that reads `offset` more.
@@ -56,6 +60,7 @@ impl Record {
         for span in events
             .chain(faults)
             .chain(traffic)
+            .chain(self.passages.iter_mut().map(|passage| &mut passage.span))
             .chain(self.marks.iter_mut().map(|mark| &mut mark.span))
         {
             *span = span.shifted(offset);
@@ -77,6 +82,7 @@ pub struct Mark {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Tick {
     pub(crate) client: ClientId,
+    pub(crate) is_warden: bool,
     pub(crate) second: u32,
     pub(crate) calls: Calls,
     pub(crate) used: Usage,

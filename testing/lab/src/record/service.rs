@@ -25,10 +25,6 @@ pub(crate) enum Timed {
     FirstGrab,
     /// A read or a write that succeeded.
     Transfer,
-    /// A brief client's `connect`.
-    Connect,
-    /// Its `close`.
-    Close,
 }
 
 /// The grabs of one client that were due in one measured second, or some of them.

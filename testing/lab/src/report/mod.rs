@@ -3,6 +3,7 @@
 pub mod plot;
 mod spread;
 mod summary;
+mod targets;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -10,10 +11,12 @@ use keelring_check::{ClientId, FaultKind, History, Span, Verdict, check};
 use serde::{Deserialize, Serialize};
 
 pub use self::spread::Spread;
+pub use self::targets::TargetRow;
 use crate::Workload;
 use crate::local::samples::Sample;
 use crate::record::calls::Calls;
 use crate::record::distribution::Distribution;
+use crate::record::lives::Stage;
 use crate::record::service::{Tally, Timed, silent_handout_s_max};
 use crate::record::{Mark, Record, Usage};
 use crate::workload::Interface;
@@ -46,7 +49,7 @@ pub struct Report {
     pub grab_us: Percentiles,
     /// The time of each thread's first grab after it woke, if there was any.
     pub wake_grab_us: Option<Percentiles>,
-    /// The time of the first grab in a thread's life, if `load.fresh_thread_share` made any.
+    /// The time of the first grab in the life of a fresh thread or of a brief client, if there was any.
     pub first_grab_us: Option<Percentiles>,
     /// The time of the grabs that were refused, if any was.
     pub refusal_us: Option<Percentiles>,
@@ -58,6 +61,9 @@ pub struct Report {
     pub miss_share: f64,
     /// The same for the worst of those clients.
     pub miss_share_worst_client: f64,
+    /// The same for the worst of them that had at least 1,000 grabs.
+    #[serde(default)]
+    pub miss_share_worst_regular: f64,
     /// The same for the worst second.
     pub miss_share_worst_second: f64,
     /// The share of those clients' grabs that began over 50 ms late, or never.
@@ -69,6 +75,12 @@ pub struct Report {
     /// The same for the worst second.
     #[serde(default)]
     pub late_share_worst_second: f64,
+    /// The share of those clients' grabs that took over 1 ms.
+    #[serde(default)]
+    pub delayed_grab_share: f64,
+    /// The same for their deferred returns. All that a thread returns after a run counts as one.
+    #[serde(default)]
+    pub delayed_return_share: f64,
     /// The share of those clients' grabs that were refused.
     #[serde(default)]
     pub refused_share: f64,
@@ -80,7 +92,7 @@ pub struct Report {
     /// The longest time for which a server's pages were still handed out after an outage began.
     pub silent_handout_s_max: Option<f64>,
     /// Those clients' grabs: `scheduled`, and of them `slow`, `refused`, `dropped`, `late`, and the
-    /// refusals that said `empty`. Also their `failed_transfers`.
+    /// refusals that said `empty`. Also their `failed_transfers`, `failed_connects` and `failed_closes`.
     pub calls: BTreeMap<String, u64>,
     /// Grabs that found the reserve empty.
     pub cold_grabs: u64,
@@ -95,6 +107,16 @@ pub struct Report {
     pub connect_us: Option<Percentiles>,
     /// The time of their `close`.
     pub close_us: Option<Percentiles>,
+    /// The time of the other clients' `connect`, which all start together.
+    pub start_connect_us: Option<Percentiles>,
+    /// The time in which each of those then got its first thread's pages.
+    pub start_fill_us: Option<Percentiles>,
+    /// Cores used by the workload's wardens. Their threads count in `cores_background` too.
+    #[serde(default)]
+    pub cores_wardens: f64,
+    /// The targets of a large pool, with this run's figures.
+    #[serde(default)]
+    pub targets: Vec<TargetRow>,
     /// Pages that were written whole and read back.
     pub bulk_pages_per_s: f64,
     /// Cores used by the memory nodes, if they were ours and could be read in time.
@@ -185,6 +207,10 @@ pub struct Second {
     pub refused_share: f64,
     /// Cores used by the library's background threads.
     pub cores_background: f64,
+    /// Grabs that found the reserve empty.
+    pub cold_grabs: u64,
+    /// Round trips, but for those that read or write pages.
+    pub round_trips: u64,
     /// The 99th percentile of all grab calls.
     pub grab_us_p99: f64,
     /// The share of the pool that running clients' workers held at its end.
@@ -211,6 +237,22 @@ impl Report {
         let worst_client =
             |of: fn(Calls) -> f64| by_client.values().copied().map(of).fold(0.0, f64::max);
         let times = |kind| record.service.times.get(&kind).map(Percentiles::from);
+        let passages = |stage| {
+            let struck = &struck;
+            record
+                .passages
+                .iter()
+                .filter(move |it| it.stage == stage && !struck.contains(&it.client))
+        };
+        let failures = |stage| passages(stage).filter(|it| it.has_failed).count() as u64;
+        let stage_times = |stage, is_brief| {
+            let mut times = Distribution::default();
+            for passage in passages(stage).filter(|it| it.is_brief == is_brief) {
+                *times.0.entry((passage.span.seconds() * 1e9) as u64).or_default() += 1;
+            }
+            (!times.0.is_empty()).then(|| Percentiles::from(&times))
+        };
+        let of_wardens = ticks.iter().filter(|tick| tick.is_warden).map(|tick| tick.used.cpu_us);
         let is_real = workload.clients.interface != Interface::Nothing;
         let used = ticks
             .iter()
@@ -235,9 +277,11 @@ impl Report {
             ("late", late),
             ("empty", empty),
             ("failed_transfers", of_spared.failed_transfers),
+            ("failed_connects", failures(Stage::Connect)),
+            ("failed_closes", failures(Stage::Close)),
         ];
         let geometry = workload.pool.geometry();
-        Self {
+        let report = Self {
             clients: workload.clients.count,
             threads_per_client: workload.clients.threads,
             pages: workload.pool.pages(),
@@ -258,6 +302,12 @@ impl Report {
             miss_share: of_spared.miss_share(),
             miss_share_worst_client: worst_client(Calls::miss_share),
             miss_share_worst_second: worst(|second| second.miss_share),
+            miss_share_worst_regular: worst_client(|calls| {
+                if calls.scheduled < 1000 { 0.0 } else { calls.miss_share() }
+            }),
+            delayed_grab_share: of_spared.share(of_spared.delayed),
+            delayed_return_share: of_spared.delayed_returns as f64
+                / of_spared.returns.max(1) as f64,
             late_share: of_spared.late_share(),
             late_share_worst_client: worst_client(Calls::late_share),
             late_share_worst_second: worst(|second| second.late_share),
@@ -270,8 +320,12 @@ impl Report {
             atomics_per_page: used.atomics as f64 / all.pages.max(1) as f64,
             round_trips_per_s: used.round_trips as f64 / seconds,
             spread: Spread::new(workload, &record),
-            connect_us: times(Timed::Connect),
-            close_us: times(Timed::Close),
+            connect_us: stage_times(Stage::Connect, true),
+            close_us: stage_times(Stage::Close, true),
+            start_connect_us: stage_times(Stage::Connect, false),
+            start_fill_us: stage_times(Stage::Fill, false),
+            cores_wardens: of_wardens.sum::<u64>() as f64 / 1e6 / seconds,
+            targets: Vec::new(),
             bulk_pages_per_s: all.bulk_pages as f64 / seconds,
             cores_servers,
             cores_background: used.background_cpu_us as f64 / 1e6 / seconds,
@@ -295,7 +349,8 @@ impl Report {
             grab_ns_distribution: grabs,
             workload: workload.clone(),
             history: record.history,
-        }
+        };
+        Self { targets: targets::of(&report), ..report }
     }
 }
 
@@ -335,6 +390,8 @@ fn series(workload: &Workload, record: &Record, struck: &HashSet<ClientId>) -> V
         let Some((second, _)) = series.get_mut(tick.second as usize) else { continue };
         second.grabs += tick.calls.pages;
         second.returns += tick.used.returned;
+        second.cold_grabs += tick.used.cold_grabs;
+        second.round_trips += tick.used.round_trips;
         if tick.calls.scheduled > 0 {
             second.client_rss_bytes_max = second.client_rss_bytes_max.max(tick.rss_bytes);
         }

@@ -1,5 +1,8 @@
 //! Whether a client's cost follows its use, and whether the servers share the load.
 
+use std::collections::HashSet;
+
+use keelring_check::{FaultKind, Seen};
 use serde::{Deserialize, Serialize};
 
 use crate::Workload;
@@ -17,6 +20,8 @@ pub struct Spread {
     pub server_loads: Vec<f64>,
     /// The largest of those.
     pub server_load_max: f64,
+    /// Of the clients that held pages when servers first failed, the share that had used one of those servers.
+    pub harmed_client_share: Option<f64>,
 }
 
 impl Spread {
@@ -36,8 +41,24 @@ impl Spread {
             round_trips_per_client_s: mean(ticks().map(|tick| tick.used.round_trips)),
             server_load_max: server_loads.iter().copied().fold(0.0, f64::max),
             server_loads,
+            harmed_client_share: harmed_client_share(record),
         }
     }
+}
+
+fn harmed_client_share(record: &Record) -> Option<f64> {
+    let outages = record.history.faults.iter().filter_map(|fault| match fault.kind {
+        FaultKind::Outage(server) => Some((server, fault.certain?)),
+        _ => None,
+    });
+    let first = outages.clone().map(|(_, span)| span).min_by(|a, b| a.from.total_cmp(&b.from))?;
+    let failed = Vec::from_iter(outages.filter(|it| it.1.overlaps(first)).map(|it| it.0));
+    let before = record.history.events.iter().filter(|event| event.span.to < first.from);
+    let is_harm = |seen| matches!(seen, Seen::Served(lease) if failed.contains(&lease.server));
+    let harmed: HashSet<_> = before.filter(|it| is_harm(it.seen)).map(|it| it.client).collect();
+    let holders =
+        record.ticks.iter().filter(|it| it.held > 0 && it.second + 1 == first.from as u32);
+    Some(mean(holders.map(|tick| harmed.contains(&tick.client).into())))
 }
 
 fn mean(numbers: impl Iterator<Item = u64>) -> f64 {

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use crate::workload::Interface;
 use keelring_check::Excused;
 
-use super::Spread;
+use super::{Spread, TargetRow};
 use crate::{Percentiles, Report};
 
 impl Display for Report {
@@ -14,6 +14,9 @@ impl Display for Report {
         writeln!(f)?;
         self.measurements(f)?;
         writeln!(f)?;
+        if self.workload.pool.servers > 4 {
+            self.target_rows(f)?;
+        }
         self.promises(f)
     }
 }
@@ -70,6 +73,8 @@ impl Report {
             ("read, write", self.transfer_us),
             ("connect", self.connect_us),
             ("close", self.close_us),
+            ("all connect", self.start_connect_us),
+            ("all fill", self.start_fill_us),
         ] {
             times.map_or(Ok(()), |times| row(f, name, times))?;
         }
@@ -90,6 +95,10 @@ impl Report {
             ),
         )?;
         row(f, "refused", refusals)?;
+        let failed = self.calls.iter().filter(|(_, count)| **count > 0);
+        let failed = failed
+            .filter_map(|(key, count)| Some(format!("{count} {}", key.strip_prefix("failed_")?)));
+        list(f, "failed", &Vec::from_iter(failed))?;
         if !self.workload.load.flat_out {
             row(f, "load late by", self.late_us)?;
             let [all, client, second] =
@@ -132,6 +141,13 @@ impl Report {
             "cores",
             format_args!("{total:.1}: {background:.1} in clients' background threads{servers}"),
         )?;
+        if self.cores_wardens > 0.0 {
+            row(
+                f,
+                "",
+                format_args!("{:.2} of the background's are the wardens'", self.cores_wardens),
+            )?;
+        }
         let (mib, held) = (
             self.client_rss_bytes_max as f64 / f64::from(1 << 20),
             count(self.client_rss_held_pages as f64),
@@ -145,6 +161,14 @@ impl Report {
                 "largest client {mib:.1} MiB for {held} pages; reserves {reserves}, metadata {metadata}"
             ),
         )
+    }
+
+    fn target_rows(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        for TargetRow { name, measured, limit } in &self.targets {
+            let outcome = if measured <= limit { "target met" } else { "TARGET MISSED" };
+            row(f, outcome, format_args!("{name:<40}{measured:>8.4}, at most {limit}"))?;
+        }
+        writeln!(f)
     }
 
     fn promises(&self, f: &mut Formatter<'_>) -> fmt::Result {

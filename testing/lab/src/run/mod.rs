@@ -139,7 +139,7 @@ pub fn run(
 }
 
 /// When the brief clients are due to start.
-fn brief_starts(workload: &Workload, start: f64) -> impl Iterator<Item = f64> {
+pub(crate) fn brief_starts(workload: &Workload, start: f64) -> impl Iterator<Item = f64> {
     let per_s = workload.clients.brief.map_or(0.0, |brief| brief.per_s);
     let count = (per_s * f64::from(workload.seconds)) as u32;
     (0..count).map(move |number| start + f64::from(number) / per_s)

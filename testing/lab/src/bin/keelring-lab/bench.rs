@@ -37,6 +37,9 @@ enum ManyMachines {
         /// Put neighbouring clients on different machines, so that a workload's hot clients are too
         #[arg(long)]
         spread: bool,
+        /// After the load, drain the pool together with the other machines for this long, and count every page
+        #[arg(long = "count-after", value_name = "SECONDS")]
+        count_after_s: Option<u32>,
     },
     /// Account for every page of the pool, after all shares have ended
     Drain(JobArgs),
@@ -135,9 +138,15 @@ pub fn run(args: Args) -> Result<()> {
             )?;
             args.output.print(&report)
         }
-        Some(ManyMachines::Share { job, machine, machines, start_at, spread }) => job.run(|job| {
-            machines::share(job, Share { machine, machines, start_at, spread }, &mut progress_bar())
-        }),
+        Some(ManyMachines::Share { job, machine, machines, start_at, spread, count_after_s }) => {
+            job.run(|job| {
+                machines::share(
+                    job,
+                    Share { machine, machines, start_at, spread, count_after_s },
+                    &mut progress_bar(),
+                )
+            })
+        }
         Some(ManyMachines::Drain(job)) => {
             let missing = job.run(|job| machines::drain(job, &mut progress_bar()))?;
             ensure!(missing == 0, "{missing} pages did not turn up");
