@@ -20,6 +20,9 @@ const BY_LEASES: [&str; 1] = ["OutOfDate"];
 /// Those that need work channels. The scenes of errands must reach them.
 const BY_ERRANDS: [&str; 2] = ["ErrandAdopted", "ErrandCancelled"];
 
+/// Those that need a parcel table that grows. The scenes of annexes must reach them.
+const BY_ANNEXES: [&str; 3] = ["AnnexClosed", "AnnexClosedOnSealer", "BodyAwaited"];
+
 /// Those that only an operator brings about.
 const BY_OPERATOR: [&str; 2] = ["JoinedTooLate", "FormatCalledOff"];
 
@@ -95,10 +98,11 @@ fn chosen() {
 fn storms_break_no_promise_and_take_every_rare_path() {
     let report = passes("storms");
     for (branch, count) in &report.branches {
-        let is_left = [&BY_ORDEAL[..], &BY_CROWD, &BY_LEASES, &BY_PARCELS, &BY_ERRANDS]
-            .concat()
-            .contains(&&**branch)
-            || BY_OPERATOR.contains(&&**branch);
+        let is_left =
+            [&BY_ORDEAL[..], &BY_CROWD, &BY_LEASES, &BY_PARCELS, &BY_ERRANDS, &BY_ANNEXES]
+                .concat()
+                .contains(&&**branch)
+                || BY_OPERATOR.contains(&&**branch);
         assert!(*count > 0 || is_left, "no seed reached {branch}");
     }
     let rare =

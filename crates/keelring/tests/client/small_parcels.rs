@@ -17,9 +17,12 @@ fn small_parcels_fill_half_of_a_server_and_leave_no_page_behind() {
     let (writer, reader) = (fixture.client(), fixture.client());
     let group = writer.join_group("job", HOUR).unwrap();
     let bytes = |number: u32| number.to_le_bytes().repeat(PAGE_SIZE);
-    let references = Vec::from_iter((0..).map_while(|number| group.put(b"", &bytes(number)).ok()));
+    let references =
+        Vec::from_iter((0..).map_while(|number| match group.put(b"", &bytes(number)) {
+            Err(error) if error.is_full() => None,
+            outcome => Some(outcome.unwrap()),
+        }));
     assert!(references.len() > PAGES / 8, "only {} parcels fit", references.len());
-    assert!(matches!(group.put(b"", b"row"), Err(Error::Parcel(ParcelError::TableFull { .. }))));
     assert_eq!(writer.stats().servers[0].held, 0);
     let audit = fixture.audit(0);
     assert_eq!(audit.sealed - audit.table, 4 * references.len() as u64);

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use futures_util::future::{join, join_all};
 use keelring_protocol::Policy;
 use keelring_protocol::layout::{Extent, Layout, PAGE_SIZE, Part};
 
@@ -74,7 +75,7 @@ async fn members(pool: &[Rc<World>], count: usize) -> Vec<(Shipper, Joined)> {
 static HANDOVERS: CrashPoints = CrashPoints::new(run_crash_point);
 scene!(
     "handovers/annexes",
-    0..64,
+    0..4_000,
     |seed, traced| HANDOVERS.run(seed, traced),
     reaches["BodyAwaited"]
 );
@@ -149,6 +150,40 @@ fn closing(seed: u64, traced: bool) -> Outcome {
     })
 }
 
+scene!("parcels/slow-closer", 0..2, slow_closer);
+
+/// A list finds the last annex empty, and is paused before the CAS of the first step, or of the second.
+/// Meanwhile a part goes there, and the extent comes back to the same bounds.
+fn slow_closer(seed: u64, traced: bool) -> Outcome {
+    let scenario = with_annexes(Scenario::calm(seed, 24, 4, 1, 8), 1);
+    World::run_pool(vec![scenario], traced, async move |pool| {
+        let (world, is_second_step) = (&pool[0], seed % 2 == 1);
+        for (number, (shipper, group)) in members(pool, 2).await.into_iter().enumerate() {
+            let (process, world) = (shipper.0[0].process.clone(), world.clone());
+            process.spawn(async move {
+                let is_closer = number == 0;
+                world.executor.sleep_until(ms(if is_closer { 5_000 } else { 5_100 })).await;
+                if is_closer || is_second_step {
+                    open_all(&world);
+                }
+                if !is_closer {
+                    shipper.seal(&group, 1).await.expect("the sealer is not struck");
+                }
+                if is_second_step {
+                    shipper.list(&group).await;
+                }
+                if is_closer {
+                    let pause = Injection { kind: Kind::Pause, span: ms(500) };
+                    world.failpoints.arm(Failpoint::at_step("annex.close", 0, pause));
+                    shipper.list(&group).await;
+                }
+            });
+        }
+        world.executor.sleep_until(ms(6_000)).await;
+        lifecycle::conclude_pool(pool).await;
+    })
+}
+
 scene!("parcels/growing-table", 0..2, growing, reaches ["TableFull", "AnnexClosed"]);
 
 /// Every slot of every annex can be filled. Once the parcels are freed, two lists close all annexes but one.
@@ -162,7 +197,7 @@ fn growing(seed: u64, traced: bool) -> Outcome {
             world.fail("stuck", format!("the table is full with {count} parcels"));
         }
         shipper.list(&group).await;
-        futures_util::future::join_all((0..count).map(|parcel| shipper.free(parcel))).await;
+        join_all((0..count).map(|parcel| shipper.free(parcel))).await;
         shipper.list(&group).await;
         shipper.list(&group).await;
         if extent(world).used(&world.node.layout) != 1 {

@@ -102,23 +102,15 @@ impl PartRequest {
         page
     }
 
-    /// Tries to get the page that the driver has lacked. Fails with a refusal that the caller must hear of.
-    async fn await_body(&self, sessions: &Sessions, until: Instant) -> Result<(), Refusal> {
-        let (Sessions { refiller, runtime, .. }, PartMove::Seal { lease, .. }) =
-            (sessions, &self.work)
-        else {
-            return Ok(());
-        };
+    /// Tries to get the page that the driver has lacked.
+    async fn await_body(&self, Sessions { refiller, runtime, .. }: &Sessions, until: Instant) {
+        let PartMove::Seal { lease, .. } = self.work else { return };
         match refiller.grab_for_body(lease.server_id(), &**runtime, until).await {
-            Ok(page) if page.lease() == *lease => self.body.set(Body::Held(page.held())),
+            Ok(page) if page.lease() == lease => self.body.set(Body::Held(page.held())),
             Ok(page) => refiller.take_back(page.lease(), &[page.held()]),
             Err(Refusal::Contention | Refusal::Unreachable(_)) => {}
-            Err(why @ (Refusal::LeaseLost(_) | Refusal::Closed | Refusal::Evicted)) => {
-                return Err(why);
-            }
             Err(_) => self.body.set(Body::Refused),
         }
-        Ok(())
     }
 
     fn reach(&self) -> Reach {
@@ -178,12 +170,11 @@ impl PartQueue {
                 if let Some(outcome) = request.outcome.get() {
                     return outcome;
                 }
-                if !matches!(request.body.get(), Body::Awaited) {
+                if matches!(request.body.get(), Body::Awaited) {
+                    request.await_body(sessions, until).await;
+                } else {
                     runtime.sleep_until(runtime.now() + pause).await;
                     pause = TICK.min(2 * pause);
-                } else if let Err(refusal) = request.await_body(sessions, until).await {
-                    request.return_pages(refiller);
-                    return Err(Failure::Refused(refusal));
                 }
                 push();
             }

@@ -48,6 +48,10 @@ impl PageListener for Servers {
         client.checker(|checker, this| checker.unreserved(this, &indices(pages)));
     }
 
+    fn grabbing(&self) {
+        self.all().first().inspect(|client| client.tell_of_start());
+    }
+
     fn sealing(&self, server: ServerId, page: HeldPage) {
         let Some(client) = self.get(server.get()).filter(|it| !it.is_closing()) else { return };
         client.checker(|checker, this| checker.offered(this, page.index()));

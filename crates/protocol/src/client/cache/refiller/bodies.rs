@@ -30,6 +30,8 @@ impl Refiller {
         let (now, mut pages) = (runtime.now(), Vec::<Handle>::new());
         let grab = Grab::new(&*self.cache, 1, 1, STORE_GRAB_DEADLINE.min(until - now));
         let mut grab = grab.on(Some(server)).giving_up(GiveUp { at: now, findings_from: now });
+        grab.is_heard = crate::planted!("seal-swallows-a-notice");
+        self.listener.grabbing();
         loop {
             match grab.poll(&mut pages) {
                 Step::Wait(at) => runtime.sleep_until(at.min(runtime.now() + POLL)).await,
