@@ -50,6 +50,25 @@ impl<'a> BlockingStore<'a> {
         finish(self.shared, self.inner.write(bytes)).map(own)
     }
 
+    /// Writes so many copies of bytes that continue the `earlier` ones.
+    pub fn write_copies(
+        &mut self,
+        bytes: &[u8],
+        copies: u8,
+        earlier: &[Vec<Page>; 2],
+    ) -> Result<[Vec<Page>; 2]> {
+        let [first, second] = earlier.each_ref().map(|copy| Some(copy.first()?.0.server()));
+        match copies {
+            1 => Ok([self.write(bytes)?, Vec::new()]),
+            2 if !self.shared.cache.sites().has_two_racks() => Err(crate::Invalid::OneRack.into()),
+            2 => {
+                let write = self.inner.write_twice(bytes, first.zip(second).map(Into::into));
+                finish(self.shared, write).map(|copies| copies.map(own))
+            }
+            _ => Err(crate::Invalid::Copies.into()),
+        }
+    }
+
     pub fn recover(&mut self, error: StoreError<Error>) -> Result<()> {
         finish(self.shared, self.inner.recover(error))
     }
@@ -89,7 +108,7 @@ pub(crate) fn plan<'a>(
     waits: bool,
 ) -> Result<TransferPlan> {
     let mut plan = TransferPlan::new(direction, deadline);
-    for (page, at) in pages.into_iter().zip((0..bytes.len()).step_by(PAGE_SIZE)) {
+    for (page, at) in pages.into_iter().zip((0..bytes.len()).step_by(PAGE_SIZE).cycle()) {
         plan.add(page, 0, bytes.cast::<u8>().wrapping_add(at), PAGE_SIZE.min(bytes.len() - at))?;
     }
     if waits {

@@ -92,7 +92,9 @@ pub enum Invalid {
         pages: usize,
     },
     /// A group's name is empty or too long, or has a control character.
-    #[error("a group's name is 1 to 64 bytes of printable text; choose such a name")]
+    #[error(
+        "a group's name is 1 to 64 bytes of printable text, other than keelring:indexes; choose such a name"
+    )]
     GroupName,
     /// A group's keep time is too long.
     #[error("a group is kept for at most 7 days after its last member; choose a shorter time")]

@@ -39,10 +39,6 @@ const TWIN_WORD: Range<usize> = 32..40;
 /// uses. So the slots' words alone say which parts are a group's, even while they are being sealed.
 const ENTRY_BITS: u32 = 14;
 
-/// A repair counts for so many uses of a slot. That is far more than a slot has between a free and the
-/// next search, and a small share of the uses after which a stamp comes round.
-const DISCARD_USES: u32 = 1 << 12;
-
 /// The bits of the checksum that are flipped in a root that [is abandoned](Part::is_abandoned).
 const ABANDONED: u32 = 0x5a3c_96e1;
 
@@ -53,17 +49,6 @@ impl Stamp {
     /// The stamp under which a table slot that has this stamp takes a part of a group.
     pub(crate) fn next_for_group(self, place: u16) -> Stamp {
         Stamp(((self.0 >> ENTRY_BITS) + 1) << ENTRY_BITS | u32::from(place))
-    }
-
-    /// The stamp with which a repair leaves a table slot empty. A free keeps the stamp.
-    pub(crate) fn discarded(self) -> Stamp {
-        Stamp(self.0.wrapping_add(DISCARD_USES << ENTRY_BITS))
-    }
-
-    /// Whether a repair may have discarded the part that had this stamp, if its slot has the stamp `now`.
-    pub(crate) fn may_be_discarded(self, now: Stamp) -> bool {
-        let uses = |stamp: Stamp| stamp.0 >> ENTRY_BITS << ENTRY_BITS;
-        uses(now).wrapping_sub(uses(self)) >> ENTRY_BITS >= DISCARD_USES
     }
 
     /// The place of the share that a table slot with this stamp was last claimed for.
@@ -135,6 +120,7 @@ impl Pair {
 #[expect(missing_docs, reason = "`Part` documents the fields")]
 pub struct Head {
     pub nonce: u64,
+    pub len: u64,
     pub is_root: bool,
     pub has_links: bool,
     pub origin: Option<SealedBy>,
@@ -151,14 +137,19 @@ impl Head {
         Head::split(body).map(|(head, _)| head).unwrap_or_default()
     }
 
+    /// The nonce of a whole body, however damaged the rest is.
+    pub(crate) fn nonce_of(body: &[u8]) -> u64 {
+        ByteReader(&body[Part::NONCE_AT as usize..]).u64().unwrap_or_default()
+    }
+
     /// The head, and where the key is.
     fn split(body: &[u8]) -> Option<(Head, Range<usize>)> {
         let mut reader = ByteReader(body);
-        let (_sum, nonce, _len) = (reader.u32()?, reader.u64()?, reader.u64()?);
+        let (_sum, nonce, len) = (reader.u32()?, reader.u64()?, reader.u64()?);
         let &[flags, key_len] = reader.bytes(2)? else { return None };
         let (_runs, links, _pages) = (reader.u16()?, reader.u16()?, reader.u16()?);
         let (is_root, is_wide) = (flags & ROOT != 0, flags & WIDE != 0);
-        let mut head = Head { nonce, is_root, has_links: links > 0, ..Head::default() };
+        let mut head = Head { nonce, len, is_root, has_links: links > 0, ..Head::default() };
         if flags & PAIR != 0 {
             let (number, word) = (reader.u32()?, reader.u64()?);
             let slot = Some(word as u32).filter(|&slot| word == Pair::word(nonce, slot))?;
@@ -241,11 +232,16 @@ impl Part {
         Part { nonce, len, links: links.to_vec(), ..Part::default() }
     }
 
+    /// What the first word of a root's body becomes when the root is abandoned.
+    pub(crate) fn abandoned(first_word: u64) -> u64 {
+        first_word ^ u64::from(ABANDONED)
+    }
+
     /// What the first bytes of its body say.
     pub fn head(&self) -> Head {
-        let Part { nonce, origin, pair, birth, .. } = *self;
+        let Part { nonce, len, origin, pair, birth, .. } = *self;
         let (is_root, has_links) = (self.key.is_some(), !self.links.is_empty());
-        Head { nonce, is_root, has_links, origin, pair, birth }
+        Head { nonce, len, is_root, has_links, origin, pair, birth }
     }
 
     /// The guest that replaces this copy, which lies `here`. Only a root of format 7 can lack the room

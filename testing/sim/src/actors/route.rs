@@ -189,6 +189,7 @@ impl Route {
                 deadline,
                 is_patient,
                 can_move: false,
+                hedge_after: None,
             },
             key,
         )

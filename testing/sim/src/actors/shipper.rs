@@ -1,14 +1,16 @@
 //! A worker thread that seals, reads, lists and frees parcels, and closes groups.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use keelring_protocol::Runtime;
 use keelring_protocol::client::cache::Handle;
 use keelring_protocol::client::parcels::{
-    Denial, Failure, Manifest, Member, ParcelError, Remote, Span,
+    Denial, Failure, Manifest, Member, ParcelError, Reads, Remote, Span,
 };
-use keelring_protocol::layout::{Layout, PAGE_SIZE};
+use keelring_protocol::client::transfer::Delay;
+use keelring_protocol::layout::{Layout, PAGE_SIZE, Shelves};
+use keelring_protocol::{Runtime, ServerId, ServerSet};
 use keelring_verbs::channel::Direction;
 
 use crate::actors::client::Client;
@@ -225,6 +227,15 @@ impl Shipper {
 impl Remote for Shipper {
     type Error = Failure;
 
+    fn shelves(&self) -> Arc<Shelves> {
+        self.0[0].cache.shelves()
+    }
+
+    fn delay(&self, server: usize) -> Delay {
+        let session = self.0[server].route.path.borrow().as_ref().map(|path| path.delay());
+        Delay::of(&self.0[0].cache, ServerId::new(server), session)
+    }
+
     async fn is_absent(&self, server: usize) -> Result<bool, Failure> {
         self.0[0].parcels.is_absent(server).await
     }
@@ -244,6 +255,24 @@ impl Remote for Shipper {
     }
 
     async fn read(&self, spans: &[Span], into: &mut [u8]) -> Result<(), Failure> {
+        self.fetch((spans, into), ServerSet::default()).await
+    }
+
+    async fn read_in_turn(
+        &self,
+        first: Vec<Reads<'_>>,
+        last: Reads<'_>,
+        hurried: ServerSet,
+    ) -> Result<(), Failure> {
+        for reads in first {
+            self.fetch(reads, hurried).await?;
+        }
+        self.fetch(last, hurried).await
+    }
+}
+
+impl Shipper {
+    async fn fetch(&self, (spans, into): Reads<'_>, hurried: ServerSet) -> Result<(), Failure> {
         let starts = spans.iter().scan(0, |at, span| Some(std::mem::replace(at, *at + span.len)));
         let placed: Vec<_> = spans.iter().zip(starts).collect();
         for (server, client) in self.0.iter().enumerate() {

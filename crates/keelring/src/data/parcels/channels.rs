@@ -1,11 +1,13 @@
 //! Runs the protocol's reads of parcels on the calling thread.
 
 use std::collections::btree_map::{BTreeMap, Entry};
+use std::sync::Arc;
 
 use keelring_protocol::client::cache::Refusal;
 use keelring_protocol::client::parcels::{Denial, Failure, Reads, Remote, Span};
 use keelring_protocol::client::store::StoreError;
-use keelring_protocol::layout::Layout;
+use keelring_protocol::client::transfer::Delay;
+use keelring_protocol::layout::{Layout, Shelves};
 use keelring_protocol::{Instant, ServerId, ServerSet};
 use keelring_verbs::channel::{Direction, Extent};
 
@@ -19,6 +21,7 @@ use crate::{Error, LeaseId, Result, StoreOptions};
 #[derive(Clone, Copy)]
 pub(super) struct ChannelReader<'a> {
     pub shared: &'a Shared,
+    began: Instant,
     pub until: Instant,
 }
 
@@ -29,7 +32,7 @@ pub(super) fn patiently<T>(
     mut work: impl AsyncFnMut(&ChannelReader<'_>) -> Attempt<T>,
 ) -> Result<T> {
     let mut store = BlockingStore::new(shared, StoreOptions::default(), None);
-    let channels = ChannelReader { shared, until: store.until() };
+    let channels = ChannelReader { shared, began: clock::now(), until: store.until() };
     store.persist(async |_| work(&channels).await)
 }
 
@@ -56,6 +59,18 @@ impl Remote for ChannelReader<'_> {
         if self.shared.pool.load().address(server).is_some() {
             self.shared.cache.ask_for_seat(ServerId::new(server));
         }
+    }
+
+    fn shelves(&self) -> Arc<Shelves> {
+        self.shared.cache.shelves()
+    }
+
+    fn delay(&self, server: usize) -> Delay {
+        Delay::of(
+            &self.shared.cache,
+            ServerId::new(server),
+            self.shared.io.path(server).map(|it| it.delay()),
+        )
     }
 
     async fn is_absent(&self, server: usize) -> Attempt<bool> {
@@ -99,10 +114,15 @@ impl Remote for ChannelReader<'_> {
     }
 
     async fn read(&self, spans: &[Span], into: &mut [u8]) -> Attempt<()> {
-        self.read_in_turn(vec![(spans, into)], (&[], &mut [])).await
+        self.read_in_turn(vec![(spans, into)], (&[], &mut []), ServerSet::default()).await
     }
 
-    async fn read_in_turn(&self, first: Vec<Reads<'_>>, last: Reads<'_>) -> Attempt<()> {
+    async fn read_in_turn(
+        &self,
+        first: Vec<Reads<'_>>,
+        last: Reads<'_>,
+        hurried: ServerSet,
+    ) -> Attempt<()> {
         let (mut plan, mut known) =
             (TransferPlan::new(Direction::Read, self.until - clock::now()), BTreeMap::new());
         let before_fence = first.len();
@@ -127,6 +147,11 @@ impl Remote for ChannelReader<'_> {
                 );
             }
         }
+        plan.hedge(|server, len| {
+            hurried
+                .contains(server)
+                .then(|| self.delay(server).patience(len, clock::now() - self.began))
+        });
         // SAFETY: the extents are separate parts of buffers that are borrowed for the call.
         unsafe { attempt(self.shared, &mut plan) }.map_err(classify)
     }

@@ -13,6 +13,7 @@ use keelring_protocol::client::parcels::{Failure, KEEP_MAX, Listing, Manifest, M
 use keelring_protocol::client::store::StoreError;
 use keelring_protocol::client::transfer::Piece;
 use keelring_protocol::layout::{NAME_LEN_MAX, Part};
+use keelring_protocol::map::groups::INDEXES;
 use keelring_verbs::channel::Direction;
 
 use super::channels::{ChannelReader, patiently};
@@ -88,7 +89,10 @@ enum Late {
 pub(crate) fn join_group(client: &Client, name: &str, keep: Duration) -> Result<Group> {
     static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
     let shared = client.shared()?;
-    if !(1..=NAME_LEN_MAX).contains(&name.len()) || name.contains(char::is_control) {
+    if !(1..=NAME_LEN_MAX).contains(&name.len())
+        || name.contains(char::is_control)
+        || name == INDEXES
+    {
         return Err(Invalid::GroupName.into());
     } else if keep > KEEP_MAX {
         return Err(Invalid::KeepTime.into());
@@ -152,11 +156,9 @@ impl Group {
     /// The same as for [`put`](Self::put).
     pub fn put_with(&self, key: &[u8], bytes: &[u8], options: StoreOptions) -> Result<ParcelRef> {
         check_key(key)?;
-        if options.copies != 1 {
-            return Err(Invalid::Copies.into());
-        }
         let mut store = BlockingStore::new(self.client().get()?, options, None);
-        self.seal_until(key, &mut store.write(bytes)?, bytes.len() as u64, store.until())
+        let mut pages = store.write_copies(bytes, options.copies, &Default::default())?;
+        self.seal_until(key, &mut pages[..options.copies.into()], bytes.len() as u64, store.until())
     }
 
     /// Begins a parcel whose bytes come bit by bit.
@@ -193,28 +195,35 @@ impl Group {
     /// - [`Error::LeaseLost`](crate::Error::LeaseLost): some of the pages are no longer ours.
     /// - [`Error::Busy`](crate::Error::Busy): the deadline has passed.
     pub fn seal(&self, key: &[u8], pages: &mut Vec<Page>, len: u64) -> Result<ParcelRef> {
-        self.seal_until(key, pages, len, clock::now() + self.client().get()?.io.deadline)
+        self.seal_until(
+            key,
+            std::slice::from_mut(pages),
+            len,
+            clock::now() + self.client().get()?.io.deadline,
+        )
     }
 
     pub(super) fn seal_until(
         &self,
         key: &[u8],
-        pages: &mut Vec<Page>,
+        copies: &mut [Vec<Page>],
         len: u64,
         until: Instant,
     ) -> Result<ParcelRef> {
         let shared = self.client().get()?;
         check_key(key)?;
-        if len.div_ceil(PAGE_SIZE as u64) != pages.len() as u64 {
-            return Err(Invalid::ParcelLength { len, pages: pages.len() }.into());
+        if len.div_ceil(PAGE_SIZE as u64) != copies[0].len() as u64 {
+            return Err(Invalid::ParcelLength { len, pages: copies[0].len() }.into());
         }
-        pages.iter().try_for_each(|page| shared.check(page.lease()))?;
-        let pages = std::mem::take(pages);
-        zero_unwritten(shared, &pages, len, until)?;
-        let pages: Vec<Handle> = pages.into_iter().map(Page::into_handle).collect();
+        copies.iter().flatten().try_for_each(|page| shared.check(page.lease()))?;
+        let copies = Vec::from_iter(copies.iter_mut().map(std::mem::take));
+        copies.iter().try_for_each(|pages| zero_unwritten(shared, pages, len, until))?;
+        let handles = |pages: Vec<Page>| pages.into_iter().map(Page::into_handle).collect();
+        let copies: Vec<Vec<Handle>> = copies.into_iter().map(handles).collect();
         let key = key.to_vec();
         let seal = async move |parcels: &Parcels, member: &Member| {
-            parcels.seal(member, &key, (&pages, len), until).await
+            let copies = Vec::from_iter(copies.iter().map(Vec::as_slice));
+            parcels.seal_copies(member, &key, (&copies, len), until).await
         };
         let seal =
             || self.call(until, Late::Finish, seal).map_err(|failure| explain(shared, failure));
@@ -354,8 +363,10 @@ async fn without_the_lost(
         let references = Vec::from_iter(parcels.iter().map(|parcel| parcel.reference));
         let manifests = Manifest::load_all(channels, &references, ServerSet::default()).await?;
         for (parcel, manifest) in parcels.iter().zip(manifests) {
-            if !matches!(manifest, Err(Failure::Parcel(ParcelError::Gone))) {
-                surviving.push(parcel.clone());
+            match manifest {
+                Err(Failure::Parcel(ParcelError::Gone)) => {}
+                Ok(_) | Err(Failure::Parcel(_)) => surviving.push(parcel.clone()),
+                Err(why) => return Err(why.into()),
             }
         }
     }

@@ -136,10 +136,11 @@ fn for_each<I, T>(
                 }
                 outcomes => outcomes?,
             };
-            let mut needed = ServerSet::default();
+            let (mut needed, mut is_moving) = (ServerSet::default(), false);
             for (result, outcome) in results.into_iter().zip(outcomes) {
                 match outcome {
                     Err(Failure::Refused(Refusal::Unreachable(server))) => needed |= server,
+                    Err(Failure::MOVING) => is_moving = true,
                     _ => *result = Some(outcome.map_err(|why| explain(channels.shared, why))),
                 }
             }
@@ -147,6 +148,8 @@ fn for_each<I, T>(
                 silent = ServerSet::default();
             } else if !needed.is_empty() {
                 return Err(StoreError::Refused(Refusal::Unreachable(needed)));
+            } else if is_moving {
+                return Err(Failure::MOVING.into());
             }
         }
         Ok(())

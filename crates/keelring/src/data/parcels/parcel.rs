@@ -70,9 +70,9 @@ impl Parcel {
         self.manifest.key()
     }
 
-    /// The servers that the parcel is on. It is gone if any of them loses its memory.
+    /// The servers on which the parcel was last found. With one copy, it is gone if any of them loses its memory.
     pub fn servers(&self) -> ServerSet {
-        self.manifest.servers().collect()
+        self.manifest.servers()
     }
 
     /// The parcel's length in bytes.

@@ -32,14 +32,14 @@ const BUFFER_LEN: usize = Part::PAGES_MAX * PAGE_SIZE;
 pub struct ParcelWriter {
     group: Group,
     options: StoreOptions,
-    /// These are full, and `buffer` has the bytes that follow them.
-    pages: Vec<Page>,
+    /// The pages of each copy. These are full, and `buffer` has the bytes that follow them.
+    pages: [Vec<Page>; 2],
     buffer: Vec<u8>,
 }
 
 impl ParcelWriter {
     pub(super) fn new(group: Group, options: StoreOptions) -> ParcelWriter {
-        ParcelWriter { group, options, pages: Vec::new(), buffer: Vec::new() }
+        ParcelWriter { group, options, pages: Default::default(), buffer: Vec::new() }
     }
 
     /// Appends bytes. A long run of them goes to the pool straight from the caller's memory.
@@ -64,10 +64,16 @@ impl ParcelWriter {
         let (whole, last) = rest.split_at(rest.len() - rest.len() % PAGE_SIZE);
         self.buffer.extend_from_slice(first);
         let mut store =
-            BlockingStore::new(shared, self.options, self.pages.first().map(Page::server));
-        let stored = store.write(&self.buffer).and_then(|at| Ok([at, store.write(whole)?]));
-        self.pages
-            .extend(stored.inspect_err(|_| self.buffer.truncate(buffered))?.into_iter().flatten());
+            BlockingStore::new(shared, self.options, self.pages[0].first().map(Page::server));
+        let before = self.pages[0].len();
+        let mut parts = [&self.buffer[..], whole].into_iter();
+        if let Err(error) =
+            parts.try_for_each(|it| extend(&mut self.pages, &mut store, it, self.options))
+        {
+            self.buffer.truncate(buffered);
+            self.pages.iter_mut().for_each(|copy| copy.truncate(before));
+            return Err(error);
+        }
         self.buffer.clear();
         self.buffer.extend_from_slice(last);
         Ok(())
@@ -80,7 +86,7 @@ impl ParcelWriter {
 
     /// How many bytes have been appended.
     pub fn len(&self) -> u64 {
-        self.pages.len() as u64 * PAGE_SIZE as u64 + self.buffer.len() as u64
+        self.pages[0].len() as u64 * PAGE_SIZE as u64 + self.buffer.len() as u64
     }
 
     /// Whether nothing has been appended.
@@ -96,14 +102,28 @@ impl ParcelWriter {
     pub fn seal(mut self, key: &[u8]) -> Result<ParcelRef> {
         let (shared, len) = (self.group.client().get()?, self.len());
         check_key(key)?;
-        if self.options.copies != 1 {
-            return Err(crate::Invalid::Copies.into());
-        }
         let mut store =
-            BlockingStore::new(shared, self.options, self.pages.first().map(Page::server));
-        self.pages.append(&mut store.write(&self.buffer)?);
-        self.group.seal_until(key, &mut self.pages, len, store.until())
+            BlockingStore::new(shared, self.options, self.pages[0].first().map(Page::server));
+        extend(&mut self.pages, &mut store, &self.buffer, self.options)?;
+        self.group.seal_until(
+            key,
+            &mut self.pages[..self.options.copies.into()],
+            len,
+            store.until(),
+        )
     }
+}
+
+/// Stores more bytes behind the pages of each copy.
+fn extend(
+    pages: &mut [Vec<Page>; 2],
+    store: &mut BlockingStore,
+    bytes: &[u8],
+    options: StoreOptions,
+) -> Result<()> {
+    let more = store.write_copies(bytes, options.copies, pages)?;
+    pages.iter_mut().zip(more).for_each(|(copy, more)| copy.extend(more));
+    Ok(())
 }
 
 impl io::Write for ParcelWriter {

@@ -64,6 +64,7 @@ impl TransferPlan {
                 deadline,
                 is_patient: false,
                 can_move: false,
+                hedge_after: None,
             });
             self.jobs.len() - 1
         });
@@ -93,6 +94,13 @@ impl TransferPlan {
     /// Makes the transfer fail when a channel is stuck, because other servers can take the bytes.
     pub fn give_up_when_stuck(&mut self) {
         self.jobs.iter_mut().for_each(|job| job.can_move = true);
+    }
+
+    /// Makes each job fail once it has stalled for as long as `patience` says for its server and the plan's length.
+    pub fn hedge(&mut self, patience: impl Fn(usize, usize) -> Option<Duration>) {
+        self.jobs
+            .iter_mut()
+            .for_each(|job| job.hedge_after = patience(job.lease.server(), self.len));
     }
 
     /// Fails unless the client holds the lease of every job.

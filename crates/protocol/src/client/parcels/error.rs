@@ -76,6 +76,9 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// The wardens are moving parts, or have moved them since we looked. The call may soon succeed.
+    pub const MOVING: Failure = Failure::Refused(Refusal::Contention);
+
     pub(super) fn unreachable(server: usize) -> Failure {
         Failure::Refused(Refusal::Unreachable(ServerSet::only(server)))
     }

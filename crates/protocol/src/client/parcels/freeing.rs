@@ -7,12 +7,12 @@ use futures_util::future::{join_all, select};
 
 use super::Parcels;
 use super::moves::{self, parts_per_commit};
-use super::queue::Placed;
 use super::sessions::SILENCE_MAX;
+use super::strays::placed;
 use crate::base::timing::PAUSE;
 use crate::client::servers::{Need, Use};
 use crate::connection::{BORROWED_SEATS_MAX, steps};
-use crate::layout::{Link, SeatState};
+use crate::layout::SeatState;
 use crate::lease::Seat;
 use crate::ring::{SlotRef, closed_claims};
 use crate::{Connection, Fault, Server, Unusable};
@@ -143,11 +143,4 @@ pub(super) async fn free_from_any_seat(
 async fn has_spare_seat(conn: &Connection) -> Result<bool, Fault> {
     let seats = conn.read_lease_words(steps::GROUP_READ).await?;
     Ok(seats.iter().any(|word| matches!(word.state, SeatState::Free | SeatState::Quarantined)))
-}
-
-/// The places of the parts in some slots.
-pub(super) fn placed(conn: &Connection, parts: &[SlotRef]) -> Vec<Placed> {
-    let link =
-        |at: &SlotRef| Link { server: conn.server as u16, slot: at.slot, stamp: at.word.stamp.0 };
-    parts.iter().map(|at| (conn.layout.format_id, link(at))).collect()
 }

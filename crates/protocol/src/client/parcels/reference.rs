@@ -1,23 +1,22 @@
 //! The name of a parcel, as it passes between clients.
 //!
 //! ```text
-//! "k3", server u16, slot u32, stamp u32, nonce u64, length u48, format's hash u16, checksum u32
+//! one copy    "kp2", server u8, or "k3", server u16; slot u32, stamp u32, nonce u64, length u48, format u16, checksum u32
+//! two copies  "p", length u44, two servers u10, (slot u32, format u16) of each root, nonce u64, checksum u24
 //! ```
 //!
-//! A format's hash is never zero. Zero is kept for parcels that can move between servers: the stamp's
-//! four bytes then name a set of root slots, and the server is where the parcel was first put.
-//!
-//! References of format 7 began with "kp2" and one byte for the server. Users may have stored them.
+//! It says where each root was first sealed, with a hash of that server's format. So it never changes.
 
 use std::fmt;
 use std::str::FromStr;
 
 use crate::SERVERS_MAX;
-use crate::layout::{ByteReader, Link, checksum, put_ids, short_format};
+use crate::layout::{ByteReader, Link, Part, Spot, checksum, put_ids};
 
 /// The first bytes of a reference, which include the version of this encoding.
-const MAGIC: &[u8] = b"k3";
-const MAGIC_OF_FORMAT_7: &[u8] = b"kp2";
+const NARROW: &[u8] = b"kp2";
+const WIDE: &[u8] = b"k3";
+const PAIR: &[u8] = b"p";
 
 /// A reference has so many bytes for the length. A parcel has at most 2³² pages, so that is ample.
 const LEN_BYTES: usize = 6;
@@ -27,28 +26,12 @@ const LEN_BYTES: usize = 6;
 /// A reference means something only in the pool that made it. Its text form is 64 hexadecimal digits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ParcelRef {
-    pub(super) root: Link,
+    pub(super) root: Spot,
+    /// The second root. Neither root then has its stamp here.
+    pub(super) twin: Option<Spot>,
     /// A server, a slot and a stamp can recur. Together with this random number they do not.
     pub(super) nonce: u64,
     pub(super) len: u64,
-    pub(super) source: Source,
-}
-
-/// What shows that the node which lacks a part is not an earlier holder of its server's number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Source {
-    /// The part was sealed under a format with this hash. Every reference that a caller has is of this kind.
-    Format(u16),
-    /// A part on this server links to the part, and was sealed after it.
-    LinkOn(u16),
-    /// This client has sealed the part, and so refuses every earlier format.
-    Own,
-}
-
-impl Source {
-    pub(super) fn format(format_id: u64) -> Source {
-        Source::Format(short_format(format_id))
-    }
 }
 
 /// Bytes or text that are not a [`ParcelRef`].
@@ -71,22 +54,37 @@ impl ParcelRef {
         self.len == 0
     }
 
-    /// The number of the server that has the parcel's root. If the parcel was stored on one server,
-    /// this is that server.
+    /// The number of the server where the parcel's first root was put. If the parcel was stored on one
+    /// server, that was this one. A drain or a repair may have moved it since.
     pub fn server(&self) -> usize {
-        self.root.server.into()
+        self.root.server()
+    }
+
+    /// With how many copies the parcel was stored.
+    pub fn copies(&self) -> u8 {
+        1 + u8::from(self.twin.is_some())
     }
 
     /// The reference as bytes, which are the same on every machine.
     pub fn to_bytes(&self) -> [u8; ParcelRef::LEN] {
-        let mut out = MAGIC.to_vec();
-        out.extend(self.root.server.to_le_bytes());
-        put_ids(&mut out, &[self.root.slot, self.root.stamp]);
-        out.extend(self.nonce.to_le_bytes());
-        out.extend(&self.len.to_le_bytes()[..LEN_BYTES]);
-        out.extend(if let Source::Format(hash) = self.source { hash } else { 0 }.to_le_bytes());
+        let (Link { server, slot, stamp }, mut out) = (self.root.link, Vec::new());
+        if let Some(twin) = self.twin {
+            let servers = u64::from(server) | u64::from(twin.link.server) << 10;
+            out.extend(PAIR.iter().copied().chain((self.len | servers << 44).to_le_bytes()));
+            for Spot { link, format } in [self.root, twin] {
+                out.extend(link.slot.to_le_bytes().into_iter().chain(format.to_le_bytes()));
+            }
+            out.extend(self.nonce.to_le_bytes());
+        } else {
+            let (magic, width) = if server > 255 { (WIDE, 2) } else { (NARROW, 1) };
+            out.extend(magic.iter().chain(&server.to_le_bytes()[..width]));
+            put_ids(&mut out, &[slot, stamp]);
+            out.extend(self.nonce.to_le_bytes());
+            out.extend(&self.len.to_le_bytes()[..LEN_BYTES]);
+            out.extend(self.root.format.to_le_bytes());
+        }
         out.extend(checksum([], &out).to_le_bytes());
-        out.try_into().expect("the fields add up to `LEN`")
+        *out.first_chunk().expect("the fields fill `LEN`")
     }
 
     /// The reference that [`to_bytes`](Self::to_bytes) turned into these bytes.
@@ -95,23 +93,49 @@ impl ParcelRef {
     ///
     /// The bytes have the wrong length, or fail their checksum.
     pub fn from_bytes(bytes: &[u8]) -> Result<ParcelRef, BadReference> {
-        let decode = || {
-            let (fields, sum) = bytes.split_last_chunk().filter(|_| bytes.len() == Self::LEN)?;
-            let mut reader = ByteReader(fields);
-            let root = if fields.starts_with(MAGIC_OF_FORMAT_7) {
-                reader.bytes(MAGIC_OF_FORMAT_7.len())?;
-                Link::decode(&mut reader, false)?
-            } else {
-                reader.bytes(MAGIC.len()).filter(|&magic| magic == MAGIC)?;
-                Link { server: reader.u16()?, slot: reader.u32()?, stamp: reader.u32()? }
-            };
-            let (nonce, mut len) = (reader.u64()?, [0; 8]);
-            len[..LEN_BYTES].copy_from_slice(reader.bytes(LEN_BYTES)?);
-            let source = Source::Format(reader.u16()?);
-            (checksum([], fields).to_le_bytes() == *sum && usize::from(root.server) < SERVERS_MAX)
-                .then_some(ParcelRef { root, nonce, len: u64::from_le_bytes(len), source })
-        };
-        decode().ok_or(BadReference)
+        // Encoding it again checks the length and the checksum.
+        ParcelRef::decode(bytes).filter(|it| it.to_bytes() == bytes).ok_or(BadReference)
+    }
+
+    fn decode(bytes: &[u8]) -> Option<ParcelRef> {
+        if let Some(mut reader) = bytes.strip_prefix(PAIR).map(ByteReader) {
+            let word = reader.u64()?;
+            let [root, twin] = [44, 54].map(|shift| {
+                let slot = reader.u32()?;
+                Some(Spot::on((word >> shift) as u16 % 1024, reader.u16()?).at(slot))
+            });
+            return Some(ParcelRef {
+                root: root?,
+                twin,
+                nonce: reader.u64()?,
+                len: word % (1 << 44),
+            });
+        }
+        let mut reader = ByteReader(bytes.strip_prefix(NARROW).or(bytes.strip_prefix(WIDE))?);
+        let link = Link::decode(&mut reader, bytes.starts_with(WIDE))?;
+        let (nonce, mut len) = (reader.u64()?, [0; 8]);
+        len[..LEN_BYTES].copy_from_slice(reader.bytes(LEN_BYTES)?);
+        let (root, len) = (Spot { link, format: reader.u16()? }, u64::from_le_bytes(len));
+        (root.server() < SERVERS_MAX).then_some(ParcelRef { root, twin: None, nonce, len })
+    }
+
+    /// The reference of a parcel with two copies.
+    pub(super) fn of_pair(roots: [Spot; 2], nonce: u64, len: u64) -> ParcelRef {
+        let [root, twin] = roots.map(|it| Spot::on(it.link.server, it.format).at(it.link.slot));
+        ParcelRef { root, twin: Some(twin), nonce, len }
+    }
+
+    /// The reference of the parcel that has this root `here`, unless it is no root or is unpaired.
+    pub(super) fn of_root(part: &Part, here: Spot) -> Option<ParcelRef> {
+        let (&Part { nonce, len, .. }, own) = (part, part.birth.unwrap_or(here));
+        match part.pair {
+            _ if part.key.is_none() || part.head().is_unpaired() => None,
+            None => Some(ParcelRef { root: own, twin: None, nonce, len }),
+            Some(pair) if part.origin?.server == own.link.server => {
+                Some(ParcelRef::of_pair([own, pair.twin], nonce, len))
+            }
+            Some(pair) => Some(ParcelRef::of_pair([pair.twin, own], nonce, len)),
+        }
     }
 }
 
@@ -123,7 +147,7 @@ impl fmt::Display for ParcelRef {
 
 impl fmt::Debug for ParcelRef {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "ParcelRef({}:{}, {} bytes)", self.root.server, self.root.slot, self.len)
+        write!(out, "ParcelRef({}:{}, {} bytes)", self.server(), self.root.link.slot, self.len)
     }
 }
 
@@ -141,9 +165,12 @@ mod tests {
 
     #[test]
     fn a_reference_survives_bytes_and_text_but_no_damage() {
-        let root = Link { server: 1023, slot: u32::MAX, stamp: 9 };
-        let reference =
-            ParcelRef { root, nonce: u64::MAX, len: 1 << 44, source: Source::format(7) };
+        let root = Spot::new(7, Link { server: 1023, slot: u32::MAX, stamp: 9 });
+        survives(ParcelRef { root, twin: None, nonce: u64::MAX, len: 1 << 44 });
+        survives(ParcelRef::of_pair([root, Spot::on(512, 3).at(5)], u64::MAX, (1 << 44) - 1));
+    }
+
+    fn survives(reference: ParcelRef) {
         assert_eq!(ParcelRef::from_bytes(&reference.to_bytes()), Ok(reference));
         assert_eq!(reference.to_string().parse(), Ok(reference));
         for bit in 0..8 * ParcelRef::LEN {
@@ -157,8 +184,8 @@ mod tests {
 
     #[test]
     fn a_reference_names_no_server_beyond_the_last() {
-        let root = Link { server: 1024, slot: 1, stamp: 1 };
-        let reference = ParcelRef { root, nonce: 1, len: 1, source: Source::format(7) };
+        let root = Spot::on(1024, 7).at(1);
+        let reference = ParcelRef { root, twin: None, nonce: 1, len: 1 };
         assert_eq!(ParcelRef::from_bytes(&reference.to_bytes()), Err(BadReference));
     }
 
@@ -167,8 +194,8 @@ mod tests {
         let mut old =
             hex::decode("6b70321f05000000090000000700000000000000002000000000cdab").unwrap();
         old.extend(checksum([], &old).to_le_bytes());
-        let root = Link { server: 31, slot: 5, stamp: 9 };
-        let reference = ParcelRef { root, nonce: 7, len: 8192, source: Source::Format(0xabcd) };
+        let root = Spot { link: Link { server: 31, slot: 5, stamp: 9 }, format: 0xabcd };
+        let reference = ParcelRef { root, twin: None, nonce: 7, len: 8192 };
         assert_eq!(ParcelRef::from_bytes(&old), Ok(reference));
     }
 }

@@ -9,44 +9,106 @@ use std::convert::Infallible;
 use std::rc::Rc;
 
 use futures_util::future::try_join;
+use keelring_verbs::WorkList;
 
-use super::manifest::read_parts;
-use super::queue::{PartRequest, Placed};
+use super::calls::Call;
+use super::lookup::{Goal, Lookup};
+use super::queue::PartRequest;
+use super::remote::{Sought, Source, Wanted};
 use super::sessions::{READS_MAX, SILENCE_MAX};
-use super::{Failure, ParcelError, ParcelRef, Parcels, Source};
+use super::trees::Felling;
+use super::{Failure, ParcelRef, Parcels};
 use crate::base::notify::Notify;
 use crate::base::timing::TICK;
 use crate::client::servers::{Need, Use};
 use crate::connection::steps;
-use crate::layout::Link;
+use crate::council::within;
+use crate::layout::{Head, Link, Pair, Part, Spot, short_format};
+use crate::map::Map;
 use crate::ring::{SlotRef, closed_claims};
-use crate::{Connection, Fault};
+use crate::{Connection, Fault, Instant, ServerSet, planted};
 
-/// The seal of one part that has failed for its caller, but whose commit may win or may have won.
-pub(super) struct Doubt {
-    pub request: Rc<PartRequest>,
-    /// The nonce and the length of the parcel.
-    pub parcel: (u64, u64),
-    /// For a root, the parcel's other parts. They stay if the root exists, since the parcel is then whole.
-    pub below: Option<Vec<Placed>>,
+/// A step that has failed for its caller.
+pub(super) enum Doubt {
+    /// The seal of one part, whose commit may win or may have won.
+    Seal {
+        request: Rc<PartRequest>,
+        head: Head,
+        /// For the first root, the parcel's other parts. They stay if it exists, since the parcel is then whole.
+        below: Option<Vec<Sought>>,
+    },
+    /// The pairing of a whole parcel.
+    Pairing(ParcelRef),
+}
+
+/// A part that this client has sealed.
+pub(super) fn sought(head: &Head, link: Link) -> Sought {
+    Sought::new(
+        link,
+        head.name(Spot { link, format: 0 }).piece,
+        (head.nonce, head.len),
+        Source::Own,
+    )
 }
 
 /// What failed seals have left on one server. An item stays until its work is done, whenever a session ends.
 #[derive(Default)]
 pub(super) struct Leftovers {
     doubts: RefCell<Vec<Rc<Doubt>>>,
-    parts: RefCell<Vec<ParcelRef>>,
+    parts: RefCell<Vec<Sought>>,
     /// Keeps our seat there while there is any item.
     seat: RefCell<Option<Use>>,
     work: Notify,
 }
 
 impl Parcels {
-    /// Has some parts of a parcel freed in the background.
-    pub(super) fn free_later(&self, parts: &[Placed], (nonce, len): (u64, u64)) {
-        for &(_, root) in parts {
-            let left = self.wake_leftovers(root.server.into());
-            left.parts.borrow_mut().push(ParcelRef { root, nonce, len, source: Source::Own });
+    /// Pairs a parcel's second root, or leaves that to the background. If a root's server has been lost
+    /// meanwhile, the parcel never had two copies, and its `parts` are freed.
+    pub(super) async fn pair(
+        &self,
+        reference: ParcelRef,
+        parts: &[Sought],
+        until: Instant,
+    ) -> Result<(), Failure> {
+        let server = reference.twin.unwrap_or(reference.root).server();
+        let pair = async |conn: &Rc<Connection>| self.pair_on(conn, reference).await;
+        let outcome = self.sessions.on_server(server, until - self.runtime.now(), pair).await;
+        if outcome.inspect_err(|_| self.resolve_later(server, Doubt::Pairing(reference)))? {
+            return Ok(());
+        }
+        // The roots go first, so that no list shows the rest.
+        _ = self.free_alone(&parts[parts.len() - 2..], until).await;
+        self.free_later(parts);
+        Err(Failure::unreachable(server))
+    }
+
+    /// Says whether the root is paired, and this server's searcher cannot have taken it for an orphan.
+    async fn pair_on(&self, conn: &Connection, reference: ParcelRef) -> Result<bool, Fault> {
+        let ParcelRef { root, twin: Some(twin), nonce, .. } = reference else { return Ok(true) };
+        if short_format(conn.layout.format_id) != twin.format || planted!("roots-are-never-paired")
+        {
+            return Ok(planted!("roots-are-never-paired"));
+        }
+        let [from, to] = [Spot::NO_SLOT, root.link.slot].map(|slot| Pair::word(nonce, slot));
+        let mut work = WorkList::labelled("seal.pair");
+        let found = work.cas(conn.layout.part(twin.link.slot) + Part::TWIN_AT, from, to);
+        work.fence();
+        let found = conn.post_and_read_counters(work).await?.word(found);
+        let has_root = |map: &Map| {
+            map.lists(root.server())
+                && map
+                    .latest_format_id(root.server())
+                    .is_none_or(|id| short_format(id) == root.format)
+        };
+        let newer = self.sessions.newer_map(conn).await?;
+        let has_root = has_root(newer.as_ref().unwrap_or(&self.sessions.settings()));
+        Ok([from, to].contains(&found) && has_root || planted!("one-copy-is-confirmed-as-two"))
+    }
+
+    /// Has some parts freed in the background.
+    pub(super) fn free_later(&self, parts: &[Sought]) {
+        for part in parts.iter().filter(|_| !planted!("failed-seal-keeps-its-parts")) {
+            self.wake_leftovers(part.server()).parts.borrow_mut().push(*part);
         }
     }
 
@@ -82,7 +144,9 @@ impl Parcels {
                 }
             }
             let parts = Vec::from_iter(left.parts.borrow().iter().take(READS_MAX).copied());
-            if !parts.is_empty() && self.free_alone(conn, &parts).await.is_ok() {
+            if !parts.is_empty()
+                && self.free_alone(&parts, conn.now() + 2 * SILENCE_MAX).await.is_ok()
+            {
                 left.parts.borrow_mut().drain(..parts.len());
             } else {
                 conn.sleep(TICK).await;
@@ -92,12 +156,16 @@ impl Parcels {
 
     /// Finds out what has become of a seal, and says whether that is known yet.
     async fn resolve(&self, conn: &Connection, doubt: &Doubt) -> Result<bool, Fault> {
-        if self.queues[conn.server].has_begun(&doubt.request) {
+        let (request, head, below) = match doubt {
+            Doubt::Seal { request, head, below } => (request, head, below.as_deref()),
+            Doubt::Pairing(reference) => return self.pair_on(conn, *reference).await.map(|_| true),
+        };
+        if self.queues[conn.server].has_begun(request) && !planted!("root-in-doubt-loses-its-parts")
+        {
             return Ok(false);
         }
-        let below = doubt.below.as_deref();
-        let Some(placed @ (format_id, root)) = doubt.request.place() else {
-            self.free_later(below.unwrap_or_default(), doubt.parcel);
+        let Some((format_id, root)) = request.place() else {
+            self.free_later(below.unwrap_or_default());
             return Ok(true);
         };
         // Another format proves nothing about a root, and has no part of ours.
@@ -106,24 +174,34 @@ impl Parcels {
         } else if may_be_filled(conn, root).await? {
             return Ok(false);
         }
-        let (Some(below), (nonce, len)) = (below, doubt.parcel) else {
-            self.free_later(&[placed], doubt.parcel);
+        let Some(below) = below else {
+            self.free_later(&[sought(head, root)]);
             return Ok(true);
         };
-        let root = ParcelRef { root, nonce, len, source: Source::Own };
-        let found = read_parts(&*self.sessions, &[root]).await;
-        if let Ok([Err(ParcelError::Gone)]) = found.as_deref() {
-            self.free_later(below, doubt.parcel);
+        let (lookup, wanted) =
+            (Lookup::new(&*self.sessions, ServerSet::default()), [sought(head, root)]);
+        let found = lookup.find(&[Wanted::from_iter(wanted)], Goal::All).await;
+        match (found.and_then(|mut all| all.remove(0)), head.pair) {
+            (Ok(it), _) if it.found.is_empty() || planted!("root-in-doubt-loses-its-parts") => {
+                self.free_later(below)
+            }
+            (Ok(_), Some(Pair { twin, .. })) => {
+                let whole =
+                    ParcelRef::of_pair([Spot::new(format_id, root), twin], head.nonce, head.len);
+                self.resolve_later(twin.server(), Doubt::Pairing(whole));
+            }
+            (Ok(_) | Err(Failure::Parcel(_)), _) => {}
+            (Err(_), _) => return Ok(false),
         }
-        Ok(found.is_ok())
+        Ok(true)
     }
 
-    /// Frees parts without those that they link to. The READ compares nonces, so a part that has gone
-    /// meanwhile claims no slot of another parcel. A corrupt part is left to a repair.
-    async fn free_alone(&self, conn: &Connection, parts: &[ParcelRef]) -> Result<(), Failure> {
-        let found = read_parts(&*self.sessions, parts).await?.into_iter().flatten();
-        let found = found.map(|at| (at.layout.format_id, at.link)).collect();
-        self.free_parts(found, conn.now() + SILENCE_MAX).await
+    /// Frees parts without those that they link to.
+    pub(super) async fn free_alone(&self, parts: &[Sought], until: Instant) -> Result<(), Failure> {
+        let free = async { Felling::new(&Call(self, until)).free_alone(parts).await };
+        within(&*self.runtime, until - self.runtime.now(), free)
+            .await
+            .unwrap_or(Err(Failure::TimedOut))
     }
 }
 

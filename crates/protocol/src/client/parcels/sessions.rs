@@ -3,20 +3,23 @@
 use std::cell::Ref;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::future::{join_all, select};
 use futures_util::stream::FuturesUnordered;
-use keelring_verbs::{Silence, WorkList};
+use keelring_verbs::{Replies, Silence, WorkList};
 
-use super::manifest::{Denial, Remote, Span};
-use super::{Failure, Source};
+use super::Failure;
+use super::remote::{Denial, Premise, Remote, Source, Span};
+use super::shares::read_places;
 use crate::base::timing::{PAUSE, RECONNECT};
 use crate::client::cache::{Refiller, Refusal};
 use crate::client::servers::{KnownPool, Need};
+use crate::client::transfer::Delay;
 use crate::connection::steps;
-use crate::layout::{Layout, ServerState, short_format};
+use crate::layout::{Layout, ServerState, Shelves, short_format};
 use crate::map::{self, Map};
 use crate::{Connection, Fault, Instant, Runtime, SERVERS_MAX};
 
@@ -149,6 +152,37 @@ impl Sessions {
         Ok(())
     }
 
+    /// The map that a server had at the last READ of its counters, if that is newer than ours. The driver
+    /// has then seen the same word, and is about to follow.
+    pub async fn newer_map(&self, conn: &Connection) -> Result<Option<Map>, Fault> {
+        let known_copy = &self.known.servers[conn.server].known_copy;
+        if known_copy.get() != Some((conn.layout.format_id, conn.settings_word().current)) {
+            let stored = map::load_news(conn, &self.known.map).await?;
+            if stored.map.revision() > self.settings().revision() {
+                return Ok(Some(stored.map));
+            } else if stored.is_corrupt && !self.settings().is_fixed() {
+                return Err(Fault::Unreachable("its copy of the map is damaged".into()));
+            }
+            known_copy.set(Some((conn.layout.format_id, stored.word.current)));
+        }
+        Ok(None)
+    }
+
+    /// The shelves of the map that a server has now, or of our own if that is newer.
+    pub async fn shelves_on(&self, conn: &Connection) -> Result<Arc<Shelves>, Fault> {
+        conn.read_counters().await?;
+        Ok(self
+            .newer_map(conn)
+            .await?
+            .map_or_else(|| self.shelves(), |it| it.shelves().clone().into()))
+    }
+
+    /// Fails unless a premise holds in the map that a server has now.
+    pub async fn expect_unmoved(&self, server: usize, premise: &Premise) -> Result<(), Failure> {
+        let read = async |conn: &Rc<Connection>| self.shelves_on(conn).await;
+        premise.expect_in(&*self.on_server(server, SILENCE_MAX, read).await?)
+    }
+
     /// The failure of a call that has no session with a server. An evicted client never has one again.
     pub fn refusal(&self, server: usize) -> Failure {
         match self.refiller.cache().is_evicted() {
@@ -188,6 +222,18 @@ pub(super) fn has_caught_up(conn: &Connection) -> Result<(), Fault> {
 impl Remote for Sessions {
     type Error = Failure;
 
+    fn shelves(&self) -> Arc<Shelves> {
+        self.refiller.cache().shelves()
+    }
+
+    fn delay(&self, server: usize) -> Delay {
+        let has_failed = self.known.servers.get(server).is_some_and(|it| it.has_failed.get());
+        match has_failed && self.conn(server).is_none() || !self.known.has(server) {
+            true => Delay::Silent,
+            false => Delay::Prompt(Duration::ZERO),
+        }
+    }
+
     /// A new server may have taken the number since we last heard, and may have parcels already.
     /// Any one server may be alone in knowing that, so each of them is asked.
     async fn is_absent(&self, server: usize) -> Result<bool, Failure> {
@@ -223,10 +269,10 @@ impl Remote for Sessions {
     /// A node speaks alone for its own format and for those that it has replaced, so an outage of
     /// another server hinders nothing there.
     async fn expect_current(&self, denial: &Denial) -> Result<(), Failure> {
-        let &Denial { server, format_id, ref sources } = denial;
+        let &Denial { server, format_id, ref sources, ref premise, is_alone } = denial;
         if format_id.is_none() && !self.known.has(server) {
             // Every server was asked.
-            return Ok(());
+            return premise.expect_in(&self.shelves());
         }
         let caught_up = async |conn: &Rc<Connection>| has_caught_up(conn).map(|()| conn.clone());
         let conn = self.on_server(server, SILENCE_MAX, caught_up).await?;
@@ -249,6 +295,14 @@ impl Remote for Sessions {
                 _ => {}
             }
         }
+        self.expect_unmoved(server, premise).await?;
+        if is_alone && !crate::planted!("discarded-root-passes-for-freed") {
+            let places =
+                self.on_server(server, SILENCE_MAX, async |conn| read_places(conn).await).await?;
+            if places.iter().any(|place| place.word.is_damaged) {
+                return Err(Failure::MOVING);
+            }
+        }
         self.expect_undisputed(server)
     }
 
@@ -256,25 +310,36 @@ impl Remote for Sessions {
         self.on_server(server, SILENCE_MAX, async |conn| Ok(conn.layout)).await
     }
 
-    async fn read(&self, spans: &[Span], mut into: &mut [u8]) -> Result<(), Failure> {
-        let mut by_server = BTreeMap::<usize, Vec<(u64, &mut [u8])>>::new();
-        for span in spans {
-            let bytes = into.split_off_mut(..span.len).expect("`into` has room for the spans");
-            by_server.entry(span.server).or_default().push((span.address, bytes));
-        }
-        let reads = by_server.iter_mut().map(async |(&server, reads)| {
-            for reads in reads.chunks_mut(READS_MAX) {
-                let mut work = WorkList::labelled(steps::PARCEL_READ);
-                let places: Vec<_> =
-                    reads.iter().map(|(at, into)| work.read(*at, into.len())).collect();
-                let post = async |conn: &Rc<Connection>| conn.post(work.clone()).await;
-                let replies = self.on_server(server, SILENCE_MAX, post).await?;
-                for ((_, into), place) in reads.iter_mut().zip(places) {
-                    into.copy_from_slice(replies.bytes(place));
-                }
-            }
-            Ok(())
-        });
-        join_all(reads).await.into_iter().collect()
+    async fn read(&self, spans: &[Span], into: &mut [u8]) -> Result<(), Failure> {
+        read_spans(spans, into, async |server, work| {
+            self.on_server(server, SILENCE_MAX, async |conn| conn.post(work.clone()).await).await
+        })
+        .await
     }
+}
+
+/// Does what [`Remote::read`] asks, by work lists that `post` takes to their servers.
+pub(super) async fn read_spans(
+    spans: &[Span],
+    mut into: &mut [u8],
+    post: impl AsyncFn(usize, WorkList) -> Result<Replies, Failure>,
+) -> Result<(), Failure> {
+    let mut by_server = BTreeMap::<usize, Vec<(u64, &mut [u8])>>::new();
+    for span in spans {
+        let bytes = into.split_off_mut(..span.len).expect("`into` has room for the spans");
+        by_server.entry(span.server).or_default().push((span.address, bytes));
+    }
+    let reads = by_server.iter_mut().map(async |(&server, reads)| {
+        for reads in reads.chunks_mut(READS_MAX) {
+            let mut work = WorkList::labelled(steps::PARCEL_READ);
+            let places: Vec<_> =
+                reads.iter().map(|(at, into)| work.read(*at, into.len())).collect();
+            let replies = post(server, work).await?;
+            for ((_, into), place) in reads.iter_mut().zip(places) {
+                into.copy_from_slice(replies.bytes(place));
+            }
+        }
+        Ok(())
+    });
+    join_all(reads).await.into_iter().collect()
 }

@@ -5,48 +5,34 @@
 //! freer then looks for the parcel's nonce in every server's table, before it frees the root.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 
-use futures_util::future::join_all;
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
-use super::freeing::placed;
-use super::sessions::SILENCE_MAX;
-use super::{Failure, Parcels};
+use super::queue::Placed;
 use crate::connection::steps;
-use crate::layout::Head;
+use crate::layout::{Head, Link, Spot};
 use crate::ring::SlotRef;
-use crate::{Connection, Fault, Instant};
+use crate::{Connection, Fault};
 
-impl Parcels {
-    /// Frees all that some parcels have left but their roots. A crash leaves that to a searcher.
-    pub(super) async fn free_strays(
-        &self,
-        nonces: &BTreeSet<u64>,
-        until: Instant,
-    ) -> Result<(), Failure> {
-        let find =
-            async |conn: &Rc<Connection>| Ok(placed(conn, &find_strays(conn, nonces).await?));
-        let frees = self.sessions.pool().map(async |server| {
-            if self.is_absent(server).await? {
-                return Ok(());
-            }
-            self.free_parts(self.sessions.on_server(server, SILENCE_MAX, find).await?, until).await
-        });
-        join_all(frees).await.into_iter().collect()
-    }
-}
-
-/// The parts that some whole parcels have on a server, other than their roots.
+/// The parts that some whole parcels have on a server, other than their roots, and the shelves of those.
 pub(super) async fn find_strays(
     conn: &Connection,
     nonces: &BTreeSet<u64>,
-) -> Result<Vec<SlotRef>, Fault> {
+) -> Result<(Vec<Placed>, BTreeSet<usize>), Fault> {
     // These parcels get no new part, so a head that has their nonce belongs to the word that we have read.
     let parts = read_table(conn).await?;
     let found = parts.iter().zip(heads(conn, &parts).await?);
     let found = found.filter(|(_, head)| !head.is_root && nonces.contains(&head.nonce));
-    Ok(found.map(|(at, _)| at.as_full()).collect())
+    let (slots, shelves): (Vec<_>, _) =
+        found.map(|(at, head)| (*at, head.birth.map_or(conn.server, Spot::server))).unzip();
+    Ok((placed(conn, &slots), shelves))
+}
+
+/// The places of the parts in some slots.
+pub(super) fn placed(conn: &Connection, parts: &[SlotRef]) -> Vec<Placed> {
+    let link =
+        |at: &SlotRef| Link { server: conn.server as u16, slot: at.slot, stamp: at.word.stamp.0 };
+    parts.iter().map(|at| (conn.layout.format_id, link(at))).collect()
 }
 
 /// The slots that have parts.
@@ -58,7 +44,7 @@ pub(super) async fn read_table(conn: &Connection) -> Result<Vec<SlotRef>, Fault>
 
 /// Reads the heads of parts. If a slot has got another part meanwhile, its head means nothing. That
 /// does no harm, because a free compares the stamp.
-pub(super) async fn heads(conn: &Connection, parts: &[SlotRef]) -> Result<Vec<Head>, Fault> {
+pub(crate) async fn heads(conn: &Connection, parts: &[SlotRef]) -> Result<Vec<Head>, Fault> {
     let mut heads = Vec::new();
     for parts in parts.chunks(WORK_LIST_VERBS_MAX) {
         let mut work = WorkList::labelled(steps::ORPHANS);

@@ -62,7 +62,7 @@ pub trait StoreHost {
     /// Returns pages.
     fn give_back(&self, pages: Vec<Handle>);
 
-    /// Writes consecutive parts of `bytes` to the pages. After a failure no part can still land.
+    /// Writes consecutive parts of `bytes` to the pages, and again if pages are left. After a failure no part can still land.
     /// A silent server or a stuck channel fails the write, unless `waits` is set. A lost lease
     /// counts as an unreachable server, and its notice is left for a grab to find.
     fn write(

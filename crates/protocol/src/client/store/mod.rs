@@ -11,6 +11,7 @@
 
 mod host;
 mod options;
+mod pairs;
 
 use std::time::Duration;
 

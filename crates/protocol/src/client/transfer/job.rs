@@ -25,6 +25,8 @@ pub struct Job {
     /// Whether the bytes can go to another server instead. The job then fails when its channel is
     /// stuck, although its server answers. Other jobs get a new channel.
     pub can_move: bool,
+    /// For how long the job may make no progress, if another server has the same bytes.
+    pub hedge_after: Option<std::time::Duration>,
 }
 
 impl Job {

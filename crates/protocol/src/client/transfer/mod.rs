@@ -15,6 +15,7 @@
 //! - **A channel has no more in flight than it can move promptly,** so renewals meet short queues.
 //!   So do all the channels of a session together, and those of a client.
 
+mod hedge;
 mod host;
 mod job;
 mod link_window;
@@ -26,6 +27,7 @@ mod unwritten;
 mod window;
 
 pub use crate::lease::{SerialCheck, WriteSerial};
+pub use hedge::Delay;
 pub use host::{TransferHost, Wire};
 pub use job::{Job, JobError};
 pub use path::DataPath;

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use keelring_verbs::channel::{ChannelOpener, Direction};
 
+use super::hedge::Delay;
 use super::link_window::LinkWindow;
 use crate::base::timing::{LEASE, PROBE_AFTER, SILENT_ROUND_TRIPS, VALIDITY_WINDOW};
 use crate::layout::{Layout, PAGE_SIZE};
@@ -51,6 +52,8 @@ pub struct DataPath {
     /// When the validity window ends. It is zero before the first renewal.
     valid_until: AtomicU64,
     liveness: AtomicU8,
+    /// Whether a job has gone to another copy since the server was last heard.
+    pub(super) is_late: AtomicBool,
     /// How many doubts have been raised. Each shows that the server was heard after the one before.
     doubts: AtomicUsize,
     /// The session's usual round trip, its least and its recent longest, in nanoseconds.
@@ -89,6 +92,7 @@ impl DataPath {
             window: LinkWindow::default(),
             valid_until,
             liveness,
+            is_late: AtomicBool::new(false),
             doubts,
             round_trips,
             ended,
@@ -145,6 +149,17 @@ impl DataPath {
         self.liveness() == Liveness::Silent
     }
 
+    /// How soon the server is likely to answer, if the lease is valid.
+    pub fn delay(&self) -> Delay {
+        match self.liveness() {
+            liveness if liveness == Liveness::Silent || self.has_ended() => Delay::Silent,
+            Liveness::Heard if !self.is_late.load(Relaxed) => {
+                Delay::Prompt(self.usual_round_trip())
+            }
+            _ => Delay::Late,
+        }
+    }
+
     /// Where `len` bytes are in the region, if `offset` counts from the start of page zero. `None`
     /// if they are not all inside the server's pages. A READ may also reach the allocator's own
     /// memory. That lies before page zero, so its offsets wrap.
@@ -183,6 +198,9 @@ impl DataPath {
 
     /// Notes that something has come from the server. That seldom needs a write.
     pub(crate) fn hear(&self) {
+        if self.is_late.load(Relaxed) {
+            self.is_late.store(false, Relaxed);
+        }
         if self.liveness() != Liveness::Heard {
             self.liveness.store(Liveness::Heard as u8, Relaxed);
         }

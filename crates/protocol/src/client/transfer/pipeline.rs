@@ -106,6 +106,8 @@ pub struct Pipeline<'a, H: TransferHost, T> {
     blocked: Vec<Blocked<T>>,
     /// No queued job's deadline is earlier than this.
     deadline: Instant,
+    /// When the first job gives up for the sake of another copy, unless there is progress.
+    hedge_at: Instant,
     /// The bytes that were posted since the slot was borrowed.
     turn_bytes: usize,
     /// When the pipeline last made progress, or began to wait.
@@ -137,6 +139,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             queue: VecDeque::new(),
             blocked: Vec::new(),
             deadline: Instant::NEVER,
+            hedge_at: Instant::NEVER,
             turn_bytes: 0,
             moved_at: Instant::NEVER,
             looked_at: None,
@@ -231,7 +234,10 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
 
     /// When the earliest job must end.
     pub fn deadline(&self) -> Instant {
-        self.blocked.iter().map(|at| at.job.deadline).fold(self.deadline, Instant::min)
+        self.blocked
+            .iter()
+            .map(|at| at.job.deadline)
+            .fold(self.deadline.min(self.hedge_at), Instant::min)
     }
 
     /// Takes a slot, or else joins the pool's queue and says so. The owner then sleeps in that
@@ -267,6 +273,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
     fn step(&mut self, finish: &mut impl Finish<T>) -> Option<Awaited> {
         let now = self.collect(finish);
         self.unblock(now, finish);
+        self.hedge(now, finish);
         if self.queue.iter().all(|queued| queued.owner.is_none()) {
             // What is still outstanding only drains, and the channel's next borrower sees to that.
             self.open().into_iter().flat_map(|open| &mut open.lists).for_each(|at| at.extents = 0);
@@ -314,6 +321,23 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         let is_busy = self.open().is_some_and(|at| !at.lists.is_empty() || !at.wire.is_connected());
         let waiting = if is_busy { Awaited::Channel } else { Awaited::Renewal };
         self.watch(&path, is_busy, now, finish).then_some(waiting)
+    }
+
+    /// Fails the jobs whose bytes another server has, once they have stalled. The longer they have made
+    /// progress, the more would be wasted.
+    fn hedge(&mut self, now: Instant, finish: &mut impl Finish<T>) {
+        let stall = |first: &Queued<T>| {
+            let since = if self.moved_at > now { first.queued_at } else { self.moved_at };
+            Some(since + first.job.hedge_after?.max(since - first.queued_at))
+        };
+        let first = self.queue.iter().find(|queued| queued.owner.is_some());
+        self.hedge_at = first
+            .and_then(stall)
+            .filter(|_| !planted!("read-is-not-hedged"))
+            .unwrap_or(Instant::NEVER);
+        if now >= self.hedge_at {
+            self.fail(finish, |queued| queued.job.hedge_after.map(|_| JobError::Unreachable));
+        }
     }
 
     /// Ends the blocked jobs that need not or must not wait any longer, and lets the others try again.
@@ -698,6 +722,9 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
                         || can_drain && open.as_mut().is_some_and(|open| open.release(bytes));
                     if !is_free && failure == JobError::TimedOut {
                         self.pool.begin_shedding(queued.job.direction, self.host.now());
+                    }
+                    if let Some(path) = queued.job.hedge_after.and_then(|_| self.host.path()) {
+                        path.is_late.store(true, std::sync::atomic::Ordering::Relaxed);
                     }
                     is_released &= is_free;
                     queued.job.extents.truncate(queued.posted);

@@ -174,7 +174,7 @@ impl StoreHost for &Storer {
         waits: bool,
     ) -> Result<(), StoreError<Failure>> {
         let word = |page: &[u8]| u64::from_le_bytes(*page.first_chunk().expect("pages are whole"));
-        let parts = pages.iter().copied().zip(bytes.chunks(PAGE_SIZE).map(word));
+        let parts = pages.iter().copied().zip(bytes.chunks(PAGE_SIZE).map(word).cycle());
         let write = |server| self.write_to(server, parts.clone(), deadline, waits);
         let outcome = join_all(ServerId::all().take(self.servers.len()).map(write))
             .await

@@ -134,6 +134,7 @@ impl Holder {
             deadline,
             is_patient: false,
             can_move: false,
+            hedge_after: None,
         }
     }
 

@@ -31,12 +31,14 @@ impl Groups {
     pub async fn share(
         &self,
         member: &Member,
-        server: usize,
+        (server, copies): (usize, Copies),
         until: Instant,
     ) -> Result<Share, Failure> {
         let known = || match member.has_ended.get() {
             true => Some(Err(member.ended(server))),
-            false => member.share_on(&*self.sessions.conn(server)?).map(Ok),
+            false => {
+                member.share_on(&*self.sessions.conn(server)?).filter(|it| it.takes(copies)).map(Ok)
+            }
         };
         if let Some(outcome) = known() {
             return outcome;
@@ -59,6 +61,7 @@ impl Groups {
                 let look = async |conn: &Rc<Connection>| find(member, conn).await;
                 if let Some(share) =
                     self.sessions.on_server(server, until - self.now(), look).await?
+                    && share.takes(copies)
                 {
                     return Ok(share);
                 }
@@ -70,7 +73,7 @@ impl Groups {
             if is_small {
                 has_looked.notified().await;
             }
-            self.enter(member, server, until).await
+            self.enter(member, (server, copies), until).await
         };
         select(pin!(looking), pin!(asking)).await.factor_first().0
     }
@@ -79,10 +82,10 @@ impl Groups {
     async fn enter(
         &self,
         member: &Member,
-        server: usize,
+        (server, copies): (usize, Copies),
         until: Instant,
     ) -> Result<Share, Failure> {
-        let (request, mut silent) = (Request::Enter(member.id, server, Copies::One), None);
+        let (request, mut silent) = (Request::Enter(member.id, server, copies), None);
         loop {
             match self.ask(&request, until).await {
                 Ok(Entered::Open(share)) => {
@@ -161,7 +164,7 @@ async fn find(member: &Member, conn: &Connection) -> Result<Option<Share>, Fault
     let places = read_places(conn).await?;
     let (server, format_id) = (conn.server, conn.layout.format_id);
     let own = places.iter().find(|at| at.word.is(member.id, GroupState::Live));
-    let share = own.filter(|at| at.word.takes(Copies::One)).map(|at| {
+    let share = own.map(|at| {
         let [has_singles, has_pairs] = [Copies::One, Copies::Two].map(|it| at.word.takes(it));
         Share { server, format_id, place: at.number, has_singles, has_pairs }
     });

@@ -1,20 +1,28 @@
 //! Listing and closing a group. The wardens say where it has shares, so no other server is asked.
+//!
+//! A list reads each share's roots, and keeps those that lie where their shelves say. A root that moved
+//! meanwhile could be missed at both places, so the list counts only if no server shows another index afterwards.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 
 use super::{Groups, Member};
 use crate::base::timing::RECONNECT;
 use crate::client::cache::Refusal;
-use crate::client::parcels::sessions::{READS_MAX, SILENCE_MAX, has_caught_up};
+use crate::client::parcels::lookup::Lookup;
+use crate::client::parcels::remote::Sought;
+use crate::client::parcels::sessions::{READS_MAX, SILENCE_MAX, Sessions, has_caught_up};
 use crate::client::parcels::shares::read_place;
-use crate::client::parcels::{Failure, ParcelError, ParcelRef, Source};
+use crate::client::parcels::{Failure, ParcelError, ParcelRef};
+use crate::client::transfer::Delay;
 use crate::connection::steps;
-use crate::layout::{GroupId, GroupState, Link, Part, SlotState};
+use crate::layout::{GroupId, GroupState, Link, Shelves, SlotState, Spot};
 use crate::map::Request;
 use crate::map::groups::{Closed, GroupRecord, Records, Share};
-use crate::{Connection, Fault, Instant, planted};
+use crate::{Connection, Fault, Instant, ServerSet, planted};
 
 /// A parcel that a group has.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,36 +43,88 @@ pub struct Listing {
     pub loss: Option<ParcelError>,
 }
 
+/// The roots of one share.
+#[derive(Default)]
+struct Roots {
+    /// Each has the number of its shelf, and its place if it is a guest.
+    found: Vec<(ListedParcel, u16, Option<Link>)>,
+    loss: Option<ParcelError>,
+}
+
+fn have_same_indexes(one: &Shelves, other: &Shelves) -> bool {
+    one.values().flat_map(|it| &it.index).eq(other.values().flat_map(|it| &it.index))
+}
+
 fn unreachable(servers: Vec<usize>) -> Failure {
     Failure::Refused(Refusal::Unreachable(servers.into_iter().collect()))
 }
 
 impl Groups {
     pub async fn list(&self, member: &Member, until: Instant) -> Result<Listing, Failure> {
+        let lookup = Lookup::new(&*self.sessions, ServerSet::default());
         let record = self.record(member, until).await?;
         self.sessions.expect_no_dispute().await?;
         let lists = record.shares.iter().map(async |&(share, _)| {
             let list = async |conn: &Rc<Connection>| {
                 has_caught_up(conn)?;
-                match conn.layout.format_id == share.format_id {
-                    true => list_roots(conn, member.id, share).await,
-                    false => Err(Fault::Unreachable("it has another format".into())),
+                if conn.layout.format_id != share.format_id {
+                    return Err(Fault::Unreachable("it has another format".into()));
                 }
+                Ok((
+                    list_roots(conn, member.id, share).await?,
+                    self.sessions.shelves_on(conn).await?,
+                ))
             };
-            self.sessions.on_server(share.server, SILENCE_MAX, list).await
+            let is_spared =
+                lookup.delay(share.server) == Delay::Silent && self.may_skip(&record, &[share]);
+            self.sessions
+                .on_server(share.server, if is_spared { Duration::ZERO } else { SILENCE_MAX }, list)
+                .await
         });
-        let lists = join_all(lists).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let (outcomes, mut lists, mut silent) = (join_all(lists).await, Vec::new(), Vec::new());
+        for (outcome, &(share, _)) in outcomes.into_iter().zip(&record.shares) {
+            silent.extend(outcome.is_err().then_some(share));
+            match outcome {
+                Ok((roots, now))
+                    if have_same_indexes(&lookup.shelves, &now)
+                        || planted!("list-passes-a-move") =>
+                {
+                    lists.push(roots)
+                }
+                Ok(_) => return Err(Failure::MOVING),
+                Err(Failure::Refused(Refusal::Unreachable(_)))
+                    if self.may_skip(&record, &silent) => {}
+                Err(why) => return Err(why),
+            }
+        }
         // A share that is not live was yet to be opened, unless the group has ended since.
         if lists.iter().any(Option::is_none) && !planted!("list-passes-an-ended-share") {
             self.record(member, until).await?;
         }
         let loss = record.lost_on.map(|server| ParcelError::PartlyLost { server });
-        let mut all = Listing { parcels: Vec::new(), loss };
-        for Listing { parcels, loss } in lists.into_iter().flatten() {
-            all.parcels.extend(parcels);
+        let (mut all, mut pairs) = (Listing { parcels: Vec::new(), loss }, BTreeSet::new());
+        for Roots { mut found, loss } in lists.into_iter().flatten() {
+            while !found.is_empty() {
+                let some = found.split_off(found.len().saturating_sub(8 * READS_MAX));
+                let is_new =
+                    |it: &ListedParcel| it.reference.twin.is_none() || pairs.insert(it.reference);
+                all.parcels.extend(in_place(&lookup, some).await?.into_iter().filter(is_new));
+                self.sessions.runtime.yield_now().await;
+            }
             all.loss = all.loss.or(loss);
         }
         Ok(all)
+    }
+
+    /// Whether every root in these shares has a twin in another.
+    fn may_skip(&self, record: &GroupRecord, silent: &[Share]) -> bool {
+        let map = self.sessions.settings();
+        let mut open = silent.iter().map(|it| it.server).filter(|at| !record.covered.contains(at));
+        let is_one_loss = open.next().is_none_or(|first| {
+            !record.is_exposed && open.all(|other| !map.are_apart(first, other))
+        });
+        (silent.iter().all(|it| !it.has_singles) || planted!("list-skips-single-copies"))
+            && (is_one_loss || planted!("list-skips-two-racks"))
     }
 
     /// The group, with every share that had a confirmed seal when this call began.
@@ -104,13 +164,29 @@ impl Groups {
     }
 }
 
+/// Leaves out the roots that a move has replaced, and the guests that no index has.
+async fn in_place(
+    lookup: &Lookup<'_, Sessions>,
+    roots: Vec<(ListedParcel, u16, Option<Link>)>,
+) -> Result<Vec<ListedParcel>, Failure> {
+    let mut copies = Vec::from_iter(roots.iter().map(|(parcel, shelf, _)| {
+        let both = Sought::roots(&parcel.reference);
+        if both[0].name.shelf == *shelf { both[0] } else { both[both.len() - 1] }
+    }));
+    lookup.locate(copies.iter_mut()).await?.into_values().try_for_each(Err)?;
+    let kept = roots.into_iter().zip(copies).filter(|((.., guest), copy)| {
+        copy.is_guest.then_some(copy.link) == *guest || planted!("list-shows-a-stray")
+    });
+    Ok(kept.map(|((parcel, ..), _)| parcel).collect())
+}
+
 /// The parcels whose roots are in a share, or `None` unless that was live throughout.
 async fn list_roots(
     conn: &Connection,
     group: GroupId,
     share: Share,
-) -> Result<Option<Listing>, Fault> {
-    let (server, source) = (conn.server, Source::format(conn.layout.format_id));
+) -> Result<Option<Roots>, Fault> {
+    let server = conn.server;
     if !read_place(conn, share.place).await?.word.is(group, GroupState::Live) {
         return Ok(None);
     }
@@ -121,10 +197,18 @@ async fn list_roots(
     for slots in slots.chunks(READS_MAX) {
         for (at, part) in slots.iter().zip(conn.read_parts(steps::PARCEL_READ, slots).await?) {
             unreadable.extend(part.is_none().then_some(*at));
-            if let Some(Part { nonce, len, key: Some(key), .. }) = part {
-                let root = Link { server: server as u16, slot: at.slot, stamp: at.word.stamp.0 };
-                parcels
-                    .push(ListedParcel { key, reference: ParcelRef { root, nonce, len, source } });
+            let link = Link { server: server as u16, slot: at.slot, stamp: at.word.stamp.0 };
+            let here = Spot::new(conn.layout.format_id, link);
+            // The free of a pair may have succeeded without this root.
+            if let Some(part) = part.filter(|it| !it.is_abandoned || it.pair.is_none())
+                && let Some(reference) = ParcelRef::of_root(&part, here)
+            {
+                let (shelf, guest) = (part.head().name(here).shelf, part.birth.map(|_| link));
+                parcels.push((
+                    ListedParcel { key: part.key.unwrap_or_default(), reference },
+                    shelf,
+                    guest,
+                ));
             }
         }
     }
@@ -135,5 +219,5 @@ async fn list_roots(
     let word = read_place(conn, share.place).await?.word;
     let loss = word.is_damaged.then_some(ParcelError::PartlyLost { server });
     let loss = loss.or(is_corrupt.then_some(ParcelError::Corrupt { server }));
-    Ok(word.is(group, GroupState::Live).then_some(Listing { parcels, loss }))
+    Ok(word.is(group, GroupState::Live).then_some(Roots { found: parcels, loss }))
 }

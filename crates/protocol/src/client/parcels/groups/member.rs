@@ -43,13 +43,9 @@ impl Member {
         Member { id, name: name.into(), has_ended, shares, lookups, sized_at, sizes, departures }
     }
 
-    /// The share that we last had on a server. The server may have been formatted since.
-    pub(crate) fn last_share(&self, server: usize) -> Option<Share> {
-        self.shares.borrow().get(&server).copied()
-    }
-
     pub(super) fn share_on(&self, conn: &Connection) -> Option<Share> {
-        self.last_share(conn.server).filter(|share| share.format_id == conn.layout.format_id)
+        let last = self.shares.borrow().get(&conn.server).copied();
+        last.filter(|share| share.format_id == conn.layout.format_id)
     }
 
     /// Notes that the group has ended, and gives the error that says so.

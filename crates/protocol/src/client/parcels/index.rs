@@ -1,0 +1,99 @@
+//! Looking names up in the index of a shelf.
+//!
+//! An index is a regular tree on one server, so a reader fetches only the parts above the buckets that it
+//! needs. The checksums of a part and of a bucket cover their places, so no slot's word is read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Failure;
+use super::remote::{Remote, Span, layout_of};
+use crate::ServerSet;
+use crate::client::transfer::Delay;
+use crate::layout::{Index, IndexCopy, Name, PAGE_SIZE, Part, Shelf};
+
+const BUCKETS_IN_A_PAGE: usize = PAGE_SIZE / Shelf::BUCKET_LEN;
+
+/// Gives at least those entries that have the names.
+pub(super) async fn look_up<R: Remote>(
+    remote: &R,
+    (number, shelf): (u16, &Shelf),
+    names: impl Iterator<Item = Name>,
+    silent: ServerSet,
+) -> Result<Result<Index, Failure>, R::Error> {
+    let buckets = BTreeSet::from_iter(names.map(|name| Shelf::bucket_of(name, shelf.buckets)));
+    let delay = |copy: &IndexCopy| match copy.root.server() {
+        server if silent.contains(server) => Delay::Silent,
+        server => remote.delay(server),
+    };
+    let (mut copies, mut failure) = (shelf.index.clone(), Failure::MOVING);
+    copies.sort_by_cached_key(delay);
+    for (at, &copy) in copies.iter().enumerate() {
+        let (server, next) = (copy.root.server(), copies.get(at + 1));
+        if silent.contains(server) {
+            failure = Failure::unreachable(server);
+            continue;
+        }
+        remote.prepare(server);
+        next.filter(|_| !delay(&copy).is_prompt()).inspect(|it| remote.prepare(it.root.server()));
+        let hurried = next.filter(|next| delay(next) != Delay::Silent).map(|_| server);
+        let reading = (number, shelf.buckets, hurried.into_iter().collect());
+        // The wardens free an index only when the map has another, which we are about to see.
+        if let Some(index) = read_buckets(remote, copy, reading, &buckets).await? {
+            return Ok(Ok(index));
+        }
+    }
+    Ok(Err(failure))
+}
+
+/// `None` if that copy of the index is gone or damaged.
+async fn read_buckets<R: Remote>(
+    remote: &R,
+    IndexCopy { root, nonce }: IndexCopy,
+    (shelf, count, hurried): (u16, u32, ServerSet),
+    buckets: &BTreeSet<usize>,
+) -> Result<Option<Index>, R::Error> {
+    let server = root.server();
+    let Some(layout) = layout_of(remote, server).await? else { return Ok(None) };
+    let read = async |addresses: Vec<u64>, len| {
+        let spans = Vec::from_iter(addresses.iter().map(|&address| Span { server, address, len }));
+        let mut bytes = vec![0; len * spans.len()];
+        let outcome =
+            remote.read_in_turn(vec![(&spans, &mut bytes)], (&[], &mut []), hurried).await;
+        outcome.map(|()| bytes)
+    };
+    // `reach` is how many buckets lie below one part of the level.
+    let mut reach = Part::PAGES_MAX * BUCKETS_IN_A_PAGE;
+    while reach < count as usize {
+        reach *= Part::LINKS_MAX;
+    }
+    let mut level = BTreeMap::from([(0, root.link)]);
+    let leaves = loop {
+        if !level.values().all(|link| layout.table().contains(&link.slot)) {
+            return Ok(None);
+        }
+        let bodies =
+            read(level.values().map(|it| layout.part(it.slot)).collect(), Part::LEN).await?;
+        let parts = level.iter().zip(bodies.chunks(Part::LEN)).map(|((&place, link), body)| {
+            Some((place, layout.decode_part(link.slot, link.sealed().stamp, body)?))
+        });
+        let Some(parts) = parts.collect::<Option<BTreeMap<usize, Part>>>() else { return Ok(None) };
+        if reach == Part::PAGES_MAX * BUCKETS_IN_A_PAGE {
+            break parts;
+        }
+        reach /= Part::LINKS_MAX;
+        let below = buckets.iter().map(|bucket| bucket / reach).map(|place| {
+            Some((place, *parts[&(place / Part::LINKS_MAX)].links.get(place % Part::LINKS_MAX)?))
+        });
+        let Some(below) = below.collect() else { return Ok(None) };
+        level = below;
+    };
+    let addresses = buckets.iter().map(|bucket| {
+        let page = leaves[&(bucket / reach)].pages.get(bucket % reach / BUCKETS_IN_A_PAGE)?;
+        Some(layout.page(*page) + (bucket % BUCKETS_IN_A_PAGE * Shelf::BUCKET_LEN) as u64)
+    });
+    let Some(addresses) = addresses.collect() else { return Ok(None) };
+    let bytes = read(addresses, Shelf::BUCKET_LEN).await?;
+    let each = buckets.iter().zip(bytes.chunks(Shelf::BUCKET_LEN));
+    let entries = each.map(|(&number, bytes)| Shelf::decode(shelf, nonce, number, bytes));
+    Ok(entries.collect::<Option<Vec<_>>>().map(|all| all.into_iter().flatten().collect()))
+}

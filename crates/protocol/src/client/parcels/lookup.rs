@@ -1,0 +1,241 @@
+//! Finding parts by their names, wherever the wardens have moved them, and choosing between two copies.
+//!
+//! A part that is found counts at once. A part that is missing or marked counts only if its server, asked
+//! afterwards, has no map in which a shelf of that part differs or is moving. The wardens publish such a
+//! map on the server that they copy from, before they look whether the source is still there.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::index::look_up;
+use super::remote::{
+    Denial, FoundPart, Lack, Outcomes, Premise, Remote, Sought, Source, Wanted, layout_of,
+    read_parts,
+};
+use super::{Failure, ParcelError};
+use crate::client::transfer::Delay;
+use crate::layout::{Name, Shelf, Shelves, short_format};
+use crate::{SERVERS_MAX, ServerSet, planted};
+
+/// Which copies of a part a caller needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Goal {
+    /// One that nobody has begun to free.
+    Whole,
+    /// All that are left.
+    All,
+}
+
+/// What has become of one part.
+#[derive(Default)]
+pub(super) struct Finding {
+    /// With [`Goal::Whole`], this has one copy or none.
+    pub found: Vec<FoundPart>,
+    /// The copies that were not read, with the best one last.
+    pub unread: Wanted,
+    lacks: Vec<(Sought, Lack)>,
+    failure: Option<Failure>,
+}
+
+impl Finding {
+    fn has(&self, goal: Goal) -> bool {
+        goal == Goal::Whole && self.found.last().is_some_and(FoundPart::is_whole)
+    }
+
+    /// Whether a root is missing under its own format. A free marks both roots before it frees either.
+    fn is_freed(&self) -> bool {
+        self.lacks.iter().any(|(at, lack)| {
+            let format = lack.format_id.map(|id| Source::Format(short_format(id)));
+            let is_own = format == Some(at.source) || planted!("lost-root-passes-for-freed");
+            at.name.piece == Name::ROOT && is_own && !lack.is_corrupt
+        })
+    }
+}
+
+/// One attempt of a call, under one map.
+pub(super) struct Lookup<'a, R> {
+    pub remote: &'a R,
+    pub shelves: Arc<Shelves>,
+    /// What needs one of these servers fails without a READ.
+    pub silent: ServerSet,
+}
+
+impl<'a, R: Remote> Lookup<'a, R> {
+    pub fn new(remote: &'a R, silent: ServerSet) -> Self {
+        Lookup { remote, shelves: remote.shelves(), silent }
+    }
+
+    pub fn delay(&self, server: usize) -> Delay {
+        let is_silent = server >= SERVERS_MAX || self.silent.contains(server);
+        if is_silent { Delay::Silent } else { self.remote.delay(server) }
+    }
+
+    /// What we rely on when we look for these copies.
+    pub fn premise<'b>(&self, copies: impl IntoIterator<Item = &'b Sought>) -> Premise {
+        let numbers = copies.into_iter().map(|it| it.name.shelf.into()).collect();
+        Premise { shelves: self.shelves.clone(), numbers }
+    }
+
+    fn shelf(&self, copy: &Sought) -> Option<&Shelf> {
+        self.shelves.get(&copy.name.shelf.into()).filter(|shelf| !shelf.index.is_empty())
+    }
+
+    /// Gives those of the copies that have moved their new places. Names the shelves that cannot be read.
+    pub async fn locate<'b>(
+        &self,
+        copies: impl Iterator<Item = &'b mut Sought>,
+    ) -> Result<BTreeMap<u16, Failure>, R::Error> {
+        let (mut by_shelf, mut failures) = (BTreeMap::<u16, Vec<_>>::new(), BTreeMap::new());
+        for copy in copies.filter(|copy| self.shelf(copy).is_some()) {
+            by_shelf.entry(copy.name.shelf).or_default().push(copy);
+        }
+        for (number, copies) in by_shelf {
+            let (shelf, names) = (&self.shelves[&number.into()], copies.iter().map(|it| it.name));
+            let index = look_up(self.remote, (number, shelf), names, self.silent).await?;
+            let index = index.map_err(|why| failures.insert(number, why)).unwrap_or_default();
+            for copy in copies {
+                if let Some(spot) = index.get(&copy.name) {
+                    let (link, source) = (spot.link, Source::Format(spot.format));
+                    *copy = Sought { link, source, has_stamp: true, is_guest: true, ..*copy };
+                }
+            }
+        }
+        Ok(failures)
+    }
+
+    /// Finds parts. One of which nothing is found is gone.
+    pub async fn find(&self, wanted: &[Wanted], goal: Goal) -> Outcomes<Finding, R> {
+        let start = |copies: &Wanted| Finding { unread: copies.clone(), ..Finding::default() };
+        let mut findings = Vec::from_iter(wanted.iter().map(start));
+        if !self.shelves.is_empty() {
+            // A number that has been given to a new server has mostly parts that never moved.
+            let is_at_home = |it: &Sought| {
+                self.delay(it.server()).is_prompt()
+                    && (self.shelf(it).is_none_or(|it| !it.has_strays) || planted!("stray-is-read"))
+            };
+            let guess = |it: &Finding| {
+                let is_in_doubt = it.unread.iter().any(|copy| self.shelf(copy).is_some());
+                usize::from(goal == Goal::Whole && is_in_doubt && it.unread.iter().all(is_at_home))
+            };
+            self.read(&mut findings, goal, guess).await?;
+            let open = findings.iter_mut().zip(wanted).filter(|(it, _)| !it.has(goal));
+            open.for_each(|(finding, copies)| *finding = start(copies));
+            let open = findings.iter_mut().filter(|it| !it.has(goal));
+            let failures = self.locate(open.flat_map(|it| &mut it.unread)).await?;
+            for it in findings.iter_mut().filter(|it| !it.has(goal)) {
+                it.failure =
+                    it.unread.iter().find_map(|copy| failures.get(&copy.name.shelf)).copied();
+                it.unread.retain(|copy| !failures.contains_key(&copy.name.shelf));
+            }
+        }
+        let prompt = |it: &Finding| {
+            it.unread.iter().filter(|at| self.delay(at.server()).is_prompt()).count()
+        };
+        for _ in 0..2 {
+            let count = |it: &Finding| match () {
+                () if it.has(goal) => 0,
+                () if it.is_freed() => prompt(it),
+                () if goal == Goal::All => prompt(it).max(1),
+                () => 1,
+            };
+            self.read(&mut findings, goal, count).await?;
+        }
+        // The READs may have waited for a session with a later format, under which the parts do exist.
+        if !self.confirm(&mut findings, wanted, goal).await? {
+            return Box::pin(self.find(wanted, goal)).await;
+        }
+        let conclude = |mut it: Finding| {
+            let corrupt = it.lacks.iter().find(|(_, lack)| lack.is_corrupt);
+            let damage = corrupt.map(|(at, _)| ParcelError::Corrupt { server: at.server() }.into());
+            let failure = it.failure.or(damage).filter(|_| !it.has(goal));
+            it.found.retain(|copy| goal == Goal::All || copy.is_whole());
+            failure.map_or(Ok(it), Err)
+        };
+        Ok(findings.into_iter().map(conclude).collect())
+    }
+
+    /// Reads so many more copies of each part as `count` says, in one round trip.
+    async fn read(
+        &self,
+        findings: &mut [Finding],
+        goal: Goal,
+        count: impl Fn(&Finding) -> usize,
+    ) -> Result<(), R::Error> {
+        let (mut owners, mut copies) = (Vec::new(), Vec::new());
+        let (mut hurried, mut needed) = (ServerSet::default(), ServerSet::default());
+        for (number, it) in findings.iter_mut().enumerate() {
+            let delay = |copy: &Sought| self.delay(copy.server());
+            if matches!(&it.unread[..], [first, second] if !delay(second).beats(delay(first))) {
+                it.unread.reverse();
+            }
+            for _ in 0..count(it) {
+                let Some(copy) = it.unread.pop().filter(|it| it.server() < SERVERS_MAX) else {
+                    break;
+                };
+                let other =
+                    it.unread.last().filter(|it| goal == Goal::Whole && it.server() < SERVERS_MAX);
+                other
+                    .filter(|_| !delay(&copy).is_prompt())
+                    .inspect(|it| self.remote.prepare(it.server()));
+                if self.silent.contains(copy.server()) {
+                    it.failure = Some(Failure::unreachable(copy.server()));
+                    continue;
+                }
+                let has_other = other.is_some_and(|other| delay(other) != Delay::Silent);
+                *if has_other { &mut hurried } else { &mut needed } |=
+                    ServerSet::only(copy.server());
+                owners.push(number);
+                copies.push(copy);
+            }
+        }
+        let outcomes = read_parts(self.remote, &copies, hurried.without(needed)).await?;
+        for ((number, copy), outcome) in owners.into_iter().zip(copies).zip(outcomes) {
+            match outcome {
+                Ok(part) => findings[number].found.push(part),
+                Err(lack) => findings[number].lacks.push((copy, lack)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks the servers on which parts are missing or marked. Says whether they still have the same formats.
+    async fn confirm(
+        &self,
+        findings: &mut [Finding],
+        wanted: &[Wanted],
+        goal: Goal,
+    ) -> Result<bool, R::Error> {
+        let mut denials = BTreeMap::<(usize, Option<u64>), Denial>::new();
+        for (it, copies) in findings.iter_mut().zip(wanted).filter(|(it, _)| !it.has(goal)) {
+            let own = self.premise(copies);
+            it.failure = it.failure.or(own.expect_in(&self.shelves).err());
+            let missing =
+                it.lacks.iter().map(|(at, lack)| (at.server(), lack.format_id, at.source));
+            let marked = it.found.iter().filter(|_| goal == Goal::Whole);
+            let marked =
+                marked.map(|at| (at.link.server.into(), Some(at.layout.format_id), Source::Own));
+            for (server, format_id, source) in
+                missing.chain(marked).filter(|_| it.failure.is_none())
+            {
+                let denial = denials.entry((server, format_id)).or_insert_with(|| {
+                    let (sources, premise) = (Default::default(), self.premise([]));
+                    Denial { server, format_id, sources, premise, is_alone: false }
+                });
+                denial.sources.insert(source);
+                denial.premise.numbers.extend(&own.numbers);
+                denial.is_alone |= !it.unread.is_empty();
+            }
+            it.unread.iter().for_each(|twin| self.remote.prepare(twin.server()));
+        }
+        for denial in denials.values() {
+            let verdict = self.remote.expect_current(denial).await;
+            if layout_of(self.remote, denial.server).await?.map(|it| it.format_id)
+                != denial.format_id
+            {
+                return Ok(false);
+            }
+            verdict?;
+        }
+        Ok(true)
+    }
+}

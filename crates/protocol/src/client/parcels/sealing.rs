@@ -1,0 +1,322 @@
+//! Sealing a parcel.
+//!
+//! No move involves two servers, so a parcel of several parts is sealed from the leaves to the root. The
+//! root is what makes a parcel exist. If a client dies on the way, the parts that it leaves are the
+//! group's like any others, until a searcher finds that they have no root.
+//!
+//! With two copies, every part has a twin. The second root is sealed like a leaf, and the first one names it.
+//! The second root is then *paired*: a CAS tells it the first one's slot, so that it can stand in for that.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+
+use super::calls::WINDOW;
+use super::groups::Member;
+use super::queue::{PartMove, PartRequest, Placed};
+use super::remote::Sought;
+use super::rollback::{Doubt, sought};
+use super::{Failure, ParcelError, ParcelRef, Parcels};
+use crate::base::timing::RECONNECT;
+use crate::client::cache::{Handle, Refusal};
+use crate::client::servers::Need;
+use crate::layout::{Copies, Link, Pair, Part, SealedBy, ServerState, Spot, short_format};
+use crate::map::groups::Share;
+use crate::{Branch, Connection, HeldPage, Instant, LeaseId, ServerId, planted};
+
+/// One copy of a part, and the pages that it is to take over. A level has the copies of each part side by side.
+type Draft = (LeaseId, Part, Vec<HeldPage>);
+
+/// A seal that is under way.
+struct Seal<'a> {
+    member: &'a Member,
+    copies: Copies,
+    until: Instant,
+    /// The parts that exist so far.
+    sealed: Vec<Sought>,
+}
+
+impl Parcels {
+    /// Seals pages that workers held into a parcel of `len` bytes, which just needs them all. No
+    /// write to them may be outstanding. The key has at most [`Part::KEY_LEN_MAX`] bytes.
+    ///
+    /// # Errors
+    ///
+    /// The pages are then on their way back to the ring. If a server fell silent, a lease was lost
+    /// or the deadline passed, they come back once their servers answer, unless the whole parcel exists after all.
+    pub async fn seal(
+        &self,
+        member: &Member,
+        key: &[u8],
+        (pages, len): (&[Handle], u64),
+        until: Instant,
+    ) -> Result<ParcelRef, Failure> {
+        self.seal_copies(member, key, (&[pages], len), until).await
+    }
+
+    /// The same for one copy of the bytes, or for two. The two pages at each position must be in different racks.
+    ///
+    /// # Errors
+    ///
+    /// The same as for [`seal`](Self::seal).
+    pub async fn seal_copies(
+        &self,
+        member: &Member,
+        key: &[u8],
+        (pages, len): (&[&[Handle]], u64),
+        until: Instant,
+    ) -> Result<ParcelRef, Failure> {
+        let (nonce, count) = (self.runtime.random(u64::MAX), pages.len());
+        let copies = if count == 1 { Copies::One } else { Copies::Two };
+        let mut seal = Seal { member, copies, until, sealed: Vec::new() };
+        let mut level = self.cut_into_parts(pages, Part::new(nonce, len, &[])).await;
+        while level.len() < count {
+            let lease = self.await_lender(level.first().map(|it| it.0), until).await?;
+            level.push((lease, Part::new(nonce, len, &[]), Vec::new()));
+        }
+        let shares = self.admit(&seal, &level).await.inspect_err(|_| self.take_back(&level))?;
+        let spot = |lease: LeaseId| {
+            Spot::on(lease.server() as u16, short_format(shares[&lease.server()].format_id))
+        };
+
+        // Each level's first part has the leases of the first part below it, and so has the root.
+        let (server, second_root) = (level[0].0.server(), spot(level[count - 1].0));
+        let _seats = [server, second_root.server()].map(|at| self.queues[at].await_root());
+        // Either the present session has the format of the root's lease, or that lease is lost.
+        let format_id = shares[&server].format_id;
+        let conn = self.sessions.conn(server).filter(|conn| conn.layout.format_id == format_id);
+        let revision = conn.map_or(u64::MAX, |conn| conn.standing.format_revision);
+        let origin = SealedBy { sealer: self.id, server: server as u16, format_id, revision };
+        for height in 0.. {
+            let is_root = level.len() == count;
+            for (place, twins) in level.chunks_mut(count).enumerate() {
+                let others = [spot(twins[count - 1].0), spot(twins[0].0)];
+                for ((_, part, _), twin) in twins.iter_mut().zip(others) {
+                    part.key = is_root.then(|| key.to_vec());
+                    part.origin = Some(origin).filter(|_| !planted!("orphans-stay"));
+                    part.pair = (count > 1).then(|| Pair {
+                        number: Pair::number(height, place),
+                        twin,
+                        second_root,
+                    });
+                }
+            }
+            if is_root {
+                break;
+            }
+            let leases = Vec::from_iter(level.iter().map(|(lease, ..)| *lease));
+            let placed = self.seal_level(&mut seal, level, false).await?;
+            let links = Vec::<Link>::from_iter(placed.into_iter().map(|(_, link)| link));
+            // A part of links goes to servers that the parcel depends on anyway.
+            let parents = links.chunks(Part::LINKS_MAX).zip(leases.chunks(Part::LINKS_MAX));
+            level = Vec::from_iter(parents.flat_map(|(links, leases)| {
+                leases[..count]
+                    .iter()
+                    .map(move |&at| (at, Part::new(nonce, len, links), Vec::new()))
+            }));
+        }
+        self.seal_roots(seal, level).await
+    }
+
+    async fn seal_roots(
+        &self,
+        mut seal: Seal<'_>,
+        mut first: Vec<Draft>,
+    ) -> Result<ParcelRef, Failure> {
+        let (second, &Part { nonce, len, .. }) = (first.split_off(1), &first[0].1);
+        let second = self.seal_level(&mut seal, second, false).await;
+        let twin =
+            second.inspect_err(|_| self.take_back(&first))?.pop().map(|(id, at)| Spot::new(id, at));
+        if let (Some(pair), Some(twin)) = (&mut first[0].1.pair, twin) {
+            pair.twin = pair.twin.at(twin.link.slot);
+        }
+        let (format_id, link) = self.seal_level(&mut seal, first, true).await?[0];
+        let root = Spot::new(format_id, link);
+        let Some(twin) = twin else { return Ok(ParcelRef { root, twin: None, nonce, len }) };
+        // A crash here leaves a whole parcel, whose second root a searcher pairs.
+        let reference = ParcelRef::of_pair([root, twin], nonce, len);
+        self.pair(reference, &seal.sealed, seal.until).await.map(|()| reference)
+    }
+
+    /// Seals some parts together. Unless they are the last, a failure frees all that the seal has made.
+    async fn seal_level(
+        &self,
+        seal: &mut Seal<'_>,
+        level: Vec<Draft>,
+        is_last: bool,
+    ) -> Result<Vec<Placed>, Failure> {
+        let heads = Vec::from_iter(level.iter().map(|(_, part, _)| part.head()));
+        // After one failure, the parts that have not been begun only return their pages.
+        let failed = Cell::new(None);
+        let seals = stream::iter(level).map(async |draft| {
+            if let Some(failure) = failed.get() {
+                self.take_back(&[draft]);
+                return Err(failure);
+            }
+            self.seal_part(seal, draft, is_last)
+                .await
+                .inspect_err(|&failure| failed.set(Some(failure)))
+        });
+        let outcomes: Vec<_> = seals.buffered(WINDOW).collect().await;
+        let made =
+            outcomes.iter().zip(&heads).filter_map(|(it, head)| Some(sought(head, it.ok()?.1)));
+        seal.sealed.extend(made);
+        let outcome: Result<Vec<_>, _> = outcomes.into_iter().collect();
+        // A root whose commit is in doubt must not turn up without its parts. They are in the care of the background.
+        if outcome.as_ref().is_err_and(|why| !is_last || matches!(why, Failure::Parcel(_))) {
+            self.runtime.report(crate::Event::Took(Branch::SealRolledBack));
+            if self.free_alone(&seal.sealed, seal.until).await.is_err() {
+                self.free_later(&seal.sealed);
+            }
+        }
+        outcome
+    }
+
+    fn take_back(&self, drafts: &[Draft]) {
+        drafts.iter().for_each(|(lease, _, held)| self.refiller.take_back(*lease, held));
+    }
+
+    /// Waits for a server that lends pages, as a parcel that has pages waits for its grab.
+    async fn await_lender(
+        &self,
+        twin: Option<LeaseId>,
+        until: Instant,
+    ) -> Result<LeaseId, Failure> {
+        let (cache, sessions) = (self.refiller.cache(), &self.sessions);
+        let is_active = |conn: Rc<Connection>| conn.settings_word().state() == ServerState::Active;
+        let pick = |count: usize| self.runtime.random(count as u64) as usize;
+        loop {
+            let is_apart =
+                |&at: &usize| twin.is_none_or(|it| sessions.settings().are_apart(at, it.server()));
+            let (servers, now) =
+                (Vec::from_iter(sessions.pool().filter(is_apart)), self.runtime.now());
+            let lends = |&at: &ServerId| {
+                cache.is_valid(at, now) && sessions.conn(at.get()).is_some_and(is_active)
+            };
+            let lenders = servers.iter().copied().map(ServerId::new).filter(lends);
+            match Vec::from_iter(lenders.filter_map(|at| cache.lease(at))) {
+                leases if !leases.is_empty() => return Ok(leases[pick(leases.len())]),
+                _ if cache.is_closing() => return Err(Failure::Refused(Refusal::Closed)),
+                _ if cache.is_evicted() => return Err(Failure::Refused(Refusal::Evicted)),
+                _ if now >= until => {
+                    return Err(Failure::Refused(Refusal::Unreachable(
+                        servers.into_iter().collect(),
+                    )));
+                }
+                // All our homes may be in one rack.
+                _ if twin.is_some() && !servers.is_empty() => {
+                    drop(sessions.known.want(servers[pick(servers.len())], Need::Seat));
+                }
+                _ => {}
+            }
+            self.runtime.sleep_until(until.min(now + RECONNECT)).await;
+        }
+    }
+
+    /// Cuts a parcel's pages into clones of `empty`, each with the pages of one lease.
+    async fn cut_into_parts(&self, copies: &[&[Handle]], empty: Part) -> Vec<Draft> {
+        let (mut parts, mut newest) = (Vec::<Draft>::new(), BTreeMap::new());
+        for position in 0..copies[0].len() {
+            let pages = copies.iter().map(|copy| copy[position]);
+            let push = |twins: &mut [Draft]| {
+                pages.clone().zip(&*twins).all(|(page, (lease, ..))| *lease == page.lease())
+                    && pages.clone().zip(twins).all(|(page, (_, part, held))| {
+                        part.push(position as u32, page.index())
+                            .then(|| held.push(page.held()))
+                            .is_some()
+                    })
+            };
+            let servers = [0, copies.len() - 1].map(|at| copies[at][position].server());
+            if !newest.get(&servers).is_some_and(|&at| push(&mut parts[at..])) {
+                let at = parts.len();
+                parts.extend(pages.clone().map(|page| (page.lease(), empty.clone(), Vec::new())));
+                push(&mut parts[at..]);
+                newest.insert(servers, at);
+                if parts.len().is_multiple_of(WINDOW) {
+                    self.runtime.yield_now().await;
+                }
+            }
+        }
+        parts
+    }
+
+    /// Checks that the group has room for these parts, and gives its share of each of their servers.
+    async fn admit(
+        &self,
+        seal: &Seal<'_>,
+        parts: &[Draft],
+    ) -> Result<BTreeMap<usize, Share>, Failure> {
+        let &Seal { member, copies, until, .. } = seal;
+        // A rack may have been declared since the pages were chosen.
+        let are_apart = |[one, other]: &[Draft; 2]| {
+            self.sessions.settings().are_apart(one.0.server(), other.0.server())
+                || planted!("twins-share-a-rack")
+        };
+        if copies == Copies::Two && !parts.as_chunks().0.iter().all(are_apart) {
+            return Err(Failure::MOVING);
+        }
+        let pages = parts.iter().map(|(_, part, _)| part.pages.len()).sum();
+        self.check_limit(member, pages).await?;
+        self.team.seal(pages, &*self.runtime, until).await;
+        let servers = BTreeSet::from_iter(parts.iter().map(|(at, ..)| at.server()));
+        let shares =
+            servers.into_iter().map(|server| self.groups.share(member, (server, copies), until));
+        join_all(shares).await.into_iter().map(|share| share.map(|it| (it.server, it))).collect()
+    }
+
+    /// A group counts as one holder, under its own name. Seals that race may all pass this check.
+    async fn check_limit(&self, member: &Member, pages: usize) -> Result<(), Failure> {
+        let Some(limit) = self.sessions.settings().limit_of(&member.name) else { return Ok(()) };
+        match self.groups.size(member).await.saturating_add(pages as u64) > limit {
+            true => Err(ParcelError::OverLimit.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Gives the part's format and link. Otherwise its pages are returned, or the background finds out
+    /// what has become of them. If the part is the last, that also decides about all the others.
+    async fn seal_part(
+        &self,
+        &Seal { member, copies, until, ref sealed }: &Seal<'_>,
+        (lease, part, held): Draft,
+        is_last: bool,
+    ) -> Result<Placed, Failure> {
+        let (server, head, below) = (lease.server(), part.head(), is_last.then_some(&sealed[..]));
+        let share =
+            self.groups.share(member, (server, copies), until).await.inspect_err(|failure| {
+                self.refiller.take_back(lease, &held);
+                if !matches!(failure, Failure::Parcel(_)) {
+                    self.free_later(below.unwrap_or_default(), parcel);
+                }
+            })?;
+        let request =
+            PartRequest::new(PartMove::Seal { lease, share: (member.id, share.place), part, held });
+        let mut outcome = self.queues[server].run(&self.sessions, (server, &request), until).await;
+        // A close does not wait for claims. So a seal counts only if its share is live once its root is FULL.
+        if outcome.is_ok()
+            && below.is_some()
+            && !request.was_live.get()
+            && !crate::planted!("seal-outlasts-a-close")
+        {
+            outcome = self.groups.expect_live(member, share, until).await.and(outcome);
+        }
+        outcome.map_err(|why| {
+            let why = match why {
+                Failure::Parcel(ParcelError::GroupEnded { .. }) => {
+                    self.groups.why_gone(member, share)
+                }
+                why => why,
+            };
+            if !matches!(why, Failure::Parcel(_)) {
+                self.resolve_later(
+                    server,
+                    Doubt::Seal { request, head, below: below.map(Vec::from) },
+                );
+            }
+            why
+        })
+    }
+}

@@ -1,0 +1,182 @@
+//! Freeing parcels, for a caller or for a freer that has died.
+//!
+//! 1. READ every copy of the roots, and of the parts below them.
+//! 2. Mark the roots as abandoned, unless a parcel is one part with one copy. Nobody reads a marked root,
+//!    and a searcher finishes its free. Once either root of a pair is missing, the other is known to be marked.
+//! 3. Free the parts from the leaves up, so that a free which is cut off can be repeated.
+//!
+//! After each change, the servers are asked whether the wardens may have copied those parts meanwhile.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::future::join_all;
+
+use super::lookup::{Goal, Lookup};
+use super::queue::Placed;
+use super::remote::{FoundPart, LEVELS_MAX, Premise, Remote, Sought, Wanted};
+use super::sessions::READS_MAX;
+use super::strays::find_strays;
+use super::{Failure, ParcelError, ParcelRef};
+use crate::connection::CasOp;
+use crate::layout::Part;
+use crate::{Connection, Fault, ServerSet, planted};
+
+/// A freer's way to the servers.
+pub(super) trait Freer {
+    type Remote: Remote<Error = Failure>;
+
+    /// Whether a damaged part is left to a repair, and does not fail the free.
+    const SKIPS_DAMAGE: bool;
+
+    fn remote(&self) -> &Self::Remote;
+
+    fn pool(&self) -> Vec<usize>;
+
+    /// Runs round trips that are harmless to repeat.
+    async fn on_server<T>(
+        &self,
+        server: usize,
+        work: impl AsyncFn(&Connection) -> Result<T, Fault>,
+    ) -> Result<T, Failure>;
+
+    /// Fails unless a premise holds in the map that a server has now.
+    async fn expect_unmoved(&self, server: usize, premise: &Premise) -> Result<(), Failure>;
+
+    async fn free_parts(&self, parts: Vec<Placed>) -> Result<(), Failure>;
+}
+
+/// One attempt to free some parts.
+pub(super) struct Felling<'a, F: Freer> {
+    freer: &'a F,
+    lookup: Lookup<'a, F::Remote>,
+    /// The roots that are yet to be marked. That comes last before a part is freed, so a free that finds a
+    /// server silent usually leaves its parcel whole.
+    unmarked: RefCell<(Vec<FoundPart>, Premise)>,
+}
+
+impl<'a, F: Freer> Felling<'a, F> {
+    pub fn new(freer: &'a F) -> Self {
+        let lookup = Lookup::new(freer.remote(), ServerSet::default());
+        Felling { freer, lookup, unmarked: RefCell::default() }
+    }
+
+    /// Frees parcels, and says of each whether it was gone already.
+    pub async fn free(&self, references: &[ParcelRef]) -> Result<Vec<bool>, Failure> {
+        self.free_trees(&Vec::from_iter(references.iter().map(Sought::roots)), LEVELS_MAX).await
+    }
+
+    /// Frees copies without the parts that they link to. A damaged one is left to a repair.
+    pub async fn free_alone(&self, copies: &[Sought]) -> Result<(), Failure> {
+        for copies in copies.chunks(READS_MAX) {
+            let wanted = Vec::from_iter(copies.iter().map(|&copy| Wanted::from_iter([copy])));
+            let found = self.find(&wanted, true).await?;
+            self.free_found(found.iter().flatten(), &self.lookup.premise(copies)).await?;
+        }
+        Ok(())
+    }
+
+    /// The READ compares names, so a stale reference claims no slot of another parcel.
+    async fn find(
+        &self,
+        wanted: &[Wanted],
+        skips_damage: bool,
+    ) -> Result<Vec<Vec<FoundPart>>, Failure> {
+        let findings = self.lookup.find(wanted, Goal::All).await?.into_iter();
+        let found = findings.map(|finding| match finding {
+            Err(Failure::Parcel(_)) if skips_damage => Ok(Vec::new()),
+            finding => Ok(finding?.found),
+        });
+        found.collect()
+    }
+
+    /// Frees parts, each after the parts that it links to. Only a few hundred are in hand at a time.
+    async fn free_trees(&self, tops: &[Wanted], levels: usize) -> Result<Vec<bool>, Failure> {
+        let mut gone = Vec::new();
+        for tops in tops.chunks(READS_MAX) {
+            if levels == 0 {
+                return Err(ParcelError::Corrupt { server: tops[0][0].server() }.into());
+            }
+            let found = self.find(tops, F::SKIPS_DAMAGE).await?;
+            let (copies, premise) =
+                (found.iter().flatten(), self.lookup.premise(tops.iter().flatten()));
+            gone.extend(found.iter().map(Vec::is_empty));
+            if levels == LEVELS_MAX {
+                let needs_mark = |Part { links, pair, is_abandoned, .. }: &Part| {
+                    let is_pair = pair.is_some() && !planted!("pair-is-freed-unmarked");
+                    !is_abandoned
+                        && (is_pair || !links.is_empty() && !planted!("tree-is-freed-unmarked"))
+                };
+                let roots = copies.clone().filter(|it| needs_mark(&it.part)).cloned().collect();
+                self.unmarked.replace((roots, premise.clone()));
+            }
+            let parts = found.iter().filter_map(|copies| copies.first());
+            let below =
+                Vec::from_iter(BTreeSet::from_iter(parts.clone().flat_map(FoundPart::linked)));
+            let missing = Box::pin(self.free_trees(&below, levels - 1)).await?;
+            let missing = BTreeSet::from_iter(
+                below.iter().zip(missing).filter_map(|(it, is)| is.then_some(it)),
+            );
+            let cut = parts.filter(|it| {
+                it.part.may_link_to_links() && it.linked().any(|link| missing.contains(&link))
+            });
+            let cut = BTreeSet::from_iter(cut.map(|it| it.part.nonce));
+            self.mark().await?;
+            if !cut.is_empty() && !planted!("strays-stay") {
+                self.free_strays(&cut).await?;
+            }
+            self.free_found(copies, &premise).await?;
+        }
+        Ok(gone)
+    }
+
+    /// Step 2. A crash after it leaves the rest to a searcher. One that finds only one root marked marks the other.
+    async fn mark(&self) -> Result<(), Failure> {
+        let ((roots, premise), mut by_server) =
+            (self.unmarked.take(), BTreeMap::<_, Vec<_>>::new());
+        for FoundPart { link, layout, body: (address, from), .. } in roots {
+            // The word has a checksum and half a nonce, so a late CAS loses to the slot's next part.
+            let mark = CasOp { step: "free.abandon", address, from, to: Part::abandoned(from) };
+            by_server.entry((usize::from(link.server), layout.format_id)).or_default().push(mark);
+        }
+        let marks = by_server.iter().map(async |(&(server, format_id), marks)| {
+            let mark = async |conn: &Connection| {
+                conn.cas_all(if conn.layout.format_id == format_id { marks } else { &[] }).await
+            };
+            self.freer.on_server(server, mark).await?;
+            self.freer.expect_unmoved(server, &premise).await
+        });
+        join_all(marks).await.into_iter().collect()
+    }
+
+    async fn free_found(
+        &self,
+        copies: impl Iterator<Item = &FoundPart>,
+        premise: &Premise,
+    ) -> Result<(), Failure> {
+        let placed = BTreeSet::from_iter(copies.map(|at| (at.layout.format_id, at.link)));
+        let servers = ServerSet::from_iter(placed.iter().map(|(_, at)| usize::from(at.server)));
+        self.freer.free_parts(Vec::from_iter(placed)).await?;
+        let servers = servers.iter().filter(|_| !planted!("free-asks-for-no-move"));
+        join_all(servers.map(|at| self.freer.expect_unmoved(at, premise)))
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    /// Frees all that some parcels have left but their roots.
+    async fn free_strays(&self, nonces: &BTreeSet<u64>) -> Result<(), Failure> {
+        let frees = self.freer.pool().into_iter().map(async |server| {
+            self.freer.remote().prepare(server);
+            if self.freer.remote().is_absent(server).await? {
+                return Ok(());
+            }
+            let find = async |conn: &Connection| find_strays(conn, nonces).await;
+            let (strays, numbers) = self.freer.on_server(server, find).await?;
+            self.freer.free_parts(strays).await?;
+            let shelves = self.lookup.shelves.clone();
+            self.freer.expect_unmoved(server, &Premise { shelves, numbers }).await
+        });
+        join_all(frees).await.into_iter().collect()
+    }
+}
