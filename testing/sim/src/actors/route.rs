@@ -33,6 +33,8 @@ pub(crate) struct Route {
     cache: Arc<Cache<Simulated>>,
     pub path: RefCell<Option<Arc<DataPath>>>,
     /// There are fewer channels than a client may have workers, so that some wait.
+    /// For how long the last READ waited, if it then went to another copy.
+    pub hedged_for: std::cell::Cell<Duration>,
     pub pool: ChannelPool<Route>,
     pub memory: Rc<Memory>,
     /// Scripts name a page by its lease and its index. This has the handle of its last grab.
@@ -110,10 +112,10 @@ impl TransferHost for Route {
 
 impl Route {
     pub fn new(world: &Rc<World>, process: &Rc<Process>, cache: &Arc<Cache<Simulated>>) -> Route {
-        let (path, memory, handles) = Default::default();
+        let (path, memory, handles, hedged_for) = Default::default();
         let (world, process, cache) = (world.clone(), process.clone(), cache.clone());
         let pool = ChannelPool::new(Class::Small, world.scenario.channels);
-        Route { world, process, cache, path, pool, memory, handles }
+        Route { world, process, cache, path, pool, memory, handles, hedged_for }
     }
 
     pub fn note_grab(&self, page: Handle) {
@@ -141,8 +143,12 @@ impl Route {
 
     /// A blocking call. It gives the spans' bytes, end to end.
     pub async fn run(&self, request: Request<'_>) -> Result<Vec<u8>, JobError> {
-        let (mut pipeline, mut outcome) = (Pipeline::new(self, &self.pool), None);
         let (job, buffer) = self.prepare(request);
+        self.run_job(job, buffer).await
+    }
+
+    pub async fn run_job(&self, job: Job, buffer: usize) -> Result<Vec<u8>, JobError> {
+        let (mut pipeline, mut outcome) = (Pipeline::new(self, &self.pool), None);
         pipeline.push(job, buffer);
         loop {
             pipeline.advance(&mut |buffer, result| outcome = Some(self.conclude(buffer, result)));

@@ -8,7 +8,7 @@ use keelring_protocol::client::cache::Handle;
 use keelring_protocol::client::parcels::{
     Denial, Failure, Manifest, Member, ParcelError, Reads, Remote, Span,
 };
-use keelring_protocol::client::transfer::Delay;
+use keelring_protocol::client::transfer::{Delay, Job};
 use keelring_protocol::layout::{Layout, PAGE_SIZE, Shelves};
 use keelring_protocol::{Runtime, ServerId, ServerSet};
 use keelring_verbs::channel::Direction;
@@ -228,7 +228,7 @@ impl Remote for Shipper {
     type Error = Failure;
 
     fn shelves(&self) -> Arc<Shelves> {
-        self.0[0].cache.shelves()
+        self.0[0].cache.shelves.load_full()
     }
 
     fn delay(&self, server: usize) -> Delay {
@@ -294,7 +294,15 @@ impl Shipper {
                 deadline,
                 is_patient: false,
             };
-            let bytes = client.route.run(request).await.map_err(|_| Failure::TimedOut)?;
+            // The library's patience grows with the age of its call. Ours grows until a READ succeeds.
+            let (spent, (job, buffer)) = (&client.route.hedged_for, client.route.prepare(request));
+            let patience = self.delay(server).patience(into.len(), spent.take());
+            let hedge_after = hurried.contains(server).then_some(patience);
+            let bytes =
+                client.route.run_job(Job { hedge_after, ..job }, buffer).await.map_err(|_| {
+                    spent.set(hedge_after.unwrap_or_default().min(DEADLINES[0]));
+                    Failure::TimedOut
+                })?;
             let mut rest = &bytes[..];
             for &(span, start) in here {
                 into[start..][..span.len]

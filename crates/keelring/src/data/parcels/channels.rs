@@ -62,7 +62,7 @@ impl Remote for ChannelReader<'_> {
     }
 
     fn shelves(&self) -> Arc<Shelves> {
-        self.shared.cache.shelves()
+        self.shared.cache.shelves.load_full()
     }
 
     fn delay(&self, server: usize) -> Delay {

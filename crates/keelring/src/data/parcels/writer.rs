@@ -66,10 +66,9 @@ impl ParcelWriter {
         let mut store =
             BlockingStore::new(shared, self.options, self.pages[0].first().map(Page::server));
         let before = self.pages[0].len();
-        let mut parts = [&self.buffer[..], whole].into_iter();
-        if let Err(error) =
-            parts.try_for_each(|it| extend(&mut self.pages, &mut store, it, self.options))
-        {
+        let stored = extend(&mut self.pages, &mut store, &self.buffer, self.options)
+            .and_then(|()| extend(&mut self.pages, &mut store, whole, self.options));
+        if let Err(error) = stored {
             self.buffer.truncate(buffered);
             self.pages.iter_mut().for_each(|copy| copy.truncate(before));
             return Err(error);

@@ -289,7 +289,7 @@ impl Parcels {
             self.groups.share(member, (server, copies), until).await.inspect_err(|failure| {
                 self.refiller.take_back(lease, &held);
                 if !matches!(failure, Failure::Parcel(_)) {
-                    self.free_later(below.unwrap_or_default(), parcel);
+                    self.free_later(below.unwrap_or_default());
                 }
             })?;
         let request =

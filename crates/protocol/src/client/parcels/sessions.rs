@@ -223,7 +223,7 @@ impl Remote for Sessions {
     type Error = Failure;
 
     fn shelves(&self) -> Arc<Shelves> {
-        self.refiller.cache().shelves()
+        self.refiller.cache().shelves.load_full()
     }
 
     fn delay(&self, server: usize) -> Delay {

@@ -31,9 +31,11 @@ impl Delay {
         server: ServerId,
         session: Option<Delay>,
     ) -> Delay {
+        let is_member =
+            || cache.sites().lending().chain(cache.sites().draining()).any(|it| it == server);
         match session {
             Some(delay) if cache.is_valid(server, cache.platform().now()) => delay,
-            _ if cache.lease(server).is_none() && cache.sites().has(server) => Delay::Unopened,
+            _ if cache.lease(server).is_none() && is_member() => Delay::Unopened,
             _ => Delay::Silent,
         }
     }

@@ -175,7 +175,7 @@ fn many_parcels_share_their_round_trips_and_fail_one_by_one() {
 
     let manifests = load(ServerSet::default()).unwrap().unwrap().split_off(2);
     assert_eq!(servers.round_trips.take(), 2);
-    servers.store(references[4].root, layout().slot(references[4].root.slot), &[0; 8]);
+    servers.store(references[4].root.link, layout().slot(references[4].root.link.slot), &[0; 8]);
     let mut buffers = [[1; 4]; 28];
     let reads = manifests.iter().flatten().zip(&mut buffers);
     let mut reads: Vec<_> = reads.map(|(at, into)| (at, 9, &mut into[..])).collect();
