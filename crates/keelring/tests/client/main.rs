@@ -1,6 +1,7 @@
 //! The library's public calls, against real memory nodes.
 
 mod bad_link;
+mod copies;
 mod drains;
 mod heap;
 mod homes;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
+use arc_swap::ArcSwap;
 use crossbeam_utils::CachePadded;
 
 use super::cells::Cells;
@@ -17,6 +18,7 @@ use super::shortage::Shortage;
 use super::sync::CURSORS;
 use crate::base::server_set::SharedServerSet;
 use crate::base::timing::PAUSE;
+use crate::layout::Shelves;
 use crate::{HeldPage, Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet, ServerTable};
 
 /// The most pages in one pop. Its buffer is on the stack, which is cold in a thread that has just
@@ -51,6 +53,8 @@ pub struct Cache<P: ?Sized> {
     pub(super) counters: CachePadded<Counters>,
     pub(super) servers: ServerTable<ServerCache>,
     pub(super) elsewhere: Elsewhere,
+    /// The shelves of the client's map, by which workers find parcels.
+    pub shelves: ArcSwap<Shelves>,
     platform: P,
 }
 
@@ -72,6 +76,7 @@ impl<P: Platform> Cache<P> {
             counters: CachePadded::default(),
             servers: Default::default(),
             elsewhere: Elsewhere::default(),
+            shelves: ArcSwap::default(),
             platform,
         }
     }

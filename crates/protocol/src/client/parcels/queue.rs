@@ -28,6 +28,7 @@ const RETRY: Duration = Duration::from_millis(1);
 pub(super) type Placed = (u64, Link);
 
 /// What a caller wants done with one part.
+#[expect(clippy::large_enum_variant, reason = "each lies in an `Rc` of its own")]
 pub(super) enum PartMove {
     /// The part's pages are held under `lease`. They end up sealed, returned, or lost with that lease.
     Seal {
