@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::join_all;
 use keelring_protocol::Policy;
 use keelring_protocol::layout::{Extent, Layout, PAGE_SIZE, Part};
 
@@ -139,7 +139,8 @@ fn closing(seed: u64, traced: bool) -> Outcome {
         while world.now() < end {
             open_all(world);
             let step = world.rng.pick(&["annex.close", "annex.close", "seal.claim", "seal.commit"]);
-            let pause = Injection { kind: Kind::Pause, span: world.rng.up_to(ms(700)) };
+            let kind = world.rng.pick(&[Kind::Pause, Kind::CutRequests]);
+            let pause = Injection { kind, span: world.rng.up_to(ms(700)) };
             world.failpoints.arm(Failpoint::at_step(step, 0, pause));
             world.sleep(world.rng.up_to(ms(900))).await;
         }
@@ -152,7 +153,7 @@ fn closing(seed: u64, traced: bool) -> Outcome {
 
 scene!("parcels/slow-closer", 0..2, slow_closer);
 
-/// A list finds the last annex empty, and is paused before the CAS of the first step, or of the second.
+/// A list finds the last annex empty, and its CAS for the first step, or for the second, is late.
 /// Meanwhile a part goes there, and the extent comes back to the same bounds.
 fn slow_closer(seed: u64, traced: bool) -> Outcome {
     let scenario = with_annexes(Scenario::calm(seed, 24, 4, 1, 8), 1);
@@ -173,7 +174,7 @@ fn slow_closer(seed: u64, traced: bool) -> Outcome {
                     shipper.list(&group).await;
                 }
                 if is_closer {
-                    let pause = Injection { kind: Kind::Pause, span: ms(500) };
+                    let pause = Injection { kind: Kind::CutRequests, span: ms(500) };
                     world.failpoints.arm(Failpoint::at_step("annex.close", 0, pause));
                     shipper.list(&group).await;
                 }

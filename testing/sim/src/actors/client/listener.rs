@@ -48,8 +48,12 @@ impl PageListener for Servers {
         client.checker(|checker, this| checker.unreserved(this, &indices(pages)));
     }
 
-    fn grabbing(&self) {
-        self.all().first().inspect(|client| client.tell_of_start());
+    fn grabbing(&self, begins: bool) {
+        let Some(client) = self.all().pop() else { return };
+        if begins {
+            client.tell_of_start();
+        }
+        client.tell_of_waiting(1, begins);
     }
 
     fn sealing(&self, server: ServerId, page: HeldPage) {

@@ -29,13 +29,14 @@ impl Refiller {
     ) -> Result<Handle, Refusal> {
         let (now, mut pages) = (runtime.now(), Vec::<Handle>::new());
         let grab = Grab::new(&*self.cache, 1, 1, STORE_GRAB_DEADLINE.min(until - now));
+        let grab = grab.leaving_notices(!crate::planted!("seal-swallows-a-notice"));
         let mut grab = grab.on(Some(server)).giving_up(GiveUp { at: now, findings_from: now });
-        grab.is_heard = crate::planted!("seal-swallows-a-notice");
-        self.listener.grabbing();
+        self.listener.grabbing(true);
         loop {
             match grab.poll(&mut pages) {
                 Step::Wait(at) => runtime.sleep_until(at.min(runtime.now() + POLL)).await,
                 Step::Done(outcome) => {
+                    self.listener.grabbing(false);
                     outcome?;
                     self.listener.sealing(server, pages[0].held());
                     return Ok(pages[0]);
