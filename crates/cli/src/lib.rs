@@ -27,6 +27,7 @@ mod signals;
 mod status;
 mod top;
 mod up;
+mod upgrade;
 mod view;
 mod warden;
 
@@ -67,6 +68,8 @@ pub enum Command {
     Server(server::Args),
     /// Change the pool's key while it runs
     Key(key::Args),
+    /// Turn a pool of format 7 into this release's format, and keep its parcels
+    Upgrade(upgrade::Args),
     /// Print a script with which a shell completes this command
     Completions(reference::CompletionsArgs),
     /// Write the manual pages
@@ -91,6 +94,7 @@ impl Command {
             Command::Group(args) => group::run(args),
             Command::Server(args) => server::run(args),
             Command::Key(args) => key::run(args),
+            Command::Upgrade(args) => upgrade::run(args),
             Command::Completions(args) => reference::completions(args),
             Command::Manual(args) => reference::manual(args),
         }

@@ -13,6 +13,7 @@ mod restored;
 mod restored_machines;
 mod setting_up;
 mod strays;
+mod upgrade;
 mod wardens;
 mod watching;
 

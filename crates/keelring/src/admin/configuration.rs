@@ -80,7 +80,7 @@ pub fn configuration(pool: &Pool) -> Result<Configuration> {
 pub fn decided_settings(pool: &Pool) -> Result<Settings> {
     let mut now = configuration(pool)?;
     let is_blind = now.missed.len() == now.pool.numbers().count();
-    match now.missed.pop() {
+    match now.missed.drain(..).next() {
         Some(error) if is_blind => Err(error),
         None if now.is_founded && now.settings.is_fixed() && super::wardens(pool)?.is_empty() => {
             Ok(now.settings)

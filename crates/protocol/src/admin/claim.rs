@@ -33,6 +33,25 @@ impl<'a> FormatClaim<'a> {
 
     /// Claims a region whose formatter has stopped. Fails if that formatter is still at work.
     pub async fn take_over(conn: &'a Connection, seen: FormatWord) -> Result<Self, Fault> {
+        Self::outwait(conn, seen).await?;
+        Self::take(conn, seen).await
+    }
+
+    /// Goes on in a new session with a claim that was [suspended](Self::suspend), unless it was taken over.
+    #[cfg(feature = "upgrade")]
+    pub async fn resume(conn: &'a Connection, word: FormatWord) -> Result<Self, Fault> {
+        let mut claim = FormatClaim { conn, word, renewed_at: conn.now(), work: WorkList::new() };
+        claim.flush().await.map(|()| claim)
+    }
+
+    /// Posts the WRITEs so far, and gives the word that the region then has.
+    #[cfg(feature = "upgrade")]
+    pub async fn suspend(mut self) -> Result<FormatWord, Fault> {
+        self.flush().await.map(|()| self.word)
+    }
+
+    /// Waits until no WRITE can land of whoever has left this word.
+    pub async fn outwait(conn: &Connection, seen: FormatWord) -> Result<(), Fault> {
         let geometry = conn.layout.geometry;
         // Without the keep-alive, only the quarantine bounds the life of a WRITE.
         let has_keep_alive = conn.session.server_hello().keep_alive;
@@ -47,7 +66,7 @@ impl<'a> FormatClaim<'a> {
                 return Err(Unusable::Contested.into());
             }
         }
-        Self::take(conn, seen).await
+        Ok(())
     }
 
     /// Keeps the claim for a while.
@@ -94,7 +113,8 @@ impl<'a> FormatClaim<'a> {
     }
 
     fn renewed(&self) -> FormatWord {
-        FormatWord::claim(self.word.0 + 1)
+        let next = if self.word.is_upgrade() { FormatWord::upgrade } else { FormatWord::claim };
+        next(self.word.0 + 1)
     }
 
     async fn post(&mut self, mut work: WorkList, next: FormatWord) -> Result<(), Fault> {

@@ -17,6 +17,8 @@ mod repair;
 mod revive;
 mod snapshot;
 mod speed;
+#[cfg(feature = "upgrade")]
+mod upgrade;
 
 pub use audit::{Audit, Holder, Whereabouts, audit};
 pub use census::Census;
@@ -27,6 +29,8 @@ pub use operator::Operator;
 pub use repair::repair;
 pub use snapshot::{GroupSnapshot, SeatSnapshot, Snapshot, snapshot};
 pub use speed::{Speed, measure};
+#[cfg(feature = "upgrade")]
+pub use upgrade::Upgraded;
 
 pub use crate::council::Wardens;
 pub use crate::lease::free_stray_claims;

@@ -32,6 +32,7 @@ impl FormatWord {
     /// A claim has a fixed tag, and below the tag a count of so many bits.
     const CLAIM_BITS: u32 = 40;
     const CLAIM_TAG: u64 = 0xf0_4a7d;
+    const UPGRADE_TAG: u64 = 0xf0_4a7e;
 
     /// The word while a formatter looks whether the format with this id is in use. The nonce tells
     /// one formatter's review from another's.
@@ -50,10 +51,21 @@ impl FormatWord {
         self.0 >> Self::CLAIM_BITS == Self::CLAIM_TAG
     }
 
+    /// The word while an upgrade rewrites the region. Unlike a formatter's claim, it still has parcels to protect.
+    pub fn upgrade(count: u64) -> FormatWord {
+        FormatWord((Self::UPGRADE_TAG << Self::CLAIM_BITS) | (count % (1 << Self::CLAIM_BITS)))
+    }
+
+    /// Whether an upgrade has claimed the region, and has not finished.
+    pub fn is_upgrade(self) -> bool {
+        self.0 >> Self::CLAIM_BITS == Self::UPGRADE_TAG
+    }
+
     /// Checks that the format with this id may be used. A review does not hinder that.
     pub fn admits(self, format_id: u64) -> Result<(), Unusable> {
         match self {
             Self::POISONED => Err(Unusable::Poisoned),
+            _ if self.is_upgrade() => Err(Unusable::Upgrading),
             _ if self == Self::BLANK || self.is_claim() => Err(Unusable::Unfinished),
             _ if (self.0 ^ format_id) >> Self::REVIEW_BITS == 0 => Ok(()),
             _ => Err(Unusable::Reformatted),

@@ -1,0 +1,46 @@
+//! `keelring upgrade` turns a pool of format 7 into today's format.
+
+use anyhow::Result;
+use keelring::admin;
+
+use crate::flags::PoolFile;
+use crate::output::say;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Stop the clients and the wardens. Restart each memory node with this release, \
+    on the same --region and --size, and reboot nothing. Run this command on any one machine, and then \
+    start the wardens. Parcels, groups, limits and evictions stay, and all other pages become free. \
+    If the command is interrupted, run it again. There is no way back."
+)]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolFile,
+    /// Give this server and its parcels up, since its memory is gone for good. May be repeated
+    #[arg(long, value_name = "N")]
+    lost: Vec<usize>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let pool = args.pool.load()?;
+    let done = admin::upgrade(&pool, &args.lost)?;
+    for name in &done.partly_lost {
+        eprintln!(
+            "warning: group {name:?} may have lost parcels before, and its lists will say so"
+        );
+    }
+    let members = Vec::from_iter(admin::configuration(&pool)?.settings.members());
+    for server in args.lost.iter().filter(|server| members.contains(server)) {
+        eprintln!(
+            "warning: an earlier run has kept server {server} in the pool; once the wardens run, \
+             drain it and remove it with --force"
+        );
+    }
+    say(match &done.servers[..] {
+        [] => "every server has this release's format already".into(),
+        servers => {
+            format!("upgraded servers {servers:?}; now start `keelring warden`, and the clients")
+        }
+    });
+    Ok(())
+}

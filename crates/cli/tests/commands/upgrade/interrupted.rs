@@ -1,0 +1,237 @@
+//! An upgrade that is cut at each of its verbs. The regions lie in this process, and time passes at once.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::future::ready;
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_conformance::run;
+use keelring_protocol::admin::{ChangeError, Format, Operator, Upgraded, Wardens, audit};
+use keelring_protocol::council::Unanswered;
+use keelring_protocol::layout::{Geometry, Layout, Slot, SlotState};
+use keelring_protocol::{Event, Instant, Runtime, Server};
+use keelring_verbs::{
+    ConnectError, Fabric, InDoubt, KeepAliveToken, Op, Pending, Replies, ServerHello, Session,
+    WorkList,
+};
+
+use super::old_pool::REGIONS;
+
+fn layout() -> Layout {
+    Layout::new(Geometry::new(4096).with_seats(32).with_batch(64), 0)
+}
+
+/// The regions without their pages, which no verb may touch.
+#[derive(Clone, Default)]
+struct World {
+    regions: RefCell<Vec<Vec<u8>>>,
+    /// So many more changes are made. The next is cut, and if it is a WRITE, it tears.
+    changes_left: Cell<usize>,
+    is_cut: Cell<bool>,
+    now: Cell<Instant>,
+}
+
+#[derive(Clone)]
+struct Way(Rc<World>, usize);
+
+impl Fabric for Way {
+    fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
+        Box::pin(ready(Ok(Rc::new(self.clone()) as _)))
+    }
+}
+
+impl Way {
+    fn execute(&self, work: &WorkList) -> Option<Replies> {
+        let (world, mut payload, mut replies) = (&self.0, work.payload(), Vec::new());
+        let region = &mut world.regions.borrow_mut()[self.1];
+        for verb in work.verbs().iter().take_while(|_| !world.is_cut.get()) {
+            let bytes = &mut region[verb.address as usize..];
+            if !matches!(verb.op, Op::Read { .. }) {
+                world.is_cut.set(world.changes_left.get() == 0);
+                world.changes_left.update(|left| left.saturating_sub(1));
+            }
+            match verb.op {
+                Op::Read { len } => replies.extend_from_slice(&bytes[..len as usize]),
+                Op::Write { len } => {
+                    let from = payload.split_off(..len as usize).unwrap();
+                    let len = if world.is_cut.get() { from.len() / 16 * 8 } else { from.len() };
+                    bytes[..len].copy_from_slice(&from[..len]);
+                }
+                Op::Cas { expect, swap } => {
+                    replies.extend_from_slice(&bytes[..8]);
+                    if bytes[..8] == expect.to_le_bytes() && !world.is_cut.get() {
+                        bytes[..8].copy_from_slice(&swap.to_le_bytes());
+                    }
+                }
+                Op::Faa { .. } => unreachable!("an FAA cannot be repeated"),
+            }
+        }
+        (!world.is_cut.get()).then_some(Replies(replies))
+    }
+}
+
+impl Session for Way {
+    fn server_hello(&self) -> ServerHello {
+        let (region_len, place) = (REGIONS[self.1].len() as u64, self.1 as u64);
+        let (uptime, started_at) = (Duration::ZERO, Duration::ZERO);
+        ServerHello {
+            region_len,
+            incarnation: 1,
+            boot: 1,
+            place,
+            uptime,
+            started_at,
+            keep_alive: true,
+        }
+    }
+
+    fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
+        Box::pin(ready(self.execute(&work).ok_or(InDoubt("it was cut".into()))))
+    }
+
+    fn token(&self) -> KeepAliveToken {
+        KeepAliveToken(0)
+    }
+
+    fn ack(&self, _: KeepAliveToken) {}
+
+    fn end(&self) {}
+}
+
+impl Runtime for World {
+    fn now(&self) -> Instant {
+        self.now.get()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> Pending<'_, ()> {
+        Box::pin(async move { self.now.update(|now| now.max(deadline)) })
+    }
+
+    fn yield_now(&self) -> Pending<'_, ()> {
+        Box::pin(ready(()))
+    }
+
+    fn random(&self, bound: u64) -> u64 {
+        u64::from_le_bytes(keelring_verbs::random()) % bound
+    }
+
+    fn phase(&self) -> u64 {
+        0
+    }
+
+    fn report(&self, _: Event) {}
+}
+
+impl Wardens for World {
+    fn have_a_leader(&self) -> Pending<'_, bool> {
+        Box::pin(ready(false))
+    }
+
+    fn call<'a>(&'a self, _: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
+        Box::pin(ready(Err(Unanswered::NoWarden)))
+    }
+}
+
+impl World {
+    fn old() -> Rc<World> {
+        let regions = REGIONS.iter().map(|it| it[..layout().page(0) as usize].to_vec());
+        Rc::new(World { regions: RefCell::new(regions.collect()), ..World::default() })
+    }
+
+    fn server(self: &Rc<World>, server: usize) -> Server {
+        let fabric = Box::new(Way(self.clone(), server));
+        Server {
+            pool: "old".into(),
+            pool_id: 0,
+            index: server as u32,
+            fabric,
+            runtime: self.clone(),
+        }
+    }
+
+    /// The pool file has only the first server, so that one must lead to the others at every point.
+    fn operate<T>(self: &Rc<World>, changes: usize, task: impl AsyncFnOnce(&Operator) -> T) -> T {
+        self.changes_left.set(changes);
+        let (file, added, dial) =
+            (&["first:1".into()], &BTreeSet::new(), &|at, _: &str| self.server(at));
+        let operator = Operator { file, added, dial, wardens: &**self, runtime: &**self, clock: 0 };
+        let outcome = run(task(&operator));
+        self.is_cut.set(false);
+        outcome
+    }
+
+    fn upgrade(self: &Rc<World>, changes: usize) -> Result<Upgraded, ChangeError> {
+        self.operate(changes, async |operator| operator.upgrade(&[]).await)
+    }
+
+    /// Each slot's word.
+    fn slots(&self, server: usize) -> Vec<Slot> {
+        let words =
+            &self.regions.borrow()[server][layout().slot(0) as usize..layout().owner(0) as usize];
+        words.as_chunks().0.iter().map(|word| Slot::from_word(u64::from_le_bytes(*word))).collect()
+    }
+}
+
+/// Cuts one run at each change, and the next somewhere else. The third must leave what a single run does.
+fn cut_everywhere(old: &World) -> Upgraded {
+    let whole = Rc::new(old.clone());
+    let done = whole.upgrade(usize::MAX).unwrap();
+    let changes = usize::MAX - whole.changes_left.get();
+    for server in 0..4 {
+        let found = run(async { audit(&whole.server(server).open().await?, &mut |_, _| {}).await })
+            .unwrap();
+        assert!(found.is_sound() && found.free + found.sealed == 4096, "{found:?}");
+    }
+    for cut in 0..changes {
+        let world = Rc::new(old.clone());
+        assert!(world.upgrade(cut).is_err());
+        for server in 0..4 {
+            let format = Format { geometry: layout().geometry, shuffle: None, force: false };
+            let node = world.server(server);
+            assert!(
+                run(keelring_protocol::admin::format_alone(&node, &format)).is_err()
+                    && !world.is_cut.get()
+            );
+            match run(node.open()) {
+                Ok(_) => assert!(world.regions.borrow()[server] == whole.regions.borrow()[server]),
+                Err(why) => assert!(why.to_string().contains("`keelring upgrade`"), "{cut}: {why}"),
+            }
+        }
+        _ = world.upgrade(cut * 7919 % changes);
+        world.upgrade(usize::MAX).unwrap_or_else(|why| panic!("after a cut at {cut}: {why:?}"));
+        assert!(world.regions == whole.regions, "a cut at {cut} of {changes} has left a trace");
+    }
+    println!("{changes} changes");
+    done
+}
+
+#[test]
+fn an_upgrade_can_be_cut_at_any_verb_and_run_again() {
+    let old = World::old();
+    let claims = (0..4).flat_map(|server| (0..).zip(old.slots(server)));
+    let claims = claims.filter(|(_, word)| word.owner_tag().is_some());
+    let kinds = BTreeSet::from_iter(
+        claims.map(|(slot, word)| (slot < layout().slots(), word.is_filling())),
+    );
+    assert_eq!(kinds.len(), 4, "the pool was stopped in takes, gives, seals and frees");
+    assert_eq!(cut_everywhere(&old).partly_lost, ["scarred".into()].into());
+}
+
+#[test]
+fn an_upgrade_owns_up_to_damaged_ledgers_and_parts_and_frees_their_pages() {
+    let (old, layout) = (World::old(), layout());
+    let table = (0..).zip(old.slots(3)).skip(layout.slots() as usize);
+    for (slot, _) in table.filter(|(_, word)| word.state == SlotState::Full) {
+        old.regions.borrow_mut()[3][layout.part(slot) as usize] ^= 1;
+    }
+    old.regions.borrow_mut()[1]
+        [layout.segment(0) as usize..layout.segment(layout.segments) as usize]
+        .fill(7);
+    let partly_lost = cut_everywhere(&old).partly_lost;
+    assert!(
+        partly_lost.contains("kept")
+            && partly_lost.contains("cut")
+            && !partly_lost.contains("partial")
+    );
+}

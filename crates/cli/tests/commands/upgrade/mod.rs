@@ -1,0 +1,121 @@
+//! `keelring upgrade`, on regions that commit 325c1a76 has left in the middle of its work.
+
+mod interrupted;
+mod old_pool;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use keelring::{Client, Error, Options, ParcelError, Pool, admin};
+use keelring_harness::Warden;
+
+use crate::fixture::{command, eventually, fails, start, succeeds};
+use old_pool::{FOLDER, MINUTE, check_and_empty, connect, nodes, parcels};
+
+#[test]
+fn an_upgrade_keeps_every_parcel_group_and_setting() {
+    let nodes = nodes();
+    let file = nodes.pool_file();
+    for line in ["status", "doctor", "audit", "limit", "format --server 0"] {
+        fails(&file, line, "keelring upgrade");
+    }
+    let refusal = Client::connect(&nodes.pool, Options::default()).unwrap_err();
+    assert!(refusal.to_string().contains("keelring upgrade"), "{refusal}");
+
+    // A warden that has started too early waits.
+    let _warden = Warden::start(&nodes.pool);
+    assert!(succeeds(&file, "upgrade").contains("[0, 1, 2, 3]"));
+    assert!(succeeds(&file, "upgrade").contains("already"));
+    check_and_empty(&nodes.pool, FOLDER);
+}
+
+#[test]
+fn an_upgrade_needs_every_server_that_is_not_given_up() {
+    let mut nodes = nodes();
+    let file = nodes.pool_file();
+    nodes.stop(3);
+    fails(&file, "upgrade", "--lost 3");
+    fails(&file, "upgrade --lost 3 --lost 9", "no server 9");
+    fails(&file, "status", "format version 7");
+    succeeds(&file, "upgrade --lost 3");
+
+    let (_warden, client) = (Warden::start(&nodes.pool), connect(&nodes.pool));
+    let list = |name| client.join_group(name, MINUTE).unwrap().list();
+    assert_eq!(list("partial").unwrap().len(), 1);
+    assert!(matches!(list("kept"), Err(Error::Parcel(ParcelError::PartlyLost { .. }))));
+    for parcel in parcels(FOLDER).iter().filter(|it| it.key.starts_with("on-")) {
+        assert_eq!(parcel.is_at(&client, &parcel.reference.unwrap()), parcel.key != "on-3");
+    }
+}
+
+#[test]
+fn wardens_that_meet_the_upgraded_servers_one_by_one_inherit_each_group_once() {
+    let mut nodes = nodes();
+    succeeds(&nodes.pool_file(), "upgrade");
+    nodes.stop(3);
+    let mut without = nodes.pool.clone();
+    without.servers[3].clear();
+    let mut warden = Warden::start(&without);
+    let again = admin::groups(&nodes.pool).unwrap().into_iter().find(|it| it.label.name == "again");
+    admin::end_group_by_id(&nodes.pool, again.unwrap().id).unwrap_err();
+    let hasty = Options::default().with_transfer_deadline(Duration::from_secs(1));
+    let join =
+        Client::connect(&nodes.pool, hasty).unwrap().join_group("unheard of", MINUTE).map(drop);
+    assert!(matches!(join, Err(Error::Busy(_))), "{join:?}");
+
+    warden.restart(&without);
+    nodes.restart(3).unwrap();
+    let client = connect(&nodes.pool);
+    let list = |name| {
+        let group = client.join_group(name, MINUTE).unwrap();
+        eventually(|| Some(group.list()).filter(|it| !matches!(it, Err(Error::Busy(_))))).unwrap()
+    };
+    assert_eq!(list("kept").len(), 12);
+    assert!(list("again").is_empty());
+    let groups = admin::groups(&nodes.pool).unwrap();
+    assert!(groups.iter().all(|it| it.label.name != "again" || it.label.keep == MINUTE));
+}
+
+#[test]
+fn a_drain_after_an_upgrade_loses_nothing() {
+    let mut nodes = nodes();
+    let file = nodes.pool_file();
+    succeeds(&file, "upgrade");
+    let _warden = Warden::start(&nodes.pool);
+    succeeds(&file, "server drain 1");
+    fails(&file, "server remove 1", "parcels");
+
+    let (client, parcels) = (connect(&nodes.pool), parcels(FOLDER));
+    let stored =
+        || parcels.iter().filter(|it| it.is_live).filter_map(|it| Some((it, it.reference?)));
+    assert!(stored().all(|(parcel, reference)| parcel.is_at(&client, &reference)));
+    let kept = client.join_group("kept", MINUTE).unwrap();
+    assert_eq!(kept.list().unwrap().len(), 12);
+
+    client.join_group("cut", MINUTE).unwrap().close().unwrap();
+    client
+        .free_parcels(&Vec::from_iter(stored().filter(|it| it.0.key != "on-0").map(|it| it.1)))
+        .unwrap();
+    succeeds(&file, "server remove 1 --wait-s 30");
+    nodes.stop(1);
+    assert_eq!(eventually(|| kept.list().ok()).len(), 1);
+}
+
+#[test]
+#[ignore = "needs the folder of a pool that testing/format-7/make has left, in FORMAT_7"]
+fn a_large_pool_keeps_everything_in_the_files_of_its_old_nodes() {
+    let folder = PathBuf::from(std::env::var_os("FORMAT_7").unwrap());
+    let file = folder.join("pool.toml");
+    let _nodes = [0, 1, 2, 3, 5].map(|node| {
+        let (host, region) = (node + 1, folder.join(format!("server-{node}")));
+        let flags =
+            format!("--listen 127.77.7.{host}:7407 --region {} --size 258GiB", region.display());
+        start(command(&file, &format!("memnode {flags}")))
+    });
+    let began = Instant::now();
+    println!("{} after {:?}", succeeds(&file, "upgrade"), began.elapsed());
+    let pool = Pool::load(&file).unwrap();
+    assert_eq!(admin::configuration(&pool).unwrap().settings.added(), [4].into());
+    let _warden = Warden::start(&pool);
+    check_and_empty(&pool, folder);
+}
