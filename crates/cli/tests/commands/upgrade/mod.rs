@@ -14,9 +14,10 @@ use old_pool::{FOLDER, MINUTE, check_and_empty, connect, nodes, parcels};
 
 #[test]
 fn an_upgrade_keeps_every_parcel_group_and_setting() {
-    let nodes = nodes();
+    let mut nodes = nodes();
     let file = nodes.pool_file();
-    for line in ["status", "doctor", "audit", "limit", "format --server 0"] {
+    nodes.restart(4).unwrap();
+    for line in ["status", "doctor", "audit", "limit", "format --seats 32"] {
         fails(&file, line, "keelring upgrade");
     }
     let refusal = Client::connect(&nodes.pool, Options::default()).unwrap_err();
@@ -63,7 +64,7 @@ fn wardens_that_meet_the_upgraded_servers_one_by_one_inherit_each_group_once() {
         Client::connect(&nodes.pool, hasty).unwrap().join_group("unheard of", MINUTE).map(drop);
     assert!(matches!(join, Err(Error::Busy(_))), "{join:?}");
 
-    warden.restart(&without);
+    warden.restart(&nodes.pool);
     nodes.restart(3).unwrap();
     let client = connect(&nodes.pool);
     let list = |name| {

@@ -1,13 +1,19 @@
 //! Which parts of a stopped server stay, and which pages those have. Every other page becomes free, so
 //! no ledger is read further than the moves of its newest record.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry::Vacant;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::region::Region;
 use crate::connection::CHUNK;
-use crate::layout::{ByteReader, Layout, Part, Slot, SlotState, checksum};
+use crate::layout::{ByteReader, Layout, Link, Part, Slot, SlotState, Stamp, checksum};
 use crate::{Fault, planted};
+
+/// These bits of a stamp name an entry, and the others count the slot's uses.
+const ENTRY_MASK: u32 = (1 << 14) - 1;
+
+/// A repair raised the stamp of a part that it discarded by so much, so that this passed for no free.
+const DISCARD: u32 = 1 << 26;
 
 impl Region {
     /// The words of the parcel table.
@@ -69,6 +75,7 @@ pub(crate) async fn settled_table(region: &Region) -> Result<Vec<Slot>, Fault> {
 }
 
 /// What stays of a table.
+#[derive(Default)]
 pub(crate) struct Kept {
     pub table: Vec<Slot>,
     /// The pages of each group entry that has a part.
@@ -82,41 +89,72 @@ pub(crate) struct Kept {
 
 impl Kept {
     /// Reads the parts of the entries that `stay`. A free that has claimed a part is as good as done.
+    ///
+    /// A free began with the leaf at the end of the root's first links, on the root's own server. Today's searchers
+    /// know no such sign. So that root goes too, and they free the other parts as orphans.
     pub async fn read(
         region: &Region,
         mut table: Vec<Slot>,
         stay: impl Fn(u16) -> bool,
     ) -> Result<Kept, Fault> {
-        let layout = Layout::new(region.header.geometry, region.header.format_id);
-        let mut sealed = vec![0_u64; layout.geometry.pages.div_ceil(64) as usize];
-        let (mut pages, mut damaged, mut doubled) = (BTreeMap::new(), Vec::new(), None);
         for word in &mut table {
             if matches!(word.state, SlotState::Taking(_)) || !stay(word.stamp.group()) {
                 word.state = SlotState::Empty;
             }
         }
-        let at_once = CHUNK / Part::LEN;
-        for (first, words) in (0..).step_by(at_once).zip(table.chunks_mut(at_once)) {
-            let count = words.iter().rposition(|it| it.state != SlotState::Empty).map(|at| at + 1);
-            let address = region.parts + u64::from(first) * Part::LEN as u64;
-            let bodies = region.read(address, count.unwrap_or(0) * Part::LEN).await?;
-            let slots = (region.table.start + first..).zip(words).zip(bodies.chunks(Part::LEN));
-            for ((slot, word), body) in slots.filter(|it| it.0.1.state != SlotState::Empty) {
-                let part = layout.decode_part(slot, word.stamp, body);
-                let Some(part) = part.filter(|_| word.state == SlotState::Full) else {
-                    damaged.push(word.stamp.group());
-                    *word = Slot { state: SlotState::Empty, stamp: word.stamp.discarded() };
+        let layout = Layout::new(region.header.geometry, region.header.format_id);
+        let sealed = vec![0; layout.geometry.pages.div_ceil(64) as usize];
+        let mut kept = Kept { table, sealed, ..Kept::default() };
+        let (mut roots, mut half_freed, at_once) = (Vec::new(), BTreeSet::new(), CHUNK / Part::LEN);
+        for first in (0..kept.table.len()).step_by(at_once) {
+            let used = first..kept.table.len().min(first + at_once);
+            let used = Vec::from_iter(used.filter(|&at| kept.table[at].state != SlotState::Empty));
+            let len = used.last().map_or(0, |last| (last + 1 - first) * Part::LEN);
+            let bodies = region.read(region.parts + (first * Part::LEN) as u64, len).await?;
+            for at in used {
+                let (Slot { state, stamp }, body) =
+                    (kept.table[at], &bodies[(at - first) * Part::LEN..]);
+                let part =
+                    layout.decode_part(region.table.start + at as u32, stamp, &body[..Part::LEN]);
+                let Some(part) = part.filter(|_| state == SlotState::Full) else {
+                    kept.damaged.push(stamp.group());
+                    kept.table[at] = Slot {
+                        state: SlotState::Empty,
+                        stamp: Stamp(stamp.0.wrapping_add(DISCARD)),
+                    };
                     continue;
                 };
-                *pages.entry(word.stamp.group()).or_default() += part.pages.len() as u64;
-                for page in part.pages {
-                    let (bits, bit) = (&mut sealed[page as usize / 64], 1 << (page % 64));
-                    doubled = doubled.or((*bits & bit != 0).then_some(page));
-                    *bits |= bit;
+                let is_half_freed = part.links.first().is_some_and(|it| kept.was_freed(region, it));
+                half_freed.extend(is_half_freed.then_some(part.nonce));
+                match part.key.is_some() && !part.links.is_empty() {
+                    true => roots.push((at, part)),
+                    false => kept.add(at, &part),
                 }
             }
         }
-        Ok(Kept { table, pages, damaged, doubled, sealed })
+        for (at, root) in roots {
+            match half_freed.contains(&root.nonce) && !planted!("upgrade-keeps-a-half-freed-root") {
+                true => kept.table[at].state = SlotState::Empty,
+                false => kept.add(at, &root),
+            }
+        }
+        Ok(kept)
+    }
+
+    fn was_freed(&self, region: &Region, link: &Link) -> bool {
+        let now = self.table.get(link.slot.wrapping_sub(region.table.start) as usize);
+        now.filter(|_| u32::from(link.server) == region.header.server).is_some_and(|now| {
+            let rise = (now.stamp.0 | ENTRY_MASK).wrapping_sub(link.stamp | ENTRY_MASK);
+            (now.stamp.0 != link.stamp || now.state == SlotState::Empty) && rise < DISCARD
+        })
+    }
+
+    fn add(&mut self, at: usize, part: &Part) {
+        *self.pages.entry(self.table[at].stamp.group()).or_default() += part.pages.len() as u64;
+        for &page in &part.pages {
+            self.doubled = self.doubled.or(self.is_sealed(page).then_some(page));
+            self.sealed[page as usize / 64] |= 1 << (page % 64);
+        }
     }
 
     pub fn is_sealed(&self, page: u32) -> bool {
