@@ -86,9 +86,3 @@ def far_caller_that_gives_first():
     """A thousand pages come back every 2 s, and a near client wants them all. A caller that is 300 ms away must
     get each page within 5 s. This seed runs the script `far_caller_that_gives_first`."""
     require_seed("turns", 2000000002)
-
-@expected_to_fail(r"late_reclaim: 1 shares and 1 pages")
-def failover_beside_a_dead_server_keeps_a_group():
-    """A member and one of three servers die, and the wardens' leader changes just as the member's lease runs out.
-    The group's pages must be back 5 s after its keep time."""
-    require_seed("groups/rejoin-beside-a-dead-server", 2000000000)

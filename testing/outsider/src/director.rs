@@ -41,22 +41,12 @@ struct Wound {
     faults: std::ops::Range<usize>,
 }
 
-/// A format that waits for a wounded warden. The script must go on meanwhile, since it heals that warden.
-struct Formatting {
-    server: usize,
-    began: Time,
-    thread: thread::JoinHandle<Result<()>>,
-    /// The server's loss of its memory, which is over when the format is.
-    fault: usize,
-}
-
 struct Director<'a> {
     fleet: Fleet<'a>,
     /// How far the script has come by its timetable, if several machines must draw alike.
     timetable: Option<Time>,
     record: Record,
     wounds: Vec<Wound>,
-    formats: Vec<Formatting>,
     random: fastrand::Rng,
     interrupted: Arc<AtomicBool>,
 }
@@ -74,8 +64,7 @@ pub fn play(size: Size, acts: &[Act], seed: u64, share: &Share) -> Result<Record
     let threads = fleet.shape.threads;
     let sightings = witness::watch_grabs(witness::posts(fleet.directory(), threads)?, threads);
     let timetable = share.is_spread().then(now);
-    let (wounds, formats) = Default::default();
-    let mut director = Director { fleet, timetable, record, wounds, formats, random, interrupted };
+    let mut director = Director { fleet, timetable, record, wounds: vec![], random, interrupted };
     Rank::First.take();
     director.wait(8.0)?;
     let from = now();
@@ -212,7 +201,9 @@ impl Director<'_> {
 
     fn heal(&mut self, wound: Wound) -> Result<()> {
         if let (Victim::Node(_), false) = (wound.victim, wound.blow == Blow::PauseNode) {
-            let Some(node) = self.process(wound.victim) else { return Ok(()) };
+            let Some(node) = self.process(wound.victim) else {
+                return self.await_wardens(wound.blow);
+            };
             // A killed node keeps its port until all of its threads have had a core to end on.
             node.0.wait()?;
         }
@@ -246,13 +237,8 @@ impl Director<'_> {
                     fs::remove_file(region)?;
                 }
                 fleet.nodes[n] = promptly(|| fleet.node(n))?;
-                let (thread, fault) = (fleet.format(n), wound.faults.start);
-                if self.wounds.iter().any(|other| matches!(other.victim, Victim::Warden(_))) {
-                    self.record.faults[fault].lifting = lifting;
-                    self.formats.push(Formatting { server: n, began: now(), thread, fault });
-                    return Ok(());
-                }
-                thread.join().expect("a format panicked")?;
+                self.await_wardens(blow)?;
+                self.fleet.format(n)?;
             }
         }
         for fault in &mut self.record.faults[wound.faults] {
@@ -261,26 +247,11 @@ impl Director<'_> {
         Ok(())
     }
 
-    /// A format may fail only if a warden or a node was out while it ran. It is then repeated.
-    fn end_formats(&mut self) -> Result<()> {
-        let ended = Vec::from_iter(self.formats.extract_if(.., |it| it.thread.is_finished()));
-        for Formatting { server, began, thread, fault } in ended {
-            let is_in_the_way = |other: &Fault| {
-                matches!(other.harm, Harm::Warden | Harm::Outage { .. }) && other.ended > began
-            };
-            let at = self.record.at(now());
-            match thread.join().expect("a format panicked") {
-                Err(error) if self.record.faults.iter().any(is_in_the_way) => {
-                    println!("{at:>8} {error:#}");
-                    let (began, thread) = (now(), self.fleet.format(server));
-                    self.formats.push(Formatting { server, began, thread, fault });
-                }
-                outcome => {
-                    outcome?;
-                    println!("{at:>8} server {server} is formatted");
-                    self.record.faults[fault].ended = now();
-                }
-            }
+    /// The script stands still during a format, and a format needs the wardens. So their wounds must run out first.
+    fn await_wardens(&mut self, blow: Blow) -> Result<()> {
+        let formats = matches!(blow, Blow::WipeNode | Blow::RestoreNode);
+        while formats && self.wounds.iter().any(|wound| matches!(wound.victim, Victim::Warden(_))) {
+            self.wait(0.002)?;
         }
         Ok(())
     }
@@ -289,7 +260,6 @@ impl Director<'_> {
         let end = self.time() + (seconds * SECOND as f64) as Time;
         while self.time() < end {
             ensure!(!self.interrupted.load(Relaxed), "interrupted");
-            self.end_formats()?;
             if let Some(place) = self.wounds.iter().position(|wound| wound.until <= self.time()) {
                 let wound = self.wounds.remove(place);
                 self.heal(wound)?;
@@ -322,7 +292,7 @@ impl Director<'_> {
     /// Has every client list what it holds, and drains the rest with a fresh client. Then, with
     /// nobody grabbing any more, each of them must prove the leases that it was counted under.
     fn take_census(&mut self) -> Result<()> {
-        while !self.wounds.is_empty() || !self.formats.is_empty() {
+        while !self.wounds.is_empty() {
             self.wait(0.1)?;
         }
         let share = self.fleet.share;

@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::thread::JoinHandle;
 use std::{env, thread};
 
 use anyhow::{Context, Result};
@@ -73,8 +72,12 @@ impl<'a> Fleet<'a> {
         fleet.order_all(Order::Churn)?;
         fleet.nodes = (0..SERVERS).map(|server| fleet.node(server)).collect::<Result<_>>()?;
         share.meet(&[])?;
-        let formats = Vec::from_iter((0..SERVERS).map(|n| fleet.format(n)));
-        formats.into_iter().try_for_each(|format| format.join().expect("a format panicked"))?;
+        thread::scope(|scope| {
+            let fleet = &fleet;
+            let formats: Vec<_> =
+                (0..SERVERS).map(|n| scope.spawn(move || fleet.format(n))).collect();
+            formats.into_iter().try_for_each(|format| format.join().expect("a format panicked"))
+        })?;
         share.meet(&[])?;
         fleet.wardens = vec![fleet.warden(0)?, fleet.warden(1)?];
         fleet.clients =
@@ -143,15 +146,13 @@ impl<'a> Fleet<'a> {
         )
     }
 
-    /// Begins to format a server.
-    pub fn format(&self, server: usize) -> JoinHandle<Result<()>> {
-        let (pool, is_here) = (self.pool.clone(), self.share.has_server(server));
+    pub fn format(&self, server: usize) -> Result<()> {
+        if !self.share.has_server(server) {
+            return Ok(());
+        }
         let geometry = Geometry::new(self.shape.pages);
         let format = Format { geometry, shuffle: Some(fastrand::u64(..)), force: false };
-        thread::spawn(move || {
-            let outcome = if is_here { admin::format(&pool, server, &format) } else { Ok(()) };
-            outcome.with_context(|| format!("formatting {server}"))
-        })
+        admin::format(&self.pool, server, &format).with_context(|| format!("formatting {server}"))
     }
 
     fn keelring(&self, subcommand: &str) -> Result<Command> {

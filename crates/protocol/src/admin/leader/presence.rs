@@ -2,7 +2,8 @@
 //!
 //! A member is present while it has a seat that nobody has fenced, or has called lately. So the failure
 //! detector stays the only judge of who is dead. A member that may have a seat on a silent server counts as
-//! present too. But one that was seen to lose a seat is dead until it is seen to renew another.
+//! present too. But one that was seen to lose a seat is absent until it is seen to renew another. It may
+//! be doing so behind a cut, so each tick names the silent servers, and their shares do not expire.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use crate::base::timing::{LEASE, RENEWAL};
 use crate::layout::{HolderWord, LeaseWord, SeatState};
 use crate::map::groups::{Groups, Tick};
-use crate::{Connection, Instant, ServerSet, planted};
+use crate::{Connection, Instant, SERVERS_MAX, ServerSet, planted};
 
 /// How often the leader reads the seats, and counts time.
 pub(super) const PERIOD: Duration = RENEWAL;
@@ -34,9 +35,10 @@ pub(super) struct Presence {
     sightings: BTreeMap<u64, Sighting>,
     /// When the last round was, and the time that has counted since the last tick.
     counted: (Option<Instant>, Duration),
-    /// The last round in which time stood still, and the last in which at least half of the servers were silent.
+    /// The last round in which time stood still.
     stood_at: Instant,
-    split_at: Instant,
+    /// The servers that were silent lately, and the last such round.
+    silent_at: BTreeMap<usize, Instant>,
 }
 
 /// The seats of one server.
@@ -143,9 +145,9 @@ impl Presence {
         // Members may be on the other side of a cut, and no job can find the wardens without the servers.
         let counts = answering.len() >= silent.len() || planted!("time-runs-in-an-outage");
         let last = self.counted.0.replace(now).unwrap_or(since);
-        if answering.len() <= silent.len() {
-            self.split_at = now;
-        }
+        // After a cut has healed, it takes two scans to see that a member has been renewing behind it.
+        self.silent_at.retain(|_, at| now <= *at + SCAN_AGE_MAX);
+        self.silent_at.extend(silent.iter().map(|server| (server, now)));
         if !counts {
             self.stood_at = now;
             return None;
@@ -154,31 +156,45 @@ impl Presence {
 
         let (mut tick, unseen) =
             (Tick { seen: groups.serial(), ..Tick::default() }, Sighting::default());
-        // After a cut has healed, it takes two scans to see that a member has been renewing behind it.
-        let sees_renewals = now > self.split_at + SCAN_AGE_MAX;
+        tick.silent.extend(self.silent_at.keys());
         for (&id, client) in groups.clients() {
             let seen = self.sightings.get(&id).unwrap_or(&unseen);
             let called_at = seen.call.map(|(at, _)| at);
             let has_called = called_at.is_some_and(|at| now < at + CALL_AGE_MAX);
-            let is_dead = seen.lapse.is_some() && sees_renewals;
+            let is_dead = seen.lapse.is_some();
+            // A seat that nobody has fenced may only have been out of sight.
+            let has_moved = !is_dead && seen.moved_at.is_some_and(|at| now < at + SCAN_AGE_MAX);
+            let seats = seen.seats.and(answering);
+            let homes = client.homes.iter().copied().filter(|&at| at < SERVERS_MAX);
+            let homes = ServerSet::from_iter(homes).and(answering);
             if client.is_absent() {
-                // A seat that nobody has fenced may only have been out of sight.
-                let has_moved =
-                    seen.lapse.is_none() && seen.moved_at.is_some_and(|at| now < at + SCAN_AGE_MAX);
                 let is_back = has_called || has_moved && !seen.seats.is_empty();
                 tick.back.extend((is_back && !planted!("absent-for-good")).then_some(id));
                 continue;
-            } else if has_called || !is_dead && !seen.seats.and(answering).is_empty() {
+            } else if has_called || !is_dead && !seats.is_empty() {
+                if has_moved
+                    && seats != homes
+                    && !client.groups.is_empty()
+                    && !planted!("homes-stay-as-at-the-join")
+                {
+                    tick.moved.push((id, seen.seats.iter().collect()));
+                }
                 continue;
             }
+            // An earlier leader may have seen it lose a seat.
+            let is_missed = seen.moved_at.or(called_at).is_none()
+                && !homes.is_empty()
+                && !planted!("new-leader-misses-a-death");
             let may_sit_on = |server: usize| match (self.scans.get(&server), seen.call) {
                 _ if seen.seats.contains(server) => true,
                 (Some(scan), Some((at, _))) if scan.at > at + PERIOD => false,
                 (_, Some((_, homes))) => homes.contains(server),
                 (scan, None) => scan.is_none(),
             };
-            let is_in_doubt =
-                !is_dead && silent.iter().any(may_sit_on) && !planted!("silent-homes-are-absence");
+            let is_in_doubt = !is_dead
+                && !is_missed
+                && silent.iter().any(may_sit_on)
+                && !planted!("silent-homes-are-absence");
             if !is_in_doubt {
                 // A fence proves at least a lease of silence, which counts towards the keep time.
                 let silence =
@@ -190,7 +206,7 @@ impl Presence {
         let is_due = groups
             .next_due()
             .is_some_and(|left| self.counted.1 >= left.min(COMMIT_PERIOD - PERIOD / 2));
-        (is_due || !tick.absent.is_empty() || !tick.back.is_empty())
+        (is_due || !tick.absent.is_empty() || !tick.back.is_empty() || !tick.moved.is_empty())
             .then(|| Tick { elapsed: std::mem::take(&mut self.counted.1), ..tick })
     }
 }

@@ -38,22 +38,14 @@ play!(
 play!(
     "groups/rejoin-and-lose-the-other",
     "2 servers: a join 20s; a seal 0; a leave; wait 15s;
-    freeze 0 300ms~1350ms; a join 20s; a crash; down 1 30s; expires after 32s"
+    freeze 0 300ms~1350ms; a join 20s; a crash; down 1 30s; expires after 2s"
 );
 
-// Another server stays down for good. In the seed `OPEN`, the leader changes before the dead member's lease
-// has run out, and its successor cannot tell that the member is dead. That is a known issue.
-scene!("groups/rejoin-beside-a-dead-server", 0..4, |seed, traced| {
-    const OPEN: u64 = 2_000_000_000;
-    let miss =
-        ["a cut 0 1h", "down 0 1s", "freeze 0 300ms~1350ms", "down 0,1 2s"][seed as usize % 4];
-    let failover = if seed == OPEN { "wait 3.9s; leader killed 1s;" } else { "" };
-    let text = format!(
-        "3 servers: a join 20s; a seal 0; a leave; wait 14s~15s; {miss}; a join 20s; a crash; down 2 1h;
-        {failover} expires after 2s"
-    );
-    super::stage::perform(text, seed, traced, false, async |_| {})
-});
+// Another server stays down for good. The leader may change just before the dead member's lease runs out, or be
+// away until its seats are free again.
+play!("groups/rejoin-beside-a-dead-server", "3 servers, steady: a join 20s; a seal 0; a leave; wait 14s~15s;
+    [a cut 0 1h|down 0 1s|freeze 0 300ms~1350ms|down 0,1 2s]; a join 20s; a crash; down 2 1h;
+    [expires after 2s|wait 3.9s; leader killed 1s; expires after 2s|leader killed 40s; expires after 40s]");
 
 // Two joiners in turn reach one server each, and die.
 play!(

@@ -69,6 +69,9 @@ impl Stage {
                 }
             }
             "lapsing" => self.oracle().runs.values_mut().for_each(|it| it.may_have_expired = true),
+            "lost" => {
+                words.servers().into_iter().for_each(|at| self.oracle().lose(at, world.now()))
+            }
             "over" => self.oracle().run(job()).end.confirm(world.now()),
             _ => return false,
         }
