@@ -46,8 +46,19 @@ class Client:
         A count that is larger than the whole pool raises `InvalidError`.
         """
 
-    def stream(self, *, full_wait: float = 1.5, one_server: bool = False) -> Stream:
-        """Starts a temporary file that lives in the pool. The options are those of `Group.put`."""
+    def stream(
+        self,
+        *,
+        full_wait: float = 1.5,
+        one_server: bool = False,
+        copies: int = 1,
+        overflow: str | os.PathLike[str] | None = None,
+    ) -> Stream:
+        """Starts a temporary file that lives in the pool.
+
+        Once the pool takes no more, the stream continues in the directory `overflow`, if one is
+        given. The other options are those of `Group.put`.
+        """
 
     def join_group(self, name: str, *, keep: float = 0.0) -> Group:
         """Joins a group, and creates it if it does not exist.
@@ -86,6 +97,15 @@ class Client:
     def stats(self) -> dict[str, Any]:
         """Returns this client's counters."""
 
+    def space(self) -> dict[str, int]:
+        """Asks every server, and returns the pool's `pages`, `free` pages and `silent_servers`."""
+
+    def next_drain(self, *, timeout: float = 0.0) -> int | None:
+        """Waits for an operator to drain a server, and returns its number. Each drain comes once.
+
+        Copy the `Pages` that are `draining` to fresh ones. Streams and parcels move by themselves.
+        """
+
     def close(self) -> None:
         """Gives back all pages and streams, and leaves the pool. Parcels stay with their groups."""
 
@@ -103,6 +123,10 @@ class Pages:
     @property
     def nbytes(self) -> int:
         """How many bytes the pages have."""
+
+    @property
+    def draining(self) -> bool:
+        """Whether an operator is draining a server that has some of these pages."""
 
     def write(self, data: _Buffer, *, offset: int = 0) -> None:
         """Writes a buffer at `offset`."""
@@ -133,15 +157,24 @@ class Group:
     @property
     def name(self) -> str: ...
     def put(
-        self, data: _Buffer, *, key: bytes = b"", full_wait: float = 1.5, one_server: bool = False
+        self,
+        data: _Buffer,
+        *,
+        key: bytes = b"",
+        full_wait: float = 1.5,
+        one_server: bool = False,
+        copies: int = 1,
     ) -> ParcelRef:
         """Writes a buffer to the pool as a new parcel. The key labels it in `parcels`.
 
         A full pool raises `PoolFullError` after `full_wait` seconds, which may be zero. With
-        `one_server`, the whole parcel goes to one server, which `ParcelRef.server` names.
+        `one_server`, the whole parcel goes to one server, which `ParcelRef.server` names. With
+        `copies=2`, it survives the loss of any one server or rack.
         """
 
-    def writer(self, *, full_wait: float = 1.5, one_server: bool = False) -> ParcelWriter:
+    def writer(
+        self, *, full_wait: float = 1.5, one_server: bool = False, copies: int = 1
+    ) -> ParcelWriter:
         """Starts a binary file that becomes a parcel when it is sealed, with `put`'s options."""
 
     def seal(self, pages: Pages, size: int, *, key: bytes = b"") -> ParcelRef:
