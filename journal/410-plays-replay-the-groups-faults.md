@@ -158,3 +158,5 @@ If a member dies while one of its servers is silent, and the leader changes befo
 The member counts as present until that server answers or is removed. Replicating each member's homes would settle that.
 
 The plays use a stand-in for Raft. Only the history on real processes has groups on the real one.
+
+[Decision 551](551-each-share-has-its-own-keep-time.md) has since settled the change of leader, and the silent half.

@@ -9,12 +9,19 @@
 use std::collections::BTreeSet;
 
 use super::{Groups, Time};
+use crate::map::view::Map;
 use crate::planted;
 
 impl Groups {
     /// Ends what is due. The `silent` servers have been so for the time `elapsed`, in which the clients
     /// that have `vanished` became absent.
-    pub(super) fn expire(&mut self, silent: &[usize], elapsed: Time, vanished: &BTreeSet<u64>) {
+    pub(super) fn expire(
+        &mut self,
+        silent: &[usize],
+        elapsed: Time,
+        vanished: &BTreeSet<u64>,
+        map: &Map,
+    ) {
         let unattended =
             self.living().filter_map(|(id, it)| Some((id, self.unattended_since(it)?)));
         for (id, since) in Vec::from_iter(unattended) {
@@ -50,6 +57,8 @@ impl Groups {
                     let place = group.shares.remove(&server).expect("it was just listed");
                     places.taken.insert(place, id.ghost());
                     places.ended.insert(id.ghost(), place);
+                    group.exposure.lose(server, map);
+                    group.exposure.retire(server);
                     group.lapsed.insert((server, place));
                     group.lost_on = Some(server).filter(|_| !planted!("lapse-goes-unnoted"));
                 }

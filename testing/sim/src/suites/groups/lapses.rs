@@ -17,7 +17,7 @@ play!("groups/death-beside-a-silent-share", "[2|3] servers, steady: a join 4s; a
     wait 9s; lost 1; sealed 1; wait 21s; [lapsing; back 9s|b start now; b join 4s; wait 2s; b list; b seal 1; b tidy]");
 
 // The leader sleeps as it ends a share that has lapsed. The group has sealed there again when it wakes.
-play!("groups/leader-sleeps-in-a-lapse", "3 servers, no-keep-alive, steady: a join 4s; a seal 0; a seal 1; wait 4s; a crash; down 0 10s;
+play!("groups/leader-sleeps-in-a-lapse", "3 servers, no-keep-alive, steady: a join 4s; a seal 0; a seal 1; wait 4s; a crash; down 0 25s;
     wait 3s; & at verb leader 1 [#24] pause 20s then leader deposed 1s; wait 9s; lost 1; await; b join 1h; wait 3s; b seal 1; wait 30s; b list");
 
 // Old disks know nothing of the lapse.
