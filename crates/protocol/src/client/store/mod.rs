@@ -12,6 +12,7 @@
 mod apart;
 mod host;
 mod options;
+mod pairs;
 
 use std::time::Duration;
 
