@@ -260,6 +260,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 350 | [A page that others wait for stays in a reserve for 90 ms](350-a-short-stay-in-each-reserve.md) | stands |
 | 351 | [An overloaded fleet does less, and not more](351-an-overloaded-fleet-sheds-work.md) | stands |
 | 410 | [Plays replay the groups' faults](410-plays-replay-the-groups-faults.md) | stands |
+| 551 | [Each share has its own keep time](551-each-share-has-its-own-keep-time.md) | stands |
 | 430 | [SQL's rows go straight to the pool, and Spark's own writer is the way back](430-sql-rows-go-straight-to-the-pool.md) | stands |
 | 431 | [Spark's times with the plug-in's own writer and reader](431-spark-with-its-own-writer.md) | met on one machine |
 

@@ -22,6 +22,11 @@ pub struct GroupId(pub u64);
 
 impl GroupId {
     pub(crate) const MASK: u64 = (1 << 48) - 1;
+
+    /// The id under which the shares are freed that this group outlives. The ghost's ghost is the group.
+    pub(crate) fn ghost(self) -> GroupId {
+        GroupId(self.0 ^ Self::MASK)
+    }
 }
 
 /// Where a group's share of a server is in its life.

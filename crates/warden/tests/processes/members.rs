@@ -79,8 +79,16 @@ fn a_wardens_processor_time() {
                 let (client, name, stay) =
                     (1 + id as u64, format!("member-{id}"), Stay::Only(Vec::new()));
                 let (joins, homes) = (vec![(format!("job-{}", id / 10), LEASE)], Vec::new());
-                let attendance =
-                    Attendance { client, name, ticket: 1, call: 1, stay, joins, homes };
+                let attendance = Attendance {
+                    client,
+                    name,
+                    ticket: 1,
+                    call: 1,
+                    stay,
+                    joins,
+                    homes,
+                    renews: Vec::new(),
+                };
                 wardens.call(&encode(&Request::Attend(attendance)), TIMEOUT).await.unwrap();
             };
             stream::iter(0..MEMBERS).for_each_concurrent(8, join).await;

@@ -188,7 +188,9 @@ impl Leader {
         } else if !planted!("deposed-leader-opens") {
             self.leadership.confirm().await?;
         }
-        let label = self.read_groups(|it| it.get(group).map(|it| it.label.clone()));
+        let has_place = |it: &&Group| it.shares.get(&conn.server) == Some(&place);
+        let label =
+            self.read_groups(|it| it.get(group).filter(has_place).map(|it| it.label.clone()));
         let Some(label) = label.filter(|_| seen.word.state == GroupState::Free) else {
             conn.sleep(RECONNECT).await;
             return Ok(false);
@@ -253,9 +255,12 @@ impl Leader {
             false => self.leadership.confirm().await?,
         }
         let look = || {
-            let mut remains = self.read_groups(|it| Vec::from_iter(it.remains_of(group)));
-            remains
-                .retain(|&at| self.post(at).is_none_or(|it| !it.emptied.borrow().contains(&group)));
+            let mut remains = Vec::new();
+            for id in [group, group.ghost()] {
+                let has_parts =
+                    |&at: &usize| self.post(at).is_none_or(|it| !it.emptied.borrow().contains(&id));
+                self.read_groups(|it| remains.extend(it.remains_of(id).filter(has_parts)));
+            }
             remains.retain(|_| !planted!("close-confirmed-at-its-commit"));
             let (working, mut silent): (Vec<_>, Vec<_>) =
                 remains.into_iter().partition(|&at| self.post(at).is_some());

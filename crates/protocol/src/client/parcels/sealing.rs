@@ -303,20 +303,16 @@ impl Parcels {
         {
             outcome = self.groups.expect_live(member, share, until).await.and(outcome);
         }
-        outcome.map_err(|why| {
-            let why = match why {
-                Failure::Parcel(ParcelError::GroupEnded { .. }) => {
-                    self.groups.why_gone(member, share)
-                }
-                why => why,
-            };
+        if let Err(Failure::Parcel(ParcelError::GroupEnded { .. })) = outcome {
+            outcome = Err(self.groups.why_gone(member, share, until).await);
+        }
+        outcome.inspect_err(|why| {
             if !matches!(why, Failure::Parcel(_)) {
                 self.resolve_later(
                     server,
                     Doubt::Seal { request, head, below: below.map(Vec::from) },
                 );
             }
-            why
         })
     }
 }

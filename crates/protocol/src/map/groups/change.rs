@@ -52,6 +52,10 @@ pub struct Tick {
     pub absent: Vec<(u64, Duration)>,
     /// The clients that are present again.
     pub back: Vec<u64>,
+    /// The running clients whose homes have changed.
+    pub moved: Vec<(u64, Vec<usize>)>,
+    /// The servers on which the leader could not have seen a renewal.
+    pub silent: Vec<usize>,
 }
 
 impl Groups {
@@ -81,7 +85,7 @@ impl Groups {
             Change::Survey { server, format_id, found } if has_format(server, format_id) => {
                 self.survey(server, found);
             }
-            Change::Tick(tick) => self.tick(tick),
+            Change::Tick(tick) => self.tick(tick, map),
             Change::MakeIndexes { random } => {
                 let label = Label { name: INDEXES.into(), owner: String::new(), keep: KEEP_MAX };
                 self.find_or_make(label, random);
@@ -100,12 +104,13 @@ impl Groups {
 
     fn attend(
         &mut self,
-        Attendance { client: id, name, ticket, stay, joins, .. }: Attendance,
+        Attendance { client: id, name, ticket, stay, joins, renews, .. }: Attendance,
         random: u64,
     ) {
         let mut client = self.clients.remove(&id).unwrap_or_default();
         if ticket > client.ticket || planted!("late-attendance-counts") {
             (client.ticket, client.heard_at, client.absent_since) = (ticket, self.serial, None);
+            client.homes = renews;
             let (leaves, stays) = match stay {
                 Stay::Except(leaves) => (leaves, BTreeSet::new()),
                 Stay::Only(stays) => {
@@ -158,8 +163,11 @@ impl Groups {
         // A group whose label was spoiled may be this one's namesake.
         let nameless = self.named("").filter(|_| !planted!("nameless-group-is-no-namesake"));
         let lost_on = nameless.and_then(|it| self.living[&it].lost_on);
-        let ((members, shares, exposure), born_at) = (Default::default(), self.serial);
-        self.living.insert(id, Group { label, members, shares, lost_on, exposure, left, born_at });
+        let ((members, shares, exposure, spared, lapsed), born_at) =
+            (Default::default(), self.serial);
+        let group =
+            Group { label, members, shares, lost_on, exposure, spared, lapsed, left, born_at };
+        self.living.insert(id, group);
     }
 
     /// Makes joins of its name lead to a group.
@@ -184,10 +192,16 @@ impl Groups {
             return;
         }
         let taken = &mut self.servers.entry(server).or_default().taken;
-        let first_gap = taken.keys().zip(0..).find(|(place, count)| *place != count);
-        let place = first_gap.map_or(taken.len() as u16, |(_, count)| count);
-        if u32::from(place) < places {
+        let mut used = taken.keys().copied().peekable();
+        let mut free =
+            (0..=u16::MAX).take(places as usize).filter(|at| used.next_if_eq(at).is_none());
+        let is_new =
+            |&at: &u16| !group.lapsed.contains(&(server, at)) || planted!("lapsed-place-is-reused");
+        if let Some(place) = free.find(is_new) {
             taken.insert(place, id);
+            // Parts that are moved here keep the time that they have left.
+            let least = group.shares.keys().map(|at| group.spared.get(at).copied()).min();
+            group.spared.extend(least.flatten().map(|start| (server, start)));
             group.shares.insert(server, place);
         }
     }
@@ -203,10 +217,14 @@ impl Groups {
         }
     }
 
-    fn tick(&mut self, Tick { seen, elapsed, absent, back }: Tick) {
+    fn tick(&mut self, Tick { seen, elapsed, absent, back, moved, silent }: Tick, map: &Map) {
         let spared = self.grace.min(millis(elapsed));
         self.grace -= spared;
         self.clock += millis(elapsed) - spared;
+        for (id, homes) in moved {
+            self.clients.entry(id).and_modify(|it| it.homes = homes);
+        }
+        let vanished = absent.iter().map(|(id, _)| *id).collect();
         let absent = absent.into_iter().map(|(id, span)| (id, Some(self.clock - millis(span))));
         for (id, since) in absent.chain(back.into_iter().map(|id| (id, None))) {
             // A client that has spoken since the leader looked is present, whatever the leader saw.
@@ -221,10 +239,7 @@ impl Groups {
                 group.left = Left::At(self.clock);
             }
         }
-        let is_due = |(_, group): &(GroupId, &Group)| self.time_left(group) == Some(Duration::ZERO);
-        for id in Vec::from_iter(self.living().filter(is_due).map(|(id, _)| id)) {
-            self.end(id);
-        }
+        self.expire(&silent, millis(elapsed) - spared, &vanished, map);
 
         let long_ago = self.clock - millis(FORGET_AFTER);
         let gone =

@@ -24,6 +24,8 @@ pub struct Attendance {
     pub joins: Vec<(String, Duration)>,
     /// The servers on which it has seats.
     pub homes: Vec<usize>,
+    /// Those of them on which it has just renewed.
+    pub renews: Vec<usize>,
 }
 
 /// In which groups a client stays.

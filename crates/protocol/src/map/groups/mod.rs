@@ -5,6 +5,7 @@
 //! the leader has freed their parts. So nothing is ever freed because something is missing.
 
 mod change;
+mod expiry;
 mod exposure;
 mod messages;
 mod recovery;
@@ -72,6 +73,10 @@ pub struct Group {
     pub lost_on: Option<usize>,
     /// Which further losses it could bear.
     pub exposure: Exposure,
+    /// When the keep time of a share began, if its server's silence has put that off.
+    spared: BTreeMap<usize, Time>,
+    /// The servers and places of the shares that have lapsed. A deposed leader may still be ending those.
+    lapsed: BTreeSet<(usize, u16)>,
     left: Left,
     born_at: u64,
 }
@@ -90,6 +95,8 @@ enum Left {
 pub(crate) struct Client {
     pub ticket: u64,
     pub groups: BTreeSet<GroupId>,
+    /// The servers on which it had seats when it was last known to run.
+    pub homes: Vec<usize>,
     absent_since: Option<Time>,
     /// The serial of its last change.
     heard_at: u64,
@@ -168,6 +175,11 @@ impl Groups {
 
     /// For how much longer a group lasts, if no member is present and its keep time has begun.
     pub(crate) fn time_left(&self, group: &Group) -> Option<Duration> {
+        let end = self.unattended_since(group)?.saturating_add(millis(group.label.keep));
+        Some(Duration::from_millis(end.saturating_sub(self.clock).max(0) as u64))
+    }
+
+    fn unattended_since(&self, group: &Group) -> Option<Time> {
         let left = match group.left {
             _ if group.label.name == INDEXES => return None,
             Left::Never => Time::MIN,
@@ -175,9 +187,7 @@ impl Groups {
             Left::At(time) => time,
         };
         let mut absences = group.members.iter().map(|it| self.clients[it].absent_since);
-        let since = absences.try_fold(left, |latest, since| Some(latest.max(since?)))?;
-        let left = since.saturating_add(millis(group.label.keep)).saturating_sub(self.clock);
-        Some(Duration::from_millis(left.max(0) as u64))
+        absences.try_fold(left, |latest, since| Some(latest.max(since?)))
     }
 
     /// After how much time a tick would end a group, or begin its keep time.

@@ -94,7 +94,12 @@ impl Groups {
                 || label.as_ref().is_some_and(says_more)
                 || [Copies::One, Copies::Two].into_iter().any(takes_more)
         };
-        word.state != GroupState::Free && self.holder(server, *place) != Some(word.group)
+        let (holder, ghost) = (self.holder(server, *place), word.group.ghost());
+        if holder == Some(ghost) {
+            // The share is about to be marked as lapsed, or else the wardens have forgotten that it has.
+            return self.get(ghost).is_some() && !planted!("forgotten-lapse-is-no-loss");
+        }
+        word.state != GroupState::Free && holder != Some(word.group)
             || self.get(word.group).is_some_and(is_behind)
     }
 
@@ -107,7 +112,7 @@ impl Groups {
         for Found { place, word, label } in found {
             let id = word.group;
             let has_ended = word.state != GroupState::Live || self.remains_of(id).next().is_some();
-            if word.state != GroupState::Free {
+            if word.state != GroupState::Free || self.holder(server, place) == Some(id.ghost()) {
                 let places = self.servers.entry(server).or_default();
                 if let Some(former) = places.taken.insert(place, id).filter(|&it| it != id) {
                     places.ended.remove(&former);

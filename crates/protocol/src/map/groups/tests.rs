@@ -8,7 +8,16 @@ fn a_tick_that_was_decided_before_a_join_ends_no_group() {
     let join = |ticket| {
         let (name, stay, homes) = ("client".into(), Stay::Except(Vec::new()), Vec::new());
         let joins = vec![("job".into(), LEASE)];
-        let attendance = Attendance { client: 1, name, ticket, call: ticket, stay, joins, homes };
+        let attendance = Attendance {
+            client: 1,
+            name,
+            ticket,
+            call: ticket,
+            stay,
+            joins,
+            homes,
+            renews: Vec::new(),
+        };
         Change::Attend { attendance, random: 7 }
     };
     let absence = |seen| Change::Tick(Tick { seen, absent: vec![(1, LEASE)], ..Tick::default() });

@@ -189,11 +189,14 @@ impl Groups {
         };
         clerk.ticket.update(|ticket| ticket + u64::from(is_change));
         let servers = &self.sessions.known.servers;
-        let homes = self.sessions.pool().filter(|&at| servers[at].has_seat.get()).collect();
+        let homes = Vec::from_iter(self.sessions.pool().filter(|&at| servers[at].has_seat.get()));
+        let is_valid =
+            |&at: &usize| self.sessions.refiller.cache().is_valid(ServerId::new(at), self.now());
+        let renews = Vec::from_iter(homes.iter().copied().filter(is_valid));
         let (client, name, ticket) = (clerk.client, clerk.name.clone(), clerk.ticket.get());
         let call = clerk.calls.replace(clerk.calls.get() + 1) + 1;
         let request =
-            Request::Attend(Attendance { client, name, ticket, call, stay, joins, homes });
+            Request::Attend(Attendance { client, name, ticket, call, stay, joins, homes, renews });
 
         let Some(reply) = self.ask_once::<Attended>(&request, &clerk.why).await else {
             clerk.is_known.update(|it| it || clerk.why.get() != Some(Unanswered::NoWarden));

@@ -121,13 +121,18 @@ impl Groups {
         is_live.then_some(()).ok_or(ParcelError::GroupEnded { server: share.server }.into())
     }
 
-    /// The error of a seal that has found its share gone. Only a committed end takes a share out of the live
-    /// state, so this needs no warden. But the share may be one of another format.
-    pub fn why_gone(&self, member: &Member, share: Share) -> Failure {
-        member.shares.borrow_mut().remove(&share.server);
-        match self.sessions.conn(share.server) {
-            Some(conn) if conn.layout.format_id == share.format_id => member.ended(share.server),
-            _ => self.sessions.refusal(share.server),
+    /// The error of a seal that has found its share gone. The group may have ended, or have outlived that
+    /// share. Or the share may be one of another format.
+    pub async fn why_gone(&self, member: &Member, share: Share, until: Instant) -> Failure {
+        let server = share.server;
+        member.shares.borrow_mut().remove(&server);
+        if self.sessions.conn(server).is_none_or(|it| it.layout.format_id != share.format_id) {
+            return self.sessions.refusal(server);
+        }
+        match self.record(member, until).await {
+            Ok(_) => ParcelError::PartlyLost { server }.into(),
+            Err(_) if member.has_ended.get() => member.ended(server),
+            Err(why) => why,
         }
     }
 

@@ -62,7 +62,7 @@ fn unreachable(servers: Vec<usize>) -> Failure {
 impl Groups {
     pub async fn list(&self, member: &Member, until: Instant) -> Result<Listing, Failure> {
         let lookup = Lookup::new(&*self.sessions, ServerSet::default());
-        let record = self.record(member, until).await?;
+        let mut record = self.record(member, until).await?;
         self.sessions.expect_no_dispute().await?;
         let lists = record.shares.iter().map(async |&(share, _)| {
             let list = async |conn: &Rc<Connection>| {
@@ -97,9 +97,9 @@ impl Groups {
                 Err(why) => return Err(why),
             }
         }
-        // A share that is not live was yet to be opened, unless the group has ended since.
+        // A share that is not live was yet to be opened, unless it has ended since.
         if lists.iter().any(Option::is_none) && !planted!("list-passes-an-ended-share") {
-            self.record(member, until).await?;
+            record = self.record(member, until).await?;
         }
         let loss = record.lost_on.map(|server| ParcelError::PartlyLost { server });
         let (mut all, mut pairs) = (Listing { parcels: Vec::new(), loss }, BTreeSet::new());
@@ -128,7 +128,11 @@ impl Groups {
     }
 
     /// The group, with every share that had a confirmed seal when this call began.
-    async fn record(&self, member: &Member, until: Instant) -> Result<GroupRecord, Failure> {
+    pub(super) async fn record(
+        &self,
+        member: &Member,
+        until: Instant,
+    ) -> Result<GroupRecord, Failure> {
         let Records { mut groups, unsurveyed } =
             self.ask(&Request::Describe(Some(member.id)), until).await?;
         if !unsurveyed.is_empty() && !planted!("list-before-the-survey") {
