@@ -128,6 +128,13 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
     })
 }
 
+/// Turns a pool of format 7 into this release's format, and removes the `lost` servers from it. The nodes must
+/// be of this release. If this is interrupted, the pool is refused until it is repeated.
+#[cfg(feature = "upgrade")]
+pub fn upgrade(pool: &Pool, lost: &[usize]) -> Result<protocol::Upgraded> {
+    configuration::run(pool, async |operator| operator.upgrade(lost).await)
+}
+
 /// The groups that live, as the wardens have them.
 pub fn groups(pool: &Pool) -> Result<Vec<GroupRecord>> {
     configuration::run(pool, async |operator| operator.groups().await)

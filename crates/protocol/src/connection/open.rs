@@ -98,7 +98,11 @@ async fn read_header(session: &dyn Session) -> Result<(Header, FormatWord), Faul
 
 /// Under a claim, a header that cannot be read is one that the formatter has yet to finish.
 pub(crate) fn decode_header(bytes: &[u8], word: FormatWord) -> Result<Header, Unusable> {
-    Header::decode(bytes).map_err(|why| if word.is_claim() { Unusable::Unfinished } else { why })
+    Header::decode(bytes).map_err(|why| match word.is_claim() {
+        true => Unusable::Unfinished,
+        false if word.is_upgrade() => Unusable::Upgrading,
+        false => why,
+    })
 }
 
 impl Connection {

@@ -10,6 +10,7 @@
 mod codec;
 mod command;
 pub mod groups;
+mod inherited;
 mod request;
 mod rules;
 mod servers;

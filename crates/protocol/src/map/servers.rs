@@ -98,10 +98,15 @@ pub struct FormatRecord {
 impl FormatRecord {
     /// The record of a header that was written to the node which said `hello`.
     pub(crate) fn new(header: &Header, hello: ServerHello) -> FormatRecord {
+        FormatRecord::at(header, hello.place)
+    }
+
+    /// The same, for the node in this place.
+    pub(crate) fn at(header: &Header, place: u64) -> FormatRecord {
         FormatRecord {
             revision: Revision(header.revision),
             id: header.format_id,
-            place: hello.place,
+            place,
             pages: header.geometry.pages,
             earlier: earlier_on(header.server as usize, &header.earlier_formats),
         }

@@ -71,6 +71,9 @@ impl State {
             && !(self.map.is_fixed() && found.is_fixed())
         {
             self.groups.start_cold(&next, found.revision > self.map.revision);
+            if found.is_inherited() && (self.map.is_fixed() || self.map.is_foreign_to(found)) {
+                self.groups.begin_to_inherit();
+            }
         }
         self.map = next;
         Ok(())

@@ -229,7 +229,7 @@ impl Greeting {
         if version != VERSION {
             return Err(ConnectError::Unsuitable(format!(
                 "the memory node speaks wire version {version} and this client version {VERSION}; \
-             run the same release on both"
+             run the same release on both, as `keelring help upgrade` describes"
             )));
         }
         let choice = usize::from(stream.read_u8().await?);
@@ -377,7 +377,7 @@ impl Opening {
         }
         if stream.read_u8().await? != VERSION {
             stream.write_all(&[&MAGIC[..], &[VERSION]].concat()).await?;
-            return Err(refusal("it speaks another wire version"));
+            return Err(refusal("it speaks another wire version; give it this release"));
         }
         let bytes: [u8; OPENING_LEN] = receive(stream).await?;
         let tags: [u8; 64] = receive(stream).await?;

@@ -88,6 +88,10 @@ impl Leader {
         let homes = homes.filter(|&server| server < SERVERS_MAX).collect();
         let seen_on = self.presence.borrow_mut().hear((id, attendance.call), homes, self.now());
         self.await_surveys().await;
+        if attendance.joins.iter().any(|(name, _)| self.read_groups(|it| it.may_yet_inherit(name)))
+        {
+            return Err(Deposed);
+        }
         if self
             .read_groups(|it| it.clients().get(&id).is_none_or(|it| it.ticket < attendance.ticket))
         {

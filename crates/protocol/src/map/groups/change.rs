@@ -218,6 +218,7 @@ impl Groups {
     }
 
     fn tick(&mut self, Tick { seen, elapsed, absent, back, moved, silent }: Tick, map: &Map) {
+        let elapsed = if self.inherited.is_some() { Duration::ZERO } else { elapsed };
         let spared = self.grace.min(millis(elapsed));
         self.grace -= spared;
         self.clock += millis(elapsed) - spared;

@@ -7,6 +7,7 @@
 mod change;
 mod expiry;
 mod exposure;
+mod inheritance;
 mod messages;
 mod recovery;
 
@@ -51,6 +52,8 @@ pub struct Groups {
     /// The servers whose shares nobody has read since the last cold start, and the serial of that.
     unsurveyed: BTreeSet<usize>,
     started_at: u64,
+    /// Until an upgraded pool has been surveyed, the groups that were found so far.
+    inherited: Option<BTreeSet<GroupId>>,
     clock: Time,
     /// How much time must pass before the clock runs again.
     grace: Time,

@@ -48,6 +48,9 @@ impl Groups {
             // Whatever the wardens may have forgotten about this server can no longer be found out.
             let was_unsurveyed =
                 self.unsurveyed.remove(&server) && !planted!("unsurveyed-server-had-nothing");
+            if was_unsurveyed && self.inherited.is_some() {
+                self.doubt_all(server);
+            }
             for group in self.living.values_mut() {
                 let is_unknown = was_unsurveyed && group.born_at <= self.started_at;
                 let is_lost = !is_orderly || planted!("retired-is-lost");
@@ -106,12 +109,11 @@ impl Groups {
     pub(super) fn survey(&mut self, server: usize, mut found: Vec<Found>) {
         found.retain(|it| self.is_news(server, it));
         let is_cold = self.unsurveyed.remove(&server);
-        if found.is_empty() {
-            return;
-        }
-        for Found { place, word, label } in found {
+        for Found { place, word, label } in found.iter().cloned() {
             let id = word.group;
-            let has_ended = word.state != GroupState::Live || self.remains_of(id).next().is_some();
+            let has_ended = word.state != GroupState::Live
+                || self.remains_of(id).next().is_some()
+                || self.is_spent(id);
             if word.state != GroupState::Free || self.holder(server, place) == Some(id.ghost()) {
                 let places = self.servers.entry(server).or_default();
                 if let Some(former) = places.taken.insert(place, id).filter(|&it| it != id) {
@@ -132,6 +134,9 @@ impl Groups {
             if has_ended {
                 self.end(id);
             }
+        }
+        if self.inherit(&found, is_cold) || found.is_empty() {
+            return;
         }
         // Later on it is the server that has gone back in time, and no member is forgotten.
         if is_cold {
@@ -167,6 +172,7 @@ impl Groups {
     }
 
     fn doubt_all(&mut self, server: usize) {
+        self.inherited = None;
         for group in self.living.values_mut().filter(|_| !planted!("forgetting-flags-no-loss")) {
             group.lost_on.get_or_insert(server);
         }
