@@ -1,7 +1,7 @@
 //! The words in which a run is told.
 
 use keelring_protocol::layout::{
-    FORMAT_WORD, Layout, LeaseWord, OwnerTag, ShareWord, Slot, SlotState,
+    FORMAT_WORD, Layout, LeaseWord, OwnerTag, Part, ShareWord, Slot, SlotState,
 };
 use keelring_verbs::{Op, Verb};
 
@@ -40,7 +40,12 @@ fn locate(layout: &Layout, address: u64) -> (String, Show) {
     let parts: [(_, _, _, Show); 16] = [
         ("page", layout.page(0), layout.page(1), plain),
         ("segment", layout.segment(0), layout.segment(1), plain),
-        ("part", layout.part(layout.slots()), layout.part(layout.slots() + 1), plain),
+        (
+            "part",
+            layout.part(layout.slots()),
+            layout.part(layout.slots()) + Part::LEN as u64,
+            plain,
+        ),
         ("body", layout.body(0), layout.body(1), plain),
         ("group label", layout.group_label(0), layout.group_label(1), plain),
         ("group", layout.group_word(0), layout.group_word(1), group_word),

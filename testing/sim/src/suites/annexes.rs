@@ -163,6 +163,9 @@ fn slow_closer(seed: u64, traced: bool) -> Outcome {
             let (process, world) = (shipper.0[0].process.clone(), world.clone());
             process.spawn(async move {
                 let is_closer = number == 0;
+                if is_closer {
+                    shipper.seal(&group, 1).await.expect("no fault has struck yet");
+                }
                 world.executor.sleep_until(ms(if is_closer { 5_000 } else { 5_100 })).await;
                 if is_closer || is_second_step {
                     open_all(&world);
