@@ -112,4 +112,12 @@ fn a_run_is_addressed_by_byte_and_its_holder_is_told_of_a_drain() {
         ok(keelring_return_run(run));
     }
     assert_eq!(client.flushed().held, 0);
+
+    unsafe {
+        assert_eq!(keelring_grab_run(client.0, u64::MAX, usize::MAX, &mut run), KEELRING_TOO_LARGE);
+        ok(keelring_grab_run(client.0, TIMEOUT_US, 1, &mut run));
+        drop(client);
+        assert_eq!(keelring_read_run(run, 0, read.as_mut_ptr().cast(), 1), KEELRING_CLOSED);
+        ok(keelring_return_run(run));
+    }
 }

@@ -170,7 +170,8 @@ fn an_append_that_finds_the_pool_full_appends_nothing_and_keeps_no_page() {
 fn the_bytes_that_are_not_in_the_pool_can_be_moved_elsewhere() {
     let (_fixture, client) = pool(1);
     let (stream, bytes) = (Stream::new(client, StoreOptions::default()), noise(3 * CHUNK_LEN + 9));
-    stream.append(&bytes).unwrap();
+    stream.append(&bytes[..CHUNK_LEN]).and_then(|()| stream.trim()).unwrap();
+    stream.append(&bytes[CHUNK_LEN..]).unwrap();
     stream.drain_local(&mut &mut [0; CHUNK_LEN + 1][..]).unwrap_err();
     assert!(contents(&stream).unwrap() == bytes);
 

@@ -56,7 +56,7 @@ pub(super) struct Chunk {
     pub start: u64,
     pub len: usize,
     /// Kept here and not in the pages, where another holder's would be as valid as ours.
-    checksum: u32,
+    pub checksum: u32,
     place: Mutex<Place>,
 }
 

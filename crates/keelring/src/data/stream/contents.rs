@@ -3,12 +3,23 @@
 use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
+use super::CHUNK_LEN;
 use super::chunk::{Chunk, Chunks, Replicas};
 use super::target::{Target, Writes};
-use super::{BEHIND_MAX, CHUNK_LEN};
 use crate::data::store::BlockingStore;
 use crate::{Error, PAGE_SIZE, Result};
+
+/// The chunks that all streams of the process are writing.
+static WRITING: AtomicUsize = AtomicUsize::new(0);
+
+/// How many chunks a stream may write behind. A few streams need many each to keep their servers busy,
+/// but an engine that writes hundreds at once could not spare that memory.
+fn behind_max() -> usize {
+    if WRITING.load(Relaxed) < 32 { 8 } else { 2 }
+}
 
 /// A byte leaves local memory only when all its copies are stored, so no failure loses one.
 pub(super) struct Contents {
@@ -32,6 +43,23 @@ struct Writing {
     checksum: u32,
     /// The first attempt, until somebody has waited for it.
     writes: Writes,
+    _counted: Counted,
+}
+
+/// Counts in [`WRITING`] for as long as it lives.
+struct Counted(());
+
+impl Counted {
+    fn new() -> Counted {
+        WRITING.fetch_add(1, Relaxed);
+        Counted(())
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        WRITING.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Contents {
@@ -135,7 +163,7 @@ impl Contents {
         let (start, checksum) = (self.tail_start, crc32fast::hash(&self.tail[..whole]));
         // The first chunk may yet move, so the chunks that must follow it wait until it is stored.
         let must_follow = self.target.options.one_server && self.target.home().is_none();
-        self.settle(if must_follow { 0 } else { BEHIND_MAX - 1 })?;
+        self.settle(if must_follow { 0 } else { behind_max() - 1 })?;
 
         let rest = self.tail.split_off(whole);
         let bytes = Arc::new(std::mem::take(&mut self.tail));
@@ -155,7 +183,8 @@ impl Contents {
         let begin = || self.target.start(&mut self.target.store()?, bytes, &Replicas::new());
         match self.refusal.take().map_or_else(begin, Err) {
             Ok(writes) => {
-                self.writing.push_back(Writing { start, bytes: bytes.clone(), checksum, writes });
+                let (bytes, _counted) = (bytes.clone(), Counted::new());
+                self.writing.push_back(Writing { start, bytes, checksum, writes, _counted });
             }
             Err(why) => {
                 let place = self.target.spill(bytes, why.repeat())?;

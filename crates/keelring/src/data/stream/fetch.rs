@@ -35,17 +35,22 @@ struct Waits {
 /// the pages that it has read ahead, and so hold up the removal of their server.
 struct Hold {
     replica: Mutex<Option<Arc<Replica>>>,
+    /// The buffer, and its checksum once the I/O thread has computed that.
+    bytes: Mutex<(Vec<u8>, Option<u32>)>,
     ends: Arc<EventCount>,
 }
 
 impl Wake for Hold {
     fn wake(self: Arc<Self>) {
         *lock(&self.replica) = None;
+        let mut bytes = lock(&self.bytes);
+        bytes.1 = Some(crc32fast::hash(&bytes.0));
+        drop(bytes);
         self.ends.notify();
     }
 }
 
-type Read = Transfer<(Arc<Hold>, Vec<u8>)>;
+type Read = Transfer<Arc<Hold>>;
 
 /// A chunk on its way from the pool. It tells nobody of a lost lease.
 pub(super) struct Fetch {
@@ -87,14 +92,23 @@ impl Fetch {
         let Some(replica) = untried.min_by_key(doubts) else { return };
 
         buffer.resize(self.chunk.len, 0);
-        let hold =
-            Arc::new(Hold { replica: Some(replica.clone()).into(), ends: self.ends.clone() });
+        let hold = Arc::new(Hold {
+            bytes: (buffer, None).into(),
+            replica: Some(replica.clone()).into(),
+            ends: self.ends.clone(),
+        });
         let waker = Waker::from(hold.clone());
-        let lay_out = |(_, buffer): &mut (_, Vec<u8>)| {
-            plan(Direction::Read, &replica.pages, buffer.as_mut_slice(), self.deadline, waits)
+        let lay_out = |hold: &mut Arc<Hold>| {
+            plan(
+                Direction::Read,
+                &replica.pages,
+                lock(&hold.bytes).0.as_mut_slice(),
+                self.deadline,
+                waits,
+            )
         };
         // SAFETY: the plan's memory is borrowed from what the transfer owns.
-        let read = unsafe { Transfer::start_on(&self.shared, (hold, buffer), lay_out) };
+        let read = unsafe { Transfer::start_on(&self.shared, hold, lay_out) };
         if read.poll_finished(&mut Context::from_waker(&waker)).is_ready() {
             waker.wake();
         }
@@ -106,8 +120,9 @@ impl Fetch {
     pub fn try_finish(&mut self) -> Option<(ServerId, Vec<u8>)> {
         while let Some(at) = self.reads.iter().position(|(_, read)| read.is_finished()) {
             let (server, read) = self.reads.remove(at);
-            if let (Ok(()), (_, bytes)) = read.end()
-                && self.chunk.matches(&bytes)
+            if let (Ok(()), hold) = read.end()
+                && let (bytes, sum) = std::mem::take(&mut *lock(&hold.bytes))
+                && sum.unwrap_or_else(|| crc32fast::hash(&bytes)) == self.chunk.checksum
             {
                 return Some((server, bytes));
             }

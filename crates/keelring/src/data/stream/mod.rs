@@ -53,12 +53,8 @@ use crate::os::lock::lock;
 use crate::{Client, Error, PAGE_SIZE, Result, StoreOptions};
 
 /// The most bytes in one chunk. A stream that is being written keeps up to three chunks in local
-/// memory, and so does each reader.
+/// memory, and so does each reader. All the streams of a process may keep 32 more between them.
 pub const CHUNK_LEN: usize = 128 * PAGE_SIZE;
-
-/// How many chunks a stream writes behind, and a reader reads ahead.
-const BEHIND_MAX: usize = 2;
-const AHEAD_MAX: usize = 2;
 
 /// A handle to a stream. Its pages are returned when the last handle and the last reader are gone.
 #[derive(Clone)]

@@ -5,10 +5,13 @@ use std::fmt;
 use std::io::{self, BufRead, Read, Seek, SeekFrom};
 use std::sync::Arc;
 
+use super::Stream;
 use super::chunk::Chunk;
 use super::fetch::Fetch;
-use super::{AHEAD_MAX, Stream};
 use crate::Result;
+
+/// How many chunks a reader reads ahead.
+const AHEAD_MAX: usize = 2;
 
 /// A position in a [`Stream`]. As with a file, the end is not final: a later call sees what has
 /// been appended since. A call that fails does not move the position.

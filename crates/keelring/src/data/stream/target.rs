@@ -88,7 +88,8 @@ impl Target {
         let lay_out = |(replica, bytes): &mut (Arc<Replica>, Arc<Vec<u8>>)| {
             let bytes = std::ptr::from_ref(bytes.as_slice()).cast_mut();
             // A chunk that has nowhere else to go keeps what it has written so far.
-            let waits = self.home().is_some() || self.shared.cache.lenders().count() == 1;
+            let waits = self.copies() == 1
+                && (self.home().is_some() || self.shared.cache.lenders().count() == 1);
             plan(Direction::Write, &replica.pages, bytes, store.time_left(), waits)
         };
         // SAFETY: the plan's memory is borrowed from what the transfer owns, and is only read.
