@@ -9,6 +9,7 @@ mod overload;
 mod parcel_deadlines;
 mod parcel_outages;
 mod parcels;
+mod small_parcels;
 mod stream;
 mod stream_copies;
 mod transfer_faults;
