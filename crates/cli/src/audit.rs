@@ -95,9 +95,14 @@ impl ServerAudit {
             (None, Some(audit)) => {
                 let [pages, free, held, moving] =
                     [audit.pages, audit.free, audit.held, audit.moving].map(grouped);
-                let sealed = match audit.sealed {
-                    0 => String::new(),
-                    pages => format!(", {} in parcels", grouped(pages)),
+                let sealed = match (audit.sealed, audit.table) {
+                    (0, _) => String::new(),
+                    (pages, 0) => format!(", {} in parcels", grouped(pages)),
+                    (all, table) => format!(
+                        ", {} in parcels, {} in their table",
+                        grouped(all - table),
+                        grouped(table)
+                    ),
                 };
                 say(format!(
                     "server {server}: sound; {pages} pages: {free} free, {held} held, {moving} moving{sealed}"

@@ -8,7 +8,7 @@ use keelring::admin::{self, WardenReport};
 
 use crate::flags::PoolFile;
 use crate::output::{grouped, say, table};
-use crate::view::{ClientView, GroupView, PoolView, ServerView, TeamView};
+use crate::view::{ClientView, GroupView, PoolView, ServerView, TeamView, Usage};
 
 /// For how long the wardens may hold the command up.
 const PATIENCE: Duration = Duration::from_millis(1_500);
@@ -53,8 +53,13 @@ pub fn run(args: Args) -> Result<()> {
 fn print(view: &PoolView) {
     let header = ["SERVER", "ADDRESS", "STATE", "FREE", "HELD", "SET ASIDE", "SEATS"];
     say(table(&header, 3, view.servers.iter().map(server_row)));
-    for ServerView { server, problem, .. } in &view.servers {
+    for ServerView { server, problem, usage, .. } in &view.servers {
         problem.iter().for_each(|problem| say(format!("server {server}: {problem}")));
+        for usage in usage.iter().filter(|usage| usage.is_table_nearly_full()) {
+            let (share, advice) =
+                (100 * usage.parcel_slots_used / usage.parcel_slots, Usage::TABLE_ADVICE);
+            say(format!("server {server}: its parcel table is {share}% full: {advice}"));
+        }
     }
     if !view.clients.is_empty() {
         let header = ["CLIENT", "LEASE", "PAGES", "SERVERS"];

@@ -73,7 +73,7 @@ impl<'a> Poller<'a> {
             seats_used: snapshot.seats.len() as u64,
             slots_quarantined: snapshot.slots_quarantined.into(),
             sealed: snapshot.sealed,
-            parcel_slots: snapshot.geometry.parcel_slots.into(),
+            parcel_slots: snapshot.parcel_slots.into(),
             parcel_slots_used: snapshot.parcel_slots_used.into(),
             groups: snapshot.groups,
             ledger_segments: snapshot.segments.into(),

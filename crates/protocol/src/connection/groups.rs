@@ -20,6 +20,8 @@ pub(crate) struct SeenGroups {
     /// The one turn of these lets a task list a large group. Lists that took their steps together
     /// would all end, or all be dropped, at once, and that would hold up the thread for seconds.
     pub listers: Rc<Turns>,
+    /// The annex in which a seal last found empty slots.
+    pub annex: Cell<Option<u32>>,
 }
 
 impl SeenGroups {
@@ -29,6 +31,7 @@ impl SeenGroups {
             changed: Notify::default(),
             borrowers: Turns::new(BORROWED_SEATS_MAX),
             listers: Turns::new(1),
+            annex: Cell::new(None),
         }
     }
 

@@ -116,7 +116,8 @@ impl<'a> Record<'a> {
     pub fn moves(&self, layout: &Layout) -> Option<Vec<SlotRef>> {
         let slot_ref = |bytes| {
             let mut reader = ByteReader(bytes);
-            let slot = reader.u32().filter(|&slot| slot < layout.all_slots())?;
+            let slot =
+                reader.u32().filter(|&slot| slot < layout.slots() || layout.has_part_slot(slot))?;
             let word = Slot::from_word(reader.u64()?);
             word.owner_tag().map(|_| SlotRef { slot, word })
         };

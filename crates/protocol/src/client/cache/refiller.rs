@@ -1,6 +1,7 @@
 //! The background thread's side of the cache. It gathers returns, has the planner review the
 //! levels, and tells each server's driver what to take and give.
 
+mod bodies;
 mod errands;
 mod pages;
 mod plans;

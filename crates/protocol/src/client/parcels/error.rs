@@ -33,10 +33,7 @@ pub enum ParcelError {
         server: usize,
     },
     /// Every slot of a server's parcel table is in use.
-    #[error(
-        "server {server} has no room for another parcel; free some, make larger ones, or format \
-         with more --parcel-slots"
-    )]
+    #[error("server {server} has no room for another parcel; free some, or make larger ones")]
     TableFull {
         /// The server's place in the pool file.
         server: usize,

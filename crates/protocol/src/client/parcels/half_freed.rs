@@ -49,8 +49,9 @@ pub(super) async fn finish_frees(
     for roots in unknown.chunks_mut(READS_MAX) {
         let slots = Vec::from_iter(roots.iter().map(|it| it.at));
         let parts = conn.read_parts(steps::ORPHANS, &slots).await?;
-        for ((root, part), (format_id, link)) in
-            roots.iter_mut().zip(parts).zip(placed(conn, &slots))
+        let places =
+            placed(conn, &slots).into_iter().zip(conn.locate_parts(steps::ORPHANS, &slots).await?);
+        for ((root, part), ((format_id, link), address)) in roots.iter_mut().zip(parts).zip(places)
         {
             match part {
                 Some(part) if part.is_abandoned && !planted!("half-freed-parcel-stays") => {
@@ -59,7 +60,7 @@ pub(super) async fn finish_frees(
                 Some(part) => {
                     let body = conn.layout.encode_part(link.slot, root.at.word.stamp, &part);
                     let word = u64::from_le_bytes(body.as_chunks().0[0]);
-                    root.unmarked = Some((conn.layout.part(link.slot), word));
+                    root.unmarked = Some((address, word));
                 }
                 None => {}
             }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Failure;
-use super::remote::{Remote, Span, layout_of};
+use super::remote::{Remote, Span, layout_of, read_pointers};
 use crate::ServerSet;
 use crate::client::transfer::Delay;
 use crate::layout::{Index, IndexCopy, Name, PAGE_SIZE, Part, Shelf};
@@ -68,11 +68,14 @@ async fn read_buckets<R: Remote>(
     }
     let mut level = BTreeMap::from([(0, root.link)]);
     let leaves = loop {
-        if !level.values().all(|link| layout.table().contains(&link.slot)) {
+        if !level.values().all(|link| layout.has_part_slot(link.slot)) {
             return Ok(None);
         }
+        let pointers =
+            read_pointers(remote, level.values().map(|&it| (it, &layout)), hurried).await?;
         let bodies =
-            read(level.values().map(|it| layout.part(it.slot)).collect(), Part::LEN).await?;
+            level.values().zip(pointers).map(|(it, pointer)| layout.part_at(it.slot, pointer));
+        let bodies = read(bodies.collect(), Part::LEN).await?;
         let parts = level.iter().zip(bodies.chunks(Part::LEN)).map(|((&place, link), body)| {
             Some((place, layout.decode_part(link.slot, link.sealed().stamp, body)?))
         });

@@ -60,6 +60,14 @@ struct Located {
     /// The address and the value of its slot's word, and of the first word of its body. That one shows a
     /// mark, and another part whose stamp has come round.
     words: [(u64, u64); 2],
+    /// The same for an annexed slot's pointer. That slot's next part leaves the old body as it is.
+    pointer: Option<(u64, u64)>,
+}
+
+impl Located {
+    fn words(&self) -> impl Iterator<Item = (u64, u64)> + Clone {
+        self.words.into_iter().chain(self.pointer)
+    }
 }
 
 impl Manifest {
@@ -127,12 +135,16 @@ impl Manifest {
         shelves: &Arc<Shelves>,
     ) -> Result<Manifest, Failure> {
         let (mut parts, mut placed) = (Vec::new(), Vec::new());
-        for (number, &(FoundPart { link, ref layout, ref part, body, .. }, twin)) in
+        for (number, &(FoundPart { link, ref layout, ref part, body, pointer, .. }, twin)) in
             (0..).zip(found)
         {
             let shelf = part.birth.map_or(link, |birth| birth.link).server;
             let words = [(layout.slot(link.slot), link.sealed().word()), body];
-            parts.push(Located { link, format_id: layout.format_id, shelf, twin, words });
+            let pointer = layout
+                .pointer(link.slot)
+                .zip(pointer)
+                .filter(|_| !crate::planted!("old-body-vouches-for-its-pages"));
+            parts.push(Located { link, format_id: layout.format_id, shelf, twin, words, pointer });
             placed.extend(part.placed_pages().map(|(at, page)| (at, (number, layout.page(page)))));
         }
         placed.sort_unstable_by_key(|(position, _)| *position);
@@ -289,7 +301,7 @@ async fn read_once<R: Remote>(
         twin.filter(|_| !lookup.delay(server).is_prompt()).inspect(|&it| lookup.remote.prepare(it));
         let has_other = twin.is_some_and(|twin| lookup.delay(twin) != Delay::Silent);
         *if has_other { &mut hurried } else { &mut needed } |= ServerSet::only(server);
-        words.extend(part.words.map(|(address, _)| Span { server, address, len: 8 }));
+        words.extend(part.words().map(|(address, _)| Span { server, address, len: 8 }));
     }
     let ranges = reads.iter_mut().zip(&spans).zip(&touched).filter(|(_, parts)| !parts.is_empty());
     let pages = Vec::from_iter(ranges.map(|((read, spans), _)| (&spans[..], &mut *read.2)));
@@ -300,8 +312,8 @@ async fn read_once<R: Remote>(
 
     let mut found = &found[..];
     for (parts, outcome) in touched.iter_mut().zip(&mut *outcomes) {
-        let sealed = parts.iter().flat_map(|part| part.words).map(|(_, word)| word);
-        let found = found.split_off(..16 * parts.len()).expect("it has all the words");
+        let sealed = parts.iter().flat_map(Located::words).map(|(_, word)| word);
+        let found = found.split_off(..8 * sealed.clone().count()).expect("it has all the words");
         if !sealed.flat_map(u64::to_le_bytes).eq(found.iter().copied()) {
             (*parts, *outcome) = Default::default();
         }

@@ -175,6 +175,8 @@ pub(super) struct FoundPart {
     pub part: Part,
     /// The address of its body, and the word there. That has the checksum and half of the nonce.
     pub body: (u64, u64),
+    /// Its slot's pointer, if that is annexed.
+    pub pointer: Option<u64>,
 }
 
 impl FoundPart {
@@ -236,12 +238,16 @@ pub(super) async fn read_parts<R: Remote>(
     for (number, at) in wanted.iter().enumerate() {
         let (server, slot) = (at.server(), at.link.slot);
         if let Some(layout) = &layouts[&server]
-            && layout.table().contains(&slot)
+            && layout.has_part_slot(slot)
         {
-            spans.push(Span { server, address: layout.slot(slot), len: 8 });
-            spans.push(Span { server, address: layout.part(slot), len: Part::LEN });
-            plausible.push((number, layout, layout.part(slot)));
+            plausible.push((number, layout));
         }
+    }
+    let places = plausible.iter().map(|&(number, layout)| (wanted[number].link, layout));
+    let pointers = read_pointers(remote, places.clone(), hurried).await?;
+    for ((Link { server, slot, .. }, layout), &pointer) in places.zip(&pointers) {
+        let span = |address, len| Span { server: server.into(), address, len };
+        spans.extend([span(layout.slot(slot), 8), span(layout.part_at(slot, pointer), Part::LEN)]);
     }
     // A layout may be that of a server which has been replaced. Only a READ waits for the new one.
     for (&server, layout) in &layouts {
@@ -255,8 +261,8 @@ pub(super) async fn read_parts<R: Remote>(
     let format_of = |at: &Sought| layouts[&at.server()].as_ref().map(|it| it.format_id);
     let lack = |at, is_corrupt| Err(Lack { format_id: format_of(at), is_corrupt });
     let mut found = Vec::from_iter(wanted.iter().map(|at| lack(at, false)));
-    for ((number, layout, address), bytes) in plausible.into_iter().zip(bytes.chunks(8 + Part::LEN))
-    {
+    let plausible = plausible.into_iter().zip(pointers);
+    for (((number, layout), pointer), bytes) in plausible.zip(bytes.chunks(8 + Part::LEN)) {
         let [word, first] = [0, 1].map(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
         let (Slot { state, stamp }, body, at) =
             (Slot::from_word(word), &bytes[8..], &wanted[number]);
@@ -277,14 +283,34 @@ pub(super) async fn read_parts<R: Remote>(
         };
         match layout.decode_part(link.slot, stamp, body) {
             Some(part) if facts(&part) == (at.name, at.len, at.is_guest) => {
-                let (layout, body) = (*layout, (address, first));
-                found[number] = Ok(FoundPart { link, layout, state, part, body });
+                let (layout, body) = (*layout, (layout.part_at(link.slot, pointer), first));
+                found[number] = Ok(FoundPart { link, layout, state, part, body, pointer });
             }
             Some(_) => {}
-            None => found[number] = lack(at, is_damaged(remote, link, layout, address).await?),
+            None => found[number] = lack(at, is_damaged(remote, link, layout).await?),
         }
     }
     Ok(found)
+}
+
+/// Reads the pointers of those slots that are annexed. That takes no round trip if none is.
+pub(super) async fn read_pointers<'a, R: Remote>(
+    remote: &R,
+    places: impl Iterator<Item = (Link, &'a Layout)> + Clone,
+    hurried: ServerSet,
+) -> Result<Vec<Option<u64>>, R::Error> {
+    let span = |(link, layout): (Link, &Layout)| {
+        Some(Span { server: link.server.into(), address: layout.pointer(link.slot)?, len: 8 })
+    };
+    let spans = Vec::from_iter(places.clone().filter_map(span));
+    let mut words = vec![[0; 8]; spans.len()];
+    if !spans.is_empty() {
+        remote
+            .read_in_turn(vec![(&spans, words.as_flattened_mut())], (&[], &mut []), hurried)
+            .await?;
+    }
+    let mut words = words.into_iter().map(u64::from_le_bytes);
+    Ok(places.map(|place| span(place).and_then(|_| words.next())).collect())
 }
 
 /// Whether a body fails its checksum while its slot stays sealed. Call this after the slot's word
@@ -292,12 +318,9 @@ pub(super) async fn read_parts<R: Remote>(
 ///
 /// The first READ of the body proves nothing, because it may have run before the READ of the word.
 /// A stale reference can then meet another part that is being sealed under the same stamp.
-async fn is_damaged<R: Remote>(
-    remote: &R,
-    link: Link,
-    layout: &Layout,
-    body: u64,
-) -> Result<bool, R::Error> {
+async fn is_damaged<R: Remote>(remote: &R, link: Link, layout: &Layout) -> Result<bool, R::Error> {
+    let pointer = read_pointers(remote, [(link, layout)].into_iter(), ServerSet::default()).await?;
+    let body = layout.part_at(link.slot, pointer[0]);
     let span = |address, len| [Span { server: link.server.into(), address, len }];
     let (body_at, word_at) = (span(body, Part::LEN), span(layout.slot(link.slot), 8));
     let (mut body, mut word, sealed) = (vec![0; Part::LEN], [0; 8], link.sealed());

@@ -90,8 +90,10 @@ impl Parcels {
             return Ok(planted!("roots-are-never-paired"));
         }
         let [from, to] = [Spot::NO_SLOT, root.link.slot].map(|slot| Pair::word(nonce, slot));
+        let at = SlotRef { slot: twin.link.slot, word: twin.link.sealed() };
+        let body = conn.locate_parts("seal.pair", &[at]).await?[0];
         let mut work = WorkList::labelled("seal.pair");
-        let found = work.cas(conn.layout.part(twin.link.slot) + Part::TWIN_AT, from, to);
+        let found = work.cas(body + Part::TWIN_AT, from, to);
         work.fence();
         let found = conn.post_and_read_counters(work).await?.word(found);
         let has_root = |map: &Map| {

@@ -96,7 +96,8 @@ pub(super) async fn judge(
                 if it.head.is_root && !planted!("second-root-stays-unpaired") =>
             {
                 let [from, to] = [Spot::NO_SLOT, slot].map(|slot| Pair::word(it.head.nonce, slot));
-                let address = visits.own.layout.part(it.at.slot) + Part::TWIN_AT;
+                let address =
+                    visits.own.locate_parts(steps::ORPHANS, &[it.at]).await?[0] + Part::TWIN_AT;
                 pairings.push(CasOp { step: "seal.pair", address, from, to });
             }
             (Fate::Sealed(_), _) => {}

@@ -48,8 +48,8 @@ pub(crate) async fn heads(conn: &Connection, parts: &[SlotRef]) -> Result<Vec<He
     let mut heads = Vec::new();
     for parts in parts.chunks(WORK_LIST_VERBS_MAX) {
         let mut work = WorkList::labelled(steps::ORPHANS);
-        let reads: Vec<_> =
-            parts.iter().map(|at| work.read(conn.layout.part(at.slot), Head::LEN)).collect();
+        let bodies = conn.locate_parts(steps::ORPHANS, parts).await?;
+        let reads: Vec<_> = bodies.into_iter().map(|body| work.read(body, Head::LEN)).collect();
         let replies = conn.post(work).await?;
         heads.extend(reads.into_iter().map(|read| Head::decode(replies.bytes(read))));
     }

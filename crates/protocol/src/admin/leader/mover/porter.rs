@@ -9,6 +9,7 @@ use keelring_verbs::WorkList;
 use super::sight::{room, slot_of, spot_of};
 use crate::admin::leader::Leader;
 use crate::base::timing::{PAUSE, TICK, VALIDITY_WINDOW, with_drift};
+use crate::client::parcels::Reach;
 use crate::client::parcels::moves::{self, parts_per_commit};
 use crate::connection::steps;
 use crate::layout::{ClientId, GroupId, IndexCopy, PAGE_SIZE, Part, SeatState, ServerState, Spot};
@@ -152,19 +153,25 @@ impl Porter {
         parts: &[Part],
         mut pages: &[HeldPage],
     ) -> Result<Vec<Spot>, Fault> {
+        if self.conn.layout.geometry.annexes > 0 {
+            self.stock(parts.len()).await?;
+        }
         let (Porter { conn, seat, .. }, mut spots) = (self, Vec::new());
         let mut until = conn.now() + PAUSE;
         while spots.len() < parts.len() && conn.now() < until {
             let rest = &parts[spots.len()..];
-            let Ok(claims) =
-                moves::claim_for_parts(seat, conn, share, rest.len().min(parts_per_commit(conn)))
-                    .await?
-            else {
+            let count = rest.len().min(parts_per_commit(conn));
+            let reach = if seat.arrived.len() < count { Reach::Direct } else { Reach::Annexes };
+            let Ok(claims) = moves::claim_for_parts(seat, conn, share, count, reach).await? else {
                 break;
             };
-            let claimed = claims.iter().zip(rest).map(|(&at, part)| {
-                (at, part, pages.split_off(..part.pages.len()).expect("each part has its pages"))
-            });
+            let held = Vec::from_iter(claims.iter().zip(rest).map(|(at, part)| {
+                let own = pages.split_off(..part.pages.len()).expect("each part has its pages");
+                let body = seat.arrived.pop_if(|_| conn.layout.is_annexed(at.slot));
+                [own, body.as_slice()].concat()
+            }));
+            let claimed =
+                claims.iter().zip(rest).zip(&held).map(|((&at, part), held)| (at, part, &held[..]));
             let (claimed, commits) = (Vec::from_iter(claimed), seat.commits());
             if claimed.is_empty() {
                 seat.renew_until(conn, conn.now() + RETRY).await?;

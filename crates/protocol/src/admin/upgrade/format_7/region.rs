@@ -14,7 +14,7 @@ use crate::layout::{ByteReader, Geometry, Header, checksum};
 pub(crate) fn decode_header(bytes: &[u8]) -> Option<Header> {
     let (fields, sum) = bytes.split_last_chunk()?;
     let mut reader = ByteReader(fields.strip_prefix(b"keelring\x07\0\0\0")?);
-    let header = Header {
+    let mut header = Header {
         server: reader.u32()?,
         format_id: reader.u64()?,
         revision: reader.u64()?,
@@ -27,12 +27,17 @@ pub(crate) fn decode_header(bytes: &[u8]) -> Option<Header> {
             seats: reader.u32()?,
             segment_len: reader.u32()?,
             parcel_slots: reader.u32()?,
+            annexes: 0,
             lease: Duration::from_millis(reader.u32()?.into()),
             quarantine: Duration::from_millis(reader.u32()?.into()),
         },
         pool: reader.name(64)?,
         earlier_formats: std::array::from_fn(|_| reader.u16().unwrap_or(0)),
     };
+    // A table whose size an operator has chosen keeps that size.
+    if header.geometry.parcel_slots == Geometry::new(header.geometry.pages).parcel_slots {
+        header.geometry = header.geometry.with_usual_annexes();
+    }
     let is_possible = header.server < 32 && header.geometry.check().is_ok();
     (checksum([], fields).to_le_bytes() == *sum && is_possible).then_some(header)
 }

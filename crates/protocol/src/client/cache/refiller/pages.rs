@@ -24,6 +24,12 @@ pub trait PageListener {
     /// These pages have left a server's reserve for its outbox.
     fn unreserved(&self, _server: ServerId, _pages: &[HeldPage]) {}
 
+    /// A seal begins or ends a grab of one page, for the body of a part.
+    fn grabbing(&self, _begins: bool) {}
+
+    /// This page has left a server's reserve, to be sealed as the body of a part.
+    fn sealing(&self, _server: ServerId, _page: HeldPage) {}
+
     /// The returns that were collected so far are in the ring, except for the last `except`.
     fn delivered(&self, _server: ServerId, _except: usize) {}
 }

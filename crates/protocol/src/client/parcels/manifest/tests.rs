@@ -191,3 +191,23 @@ fn many_parcels_share_their_round_trips_and_fail_one_by_one() {
         assert_eq!((outcome, bytes), expected);
     }
 }
+
+#[test]
+fn an_open_annexed_parcel_is_gone_although_its_body_stays_and_its_stamp_has_come_round() {
+    let (servers, root) =
+        (Servers::default(), Link { server: 0, slot: layout().all_slots(), stamp: 0 });
+    let seal = |page, nonce| {
+        let mut part = Part::new(nonce, LEN, &[]);
+        (part.key, _) = (Some(Vec::new()), part.push(0, 3));
+        servers.store(root, layout().page(page), &layout().encode_part(root.slot, Stamp(0), &part));
+        let pointer = Layout::pointer_to(page, nonce).to_le_bytes();
+        servers.store(root, layout().pointer(root.slot).unwrap(), &pointer);
+        servers.store(root, layout().slot(root.slot), &root.sealed().word().to_le_bytes());
+    };
+    seal(8, 1);
+    let manifest = servers.load(root, 1).unwrap();
+    let read = || manifest.read(&servers, 0, &mut [0; 8]).now_or_never().unwrap();
+    assert_eq!(read(), Ok(()));
+    seal(9, 2);
+    assert_eq!(read(), Err(ParcelError::Gone.into()));
+}
