@@ -5,7 +5,7 @@ use keelring_verbs::{Replies, WorkList};
 
 use super::commit::Commit;
 use super::seat::Seat;
-use crate::layout::OwnerTag;
+use crate::layout::{GroupId, OwnerTag};
 use crate::ring::{Claims, SlotRef};
 use crate::{Connection, Fault, HeldPage};
 
@@ -43,15 +43,38 @@ impl Seat {
         self.finish(conn).await
     }
 
-    /// Gives up some of the FILLING slots, to which nothing has been written.
-    pub async fn unclaim_some(
+    /// The FILLING slots that are kept for later commits, each with its group. Nothing has been written to them.
+    pub fn stock(&self) -> &[(GroupId, SlotRef)] {
+        &self.transaction.stock
+    }
+
+    /// Those of one group, oldest first.
+    pub fn stock_of(&self, group: GroupId) -> impl Iterator<Item = SlotRef> {
+        self.stock().iter().filter(move |(of, _)| *of == group).map(|(_, at)| *at)
+    }
+
+    /// Keeps the FILLING slots that have just been claimed out of the next commit.
+    pub fn add_to_stock(&mut self, group: GroupId) {
+        let transaction = &mut self.transaction;
+        transaction.stock.extend(transaction.claims.filling.drain(..).map(|at| (group, at)));
+    }
+
+    /// Lets the next commit cover these slots of the stock.
+    pub fn take_from_stock(&mut self, slots: impl Iterator<Item = SlotRef>) {
+        let transaction = &mut self.transaction;
+        transaction.claims.filling.extend(slots);
+        transaction.stock.retain(|(_, at)| !transaction.claims.filling.contains(at));
+    }
+
+    /// Gives up the slots of the stock that are not wanted.
+    pub async fn trim_stock(
         &mut self,
         conn: &Connection,
-        slots: &[SlotRef],
+        is_wanted: impl FnMut(GroupId, SlotRef) -> bool,
     ) -> Result<(), Fault> {
-        let unused = self.transaction.claims.filling.extract_if(.., |at| slots.contains(at));
-        self.transaction.due.extend(unused.map(|at| at.undo(&conn.layout)));
-        self.transaction.finish(conn).await
+        let before = self.stock().len();
+        self.transaction.trim_stock(&conn.layout, is_wanted);
+        if self.stock().len() < before { self.transaction.finish(conn).await } else { Ok(()) }
     }
 
     /// Step 3: commits the claims behind `work`, which writes the pages `gave` into the FILLING

@@ -56,12 +56,14 @@ fn open_all(world: &World) {
     world.node.set_word(Layout::EXTENT, extent(world).becoming(ANNEXES, ANNEXES).0);
 }
 
-/// Begins a run on one server, with so many members of one group.
-async fn members(pool: &[Rc<World>], count: usize) -> Vec<(Shipper, Joined)> {
+/// Begins a run with so many members of one group.
+pub(super) async fn members(pool: &[Rc<World>], count: usize) -> Vec<(Shipper, Joined)> {
     let (world, mut members) = (&pool[0], Vec::new());
-    widen(world);
-    lifecycle::supervise(world);
-    fleet::start_warden(world);
+    for world in pool {
+        widen(world);
+        lifecycle::supervise(world);
+        fleet::start_warden(world);
+    }
     let job = world.parcels.borrow_mut().new_job(world, world.scenario.geometry.lease);
     for _ in 0..count {
         let shipper = Shipper(Client::start_on(pool, Policy::PLAIN));

@@ -29,6 +29,7 @@ mod operators;
 mod ordeals;
 mod parcels;
 mod pools;
+mod puts;
 mod queues;
 mod reboots;
 mod recoveries;

@@ -71,6 +71,9 @@ pub(crate) async fn claim_for_parts(
     let has_won = found.iter().zip(&empty).map(|(&at, was)| replies.word(at) == was.word.word());
     let won: Vec<_> = has_won.zip(claims).filter_map(|(won, at)| won.then_some(at)).collect();
     seat.claims().filling.clone_from(&won);
+    if won.len() < empty.len() {
+        conn.groups.vacancies.take();
+    }
     if !ShareWord::from_word(replies.word(group_word)).is(group, GroupState::Live) {
         conn.took(Branch::SealedTooLate);
         return seat.unclaim(conn).await.map(|()| Err(ParcelError::GroupEnded { server }));
@@ -80,6 +83,7 @@ pub(crate) async fn claim_for_parts(
     {
         conn.took(Branch::AnnexClosedOnSealer);
         conn.groups.annex.set(None);
+        conn.groups.vacancies.take();
         return seat.unclaim(conn).await.map(|()| Ok(Vec::new()));
     }
     Ok(Ok(won))

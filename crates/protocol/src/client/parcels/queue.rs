@@ -1,140 +1,31 @@
 //! The seals and frees that wait for one server's driver. A seat does one thing at a time, so the
 //! driver carries them out between its other transactions, many with one commit.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Weak;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
 
+use super::Failure;
+use super::ahead::Announcements;
 use super::moves::{self, parts_per_commit};
 use super::recount::Recounts;
+use super::request::{PartMove, PartRequest, Placed};
 use super::sessions::Sessions;
-use super::vacancies::Reach;
-use super::{Failure, ParcelError};
 use crate::base::notify::Notify;
 use crate::base::timing::TICK;
 use crate::client::cache::{Refiller, Refusal};
 use crate::client::servers::Need;
-use crate::layout::{GroupId, Link, Part};
+use crate::layout::GroupId;
 use crate::lease::Seat;
 use crate::ring::SlotRef;
-use crate::{Branch, Connection, Fault, HeldPage, Instant, LeaseId, ServerId};
+use crate::{Branch, Connection, Fault, Instant, ServerId};
 
 /// The first pause before a move is tried again. It doubles up to a tick.
 const RETRY: Duration = Duration::from_millis(1);
-
-/// A format, and a link that is valid under that format.
-pub(super) type Placed = (u64, Link);
-
-/// What a caller wants done with one part.
-#[expect(clippy::large_enum_variant, reason = "each lies in an `Rc` of its own")]
-pub(super) enum PartMove {
-    /// The part's pages are held under `lease`. They end up sealed, returned, or lost with that lease.
-    Seal {
-        lease: LeaseId,
-        share: (GroupId, u16),
-        part: Part,
-        held: Vec<HeldPage>,
-    },
-    Free(Placed),
-}
-
-/// The page that a seal needs for its part's body, if its slot is annexed.
-#[derive(Clone, Copy, Default)]
-enum Body {
-    #[default]
-    Unasked,
-    /// The driver has found none in the reserve.
-    Awaited,
-    Held(HeldPage),
-    /// The server has none, so only a direct slot will do.
-    Refused,
-}
-
-pub(super) struct PartRequest {
-    work: PartMove,
-    body: Cell<Body>,
-    /// The slot that a seal has claimed, and the number of the commit that would fill that slot.
-    claim: Cell<Option<(Placed, u64)>>,
-    /// If an attempt ends without an outcome, nothing has changed, and the work may succeed later.
-    outcome: Cell<Option<Result<Placed, Failure>>>,
-    /// Whether a seal has seen its share live after its slot was FULL.
-    pub was_live: Cell<bool>,
-    /// Wakes the caller.
-    done: Notify,
-    /// Whether the caller has stopped waiting.
-    is_abandoned: Cell<bool>,
-}
-
-impl PartRequest {
-    pub fn new(work: PartMove) -> Rc<PartRequest> {
-        let (body, claim, outcome, was_live, done, is_abandoned) = Default::default();
-        Rc::new(PartRequest { work, body, claim, outcome, was_live, done, is_abandoned })
-    }
-
-    /// Where the part of a seal that the driver has ended may be. Without a place, no commit has won.
-    pub fn place(&self) -> Option<Placed> {
-        self.outcome.get().and_then(Result::ok).or(self.claim.get().map(|(placed, _)| placed))
-    }
-
-    /// Returns the pages of a seal that will never be committed.
-    fn return_pages(&self, refiller: &Refiller) {
-        if let PartMove::Seal { lease, held, .. } = &self.work {
-            refiller.take_back(*lease, held);
-        }
-        self.return_body(refiller);
-    }
-
-    fn return_body(&self, refiller: &Refiller) {
-        if let (PartMove::Seal { lease, .. }, Body::Held(page)) = (&self.work, self.body.take()) {
-            refiller.take_back(*lease, &[page]);
-        }
-    }
-
-    /// The page for the body, if that is at hand.
-    fn body(&self, refiller: &Refiller, server: ServerId) -> Option<HeldPage> {
-        let page = match self.body.get() {
-            Body::Held(page) => Some(page),
-            _ => refiller.pop_for_body(server),
-        };
-        self.body.set(page.map_or(Body::Awaited, Body::Held));
-        page
-    }
-
-    /// Tries to get the page that the driver has lacked.
-    async fn await_body(&self, Sessions { refiller, runtime, .. }: &Sessions, until: Instant) {
-        let PartMove::Seal { lease, .. } = self.work else { return };
-        match refiller.grab_for_body(lease.server_id(), &**runtime, until).await {
-            Ok(page) if page.lease() == lease => self.body.set(Body::Held(page.held())),
-            Ok(page) => refiller.take_back(page.lease(), &[page.held()]),
-            Err(Refusal::Contention | Refusal::Unreachable(_)) => {}
-            Err(_) => self.body.set(Body::Refused),
-        }
-    }
-
-    fn reach(&self) -> Reach {
-        if matches!(self.body.get(), Body::Refused) { Reach::Direct } else { Reach::Annexes }
-    }
-
-    fn end(&self, outcome: Option<Result<Placed, Failure>>) {
-        self.outcome.set(outcome);
-        self.done.notify();
-    }
-
-    fn refuse(&self, refusal: Refusal) {
-        self.end(Some(Err(Failure::Refused(refusal))));
-    }
-
-    /// The share to seal into, or `None` for a free.
-    fn share(&self) -> Option<(GroupId, u16)> {
-        match self.work {
-            PartMove::Seal { share, .. } => Some(share),
-            PartMove::Free(_) => None,
-        }
-    }
-}
 
 /// One server's requests.
 #[derive(Default)]
@@ -142,6 +33,7 @@ pub(crate) struct PartQueue {
     waiting: RefCell<Vec<Rc<PartRequest>>>,
     /// The requests that the driver has begun. They stay here while a session is broken.
     begun: RefCell<Vec<Rc<PartRequest>>>,
+    announced: Announcements,
     work: Notify,
     /// Each seal whose root is yet to go to this server has a clone.
     awaited_roots: Rc<()>,
@@ -171,9 +63,7 @@ impl PartQueue {
                 if let Some(outcome) = request.outcome.get() {
                     return outcome;
                 }
-                if matches!(request.body.get(), Body::Awaited) {
-                    request.await_body(sessions, until).await;
-                } else {
+                if !request.await_body(sessions, until).await {
                     runtime.sleep_until(runtime.now() + pause).await;
                     pause = TICK.min(2 * pause);
                 }
@@ -197,6 +87,12 @@ impl PartQueue {
         Err(failure)
     }
 
+    /// Has the driver claim so many slots for a seal that comes before the `put` ends.
+    pub(super) fn announce(&self, share: (GroupId, u16), slots: usize, put: Weak<()>) {
+        self.announced.add(share, slots, put);
+        self.work.notify();
+    }
+
     /// Whether the driver has begun a request, and has yet to end it.
     pub(super) fn has_begun(&self, request: &Rc<PartRequest>) -> bool {
         self.begun.borrow().iter().any(|at| Rc::ptr_eq(at, request))
@@ -218,13 +114,15 @@ impl PartQueue {
     /// Whether there is nothing to do.
     #[inline]
     pub fn is_idle(&self) -> bool {
-        self.waiting.borrow().is_empty() && self.begun.borrow().is_empty()
+        self.waiting.borrow().is_empty()
+            && self.begun.borrow().is_empty()
+            && self.announced.are_served()
     }
 
     /// Ends the requests that a broken session has left. The resume has decided them.
-    pub fn resume(&self, conn: &Connection, seat: &Seat, refiller: &Refiller) {
+    pub fn resume(&self, seat: &Seat, refiller: &Refiller) {
         self.doubt_counts();
-        self.settle(conn, seat, refiller);
+        self.settle(seat, refiller);
     }
 
     /// Whether a seal will put its root here. Without our seat, its parts would pass for orphans.
@@ -242,11 +140,12 @@ impl PartQueue {
         self.begin(conn, refiller);
         let begun = self.begun.borrow().clone();
         match begun.first().map(|first| first.share()) {
-            None => {}
-            Some(Some(share)) => seal((conn, seat, refiller), share, &begun).await?,
+            None => self.announced.claim_ahead(conn, seat).await?,
+            Some(Some(share)) => self.seal((conn, seat, refiller), share, &begun).await?,
             Some(None) => free(conn, seat, &begun).await?,
         }
-        self.settle(conn, seat, refiller);
+        self.settle(seat, refiller);
+        self.announced.trim(conn, seat).await?;
         if !self.is_idle() {
             self.work.notify();
         }
@@ -281,7 +180,8 @@ impl PartQueue {
         let kind_of = |request: &Rc<PartRequest>| (request.share(), request.reach());
         let (kind, most) = (waiting.first().map(kind_of), parts_per_commit(conn));
         waiting.retain(|request| {
-            if begun.len() == most || Some(kind_of(request)) != kind {
+            let slots: usize = begun.iter().chain([request]).map(|it| it.slots()).sum();
+            if slots > most && !begun.is_empty() || Some(kind_of(request)) != kind {
                 return true;
             }
             match request.work {
@@ -299,62 +199,52 @@ impl PartQueue {
         });
     }
 
+    /// Seals those requests for which there are slots, and pages for bodies.
+    async fn seal(
+        &self,
+        (conn, seat, refiller): (&Connection, &mut Seat, &Refiller),
+        share: (GroupId, u16),
+        begun: &[Rc<PartRequest>],
+    ) -> Result<(), Fault> {
+        let may_commit = self.announced.claim_now((conn, seat), share, begun).await?;
+        if let Err(error) = may_commit {
+            begun.iter().for_each(|request| request.outcome.set(Some(Err(error.into()))));
+        }
+        let stock = Vec::from_iter(seat.stock_of(share.0).filter(|_| may_commit == Ok(true)));
+        let (mut stock, mut filled, mut sealed) = (&stock[..], Vec::new(), Vec::new());
+        for request in begun {
+            let Some(claims) = stock.split_off(..request.slots()) else { break };
+            match request.fill((conn, refiller), claims, seat.commits() + 1) {
+                Some(parts) => {
+                    filled.extend(parts);
+                    sealed.push(request);
+                }
+                None => conn.took(Branch::BodyAwaited),
+            }
+        }
+        seat.take_from_stock(filled.iter().map(|(at, ..)| *at));
+        let parts = Vec::from_iter(filled.iter().map(|(at, part, held)| (*at, part, &held[..])));
+        if !parts.is_empty() && moves::seal(seat, conn, share, &parts).await? {
+            sealed.iter().for_each(|request| request.was_live.set(true));
+        }
+        Ok(())
+    }
+
     /// Ends the requests that were begun. This must come before the seat's next commit.
-    fn settle(&self, conn: &Connection, seat: &Seat, refiller: &Refiller) {
+    fn settle(&self, seat: &Seat, refiller: &Refiller) {
         for request in self.begun.take() {
             let filled = request.claim.take().filter(|(_, commit)| *commit == seat.commits());
-            match (&request.work, filled, request.outcome.get()) {
-                (PartMove::Seal { part, .. }, Some((placed, _)), _) => {
-                    let is_annexed = conn.layout.is_annexed(placed.1.slot);
-                    if !is_annexed {
-                        request.return_body(refiller);
-                    }
-                    let pages = part.pages.len() + usize::from(is_annexed);
-                    refiller.sealed(ServerId::new(conn.server), pages);
+            match (filled, request.outcome.get()) {
+                (Some((placed, _)), _) => {
+                    request.count_as_sealed(refiller);
                     request.outcome.set(Some(Ok(placed)));
                 }
-                (_, _, None) if !request.is_abandoned.get() => {}
+                (_, None) if !request.is_abandoned.get() => {}
                 _ => request.return_pages(refiller),
             }
             request.done.notify();
         }
     }
-}
-
-async fn seal(
-    (conn, seat, refiller): (&Connection, &mut Seat, &Refiller),
-    share: (GroupId, u16),
-    begun: &[Rc<PartRequest>],
-) -> Result<(), Fault> {
-    let claims = moves::claim_for_parts(seat, conn, share, begun.len(), begun[0].reach()).await?;
-    let refuse = |&error: &ParcelError| {
-        begun.iter().for_each(|at| at.outcome.set(Some(Err(Failure::from(error)))))
-    };
-    let (mut filled, mut unused) = (Vec::new(), Vec::new());
-    for (request, claim) in begun.iter().zip(claims.inspect_err(refuse).unwrap_or_default()) {
-        let PartMove::Seal { part, held, .. } = &request.work else { continue };
-        let mut held = held.clone();
-        if conn.layout.is_annexed(claim.slot) {
-            let Some(page) = request.body(refiller, ServerId::new(conn.server)) else {
-                conn.took(Branch::BodyAwaited);
-                unused.push(claim);
-                continue;
-            };
-            held.push(page);
-        }
-        let link = Link { server: conn.server as u16, slot: claim.slot, stamp: claim.word.stamp.0 };
-        request.claim.set(Some(((conn.layout.format_id, link), seat.commits() + 1)));
-        filled.push((request, claim, part, held));
-    }
-    if !unused.is_empty() {
-        seat.unclaim_some(conn, &unused).await?;
-    }
-    let parts =
-        Vec::from_iter(filled.iter().map(|(_, claim, part, held)| (*claim, *part, &held[..])));
-    if !parts.is_empty() && moves::seal(seat, conn, share, &parts).await? {
-        filled.iter().for_each(|(request, ..)| request.was_live.set(true));
-    }
-    Ok(())
 }
 
 async fn free(conn: &Connection, seat: &mut Seat, begun: &[Rc<PartRequest>]) -> Result<(), Fault> {

@@ -3,6 +3,8 @@
 //! A direct slot needs no page for its body, so those come first. A quarter of them are kept for sealers that
 //! can get no such page. Other parts go to an annex. A session stays with its annex until that is full, then
 //! looks into a few at random, and opens a new one only if those are full too.
+//!
+//! The slots that a search leaves over serve the next seals, until a claim on one of them loses.
 
 use std::ops::Range;
 
@@ -38,6 +40,12 @@ pub(super) async fn find_empty_slots(
     count: usize,
     reach: Reach,
 ) -> Result<Vec<SlotRef>, Fault> {
+    let mut left = conn.groups.vacancies.take();
+    if let Some(rest) = left.len().checked_sub(count).filter(|_| reach == Reach::Annexes) {
+        let empty = left.drain(rest..).map(|(slot, word)| SlotRef { slot, word }).collect();
+        conn.groups.vacancies.replace(left);
+        return Ok(empty);
+    }
     let (mut empty, mut len) = (Vec::new(), 0);
     if reach == Reach::Annexes && conn.layout.geometry.annexes > 0 {
         empty = find_sparingly(conn).await?;
@@ -50,7 +58,11 @@ pub(super) async fn find_empty_slots(
         // Other sealers may have read the same slots. Start somewhere else than they do.
         let start = conn.pick(empty.len());
         empty.rotate_left(start);
-        empty.truncate(count);
+        let left = empty.drain(count.min(empty.len())..).map(|at| (at.slot, at.word));
+        // In a table of one run, every other sealer takes from these slots too.
+        if conn.layout.direct_slots().len() > SLOTS_READ as usize {
+            conn.groups.vacancies.replace(left.collect());
+        }
     }
     Ok(empty)
 }
