@@ -83,11 +83,6 @@ impl Mover<'_> {
     async fn step(&mut self) -> Result<(), Deposed> {
         let leader = self.leader;
         self.look();
-        // An earlier leader has died in a round.
-        if !planted!("dead-leader-moves-for-ever") {
-            self.change_shelves(|_, shelf| Some(Shelf { is_moving: false, ..shelf?.clone() }))
-                .await?;
-        }
         let covered = leader.read_groups(|it| {
             BTreeSet::from_iter(it.living().flat_map(|it| it.1.exposure.covered.clone()))
         });
@@ -163,6 +158,10 @@ impl Mover<'_> {
                     .inspect(|it| it.recounts.add(at.link.sealed().stamp.group()));
             }
             self.discard(garbage).await;
+        }
+        // An earlier leader may have died in a round.
+        if !planted!("dead-leader-holds-for-ever") {
+            self.end_hold(true).await?;
         }
         unsettled.extend(jobs.groups());
         if has_pairs {

@@ -6,8 +6,9 @@
 //! | 2. hold   | commits that the shelves are moving, and publishes that | frees that wait for the next leader |
 //! | 3. check  | READs each source again, and drops the guests of those that have changed | the same |
 //! | 4. name   | writes new indexes | the same |
-//! | 5. switch | commits and publishes those indexes, and the end of the hold | the replaced copies, as garbage |
+//! | 5. switch | commits and publishes those indexes | the replaced copies, as garbage |
 //! | 6. free   | frees the replaced copies and the old indexes | less of it |
+//! | 7. let go | commits and publishes the end of the hold | |
 //!
 //! A freer asks the source's server for its map after it has changed the source. So either step 3 sees the change,
 //! or the freer sees step 2 or 5, and begins again.
@@ -84,20 +85,29 @@ impl Mover<'_> {
             if is_good { guests.push(guest) } else { garbage.push(guest.spot) }
         }
         let has_moved = self.replace_indexes(&shelves, &guests).await?;
-        if self.sight.map.shelves().values().any(|it| it.is_moving) {
-            self.leader.around.runtime.sleep_until(self.leader.now() + NOTICE).await;
-        }
-        self.change_shelves(|_, shelf| Some(Shelf { is_moving: false, ..shelf?.clone() })).await?;
         for Guest { kind, job, spot, .. } in &guests {
             match (has_moved, kind.replaces_source) {
                 (false, _) => garbage.push(*spot),
                 (true, true) => garbage.push(job.source),
-                (true, false) if planted!("returned-server-is-not-swept") => {}
+                (true, false)
+                    if !self.sight.silent.contains(&kind.replaced)
+                        || planted!("returned-server-is-not-swept") => {}
                 (true, false) => _ = self.swept.remove(&kind.replaced),
             }
         }
         self.discard(garbage).await;
+        self.end_hold(guests.iter().any(|it| !self.swept.contains(&it.kind.replaced))).await?;
         Ok(has_moved)
+    }
+
+    /// Step 7.
+    pub(super) async fn end_hold(&mut self, has_strays: bool) -> Result<(), Deposed> {
+        if has_strays && self.sight.map.shelves().values().any(|it| it.is_moving) {
+            self.leader.around.runtime.sleep_until(self.leader.now() + NOTICE).await;
+        }
+        self.change_shelves(|_, shelf| Some(Shelf { is_moving: false, ..shelf?.clone() }))
+            .await
+            .map(drop)
     }
 
     /// Step 1.
@@ -230,7 +240,7 @@ impl Mover<'_> {
         guests: &[Guest],
     ) -> Result<bool, Deposed> {
         let (before, mut next) = (self.sight.map.clone(), BTreeMap::new());
-        let is_moving = guests.iter().any(|it| self.sight.silent.contains(&it.kind.replaced));
+        let is_moving = !guests.is_empty() && !planted!("hold-ends-before-the-sources-go");
         let mut replaced = Vec::new();
         for Guest { job, spot, .. } in guests {
             replaced.push(
