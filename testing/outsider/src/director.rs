@@ -201,7 +201,9 @@ impl Director<'_> {
 
     fn heal(&mut self, wound: Wound) -> Result<()> {
         if let (Victim::Node(_), false) = (wound.victim, wound.blow == Blow::PauseNode) {
-            let Some(node) = self.process(wound.victim) else { return Ok(()) };
+            let Some(node) = self.process(wound.victim) else {
+                return self.await_wardens(wound.blow);
+            };
             // A killed node keeps its port until all of its threads have had a core to end on.
             node.0.wait()?;
         }
@@ -235,11 +237,21 @@ impl Director<'_> {
                     fs::remove_file(region)?;
                 }
                 fleet.nodes[n] = promptly(|| fleet.node(n))?;
-                fleet.format(n)?;
+                self.await_wardens(blow)?;
+                self.fleet.format(n)?;
             }
         }
         for fault in &mut self.record.faults[wound.faults] {
             (fault.lifting, fault.ended) = (lifting, now());
+        }
+        Ok(())
+    }
+
+    /// The script stands still during a format, and a format needs the wardens. So their wounds must run out first.
+    fn await_wardens(&mut self, blow: Blow) -> Result<()> {
+        let formats = matches!(blow, Blow::WipeNode | Blow::RestoreNode);
+        while formats && self.wounds.iter().any(|wound| matches!(wound.victim, Victim::Warden(_))) {
+            self.wait(0.002)?;
         }
         Ok(())
     }

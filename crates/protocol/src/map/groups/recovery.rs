@@ -48,6 +48,9 @@ impl Groups {
             // Whatever the wardens may have forgotten about this server can no longer be found out.
             let was_unsurveyed =
                 self.unsurveyed.remove(&server) && !planted!("unsurveyed-server-had-nothing");
+            if was_unsurveyed && self.inherited.is_some() {
+                self.doubt_all(server);
+            }
             for group in self.living.values_mut() {
                 let is_unknown = was_unsurveyed && group.born_at <= self.started_at;
                 let is_lost = !is_orderly || planted!("retired-is-lost");
@@ -94,20 +97,24 @@ impl Groups {
                 || label.as_ref().is_some_and(says_more)
                 || [Copies::One, Copies::Two].into_iter().any(takes_more)
         };
-        word.state != GroupState::Free && self.holder(server, *place) != Some(word.group)
+        let (holder, ghost) = (self.holder(server, *place), word.group.ghost());
+        if holder == Some(ghost) {
+            // The share is about to be marked as lapsed, or else the wardens have forgotten that it has.
+            return self.get(ghost).is_some() && !planted!("forgotten-lapse-is-no-loss");
+        }
+        word.state != GroupState::Free && holder != Some(word.group)
             || self.get(word.group).is_some_and(is_behind)
     }
 
     pub(super) fn survey(&mut self, server: usize, mut found: Vec<Found>) {
         found.retain(|it| self.is_news(server, it));
         let is_cold = self.unsurveyed.remove(&server);
-        if found.is_empty() {
-            return;
-        }
-        for Found { place, word, label } in found {
+        for Found { place, word, label } in found.iter().cloned() {
             let id = word.group;
-            let has_ended = word.state != GroupState::Live || self.remains_of(id).next().is_some();
-            if word.state != GroupState::Free {
+            let has_ended = word.state != GroupState::Live
+                || self.remains_of(id).next().is_some()
+                || self.is_spent(id);
+            if word.state != GroupState::Free || self.holder(server, place) == Some(id.ghost()) {
                 let places = self.servers.entry(server).or_default();
                 if let Some(former) = places.taken.insert(place, id).filter(|&it| it != id) {
                     places.ended.remove(&former);
@@ -127,6 +134,9 @@ impl Groups {
             if has_ended {
                 self.end(id);
             }
+        }
+        if self.inherit(&found, is_cold) || found.is_empty() {
+            return;
         }
         // Later on it is the server that has gone back in time, and no member is forgotten.
         if is_cold {
@@ -162,6 +172,7 @@ impl Groups {
     }
 
     fn doubt_all(&mut self, server: usize) {
+        self.inherited = None;
         for group in self.living.values_mut().filter(|_| !planted!("forgetting-flags-no-loss")) {
             group.lost_on.get_or_insert(server);
         }
