@@ -211,6 +211,8 @@ impl Office for Leader {
             self.adopted_at.set(self.now());
             let (tending, timing) = (pin!(self.tend_all()), pin!(self.keep_time()));
             let duties = select(tending, timing).map(|first| first.factor_first().0);
+            let duties =
+                select(duties, Box::pin(self.move_parts())).map(|first| first.factor_first().0);
             select(duties, pin!(self.follow_foundings())).await.factor_first().0
         })
     }

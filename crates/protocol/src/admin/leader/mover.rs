@@ -39,6 +39,9 @@ const PAUSE_MAX: Duration = Duration::from_secs(30);
 /// For so long after a loss, a seal that began before it may yet leave a part whose twin is lost.
 const LATE_SEALS: Duration = Duration::from_secs(90);
 
+/// The pause between two looks for guests that have been freed is so long for each guest.
+const PRUNE_PAUSE: Duration = Duration::from_micros(30);
+
 /// One leader's moves.
 struct Mover<'a> {
     leader: &'a Leader,
@@ -56,7 +59,6 @@ struct Mover<'a> {
 
 impl Leader {
     /// Runs until the warden is deposed. It posts nothing in a pool that has no pairs, shelves or draining shares.
-    #[expect(dead_code, reason = "clients do not follow moved parts yet")]
     pub(super) async fn move_parts(&self) -> Deposed {
         let ((sight, indexes, swept), now) = (Default::default(), self.now());
         let (troubled_at, survey_at, pairs_at, prune_at) = (now, now, (now, PAUSE_MIN), now);
@@ -247,7 +249,7 @@ impl Mover<'_> {
             let keeps_lost = !self.groups(|it| it.exposure.is_exposed()).is_empty()
                 && !planted!("lost-guest-is-forgotten");
             self.indexes.prune(&self.sight, keeps_lost).await;
-            self.prune_at = leader.now() + 30 * (leader.now() - began);
+            self.prune_at = began + PRUNE_PAUSE * self.indexes.entries() as u32;
         }
         let due = self.indexes.outdated(&self.sight);
         if !due.is_empty() {

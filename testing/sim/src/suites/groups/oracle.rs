@@ -41,6 +41,12 @@ pub(super) struct Parcel {
     pub freed: Event,
     /// When a server lost a part of it.
     pub lost_at: Time,
+    /// Whether it has two copies.
+    pub is_pair: bool,
+    /// Whether one of its servers has been drained.
+    pub may_have_moved: bool,
+    /// Whether a loss may have taken it from wherever it was by then. A list must say so, if it has.
+    pub is_at_risk: bool,
 }
 
 /// One group, from its first join to its end.
@@ -69,6 +75,7 @@ pub(super) struct Oracle {
     pub parcels: Vec<Parcel>,
     /// The servers whose memory has been damaged, and not repaired.
     pub damaged: BTreeSet<usize>,
+    pub draining: BTreeSet<usize>,
     pub has_had_a_cold_start: bool,
     /// Whether the wardens have had cause to doubt every group.
     pub is_in_doubt: bool,
@@ -87,6 +94,11 @@ impl Oracle {
 
     /// Those that only the group's end can have taken.
     fn untouched(&self, group: GroupId, since: Time) -> impl Iterator<Item = (usize, &Parcel)> {
+        self.unfreed(group, since).filter(|(_, it)| !it.is_at_risk)
+    }
+
+    /// Those, and the ones at risk.
+    pub fn unfreed(&self, group: GroupId, since: Time) -> impl Iterator<Item = (usize, &Parcel)> {
         self.parcels.iter().enumerate().filter(move |(_, it)| {
             let is_freed = it.freed.0 < NEVER;
             it.group == group && it.sealed.1 <= since && !is_freed && it.lost_at == NEVER
@@ -149,10 +161,25 @@ impl Oracle {
         self.damaged.remove(&server);
         // The server may have gone before the wardens could check their disks against it.
         self.is_in_doubt |= self.has_had_a_cold_start;
-        for parcel in self.parcels.iter_mut().filter(|it| it.servers.contains(&server)) {
+        self.risk(|it| it.may_have_moved && !it.is_pair);
+        let is_there =
+            |it: &&mut Parcel| it.servers.contains(&server) && !it.may_have_moved && !it.is_pair;
+        for parcel in self.parcels.iter_mut().filter(is_there) {
             parcel.lost_at = parcel.lost_at.min(now);
             self.runs.get_mut(&parcel.group).expect("it was joined").may_be_partly_lost = true;
         }
+    }
+
+    pub fn risk(&mut self, is_hit: impl Fn(&Parcel) -> bool) {
+        for parcel in self.parcels.iter_mut().filter(|it| is_hit(it)) {
+            parcel.is_at_risk = true;
+            self.runs.get_mut(&parcel.group).expect("it was joined").may_be_partly_lost = true;
+        }
+    }
+
+    pub fn drain(&mut self, server: usize) {
+        self.draining.insert(server);
+        self.parcels.iter_mut().for_each(|it| it.may_have_moved |= it.servers.contains(&server));
     }
 
     pub fn listed(&self, group: GroupId, began: Time, listing: &Listing) -> Result<(), String> {
@@ -180,7 +207,7 @@ impl Oracle {
             // Wardens that have forgotten a close take its parcels for lost.
             Some(_) if run.may_be_forgotten && run.end.0 < NEVER => return Ok(()),
             _ if self.untouched(group, began).any(|it| lacks(&it)) => "lacks a parcel",
-            None if must_warn => "hides a loss",
+            None if must_warn || self.unfreed(group, began).any(|it| lacks(&it)) => "hides a loss",
             Some(ParcelError::PartlyLost { .. }) if run.may_be_partly_lost || self.is_in_doubt => {
                 return Ok(());
             }

@@ -31,14 +31,17 @@ use crate::world::World;
 
 pub(super) const HOUR: Duration = Duration::from_secs(3_600);
 
+/// The pages that a client is about to seal, what the first of each copy begin with, and how many copies they are.
+type Prepared = (Vec<Handle>, Vec<u64>, usize);
+
 #[derive(Default)]
 pub(super) struct Stage {
     pub pool: Vec<Rc<World>>,
     clients: RefCell<BTreeMap<char, Shipper>>,
     /// The memberships of each client, by the group's name.
     pub members: RefCell<BTreeMap<(char, String), Rc<Member>>>,
-    /// The pages that each is about to seal.
-    pub prepared: RefCell<BTreeMap<(char, String), Vec<Handle>>>,
+    pub prepared: RefCell<BTreeMap<(char, String), Prepared>>,
+    words_used: Cell<u64>,
     oracle: RefCell<Oracle>,
     pub saved: RefCell<Saved>,
     /// Whether leaders keep being deposed and killed.
@@ -121,12 +124,19 @@ impl Stage {
         let (letter, name) = subject.split_once(':').unwrap_or((subject, "job"));
         let letter = letter.parse().expect("a client's name is one letter");
         let shipper = self.clients.borrow().get(&letter).expect("it has started").clone();
-        Runner { stage: self.clone(), letter, name: name.into(), shipper, deadline: ms(30_000) }
+        Runner {
+            stage: self.clone(),
+            letter,
+            name: name.into(),
+            shipper,
+            deadline: ms(30_000),
+            insists: false,
+        }
     }
 
     /// What a page that is about to be sealed begins with.
-    pub fn word_of(&self, page: Handle) -> u64 {
-        1 << 63 | (page.server().get() as u64) << 32 | u64::from(page.index())
+    pub fn new_word(&self) -> u64 {
+        1 << 63 | self.words_used.replace(self.words_used.get() + 1)
     }
 
     pub fn closed(&self, group: GroupId, now: Time) {
@@ -219,28 +229,33 @@ impl Stage {
 async fn make_call(mut runner: Runner, text: &str) {
     let world = runner.stage.world().clone();
     let mut words = Words(text.split_whitespace(), &world.rng);
-    let mood = ["may", "cannot", "too-late", "evicted"].into_iter().find(|it| words.has(it));
+    let mood =
+        ["may", "cannot", "too-late", "evicted", "insists"].into_iter().find(|it| words.has(it));
     runner.deadline = match words.has("within") {
         true => words.span(),
         false if mood == Some("cannot") => ms(3_000),
         false => runner.deadline,
     };
+    runner.insists = mood == Some("insists");
     let (runner, verb) = (&runner, words.word());
-    let servers =
-        words.0.clone().next().filter(|_| matches!(verb, "grab" | "seal")).map(|_| words.servers());
+    let servers = words
+        .0
+        .clone()
+        .next()
+        .filter(|_| matches!(verb, "grab" | "seal" | "grab-pair" | "pair"))
+        .map(|_| words.servers());
     let keep = matches!(verb, "join" | "visit").then(|| words.span());
     let chosen = words.0.next().map(|number| number.parse().expect("a parcel's number"));
     let call = async || {
         if let Some(servers) = &servers {
-            runner.prepare(servers).await?;
+            runner.prepare(servers, 1 + usize::from(verb.ends_with("pair"))).await?;
         }
         match (
             verb,
             runner.member(),
-            runner
-                .newest()
-                .and(chosen.or(runner.newest()))
-                .filter(|&it| runner.stage.oracle().parcels[it].reference.is_some()),
+            runner.newest().and(chosen.or(runner.newest())).filter(|&it| {
+                runner.stage.oracle().parcels.get(it).is_some_and(|it| it.reference.is_some())
+            }),
         ) {
             ("join", ..) => runner.join(keep.expect("it was read")).await,
             ("visit", ..) => runner.join(keep.expect("it was read")).await.map(|()| runner.leave()),
@@ -248,8 +263,8 @@ async fn make_call(mut runner: Runner, text: &str) {
                 runner.leave();
                 Ok(())
             }
-            ("grab", ..) => Ok(()),
-            ("seal", Some(member), _) => runner.seal(&member).await,
+            ("grab" | "grab-pair", ..) => Ok(()),
+            ("seal" | "pair", Some(member), _) => runner.seal(&member).await,
             ("list", Some(member), _) => runner.list(&member).await.map(drop),
             ("tidy", Some(member), _) => {
                 runner.list(&member).await.map(|pages| runner.stage.expect_sealed(pages))
@@ -264,7 +279,7 @@ async fn make_call(mut runner: Runner, text: &str) {
     let outcome = if mood == Some("may") { call().await } else { runner.patiently(call).await };
     let is_right = match (mood, &outcome) {
         (_, Err(Failure::Parcel(ParcelError::TooManyGroups { .. }))) => false,
-        (None, Ok(())) | (Some("may"), _) => true,
+        (None | Some("insists"), Ok(())) | (Some("may"), _) => true,
         (Some("too-late"), Err(Failure::Parcel(ParcelError::GroupEnded { .. }))) => true,
         (Some("evicted"), Err(failure)) => *failure == Failure::Refused(Refusal::Evicted),
         (Some("cannot"), Err(failure)) => !matches!(failure, Failure::Parcel(_)),

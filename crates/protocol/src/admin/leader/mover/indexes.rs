@@ -91,6 +91,10 @@ impl Indexes {
         }
     }
 
+    pub fn entries(&self) -> usize {
+        self.loaded.values().map(|(index, _)| index.len()).sum()
+    }
+
     pub fn take_lost(&mut self) -> BTreeSet<usize> {
         std::mem::take(&mut self.lost)
     }

@@ -112,8 +112,7 @@ impl Mover<'_> {
 
     /// Step 1.
     async fn copy(&mut self, jobs: &mut Jobs) -> Vec<Guest> {
-        let entries =
-            jobs.names().count() + self.indexes.loaded.values().map(|it| it.0.len()).sum::<usize>();
+        let entries = jobs.names().count() + self.indexes.entries();
         let reserve =
             64 * entries / PAGE_SIZE + BTreeSet::from_iter(jobs.names().map(|it| it.shelf)).len();
         let (now, guests) = (self.leader.now(), RefCell::default());
@@ -135,7 +134,10 @@ impl Mover<'_> {
                 .then(|| all.jobs.borrow_mut().take(&self.sight.map, host, refused))?
         };
         let Some(first) = take(&refused) else { return Ok(()) };
-        self.group_of_indexes().await?;
+        // This share tells later leaders to sweep the server, even if they have lost their disks.
+        if !planted!("guests-leave-no-trace") {
+            self.share(self.group_of_indexes().await?, host, Copies::One).await?;
+        }
         Porter::on(leader, &self.sight.conns[&host], async |porter| {
             let mut first = Some(first);
             while let Some((kind, mut jobs)) = first.take().or_else(|| take(&refused)) {

@@ -12,9 +12,10 @@ use crate::connection::steps;
 use crate::layout::{Link, Part, ServerState, Shelf, Spot, short_format};
 use crate::map::{self, Map};
 use crate::ring::SlotRef;
-use crate::{Connection, Fault, Instant};
+use crate::{Connection, Fault, Instant, planted};
 
 /// A server's copies are replaced once it has been silent for so long. A node restarts much sooner.
+/// A new leader is less patient, or leaders that keep changing would repair nothing.
 const SILENCE: Duration = Duration::from_secs(12);
 
 /// The most parts that are read in one round trip.
@@ -25,8 +26,8 @@ pub(super) struct Sight {
     pub map: Rc<Map>,
     /// The servers that answer, and whose shares the wardens know.
     pub conns: BTreeMap<usize, Rc<Connection>>,
-    /// Since when each other member has not.
-    missed_since: BTreeMap<usize, Instant>,
+    /// When each other member will count as silent.
+    silent_at: BTreeMap<usize, Instant>,
     /// Those of them whose copies are to be replaced.
     pub silent: BTreeSet<usize>,
     /// Whether the map's servers have changed since the last look at them.
@@ -74,17 +75,22 @@ impl Sight {
             map.members().filter(|at| !leader.read_groups(|it| it.unsurveyed().contains(at)));
         let conns =
             BTreeMap::from_iter(known.filter_map(|at| Some((at, leader.post(at)?.conn.clone()))));
+        let due = now
+            + if self.map.is_founded() || planted!("each-leader-counts-silence-anew") {
+                SILENCE
+            } else {
+                SILENCE / 4
+            };
         let missed = map.members().filter(|at| !conns.contains_key(at));
-        let missed_since =
-            BTreeMap::from_iter(missed.map(|at| (at, *self.missed_since.get(&at).unwrap_or(&now))));
-        let silent = BTreeSet::from_iter(
-            missed_since.keys().copied().filter(|at| now >= missed_since[at] + SILENCE),
-        );
+        let silent_at =
+            BTreeMap::from_iter(missed.map(|at| (at, *self.silent_at.get(&at).unwrap_or(&due))));
+        let silent =
+            BTreeSet::from_iter(silent_at.keys().copied().filter(|at| now >= silent_at[at]));
         let is_same = !self.is_stale
             && self.has_servers_of(&map)
             && silent == self.silent
             && conns.keys().eq(self.conns.keys());
-        *self = Sight { map, conns, missed_since, silent, is_stale: false };
+        *self = Sight { map, conns, silent_at, silent, is_stale: false };
         !is_same
     }
 

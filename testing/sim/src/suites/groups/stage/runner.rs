@@ -26,6 +26,8 @@ pub(in crate::suites::groups) struct Runner {
     pub name: String,
     pub shipper: Shipper,
     pub deadline: Duration,
+    /// Whether a call waits for silent servers until its deadline, as the library's calls do.
+    pub insists: bool,
 }
 
 impl Runner {
@@ -109,34 +111,42 @@ impl Runner {
         is_enough.then_some(pages).ok_or(Failure::TimedOut)
     }
 
-    /// Grabs and writes the pages of the client's next seal.
-    pub async fn prepare(&self, servers: &[usize]) -> Result<(), Failure> {
-        let pages = self.grab(servers).await?;
-        for page in pages.iter().take(WRITTEN) {
-            let (route, word) = (&self.shipper.0[page.server()].route, self.stage.word_of(*page));
+    /// Grabs and writes the pages of the client's next seal, which has so many copies.
+    pub async fn prepare(&self, servers: &[usize], copies: usize) -> Result<(), Failure> {
+        let (pages, len) = (self.grab(servers).await?, servers.len() / copies);
+        let words = Vec::from_iter((0..len.min(WRITTEN)).map(|_| self.stage.new_word()));
+        for (page, &word) in pages.chunks(len).flat_map(|copy| copy.iter().zip(&words)) {
+            let route = &self.shipper.0[page.server()].route;
             let write = route.touch((page.lease(), page.index()), Some(word), self.deadline, true);
             write.await.map_err(|_| Failure::TimedOut)?;
         }
-        self.stage.prepared.borrow_mut().insert(self.key(), pages);
+        self.stage.prepared.borrow_mut().insert(self.key(), (pages, words, copies));
         Ok(())
     }
 
     pub async fn seal(&self, member: &Member) -> Result<(), Failure> {
-        let pages = self.stage.prepared.borrow_mut().remove(&self.key()).expect("it has pages");
+        let (pages, words, copies) =
+            self.stage.prepared.borrow_mut().remove(&self.key()).expect("it has pages");
         let (number, began) = (self.stage.oracle().parcels.len(), self.now());
+        let may_have_moved =
+            pages.iter().any(|it| self.stage.oracle().draining.contains(&it.server().get()));
         self.stage.oracle().parcels.push(Parcel {
             group: member.id,
             servers: pages.iter().map(|page| page.server().get()).collect(),
-            words: pages.iter().take(WRITTEN).map(|page| self.stage.word_of(*page)).collect(),
+            words,
             reference: None,
             sealed: Event(began, Time::MAX),
             freed: Event::NONE,
             lost_at: Time::MAX,
+            is_pair: copies == 2,
+            may_have_moved,
+            is_at_risk: false,
         });
         pages.iter().for_each(|page| self.shipper.0[page.server()].offer(*page));
+        let copies = Vec::from_iter(pages.chunks(pages.len() / copies));
         let (key, contents) =
-            (number.to_le_bytes(), (&pages[..], (pages.len() * PAGE_SIZE) as u64));
-        let outcome = self.client().parcels.seal(member, &key, contents, self.until()).await;
+            (number.to_le_bytes(), (&copies[..], (copies[0].len() * PAGE_SIZE) as u64));
+        let outcome = self.client().parcels.seal_copies(member, &key, contents, self.until()).await;
         let reference = self.note(member, outcome)?;
         if !self.client().process.life.is_dead() {
             self.judge(self.stage.oracle().lived(member.id, began, true));
@@ -184,7 +194,12 @@ impl Runner {
             .map(|it| u64::from_le_bytes(*it.first_chunk().expect("a page")));
         let complaint = match is_there {
             true if !words.eq(parcel.words.iter().copied()) => Some("gives other bytes"),
-            true if oracle.gone_at(&parcel) < began => Some("is read after its end"),
+            true if oracle.gone_at(&parcel) < began && !self.client().process.life.is_dead() => {
+                self.stage
+                    .world()
+                    .fail("parcel_risen", format!("{} reads {parcel:?}", self.letter));
+                None
+            }
             false if oracle.kept(parcel.group, began).any(|it| it.0 == number) => Some("is gone"),
             _ => None,
         };
@@ -203,7 +218,30 @@ impl Runner {
                 self.patiently(async || self.read(number).await).await?;
             }
         }
-        Ok(listing.parcels.iter().map(|it| it.reference.len() / PAGE_SIZE as u64).sum())
+        let at_risk = Vec::from_iter(
+            self.stage
+                .oracle()
+                .unfreed(member.id, began)
+                .filter(|it| it.1.is_at_risk)
+                .map(|it| it.0),
+        );
+        for number in at_risk.into_iter().filter(|_| listing.loss.is_none()) {
+            let is_gone = !self.patiently(async || self.read(number).await).await?;
+            if is_gone && self.stage.oracle().parcels[number].freed.0 == Time::MAX {
+                let again =
+                    self.note(member, self.client().parcels.list(member, self.until()).await)?;
+                self.judge(
+                    again.loss.map(drop).ok_or(format!("lists hide the loss of parcel {number}")),
+                );
+            }
+        }
+        let pages = |key: &[u8]| {
+            self.stage.oracle().parcels
+                [usize::from_le_bytes(key.try_into().expect("it was judged"))]
+            .servers
+            .len()
+        };
+        Ok(listing.parcels.iter().map(|it| pages(&it.key) as u64).sum())
     }
 
     pub async fn close(&self, member: &Member) -> Result<(), Failure> {
@@ -221,8 +259,11 @@ impl Runner {
         let until = self.until();
         loop {
             match call().await {
-                Err(Failure::Refused(Refusal::LeaseLost(_)) | Failure::TimedOut)
-                    if self.client().process.now() < until =>
+                Err(
+                    Failure::Refused(Refusal::LeaseLost(_)) | Failure::TimedOut | Failure::MOVING,
+                ) if self.client().process.now() < until => self.stage.world().sleep(ms(50)).await,
+                Err(Failure::Refused(Refusal::Unreachable(_)))
+                    if self.insists && self.client().process.now() < until =>
                 {
                     self.stage.world().sleep(ms(50)).await
                 }

@@ -142,12 +142,18 @@ impl Stage {
         assert!(words.has("verb"), "a trap waits for a point or a verb");
         let (who, at) = (words.word(), &self.pool[words.number()]);
         let victim = match who {
+            "leader" if world.council.leaders.borrow().is_empty() => return,
             "leader" => wardens::leader(at),
             _ => self.runner(who).shipper.0[at.index].process.clone(),
         };
         let (places, kind, span) = (words.number(), kind(words.word()), words.span());
         let is_named = |step: &&str| words.0.clone().any(|start| step.starts_with(start));
-        let steps = Vec::from_iter(crate::PARCEL_STEPS.into_iter().filter(is_named));
+        let steps = Vec::from_iter(
+            crate::PARCEL_STEPS
+                .into_iter()
+                .chain(["move.write", "settings.commit"])
+                .filter(is_named),
+        );
         let failpoint =
             Failpoint::after(places, Injection { kind, span }).among(steps).only_for(&victim);
         match select(pin!(at.failpoints.spring(failpoint)), called_off).await {
@@ -222,6 +228,9 @@ impl Stage {
             "deposed" => wardens::depose(world, words.span()),
             "killed" => wardens::kill(world, words.span()),
             "restarted" => {
+                // They can no longer check their disks against a server that is blank.
+                self.oracle().is_in_doubt |=
+                    wardens::map(world).members().any(|at| self.pool[at].node.header().is_err());
                 wardens::restart_with(world, world.council.state.clone().into_inner(), words.span())
             }
             "idle" => self.saved.borrow_mut().reclaimers.drain(..).for_each(|it| it.kill()),
@@ -255,7 +264,18 @@ impl Stage {
                 }
                 until_done(pool, format).await;
             }
-            "drain" => insist(pool, async move |it: &Operator| it.drain(server).await).await,
+            "blank" => {
+                self.oracle().lose(server, now);
+                restart_blank(world, words.span());
+            }
+            "rack" => {
+                let rack = words.word().to_owned();
+                until_done(pool, async move |it: &Operator| it.set_rack(server, &rack).await).await;
+            }
+            "drain" => {
+                self.oracle().drain(server);
+                insist(pool, async move |it: &Operator| it.drain(server).await).await;
+            }
             "remove" if words.has("from") => {
                 let removal = operator::start(pool, async move |it: &Operator| {
                     it.remove(server, false).await
@@ -275,7 +295,10 @@ impl Stage {
                 world.is_removed.set(true);
             }
             "off" => operations::switch_off(world),
-            "add" => operations::add(pool, world).await,
+            "add" => {
+                operations::add(pool, world).await;
+                self.oracle().draining.remove(&server);
+            }
             "replace" => {
                 self.chain(
                     &"drain S then wait 1s then remove S then off S then add S then wait 2s"

@@ -1,0 +1,133 @@
+//! Drains that move parcels, and the repair of second copies.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use keelring::{Client, Error, Options, ParcelError, ParcelRef, StoreOptions, admin};
+use keelring_lab::Cluster;
+use keelring_lab::workload::PoolSpec;
+
+use crate::fixture::{TIMEOUT, eventually, governed, json, spec, succeeds};
+
+const KEEP: Duration = Duration::from_secs(600);
+const PAGES: u32 = 16_384;
+
+fn start(servers: usize) -> (Cluster, Client) {
+    let cluster = governed(&PoolSpec { pages_per_server: PAGES, ..spec(servers) });
+    let client = Client::connect(cluster.pool(), Options::default()).unwrap();
+    (cluster, client)
+}
+
+/// From no bytes to about 3 MiB, and different in each word.
+fn bytes(number: u32) -> Vec<u8> {
+    (0..(number % 20).pow(3) * 111).flat_map(|at| (at ^ number << 20).to_le_bytes()).collect()
+}
+
+fn read(client: &Client, reference: &ParcelRef) -> keelring::Result<Vec<u8>> {
+    let mut found = vec![0; reference.len() as usize];
+    client.read_parcel(reference, 0, &mut found).map(|()| found)
+}
+
+fn expect_whole(client: &Client, stored: &[ParcelRef]) {
+    for (number, reference) in (0..).zip(stored) {
+        assert!(read(client, reference).unwrap() == bytes(number), "parcel {number} differs");
+    }
+}
+
+fn expect_all_free(cluster: &Cluster, servers: usize) {
+    eventually(|| {
+        let audit = json(&cluster.pool_file(), "audit");
+        (audit["servers"].as_array()?.iter().filter(|it| it["free"] == PAGES).count() == servers)
+            .then_some(())
+    });
+}
+
+#[test]
+fn servers_are_drained_and_removed_while_parcels_are_read_put_and_freed() {
+    let (mut cluster, client) = start(3);
+    let (file, job) = (cluster.pool_file(), client.join_group("job", KEEP).unwrap());
+    let stored = Vec::from_iter((0..40).map(|number| job.put(b"", &bytes(number)).unwrap()));
+    let (is_done, began) = (AtomicBool::new(false), Instant::now());
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) && began.elapsed() < 2 * TIMEOUT {
+                let brief = job.put(b"", &bytes(15)).unwrap();
+                expect_whole(&client, &stored);
+                client.free_parcels(&[brief]).unwrap();
+                assert!(matches!(read(&client, &brief), Err(Error::Parcel(ParcelError::Gone))));
+            }
+        });
+        for server in [0, 1] {
+            succeeds(&file, &format!("server drain {server}"));
+            if server == 1 {
+                std::thread::sleep(Duration::from_millis(300));
+                cluster.wardens().clear();
+                cluster.start_warden().unwrap();
+            }
+            succeeds(&file, &format!("server remove {server} --wait-s 25"));
+        }
+        is_done.store(true, Relaxed);
+    });
+    expect_whole(&Client::connect(cluster.pool(), Options::default()).unwrap(), &stored);
+    let listed = job.list().unwrap();
+    assert!(listed.len() == stored.len() && listed.iter().all(|it| stored.contains(&it.reference)));
+    job.close().unwrap();
+    client.close().unwrap();
+    expect_all_free(&cluster, 1);
+}
+
+#[test]
+fn two_copies_survive_one_server_after_another_and_those_come_back_with_nothing_freed() {
+    let (mut cluster, client) = start(4);
+    let (job, two) =
+        (client.join_group("job", KEEP).unwrap(), StoreOptions::default().with_copies(2));
+    let stored =
+        Vec::from_iter((0..40).map(|number| job.put_with(b"", &bytes(number), two).unwrap()));
+    let record = |cluster: &Cluster| {
+        admin::groups(cluster.pool())
+            .unwrap()
+            .into_iter()
+            .find(|it| it.label.name == "job")
+            .unwrap()
+    };
+    for _ in 0..2 {
+        let before = record(&cluster);
+        let server = before
+            .shares
+            .iter()
+            .map(|it| it.0.server)
+            .find(|it| !before.covered.contains(it))
+            .unwrap();
+        cluster.kill(server);
+        expect_whole(&client, &stored);
+        assert_eq!(job.list().unwrap().len(), stored.len());
+        eventually(|| record(&cluster).covered.contains(&server).then_some(()));
+    }
+    let (kept, freed) = stored.split_at(20);
+    client.free_parcels(freed).unwrap();
+    record(&cluster).covered.into_iter().for_each(|server| cluster.restart(server).unwrap());
+    let newcomer = Client::connect(cluster.pool(), Options::default()).unwrap();
+    assert!(
+        freed.iter().all(|it| matches!(read(&newcomer, it), Err(Error::Parcel(ParcelError::Gone))))
+    );
+    expect_whole(&newcomer, kept);
+    client.free_parcels(kept).unwrap();
+    [client, newcomer].into_iter().for_each(|it| it.close().unwrap());
+    expect_all_free(&cluster, 4);
+}
+
+#[test]
+fn status_counts_the_parcels_whose_second_copy_has_nowhere_to_go() {
+    let (mut cluster, client) = start(2);
+    let (file, job) = (cluster.pool_file(), client.join_group("job", KEEP).unwrap());
+    for number in [1, 19] {
+        job.put_with(b"", &bytes(number), StoreOptions::default().with_copies(2)).unwrap();
+    }
+    let await_count = |count: u64| {
+        eventually(|| (json(&file, "status")["groups"][0]["lacking_a_copy"] == count).then_some(()))
+    };
+    cluster.kill(1);
+    await_count(2);
+    cluster.restart(1).unwrap();
+    await_count(0);
+}
