@@ -36,5 +36,5 @@ A caller that asks more seldom than that, and waits for under 0.1 s, gets `Busy`
 
 - Without a warden, a shortage opens every server. A review costs time in proportion to the open servers, so a client with pages on a thousand of them is slow.
 - A single burst of returns that its returner takes back at once lies in the ring for only about 0.11 s. A hungry client that is more than a few milliseconds from that server misses it.
-  That breaks promise 4. Of 60 seeds of `homes/burst`, none fails at a round trip of 2 ms, 34 fail at 5 ms, and all from 10 ms. With four servers, none fails up to 50 ms.
+  That breaks promise 4. Of 60 seeds of `homes/burst`, none fails at a round trip of 2 ms, 34 fail at 5 ms, and all from 10 ms. With four servers, none fails up to 50 ms. [Decision 552](552-the-proxy-waits-for-a-newcomer.md) has moved that bound to 20 ms.
 - One held page pins a seat, so a client's seats fall back to four only as fast as it returns what it fetched in a shortage.

@@ -29,7 +29,7 @@ The figures are failures among 75 overloaded seeds, with an overload that ends a
 | 1 and 2 | 1 | 0 |
 | **1, 2, and no link crawls within 2 s of carrying 16 KiB at 5 Mbit/s** | 0 | 0 |
 
-With delays of up to 800 ms, 6 of 75 still fail. Lists from the overload are then on their way for longer than the half second, and we did not trace those seeds.
+With delays of up to 800 ms, 6 of 75 still fail. Lists from the overload are then on their way for longer than the half second, and we did not trace those seeds [until later](550-the-full-check-and-a-flood-of-returns.md#the-simulated-cuts).
 
 The second remedy also serves links that really crawl. In `fleets/silent-turn`, a return beside a silent server takes 0.2 s in place of 1.04 s. A fixed bound on the wait had [cost leases](bug-narrow-link-to-several-servers.md#returns-wait-for-a-turn).
 

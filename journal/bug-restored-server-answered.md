@@ -72,9 +72,11 @@ Its test is `a_reader_of_a_parcel_refuses_a_server_that_has_forgotten_what_anoth
 
 ## A silent server can fail a hasty read of other parcels
 
-This bug is open. If a server falls silent during a read of many parcels whose deadline is under a second, every read of that call fails with `Busy`, although a silent server should fail only its own. No bytes are wrong, and the default deadline of 30 s is not affected.
+This bug is fixed, as the last paragraph says. If a server falls silent during a read of many parcels whose deadline is under a second, every read of that call fails with `Busy`, although a silent server should fail only its own. No bytes are wrong, and the default deadline of 30 s is not affected.
 We had blamed the question to the witnesses, which could wait for a second. But the test still fails within 3 s without them, and the other cause has not been found. [An independent tester](runs/attack-on-the-last-four-fixes.md) found it after the last change of code, and no fix has been tried.
-Its test is `a-silent-server-fails-other-parcels` in `testing/known-issues`.
+
+We found the cause later. A server counts as silent after 0.25 s and twice its longest recent round trip, so after one pause that took longer than the deadline. All reads of a call share one transfer, and failed with it.
+Such a transfer now gives up on a server that has stalled for half of the time that was left. The call finishes the other reads, and then tries that server again.
 
 ## What is still open
 

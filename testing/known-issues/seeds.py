@@ -29,8 +29,8 @@ def far_caller_beside_one_rival():
 @expected_to_fail(r"stuck: Err\(\w+\), not Ok\(\(\)\), after 1s")
 def burst_on_another_server_is_missed() -> None:
     """In an exhausted pool of twelve servers, a client returns 512 pages and wants them back at once. A caller that
-    is 10 ms away, and has no seat on that server, must get one within a second."""
-    require_seed("homes/burst", 2000000000)
+    is 30 ms away, and has no seat on that server, must get one within a second."""
+    require_seed("homes/distant-burst", 2000000000)
 
 @expected_to_fail(r"late_return: 1 of the pages stayed away")
 def page_is_kept_for_a_caller_that_has_gone():

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use keelring::{Busy, Client, Error, Group, Options, PAGE_SIZE, ParcelRead, ParcelRef, admin};
+use keelring_harness::Relay;
 use keelring_harness::fixture::{Fixture, drain, eventually};
 
 use crate::small;
@@ -46,6 +47,25 @@ fn a_batch_has_one_deadline_and_fails_only_the_reads_that_need_a_silent_server()
 
     let results = client.open_parcels(&[stranger, healthy]);
     assert!(matches!(results[..], [Err(Error::Busy(_)), Ok(_)]), "{results:?}");
+}
+
+/// A server that has been slow is given seconds before it counts as silent, which is beyond this deadline.
+#[test]
+fn a_server_that_falls_silent_in_a_hasty_batch_fails_only_its_own_reads() {
+    let fixture = Fixture::new(2, small(100)).governed();
+    let writer = fixture.client();
+    let group = writer.join_group("job", HOUR).unwrap();
+    let references = [0, 1].map(|server| put_on(&group, server));
+    let (relay, mut pool) = (Relay::start(&fixture.pool.servers[0]), fixture.pool.clone());
+    pool.servers[0] = relay.address().into();
+    relay.delay(Duration::from_millis(100));
+    let client =
+        Client::connect(&pool, Options::default().with_transfer_deadline(DEADLINE / 2)).unwrap();
+    let read = || client.read_parcels(references.map(|at| ParcelRead::new(at, 0, &mut [])));
+    eventually(|| read().iter().all(Result::is_ok).then_some(()));
+    relay.hold(0..usize::MAX);
+    let results = read();
+    assert!(matches!(results[..], [Err(Error::Busy(_)), Ok(())]), "{results:?}");
 }
 
 #[test]

@@ -27,7 +27,13 @@ scene!("homes/last-page", 0..12, |seed, traced| run(seed, traced, 24, last_page)
 scene!("homes/thousand", 0..2, |seed, traced| run(seed, traced, 1_024, last_page));
 scene!("homes/troubled-warden", 0..40, |seed, traced| run(seed, traced, 12, troubled_warden));
 scene!("homes/hidden-pages", 0..16, |seed, traced| run(seed, traced, 12, hidden_pages));
-scene!("homes/burst", 0..8, run_burst);
+scene!("homes/burst", 0..8, |seed, traced| run_burst(seed, traced, None));
+scene!("homes/distant-burst", 0..60, |seed, traced| {
+    // From this seed on the asker is too far away, which is a known issue.
+    const OPEN: u64 = 2_000_000_000;
+    let round_trip = if seed >= OPEN { 30 } else { [5, 10, 15][seed as usize % 3] };
+    run_burst(seed, traced, Some(ms(round_trip)))
+});
 scene!("homes/shortage", 0..4, run_shortage);
 scene!("homes/stores", 0..8, |seed, traced| run(seed, traced, 12, stores));
 
@@ -279,9 +285,7 @@ fn run_shortage(seed: u64, traced: bool) -> Outcome {
 }
 
 /// A client on another server returns as many pages as promise 4 speaks of, once, and wants them all back at once.
-/// From the seed `OPEN` on, the asker is 10 ms away, which is a known issue.
-fn run_burst(seed: u64, traced: bool) -> Outcome {
-    const OPEN: u64 = 2_000_000_000;
+fn run_burst(seed: u64, traced: bool, distance: Option<Duration>) -> Outcome {
     const PAGES: usize = 512;
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, PAGES as u32, 256, 1, 8) };
     scenario.geometry.segment_len = 1_024;
@@ -291,8 +295,8 @@ fn run_burst(seed: u64, traced: bool) -> Outcome {
         let hogs = Vec::from_iter(pool.chunks(1).map(|own| Tenant::start(None, own)));
         join_all(hogs.iter().map(|hog| hog.fill(PAGES))).await;
         let asker = Tenant::start(None, pool);
-        for facet in asker.facets.iter().filter(|_| seed >= OPEN) {
-            slow_link(&facet.process, ms(10), ms(60_000));
+        if let Some(round_trip) = distance {
+            asker.facets.iter().for_each(|it| slow_link(&it.process, round_trip, ms(60_000)));
         }
         world.sleep(ms(3_000)).await;
         let rival = &hogs[(0..).find(|at| !asker.open().contains(at)).expect("it has four homes")];
