@@ -48,6 +48,20 @@ impl PageListener for Servers {
         client.checker(|checker, this| checker.unreserved(this, &indices(pages)));
     }
 
+    fn grabbing(&self, begins: bool) {
+        let Some(client) = self.all().pop() else { return };
+        if begins {
+            client.tell_of_start();
+        }
+        client.tell_of_waiting(1, begins);
+    }
+
+    fn sealing(&self, server: ServerId, page: HeldPage) {
+        let Some(client) = self.get(server.get()).filter(|it| !it.is_closing()) else { return };
+        client.world().parcels.borrow_mut().becomes_body(server.get(), page.index());
+        client.checker(|checker, this| checker.offered(this, page.index()));
+    }
+
     fn delivered(&self, server: ServerId, except: usize) {
         let Some(client) = self.get(server.get()) else { return };
         let last = client.last_collected.borrow();
