@@ -148,9 +148,12 @@ impl Remote for ChannelReader<'_> {
             }
         }
         plan.hedge(|server, len| {
-            hurried
-                .contains(server)
-                .then(|| self.delay(server).patience(len, clock::now() - self.began))
+            let patience = |more| self.delay(server).patience(len, more);
+            // A server that stalls fails the whole transfer, and must leave the others time for another.
+            let is_shared =
+                known.len() > 1 && !keelring_protocol::planted!("stall-takes-the-whole-deadline");
+            let shared = || is_shared.then(|| patience((self.until - clock::now()) / 2));
+            hurried.contains(server).then(|| patience(clock::now() - self.began)).or_else(shared)
         });
         // SAFETY: the extents are separate parts of buffers that are borrowed for the call.
         unsafe { attempt(self.shared, &mut plan) }.map_err(classify)

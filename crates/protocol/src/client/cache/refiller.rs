@@ -151,7 +151,7 @@ impl Refiller {
         self.watch_errands();
         // From here on a worker that begins to wait wakes us, so none is overlooked.
         cache.shortage.waiters.listen();
-        let now = self.gather();
+        let (now, has_all) = self.gather();
         let mut planner = self.planner.borrow_mut();
         for (server, _) in cache.members() {
             if let Some(source) = planner.source(server.get()) {
@@ -201,7 +201,7 @@ impl Refiller {
             cache.platform().wake_workers();
         }
         let has_missed_a_return = cache.returns.wake_after(outlook.wake_after_returns);
-        let review_at = if has_missed_a_return { now } else { outlook.review_at };
+        let review_at = if has_missed_a_return || !has_all { now } else { outlook.review_at };
         if review_at != self.review_at.replace(review_at) {
             self.timer.notify();
         }

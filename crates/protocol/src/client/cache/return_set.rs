@@ -27,6 +27,9 @@ use crate::{LeaseId, planted};
 const LEVELS: usize = 19;
 /// The chunks in the first level. Returns reach the other levels only in bursts.
 const FIRST_CHUNKS: usize = FIRST_WORDS * WORD_CHUNKS;
+/// The most words of the dirty maps that one drain clears, which is half a million pages. The thread that
+/// drains also renews the leases, and a hundred million pages can take it seconds.
+const DRAINED_WORDS_MAX: usize = 128;
 /// The keys in a cache line.
 const LINE_LEN: usize = 8;
 /// A cell's key has the lease in its high half, and the inverted position in its low half. No page has
@@ -199,8 +202,14 @@ impl ReturnSet {
 
     /// Removes at least the pages whose pushes have ended, and gives each one's lease, position and
     /// index. The index may be missing if the push has not ended. Only one thread may drain.
-    pub fn drain(&self, mut receive: impl FnMut(LeaseId, u32, Option<u32>)) {
-        for (dirty, chunks) in self.words().filter(|(dirty, _)| dirty.load(Relaxed) != 0) {
+    /// Gives `false` if it has stopped early, because the pages are so many.
+    pub fn drain(&self, mut receive: impl FnMut(LeaseId, u32, Option<u32>)) -> bool {
+        for (count, (dirty, chunks)) in
+            self.words().filter(|(dirty, _)| dirty.load(Relaxed) != 0).enumerate()
+        {
+            if count == DRAINED_WORDS_MAX && !planted!("flood-is-gathered-at-once") {
+                return false;
+            }
             let mut bits = dirty.swap(0, Relaxed);
             fence(SeqCst);
             while bits != 0 {
@@ -229,6 +238,7 @@ impl ReturnSet {
         }
         // Starting again from the first chunk keeps the cells in use few, and so in the CPU's cache.
         self.chunks_begun.store(0, Relaxed);
+        true
     }
 
     /// Asks for [`Pushed::Wake`] once about `pages` have been pushed since the last drain, or with

@@ -8,8 +8,12 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use keelring_verbs::Pending;
 
-use super::{Availability, Cache, Grab, Handle, PageListener, Platform, Refiller, Refusal, Step};
+use super::{
+    Availability, Cache, Flush, Grab, Handle, PageListener, Platform, Refiller, Refusal, Step,
+};
 use crate::base::tuning::OVERDUE_AFTER;
+use crate::client::policy::RingView;
+use crate::layout::Geometry;
 use crate::{Event, HeldPage, Instant, LeaseId, Policy, Runtime, ServerId};
 
 const SERVER: ServerId = ServerId::new(0);
@@ -342,4 +346,27 @@ fn a_grab_of_any_size_is_refused_while_the_size_of_the_pool_is_unknown() {
     assert!(matches!(huge.poll(&mut Vec::new()), Step::Done(Err(_))));
     let ring = crate::RingView::new(crate::layout::Geometry::new(1 << 20), 1_000);
     assert!(refiller.plan(SERVER, ring, &mut Vec::new()).0.takes > 0);
+}
+
+#[test]
+fn a_flood_of_returns_is_gathered_in_turns_and_a_flush_waits_for_the_last() {
+    const PAGES: usize = 1_200_000;
+    let (refiller, mut held) = (at_an_empty_ring(), Vec::new());
+    let (cache, ring) = (refiller.cache(), RingView::new(Geometry::new(1 << 21), 0));
+    refiller.refill(SERVER, &mut placed(0..PAGES as u32), &mut Vec::new());
+    assert_eq!(
+        Grab::new(cache, PAGES, PAGES, OVERDUE_AFTER).poll(&mut held),
+        Step::Done(Ok(PAGES))
+    );
+    held.into_iter().for_each(|page| cache.give_back(page));
+    let flush = Flush::new(cache, cache.lease(SERVER), Instant::NEVER);
+    assert_eq!(refiller.review(), NOW);
+    assert!((cache.levels(SERVER).outbox as usize) < PAGES / 2);
+    let mut given = 0;
+    while given < PAGES {
+        assert_eq!(flush.poll(), Step::Wait(Instant::NEVER));
+        given += refiller.plan(SERVER, ring, &mut Vec::new()).1;
+        refiller.delivered(SERVER, 0);
+    }
+    assert_eq!(flush.poll(), Step::Done(Ok(())));
 }

@@ -35,10 +35,11 @@ pub trait PageListener {
 }
 
 impl Refiller {
-    /// Moves the returned pages to their servers' outboxes, and gives the time from just before.
-    pub(super) fn gather(&self) -> Instant {
+    /// Moves the returned pages to their servers' outboxes. Gives the time from just before, and whether
+    /// that was all of them.
+    pub(super) fn gather(&self) -> (Instant, bool) {
         let (cache, now) = (&*self.cache, self.cache.platform().now());
-        let since = self.gathered_at.replace(now);
+        let since = self.gathered_at.get();
         // A flush covers what was returned before it was asked for, so read the requests first.
         for (server, entry) in cache.members() {
             let (side, asked) = (&self.servers[server], entry.flushes.last_asked());
@@ -48,7 +49,7 @@ impl Refiller {
                 side.outbox.borrow().pages.len(),
             ));
         }
-        cache.returns.drain(|lease, position, index| {
+        let has_all = cache.returns.drain(|lease, position, index| {
             // A page of any other lease belongs to somebody else by now.
             if let Some(side) = self.servers.get(lease.server())
                 && side.has_lease.get()
@@ -59,8 +60,10 @@ impl Refiller {
                 side.outbox.borrow_mut().pages.push_back(HeldPage::new(index, position));
             }
         });
+        self.gathered_at.set(if has_all { now } else { since });
         for (server, entry) in cache.members() {
             let (_, asked, before) = self.servers[server].before_gather.get();
+            let asked = if has_all || crate::planted!("flush-misses-a-flood") { asked } else { 0 };
             let mut outbox = self.servers[server].outbox.borrow_mut();
             let count = outbox.pages.len() - before;
             entry.released.add(count);
@@ -72,7 +75,7 @@ impl Refiller {
             drop(outbox);
             self.settle_flushes(server);
         }
-        now
+        (now, has_all)
     }
 
     /// Moves the oldest pages of an outbox to the reserve. If a flush is waiting for them, they are
@@ -243,8 +246,8 @@ impl Refiller {
 
     /// Whether the server's outbox has pages, counting every return up to this moment.
     pub fn has_returns(&self, server: ServerId) -> bool {
-        self.gather();
-        !self.servers[server].outbox.borrow().pages.is_empty()
+        let (_, has_all) = self.gather();
+        !has_all || !self.servers[server].outbox.borrow().pages.is_empty()
     }
 
     /// Hears that every page of the server is gone: held, reserved and returned pages alike.
