@@ -4,18 +4,25 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use keelring::{Client, Error, Options, ParcelError, ParcelRef, StoreOptions, admin};
+use keelring_harness::Process;
 use keelring_lab::Cluster;
 use keelring_lab::workload::PoolSpec;
 
-use crate::fixture::{TIMEOUT, eventually, governed, json, spec, succeeds};
+use crate::fixture::{self, TIMEOUT, eventually, json, spec, succeeds};
 
 const KEEP: Duration = Duration::from_secs(600);
 const PAGES: u32 = 16_384;
 
-fn start(servers: usize) -> (Cluster, Client) {
-    let cluster = governed(&PoolSpec { pages_per_server: PAGES, ..spec(servers) });
+fn start_warden(cluster: &Cluster) -> Process {
+    fixture::start(fixture::command(&cluster.pool_file(), "warden")).0
+}
+
+fn start(servers: usize) -> (Cluster, Process, Client) {
+    let cluster = fixture::cluster(&PoolSpec { pages_per_server: PAGES, ..spec(servers) });
+    let warden = start_warden(&cluster);
+    fixture::await_adoption(cluster.pool());
     let client = Client::connect(cluster.pool(), Options::default()).unwrap();
-    (cluster, client)
+    (cluster, warden, client)
 }
 
 /// From no bytes to about 3 MiB, and different in each word.
@@ -44,7 +51,8 @@ fn expect_all_free(cluster: &Cluster, servers: usize) {
 
 #[test]
 fn servers_are_drained_and_removed_while_parcels_are_read_put_and_freed() {
-    let (mut cluster, client) = start(3);
+    let (cluster, warden, client) = start(3);
+    let mut wardens = vec![warden];
     let (file, job) = (cluster.pool_file(), client.join_group("job", KEEP).unwrap());
     let stored = Vec::from_iter((0..40).map(|number| job.put(b"", &bytes(number)).unwrap()));
     let (is_done, began) = (AtomicBool::new(false), Instant::now());
@@ -61,8 +69,8 @@ fn servers_are_drained_and_removed_while_parcels_are_read_put_and_freed() {
             succeeds(&file, &format!("server drain {server}"));
             if server == 1 {
                 std::thread::sleep(Duration::from_millis(300));
-                cluster.wardens().clear();
-                cluster.start_warden().unwrap();
+                wardens.clear();
+                wardens.push(start_warden(&cluster));
             }
             succeeds(&file, &format!("server remove {server} --wait-s 25"));
         }
@@ -78,7 +86,7 @@ fn servers_are_drained_and_removed_while_parcels_are_read_put_and_freed() {
 
 #[test]
 fn two_copies_survive_one_server_after_another_and_those_come_back_with_nothing_freed() {
-    let (mut cluster, client) = start(4);
+    let (mut cluster, _warden, client) = start(4);
     let (job, two) =
         (client.join_group("job", KEEP).unwrap(), StoreOptions::default().with_copies(2));
     let stored =
@@ -118,7 +126,7 @@ fn two_copies_survive_one_server_after_another_and_those_come_back_with_nothing_
 
 #[test]
 fn status_counts_the_parcels_whose_second_copy_has_nowhere_to_go() {
-    let (mut cluster, client) = start(2);
+    let (mut cluster, _warden, client) = start(2);
     let (file, job) = (cluster.pool_file(), client.join_group("job", KEEP).unwrap());
     for number in [1, 19] {
         job.put_with(b"", &bytes(number), StoreOptions::default().with_copies(2)).unwrap();

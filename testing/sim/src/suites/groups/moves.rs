@@ -64,6 +64,11 @@ play!(
 play!("moves/double-loss", "5 servers, steady: a join 1h; a pair 0,1; a pair 2,3; risky; down 0,1 40s; [wait 0s|rack 0,1 east]; wait 30s; a cannot list; a cannot read 0;
     [abandon 0,1|abandon 0; wait 5s; abandon 1]; a list");
 
+play!(
+    "moves/loss-without-room",
+    "3 servers, steady: a join 1h; a pair 0*9,1*9; a:other join 1h; a:other seal 2*56; risky; abandon 0; wait 20s; wipe 1; a list"
+);
+
 // Both servers of a pair are away for long, and either may never come back.
 play!(
     "moves/double-outage",
