@@ -61,6 +61,7 @@ fn print(view: &PoolView) {
             say(format!("server {server}: its parcel table is {share}% full: {advice}"));
         }
     }
+    view.moves().for_each(say);
     if !view.clients.is_empty() {
         let header = ["CLIENT", "LEASE", "PAGES", "SERVERS"];
         say(format!("\n{}", table(&header, 2, view.clients.iter().map(client_row))));

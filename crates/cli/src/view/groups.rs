@@ -6,6 +6,7 @@ use keelring::admin::{GroupId, GroupRecord, GroupState, Settings, Team};
 use serde::Serialize;
 
 use super::{PoolView, ServerView};
+use crate::output::{grouped, pages_text};
 
 #[derive(Default, Serialize)]
 pub struct GroupView {
@@ -19,6 +20,8 @@ pub struct GroupView {
     pub pages: u64,
     /// The slots that its parcels take in the servers' parcel tables.
     pub parts: u64,
+    /// How many of its parcels with two copies the wardens know to lack one.
+    pub lacking_a_copy: u64,
     /// Whether it has ended, and its pages are being given back.
     pub ending: bool,
     /// For about how long it lasts without a member. Without the wardens, this is its whole keep time.
@@ -62,15 +65,39 @@ impl PoolView {
     pub fn add_records(&mut self, records: Vec<GroupRecord>) {
         let places =
             BTreeMap::from_iter(self.groups.iter().enumerate().map(|(at, it)| (it.id, at)));
-        for GroupRecord { id, label, members, time_left, .. } in records {
+        for GroupRecord { id, label, members, time_left, lacking, .. } in records {
             let at = places.get(&id).copied().unwrap_or_else(|| {
                 self.groups.push(GroupView::default());
                 self.groups.len() - 1
             });
             let group = &mut self.groups[at];
             (group.name, group.owner) = (label.name, label.owner);
+            group.lacking_a_copy = lacking;
             (group.members, group.left_s) = (Some(members), time_left.as_secs());
         }
+    }
+
+    /// What the wardens have yet to move or to copy.
+    pub fn moves(&self) -> impl Iterator<Item = String> {
+        let draining = self.servers.iter().filter(|it| it.state() == "draining");
+        let left = draining.filter_map(|ServerView { server, usage, .. }| {
+            let pages = usage
+                .as_ref()?
+                .groups
+                .iter()
+                .filter(|it| it.parts > 0)
+                .map(|it| it.pages)
+                .reduce(u64::saturating_add)?;
+            Some(format!("server {server}: {} of parcels left to move", pages_text(pages)))
+        });
+        let lacking = self.groups.iter().filter(|it| it.lacking_a_copy > 0);
+        left.chain(lacking.map(|it| {
+            format!(
+                "group {}: parcels that lack their second copy: {}",
+                it.name,
+                grouped(it.lacking_a_copy)
+            )
+        }))
     }
 
     pub fn add_teams(&mut self, settings: &Settings) {

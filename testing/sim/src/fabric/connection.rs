@@ -1,7 +1,8 @@
 //! A session, and the ways in which it ends.
 
 use std::cell::Cell;
-use std::rc::Rc;
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
 
 use keelring_protocol::layout::FORMAT_WORD;
 use keelring_verbs::work_channel::WorkChannel;
@@ -26,7 +27,12 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub fn open(world: &Rc<World>, process: &Rc<Process>) -> Rc<Connection> {
+    /// A leader has several fabrics, and a session replaces only the `last` of its own. Any other process has one.
+    pub fn open(
+        world: &Rc<World>,
+        process: &Rc<Process>,
+        last: &RefCell<Weak<Connection>>,
+    ) -> Rc<Connection> {
         let (ends, keep_alive) = (Endpoints::new(world, process), world.scenario.keep_alive);
         let connection = Rc::new(Connection { ends, pipelines: Default::default() });
         trace!(world, process, "opens a session");
@@ -35,7 +41,10 @@ impl Connection {
 
         let mut connections = process.connections.borrow_mut();
         connections.retain(|earlier| earlier.strong_count() > 0);
-        for earlier in connections.iter().filter_map(|at| at.upgrade()).filter(|_| keep_alive) {
+        let own = [last.replace(Rc::downgrade(&connection)) as _];
+        let replaced = if process.is_leader() { &own[..] } else { &connections[..] };
+        for earlier in replaced.iter().filter_map(Weak::<dyn Link>::upgrade).filter(|_| keep_alive)
+        {
             earlier.supersede();
         }
         connections.push(Rc::downgrade(&connection) as _);

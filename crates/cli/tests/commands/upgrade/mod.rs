@@ -84,7 +84,8 @@ fn a_drain_after_an_upgrade_loses_nothing() {
     succeeds(&file, "upgrade");
     let _warden = Warden::start(&nodes.pool);
     succeeds(&file, "server drain 1");
-    fails(&file, "server remove 1", "parcels");
+    succeeds(&file, "server remove 1 --wait-s 30");
+    nodes.stop(1);
 
     let (client, parcels) = (connect(&nodes.pool), parcels(FOLDER));
     let stored =
@@ -97,8 +98,6 @@ fn a_drain_after_an_upgrade_loses_nothing() {
     client
         .free_parcels(&Vec::from_iter(stored().filter(|it| it.0.key != "on-0").map(|it| it.1)))
         .unwrap();
-    succeeds(&file, "server remove 1 --wait-s 30");
-    nodes.stop(1);
     assert_eq!(eventually(|| kept.list().ok()).len(), 1);
 }
 

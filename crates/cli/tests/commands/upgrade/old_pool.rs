@@ -84,6 +84,8 @@ pub fn connect(pool: &Pool) -> Client {
     Client::connect(pool, Options::default()).unwrap()
 }
 
+const INDEXES: &str = "keelring:indexes";
+
 /// The free and the sealed pages, once no page is anywhere else.
 fn pages(pool: &Pool) -> Option<(u64, u64)> {
     let audits = Vec::from_iter(pool.numbers().map(|server| admin::audit(pool, server).unwrap()));
@@ -107,7 +109,8 @@ pub fn check_and_empty(pool: &Pool, folder: impl AsRef<Path>) {
     let draining = map.members().filter(|&at| map.server_state(at) == ServerState::Draining);
     assert_eq!(Vec::from_iter(draining), [2]);
 
-    let groups = admin::groups(pool).unwrap();
+    let mut groups = admin::groups(pool).unwrap();
+    groups.retain(|it| it.label.name != INDEXES);
     let keeps = groups.iter().filter(|it| {
         !["bulk", "huge", "join"].iter().any(|start| it.label.name.starts_with(start))
     });
@@ -120,7 +123,14 @@ pub fn check_and_empty(pool: &Pool, folder: impl AsRef<Path>) {
     let parcels = parcels(folder);
     let live = || parcels.iter().filter(|it| it.is_live);
     let sealed = live().map(|it| it.len.div_ceil(PAGE_SIZE) as u64).sum::<u64>();
-    let (free, _) = eventually(|| pages(pool).filter(|it| it.1 == sealed));
+    // It also moves the parcels of the server that drains, which takes some pages for an index.
+    let shares = || {
+        pool.numbers().flat_map(|server| {
+            admin::Observer::connect(pool, server).unwrap().snapshot().unwrap().groups
+        })
+    };
+    let indexed = || shares().filter(|it| it.name == INDEXES).map(|it| it.pages).sum::<u64>();
+    let (free, sealed) = eventually(|| pages(pool).filter(|it| it.1 == sealed + indexed()));
 
     let client = connect(pool);
     for (parcel, reference) in parcels.iter().filter_map(|it| Some((it, it.reference?))) {

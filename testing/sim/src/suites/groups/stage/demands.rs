@@ -3,10 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_protocol::admin;
+use keelring_protocol::admin::{self, Holder};
 use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::map::groups::INDEXES;
 
 use super::{HOUR, Stage};
+use crate::actors::wardens;
 use crate::base::executor::{Time, ms};
 use crate::machines::direct::{Direct, at_once};
 use crate::run::lifecycle::snapshot;
@@ -22,9 +24,26 @@ const RENEWAL: Duration = ms(500);
 /// A fault that ends later than this stands for one that never does.
 const FOR_GOOD: Time = ms(3_000_000);
 
-pub(super) fn sealed_pages(world: &World) -> u64 {
+/// The first word of each page that an audit finds sealed, except in an index. A share of those is left if any is.
+fn sealed_words(world: &World) -> Vec<u64> {
+    let (state, node, mut words) = (world.council.state.borrow(), &world.node, Vec::new());
+    let indexes = state
+        .groups()
+        .named(INDEXES)
+        .and_then(|it| state.groups().get(it)?.shares.get(&world.index));
+    let mut note = |holder, pages: &[u32]| {
+        if matches!(holder, Holder::Group(place) if Some(&place) != indexes) {
+            words
+                .extend(pages.iter().map(|&id| node.word(node.layout.page(0) + 8 * u64::from(id))));
+        }
+    };
     let conn = at_once(Direct(world.env.clone()).server().open());
-    conn.and_then(|conn| at_once(admin::audit(&conn, &mut |_, _| {}))).map_or(0, |it| it.sealed)
+    _ = conn.and_then(|conn| at_once(admin::audit(&conn, &mut note)));
+    words
+}
+
+fn sealed_pages(world: &World) -> u64 {
+    sealed_words(world).len() as u64
 }
 
 impl Stage {
@@ -39,12 +58,43 @@ impl Stage {
                 self.expect_count("over_limit", "pages are sealed", self.sealed().max(most), most);
             }
             "counted" => {
-                let counted = self.pool.iter().filter_map(snapshot).map(|it| it.sealed).sum();
+                let counted = self
+                    .pool
+                    .iter()
+                    .filter_map(snapshot)
+                    .map(|it| {
+                        it.sealed
+                            - it.groups
+                                .iter()
+                                .filter(|it| it.name == INDEXES)
+                                .map(|it| it.pages)
+                                .sum::<u64>()
+                    })
+                    .sum();
                 self.expect_count("corrupt", "pages are counted", counted, words.number() as u64);
             }
             "living" => {
                 let living = world.council.state.borrow().groups().living().count() as u64;
                 self.expect_count("parcel_gone", "groups live", living, words.number() as u64);
+            }
+            "whole" => self.expect_whole(words.span()).await,
+            "risky" => self.oracle().risk(|it| it.is_pair),
+            "moving" => {
+                let until = world.now() + ms(30_000);
+                while world.now() < until
+                    && !wardens::map(world).shelves().values().any(|it| it.is_moving)
+                {
+                    world.sleep(ms(1)).await;
+                }
+            }
+            "used" => {
+                let used = wardens::map(world).teams().map(|(_, team)| team.used).sum();
+                self.expect_count(
+                    "over_limit",
+                    "pages count for teams",
+                    used,
+                    words.number() as u64,
+                );
             }
             "back" => self.expect_back(world.now() + words.span(), ms(0)).await,
             "kept" | "expires" => {
@@ -76,6 +126,38 @@ impl Stage {
             _ => return false,
         }
         true
+    }
+
+    /// Waits until each page of each pair lies in two racks, on servers that answer. That may take so long.
+    async fn expect_whole(&self, limit: Duration) {
+        let (world, due) = (self.world(), self.world().now() + limit);
+        let is_whole = || {
+            let (map, oracle) = (wardens::map(world), self.oracle());
+            let answering = self
+                .pool
+                .iter()
+                .filter(|it| !it.is_removed.get() && it.node.closed_until() <= world.now());
+            let held = Vec::from_iter(answering.map(|it| (it.index, sealed_words(it))));
+            let mut pairs = oracle
+                .runs
+                .keys()
+                .flat_map(|&it| oracle.kept(it, world.now()))
+                .filter(|it| it.1.is_pair);
+            pairs.all(|(_, pair)| {
+                pair.words.iter().all(|word| {
+                    let servers =
+                        held.iter().filter(|(_, words)| words.contains(word)).map(|it| it.0);
+                    let racks = servers.map(|at| map.rack(at).ok_or(at));
+                    std::collections::BTreeSet::from_iter(racks).len() > 1
+                })
+            })
+        };
+        while !is_whole() {
+            if world.now() > due {
+                world.fail("late_repair", format!("a pair still lacks a copy after {limit:?}"));
+            }
+            world.sleep(ms(200)).await;
+        }
     }
 
     fn sealed(&self) -> u64 {
