@@ -8,10 +8,10 @@
 
 use std::ops::Range;
 
+use super::geometry::{ANNEX_LEN, ANNEXES_MAX};
 use super::{Layout, Part, Slot, SlotState};
 
-/// The number of slots in an annex.
-pub(crate) const ANNEX_LEN: u32 = Part::LEN as u32 / 8;
+const _: () = assert!(8 * ANNEX_LEN as usize == Part::LEN);
 
 /// The low half of the word of a slot whose body has an annex's words. That reads as EMPTY, and no claim expects it.
 const MARK: u32 = 1;
@@ -24,19 +24,16 @@ const PAGE_MASK: u64 = (1 << 29) - 1;
 pub struct Extent(pub u64);
 
 impl Extent {
-    const BITS: u32 = 20;
-
-    /// The most annexes that a table can have.
-    pub(super) const MAX: u32 = (1 << Self::BITS) - 1;
+    const BITS: u32 = ANNEXES_MAX.count_ones();
 
     /// Parts may be sealed into so many annexes, from the first.
     pub fn open(self, layout: &Layout) -> u32 {
-        (self.0 as u32 & Self::MAX).min(self.used(layout))
+        (self.0 as u32 & ANNEXES_MAX).min(self.used(layout))
     }
 
     /// No part lies beyond so many annexes.
     pub fn used(self, layout: &Layout) -> u32 {
-        ((self.0 >> Self::BITS) as u32 & Self::MAX).min(layout.geometry.annexes)
+        ((self.0 >> Self::BITS) as u32 & ANNEXES_MAX).min(layout.geometry.annexes)
     }
 
     /// The next word. It counts the changes, so that a late CAS finds no word twice.

@@ -5,11 +5,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Layout;
-use super::annex::{ANNEX_LEN, Extent};
 use crate::base::timing::{LEASE, QUARANTINE};
 
 /// The size of a page in bytes.
 pub const PAGE_SIZE: usize = 4096;
+
+/// The number of slots in an annex of the parcel table.
+pub(crate) const ANNEX_LEN: u32 = 160;
+
+/// The most annexes that a table can have.
+pub(super) const ANNEXES_MAX: u32 = (1 << 20) - 1;
 
 /// The shape of one server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,7 +116,7 @@ impl Geometry {
             ("seats", self.seats, 1, Self::SEATS_MAX),
             ("segment length", self.segment_len, 256, 1 << 16),
             ("parcel slots", self.parcel_slots, 0, 1 << 24),
-            ("annexes", self.annexes, 0, Extent::MAX.min(self.parcel_slots.saturating_sub(1) / 2)),
+            ("annexes", self.annexes, 0, ANNEXES_MAX.min(self.parcel_slots.saturating_sub(1) / 2)),
             ("lease in ms", millis(self.lease), millis(LEASE), day),
             ("quarantine in ms", millis(self.quarantine), millis(LEASE), day),
         ];
