@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelring::Pool;
 
 use crate::args::{self, Versioned};
-use crate::hints::Hints;
+use crate::hints::Hint;
 use crate::status::{Result, Status, call};
 use crate::table::{Table, Tables};
 use crate::{handle, message};
@@ -20,7 +20,7 @@ pub struct Client {
     pub(crate) inner: keelring::Client,
     /// The tables of the first servers in the pool file, closer at hand for the fast grab.
     pub(crate) first_tables: [Option<&'static Table>; Tables::AT_HAND],
-    pub(crate) hints: Hints,
+    pub(crate) hint: Hint,
     tables: Arc<Tables>,
 }
 
@@ -119,8 +119,8 @@ pub unsafe extern "C" fn keelring_connect(
         }));
         message::prepare();
         let (inner, first_tables) = (keelring::Client::connect(&pool, chosen)?, tables.taken());
-        let hints = Hints::default();
-        client.write(Box::into_raw(Box::new(Client { inner, first_tables, hints, tables })));
+        let hint = Hint::default();
+        client.write(Box::into_raw(Box::new(Client { inner, first_tables, hint, tables })));
         Ok(())
     })
 }

@@ -1,18 +1,17 @@
 //! The C calls that grab pages.
 
-use std::ptr::NonNull;
+use std::ptr::{NonNull, from_ref};
 use std::time::Duration;
 
 use keelring::Page;
+use keelring::parts::prefetch;
 
 use crate::handle::{Handle, table_for};
-use crate::hints::prefetch;
 use crate::status::{Result, Status, call};
-use crate::table::Word;
 use crate::{Client, args};
 
-/// About one grab in so many brings its thread's hints up to date.
-const HINT_PERIOD: u32 = 16;
+/// About one grab in so many brings the client's hint up to date.
+const HINT_PERIOD: u32 = 64;
 
 /// Grabs a page, within the deadline in the options. Its bytes read as zeros until written.
 ///
@@ -46,8 +45,13 @@ pub unsafe extern "C" fn keelring_grab_exact(
 ) -> Status {
     // SAFETY: the header's rules for pointers.
     call(|| unsafe {
-        let (client, pages) = (Client::open(client)?, args::array(pages, count, "pages")?);
-        grab_array(client, count, deadline_us, pages).map(drop)
+        let client = args::not_null(client, "client")?.as_ref();
+        let out = args::array(pages, count, "pages")?;
+        let room = std::slice::from_raw_parts_mut(out.as_ptr().cast(), count);
+        if client.inner.try_grab_all(room) {
+            return Handle::issue_all(pages.cast(), count, pages, &client.first_tables);
+        }
+        grab_array(&client.inner, count, deadline_us, out).map(drop)
     })
 }
 
@@ -80,17 +84,22 @@ unsafe fn grab_one(client: *const Client, deadline_us: Option<u64>, out: *mut Ha
     // SAFETY: the caller's promise, throughout.
     unsafe {
         let mut page = None;
-        if let Some(Client { inner, first_tables, hints, .. }) = client.as_ref()
+        if let Some(Client { inner, first_tables, hint, .. }) = client.as_ref()
             && !out.is_null()
         {
             prefetch(out.addr());
-            hints.own().prefetch();
+            hint.prefetch();
             if let Some(grabbed) = inner.try_grab() {
                 if let Some(&Some(table)) = first_tables.get(grabbed.server())
-                    && !grabbed.position().is_multiple_of(HINT_PERIOD)
-                    && let Some(generation) =
-                        table.early_word(grabbed.position()).and_then(Word::held)
+                    && let Some(word) = table.early_word(grabbed.position())
+                    && let Some(generation) = word.held()
                 {
+                    // Positions rise, so the next grabs' words follow this one.
+                    let [word, key] = [from_ref(word).addr(), from_ref(&table.key).addr()];
+                    [64, 128, 192].iter().for_each(|ahead| prefetch(word + ahead));
+                    if grabbed.position().is_multiple_of(HINT_PERIOD) {
+                        hint.note(inner.likely_addresses(), [word, key]);
+                    }
                     out.write(Handle::new(table, grabbed, generation));
                     return Ok(());
                 }
@@ -101,7 +110,7 @@ unsafe fn grab_one(client: *const Client, deadline_us: Option<u64>, out: *mut Ha
     }
 }
 
-/// Does what a warm grab has left undone, and notes where the next grab will look.
+/// Does what a warm grab has left undone.
 ///
 /// # Safety
 ///
@@ -116,15 +125,15 @@ unsafe fn finish_grab(
 ) -> Result {
     let (client, out) = (args::not_null(client, "client")?, args::not_null(out, "page")?);
     // SAFETY: the caller's promise.
-    let Client { inner: client, first_tables, hints, .. } = unsafe { client.as_ref() };
+    let client = unsafe { client.as_ref() };
     let page = match (page, deadline_us) {
         (Some(page), _) => page,
-        (None, Some(deadline_us)) => client.grab_within(Duration::from_micros(deadline_us))?,
-        (None, None) => client.grab()?,
+        (None, Some(deadline_us)) => {
+            client.inner.grab_within(Duration::from_micros(deadline_us))?
+        }
+        (None, None) => client.inner.grab()?,
     };
-    let table = first_tables.get(page.server()).copied().flatten();
-    let table = table.unwrap_or_else(|| table_for(page.lease()));
-    hints.own().note(client.likely_addresses(), table.addresses(page.position()));
+    let table = table_for(page.lease());
     // SAFETY: the caller's promise.
     unsafe { out.write(Handle::issue(page, table)?) };
     Ok(())
@@ -136,6 +145,7 @@ unsafe fn finish_grab(
 /// # Safety
 ///
 /// `out` is valid for writes.
+#[inline(never)]
 unsafe fn grab_array(
     client: &keelring::Client,
     least: usize,
@@ -153,6 +163,6 @@ unsafe fn grab_array(
     unsafe {
         let room = std::slice::from_raw_parts_mut(pages.cast(), most);
         let count = client.grab_into(least, Duration::from_micros(deadline_us), room)?;
-        Handle::issue_all(pages, count, out).map(|()| count)
+        Handle::issue_all(pages, count, out, &[]).map(|()| count)
     }
 }

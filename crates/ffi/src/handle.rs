@@ -39,19 +39,26 @@ impl Handle {
         Ok(Handle::new(table, page, generation))
     }
 
-    /// Writes the handles of `count` pages to `out`, or returns them all.
+    /// Writes the handles of `count` pages to `out`, or returns them all. Some servers' tables may be `at_hand`.
     ///
     /// # Safety
     ///
     /// `pages` points to that many pages, which the caller gives up, and `out` has room for as many
     /// handles. The pages may lie at the start of that room, since this works from back to front.
-    pub(crate) unsafe fn issue_all(pages: *mut Page, count: usize, out: *mut Handle) -> Result {
+    #[inline(always)]
+    pub(crate) unsafe fn issue_all(
+        pages: *mut Page,
+        count: usize,
+        out: *mut Handle,
+        at_hand: &[Option<&Table>],
+    ) -> Result {
         // SAFETY: the caller's promise. Handle `n` covers no page before page `n`, which is read
         // before that handle is written.
         unsafe {
             for at in (0..count).rev() {
                 let page = pages.add(at).read();
-                let table = table_for(page.lease());
+                let table = at_hand.get(page.server()).copied().flatten();
+                let table = table.unwrap_or_else(|| table_for(page.lease()));
                 out.add(at).write(Handle::issue(page, table).inspect_err(|_| {
                     std::ptr::slice_from_raw_parts_mut(pages, at).drop_in_place();
                     (at + 1..count).for_each(|at| _ = (*out.add(at)).give_back());

@@ -172,8 +172,16 @@ impl Client {
 
     /// The addresses that the calling thread's next grab is likely to read, for the C library.
     #[doc(hidden)]
+    #[inline(always)]
     pub fn likely_addresses(&self) -> [usize; 5] {
         self.cache.likely_addresses()
+    }
+
+    /// Fills all the places if that needs no search, and says whether it has.
+    #[doc(hidden)]
+    #[inline(always)]
+    pub fn try_grab_all(&self, into: &mut [MaybeUninit<Page>]) -> bool {
+        self.cache.try_grab_all(|| self.cycles.cycles(), into, |page| MaybeUninit::new(Page(page)))
     }
 
     #[cold]
@@ -243,6 +251,11 @@ impl Client {
     /// # Ok::<(), keelring::Error>(())
     /// ```
     pub fn grab_exact(&self, count: usize, deadline: Duration, into: &mut Vec<Page>) -> Result<()> {
+        if into.spare_capacity_mut().get_mut(..count).is_some_and(|room| self.try_grab_all(room)) {
+            // SAFETY: the grab has filled that many places.
+            unsafe { into.set_len(into.len() + count) };
+            return Ok(());
+        }
         self.grab_many(count, count, deadline, &mut VecSink(into)).map(drop)
     }
 

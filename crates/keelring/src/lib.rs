@@ -94,5 +94,9 @@ pub mod parts {
         os::sync::EventCount,
         runtime::outrank_workers,
     };
-    pub use crate::{os::platform::thread_hint, page::check_lease, page::return_if};
+    pub use crate::{
+        os::platform::{prefetch, thread_hint},
+        page::check_lease,
+        page::return_if,
+    };
 }

@@ -41,12 +41,6 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    /// The addresses that a grab is likely to read, if it follows the one that got `entry`.
-    pub fn addresses(&self, entry: u32) -> [usize; 2] {
-        let word = self.memory.word(entry).map_or(0, |word| std::ptr::from_ref(word).addr());
-        [word, std::ptr::from_ref(&self.key).addr()]
-    }
-
     /// The word of an entry, if it is mapped.
     #[inline]
     pub fn word(&self, entry: u32) -> Option<&'static Word> {

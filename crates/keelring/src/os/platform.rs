@@ -36,6 +36,11 @@ impl Platform for Os {
         thread_hint()
     }
 
+    #[inline(always)]
+    fn prefetch(&self, address: usize) {
+        prefetch(address);
+    }
+
     fn wake_background(&self) {
         self.background.notify();
     }
@@ -64,6 +69,18 @@ pub fn thread_hint() -> usize {
     let marker = 0u8;
     let stack = ((&raw const marker).addr() >> 16) as u32;
     (stack.wrapping_mul(0x9e37_79b9) >> 26) as usize
+}
+
+/// Begins to load a cache line.
+#[inline(always)]
+pub fn prefetch(_address: usize) {
+    // SAFETY: a prefetch changes nothing, and faults at no address.
+    unsafe {
+        #[cfg(target_arch = "x86_64")]
+        std::arch::asm!("prefetcht0 [{}]", in(reg) _address, options(nostack, preserves_flags));
+        #[cfg(target_arch = "aarch64")]
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) _address, options(nostack, preserves_flags));
+    }
 }
 
 /// Polls a grab or a flush until it ends, and sleeps on `events` in between.

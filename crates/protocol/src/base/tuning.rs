@@ -24,6 +24,10 @@ pub const TURNOVER_SHARE_OF_POOL: f64 = 0.05;
 /// an eighth of its turnover. It needs less than that client, because it can fall back on its own returns.
 pub const CUSHION_SHARE_OF_EQUAL: f64 = 0.35;
 
+/// The least that it aims at, in batches, unless an idle client has less. Takes come by the batch, so a light
+/// client would otherwise run low before most of its ticks.
+pub const CUSHION_BATCHES: usize = 3;
+
 /// A server's part of a window is at most so many times its part of the pool.
 pub const PART_BY_SIZE_MAX: f64 = 1.5;
 

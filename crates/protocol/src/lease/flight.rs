@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use crate::Instant;
+use crate::base::timing::RENEWAL;
 
 /// The pages that a transaction may always move each way. That is about 48 KiB, or 31 MB for 640
 /// clients, which a link of 2 Gbit/s carries in an eighth of a second.
@@ -26,13 +27,15 @@ pub(super) struct Flight {
     shortest: Option<Duration>,
     /// Twice the pages of the last commit, and until when the next transaction may move that many.
     earned: (usize, Instant),
+    /// What a seat that commits at every tick may move, and until when.
+    usual: (usize, Instant),
 }
 
 impl Flight {
     /// The most pages that a transaction may take, and the most that it may give.
     pub fn pages_max(&self, now: Instant) -> usize {
-        let (pages, until) = self.earned;
-        if now < until { pages.clamp(FLIGHT_MIN, FLIGHT_MAX) } else { FLIGHT_MIN }
+        let at = |(pages, until)| if now < until { pages } else { 0 };
+        at(self.earned).max(at(self.usual)).clamp(FLIGHT_MIN, FLIGHT_MAX)
     }
 
     /// Hears of a round trip that has just ended, and of the pages that it committed, if any.
@@ -46,6 +49,10 @@ impl Flight {
             let is_prompt = now - posted_at <= shortest + queueing_max;
             let until = now + 4 * shortest + QUEUEING_MAX;
             self.earned = (if is_prompt { 2 * pages } else { 0 }, until);
+            // Ticks are spread out, so the link has shown that it carries about this much from every seat.
+            let usual =
+                (pages + pages / 2).max(self.usual.0 - self.usual.0 / 8).min(2 * FLIGHT_MIN);
+            self.usual = (if is_prompt { usual } else { 0 }, now + 2 * RENEWAL);
         }
     }
 }
@@ -81,6 +88,15 @@ mod tests {
             assert!(len <= WORK_LIST_BYTES_MAX, "a commit of {len} bytes");
             gave = took[..if round < 3 { 0 } else { gives * batch }].to_vec();
         }
+    }
+
+    #[test]
+    fn a_seat_may_move_as_much_at_its_next_tick_unless_it_has_met_a_queue() {
+        let (mut flight, at) = (Flight::default(), |ms: u64| Instant(ms * 1_000_000));
+        flight.note(at(0), at(1), FLIGHT_MAX);
+        assert_eq!(flight.pages_max(at(450)), 2 * FLIGHT_MIN);
+        flight.note(at(450), at(500), 2 * FLIGHT_MIN);
+        assert_eq!(flight.pages_max(at(900)), FLIGHT_MIN);
     }
 
     /// Seats keep committing through a link of 2 Gbit/s, at 6 bytes a page and at most 32,768

@@ -49,8 +49,9 @@ impl Seat {
         self.pace.begin_visit(conn.now(), self.leaving.len());
         // Short batches in deep lanes would fill the ring.
         if self.is_short(conn, self.leaving.len()) && !self.transaction.room.fits_short() {
-            self.transaction.let_go_of_room(&conn.layout, Instant::NEVER);
-            if !conn.has_shallow_lane() {
+            if conn.has_shallow_lane() {
+                self.transaction.let_go_of_room(&conn.layout, Instant::NEVER);
+            } else {
                 has_moved = self.merge(conn).await?;
                 if wanted.batches() == 0 {
                     return Ok(Visit { has_moved, _turn: turn });

@@ -254,7 +254,9 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         let (cache, mut pages, before) = (self.cache, [HeldPage::default(); POP_MAX], self.got);
         while let Some((lease, count)) = cache.pop(
             &cache.servers[number],
+            1,
             &mut pages[..POP_MAX.min(self.most - self.got)],
+            |_, page| page,
             self.leaves_notices,
         ) {
             sink.append(lease, &pages[..count]);

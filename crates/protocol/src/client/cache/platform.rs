@@ -18,6 +18,10 @@ pub trait Platform {
     #[inline(always)]
     fn preemption_point(&self) {}
 
+    /// Begins to load the cache line at an address, which may be any number.
+    #[inline(always)]
+    fn prefetch(&self, _address: usize) {}
+
     /// A number that tends to differ between threads, and to stay the same for one thread.
     fn thread_hint(&self) -> usize;
 

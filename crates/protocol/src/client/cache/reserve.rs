@@ -28,17 +28,20 @@ pub struct Reserve {
 
 impl Reserve {
     /// The number of pages that were ever popped.
+    #[inline]
     pub fn popped(&self) -> u64 {
         // Pairs with the CAS in `pop`: a consumer has read a cell before the producer reuses it.
         self.head.load(Acquire)
     }
 
     /// The number of pages that were ever pushed.
+    #[inline]
     pub fn pushed(&self) -> u64 {
         self.tail.load(Relaxed)
     }
 
     /// The number of pages in the queue.
+    #[inline]
     pub fn len(&self) -> usize {
         let head = self.popped();
         (self.pushed() - head) as usize
@@ -78,6 +81,7 @@ impl Reserve {
     }
 
     /// Where the next pop is likely to find its ring, and its first cell.
+    #[inline(always)]
     pub fn next_addresses(&self) -> [usize; 2] {
         let ring = &self.rings[self.level.load(Relaxed) as usize];
         let cell = ring.get().map(|ring| std::ptr::from_ref(cell(ring, self.head.load(Relaxed))));
@@ -91,21 +95,36 @@ impl Reserve {
     /// The orderings of the head and the tail ensure that, so `admit` needs none of its own.
     #[inline(always)]
     pub fn pop<T>(&self, out: &mut [HeldPage], admit: impl Fn() -> Option<T>) -> Option<Popped<T>> {
+        self.pop_as(1, out, admit, |_, page| page)
+    }
+
+    /// The same, if the queue has at `least` so many pages. It stores what `wrap` makes of each, and may
+    /// overwrite `out` even if it fails.
+    #[inline(always)]
+    pub fn pop_as<T, U>(
+        &self,
+        least: usize,
+        out: &mut [U],
+        mut admit: impl FnMut() -> Option<T>,
+        wrap: impl Fn(&T, HeldPage) -> U,
+    ) -> Option<Popped<T>> {
         // Acquiring the head shows us the tail that its last mover saw, so the tail is never behind.
         let (mut head, mut was_raced) = (self.head.load(Acquire), false);
         loop {
             let len = (self.tail.load(Acquire) - head) as usize;
             let count = len.min(out.len());
-            if count == 0 {
+            if count < least.max(1) {
                 std::hint::cold_path();
                 return None;
             }
             let (admitted, ring) = (admit()?, self.ring(self.level.load(Acquire) as usize));
             for (number, page) in (head..).zip(&mut out[..count]) {
-                *page = HeldPage::from_word(cell(ring, number).load(Relaxed));
+                *page = wrap(&admitted, HeldPage::from_word(cell(ring, number).load(Relaxed)));
             }
+            let (left, next) =
+                (len - count, std::ptr::from_ref(cell(ring, head + count as u64)).addr());
             match self.head.compare_exchange(head, head + count as u64, Release, Acquire) {
-                Ok(_) => return Some(Popped { count, left: len - count, was_raced, admitted }),
+                Ok(_) => return Some(Popped { count, left, next, was_raced, admitted }),
                 Err(moved) => (head, was_raced) = (moved, true),
             }
         }
@@ -118,6 +137,8 @@ pub struct Popped<T> {
     pub count: usize,
     /// The number of pages that stayed in the queue.
     pub left: usize,
+    /// The address of the next cell, to be prefetched.
+    pub next: usize,
     /// Whether another thread popped in between, so that the CAS had to be repeated.
     pub was_raced: bool,
     /// What `admit` gave.

@@ -19,7 +19,7 @@ use crate::base::server_set::SharedServerSet;
 use crate::base::timing::PAUSE;
 use crate::{HeldPage, Instant, LeaseId, SERVERS_MAX, ServerId, ServerSet, ServerTable};
 
-/// The most pages in one pop. Its buffer is on the stack, which is cold in a thread that has just
+/// The most pages in one pop of a slow grab. Its buffer is on the stack, which is cold in a thread that has just
 /// woken. Workers also add up the reserves each time that one has fallen by so many pages.
 pub(super) const POP_MAX: usize = 64;
 
@@ -88,6 +88,31 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// The same, for a caller that can read the platform's cycle counter without the platform.
     #[inline(always)]
     pub fn try_grab_with(&self, cycles: impl FnOnce() -> u64) -> Option<Handle> {
+        let mut page = [Handle::default()];
+        self.pop(self.warm_server(cycles)?, 1, &mut page, Handle::new, false).map(|_| page[0])
+    }
+
+    /// The fast path for several pages. It fills `out` with what `wrap` makes of each page, if the reserve that
+    /// this thread used last has enough. If it says no, it has taken none, whatever it has stored.
+    #[inline(always)]
+    pub fn try_grab_all<T>(
+        &self,
+        cycles: impl FnOnce() -> u64,
+        out: &mut [T],
+        wrap: impl Fn(Handle) -> T,
+    ) -> bool {
+        let (count, wrap) = (out.len(), |lease, page| wrap(Handle::new(lease, page)));
+        self.warm_server(cycles).filter(|server| server.reserve.len() >= count).is_some_and(
+            |server| {
+                self.shortage.waiters.note_size(count);
+                self.pop(server, count, out, wrap, false).is_some()
+            },
+        )
+    }
+
+    /// The server that the calling thread tries first, unless a grab must take the slow path.
+    #[inline(always)]
+    fn warm_server(&self, cycles: impl FnOnce() -> u64) -> Option<&ServerCache> {
         let server = &self.servers[self.likely_server()];
         self.platform.preemption_point();
         let has_news = self.unreported.load(Relaxed) != 0 || self.takes_from.load(Relaxed) != 0;
@@ -95,8 +120,7 @@ impl<P: Platform + ?Sized> Cache<P> {
             std::hint::cold_path();
             return None;
         }
-        let mut page = [HeldPage::default()];
-        self.pop(server, &mut page, false).map(|(lease, _)| Handle::new(lease, page[0]))
+        Some(server)
     }
 
     /// The server whose page the calling thread is likely to get next.
@@ -106,6 +130,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// The addresses that the calling thread's next grab is likely to read, to be prefetched.
+    #[inline(always)]
     pub fn likely_addresses(&self) -> [usize; 5] {
         let server = &self.servers[self.likely_server()];
         let [ring, cell] = server.reserve.next_addresses();
@@ -122,20 +147,29 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Pops pages for a worker, and gives their lease and their number. The caller has checked the
     /// server's validity window.
     #[inline(always)]
-    pub(super) fn pop(
+    pub(super) fn pop<T>(
         &self,
         server: &ServerCache,
-        out: &mut [HeldPage],
+        least: usize,
+        out: &mut [T],
+        wrap: impl Fn(LeaseId, HeldPage) -> T,
         leaves_notices: bool,
     ) -> Option<(LeaseId, usize)> {
         self.platform.preemption_point();
-        let popped = server.reserve.pop(out, || {
+        // A long copy could lose every race against short ones.
+        let mut tries = if out.len() > POP_MAX { 2 } else { usize::MAX };
+        let admit = || {
+            tries = tries.checked_sub(1)?;
             self.platform.preemption_point();
             let lease = server.lease.settled();
             let lease = lease.or_else(|| leaves_notices.then(|| server.lease.current()));
             lease.inspect(|_| self.platform.preemption_point())
-        })?;
-        if popped.left % POP_MAX < popped.count {
+        };
+        let least = if crate::planted!("fast-grab-is-short") { 1 } else { least };
+        let popped = server.reserve.pop_as(least, out, admit, |&lease, page| wrap(lease, page))?;
+        // Another core wrote the cells long ago, and grabs come in runs.
+        [64, 128].iter().for_each(|ahead| self.platform.prefetch(popped.next + ahead));
+        if popped.left % POP_MAX < popped.count && popped.left < self.wake_below.load(Relaxed) {
             std::hint::cold_path();
             self.wake_if_low();
         }

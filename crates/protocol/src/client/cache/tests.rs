@@ -247,6 +247,19 @@ fn a_worker_that_is_preempted_in_the_fast_grab_gets_no_page_of_a_dead_server() {
 }
 
 #[test]
+fn a_fast_grab_of_several_pages_gets_all_or_none() {
+    let (cache, _refiller) = with_reserve(vec![1, 2, 3]);
+    let (cycles, mut out) = (|| cache.platform().cycles(), [0; 3]);
+    let raced = |page: Handle| {
+        assert!(page.index() != 1 || cache.try_grab().is_some());
+        page.index()
+    };
+    assert!(!cache.try_grab_all(cycles, &mut out, raced));
+    assert!(cache.try_grab_all(cycles, &mut out[..2], Handle::index));
+    assert_eq!(out[..2], [2, 3]);
+}
+
+#[test]
 fn the_fast_grab_stops_when_the_counter_starts_over_and_recovers_afterwards() {
     let (cache, refiller) = with_reserve(vec![1]);
     wait(&cache, 60_000);

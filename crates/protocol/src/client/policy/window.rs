@@ -23,9 +23,9 @@ use super::options::Policy;
 use super::source::Source;
 use crate::base::timing::RENEWAL;
 use crate::base::tuning::{
-    BUSY_SHARE_OF_POOL, CUSHION_SHARE_OF_EQUAL, EQUAL_BATCHES_MAX, EQUAL_SHARE_OF_POOL,
-    LARGE_GRABS_AT_HAND, OVERDUE_AFTER, REFILL_BATCHES_MIN, SHARE_OF_SPARE, TIMER_SHARE_OF_REFILL,
-    TURNOVER_SHARE_OF_POOL, VISIT_BATCHES,
+    BUSY_SHARE_OF_POOL, CUSHION_BATCHES, CUSHION_SHARE_OF_EQUAL, EQUAL_BATCHES_MAX,
+    EQUAL_SHARE_OF_POOL, LARGE_GRABS_AT_HAND, OVERDUE_AFTER, REFILL_BATCHES_MIN, SHARE_OF_SPARE,
+    TIMER_SHARE_OF_REFILL, TURNOVER_SHARE_OF_POOL, VISIT_BATCHES,
 };
 
 /// What a window is sized for.
@@ -148,6 +148,7 @@ impl Window {
         };
         let turnover = (load.turnover_per_s * lasts(fleet_per_s).as_secs_f64()) as usize;
         let cushion = (equal as f64 * CUSHION_SHARE_OF_EQUAL) as usize + turnover / 8;
+        let cushion = cushion.max(equal.min(CUSHION_BATCHES * batch));
         let most = (VISIT_BATCHES * batch * servers).min(load.allowance.saturating_sub(cushion));
         let trades = !policy.reuse
             && 2.0 * load.turnover_per_s > load.pages_per_s
