@@ -122,13 +122,6 @@ fn a_busy_client_visits_each_server_about_once_in_a_period() {
 }
 
 #[test]
-fn a_light_client_seldom_runs_low_before_its_tick() {
-    let model = case("wide").shrunk(16).scaled(8);
-    let trips = measure(model).round_trips_per_s / model.clients as f64;
-    expect("a client's round trips a second", trips, 99.0);
-}
-
-#[test]
 fn a_steady_load_trims_hardly_a_page() {
     let found = measure(case("steady").shrunk(16).scaled(16));
     expect("the percentage trimmed", 100.0 * found.trimmed_per_s / found.pages_per_s, 5.0);

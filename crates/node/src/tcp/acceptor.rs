@@ -60,9 +60,10 @@ impl Acceptor {
         let barrier = ExecutionBarrier::new(3 * ordinary);
         let lag = LagMonitor::new(ordinary + 1, now());
         let machine = Arc::new(EmulatedServer { region, nic, barrier, lag });
-        let workers =
-            (0..3 * ordinary).map(|index| Worker::start(index, index < ordinary, machine.clone()));
-        let workers = workers.collect::<io::Result<_>>()?;
+        let mut workers = Vec::new();
+        for kind in 0..3 {
+            workers.extend(Worker::start_crew(kind * ordinary..(kind + 1) * ordinary, &machine)?);
+        }
         let (session_table, started) = (SessionTable::new(config.keep_alive), Instant::now());
         Ok(Self {
             listener,

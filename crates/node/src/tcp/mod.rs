@@ -5,6 +5,7 @@ mod barrier;
 mod buffers;
 mod channel;
 mod connection;
+mod crew;
 mod execute;
 mod lag;
 mod machine;

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::io;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::mpsc::{self, TryRecvError};
@@ -20,6 +21,7 @@ use rustix::time::{
 use slab::Slab;
 
 use crate::tcp::buffers::Spares;
+use crate::tcp::crew::{Arrival, Crew, Inbox, KEPT, Mate, Move};
 use crate::tcp::machine::EmulatedServer;
 use crate::tcp::peer::{Close, Peer, SPIN_NS_MAX, Turn};
 
@@ -31,18 +33,30 @@ const WAKE_UP: u64 = u64::MAX;
 const TIMER: u64 = u64::MAX - 1;
 const CHECK_IN: u64 = u64::MAX - 2;
 
-type Arrivals = mpsc::Sender<Box<dyn Peer>>;
-
 /// The listener's handle on a worker. Dropping it closes the worker's connections.
 pub(crate) struct Worker {
-    wake_up: Arc<OwnedFd>,
-    running: Option<(Arrivals, JoinHandle<()>)>,
+    inbox: Inbox,
+    place: usize,
+    running: Option<(Arc<mpsc::Sender<Arrival>>, JoinHandle<()>)>,
 }
 
 impl Worker {
-    /// Only a worker that `serves_sessions` checks in with the lag monitor.
-    pub(crate) fn start(
+    /// Starts the workers of these numbers. The first crew serves sessions, and checks in with the lag monitor.
+    pub(crate) fn start_crew(
+        numbers: Range<usize>,
+        machine: &Arc<EmulatedServer>,
+    ) -> io::Result<Vec<Self>> {
+        let (mates, first): (Arc<[Mate]>, _) =
+            (numbers.clone().map(|_| Mate::default()).collect(), numbers.start);
+        let crew = |index| Crew::new(mates.clone(), index - first, now());
+        numbers
+            .map(|index| Worker::start(index, crew(index), first == 0, machine.clone()))
+            .collect()
+    }
+
+    fn start(
         index: usize,
+        crew: Crew,
         serves_sessions: bool,
         machine: Arc<EmulatedServer>,
     ) -> io::Result<Self> {
@@ -58,9 +72,13 @@ impl Worker {
             set_timer(&check_in, now())?;
         }
         let (sender, arrivals) = mpsc::channel();
+        let (sender, place) = (Arc::new(sender), crew.place);
+        let inbox = Inbox { arrivals: Arc::downgrade(&sender), wake_up };
+        crew.mates[place].inbox.get_or_init(|| inbox.clone());
         let (watched, agenda, spares, woke_at) = Default::default();
         let state = Loop {
             index,
+            crew,
             machine,
             epoll,
             timer,
@@ -74,18 +92,11 @@ impl Worker {
         let thread = thread::Builder::new().name(format!("memnode-{index}")).spawn(move || {
             state.run(&arrivals).expect("epoll and timerfd accept valid arguments");
         })?;
-        Ok(Self { wake_up, running: Some((sender, thread)) })
+        Ok(Self { inbox, place, running: Some((sender, thread)) })
     }
 
     pub(crate) fn hand(&self, connection: Box<dyn Peer>) {
-        if let Some((sender, _)) = &self.running {
-            let _ = sender.send(connection);
-            self.ring();
-        }
-    }
-
-    fn ring(&self) {
-        let _ = rustix::io::write(&self.wake_up, &1u64.to_ne_bytes());
+        self.inbox.hand((connection, self.place));
     }
 }
 
@@ -93,7 +104,7 @@ impl Drop for Worker {
     fn drop(&mut self) {
         if let Some((sender, thread)) = self.running.take() {
             drop(sender);
-            self.ring();
+            self.inbox.ring();
             let _ = thread.join();
         }
     }
@@ -101,6 +112,8 @@ impl Drop for Worker {
 
 struct Watched {
     connection: Box<dyn Peer>,
+    /// The place in the crew of the worker that it belongs to.
+    home: usize,
     interest: EventFlags,
     /// The time under which it is on the agenda.
     booked: Option<u64>,
@@ -108,6 +121,7 @@ struct Watched {
 
 struct Loop {
     index: usize,
+    crew: Crew,
     machine: Arc<EmulatedServer>,
     epoll: OwnedFd,
     timer: OwnedFd,
@@ -123,17 +137,18 @@ struct Loop {
 }
 
 impl Loop {
-    fn run(mut self, arrivals: &mpsc::Receiver<Box<dyn Peer>>) -> io::Result<()> {
+    fn run(mut self, arrivals: &mpsc::Receiver<Arrival>) -> io::Result<()> {
         let mut events = Vec::with_capacity(EVENTS_MAX);
         let mut sweep_at = now() + SWEEP_NS;
         loop {
-            self.wait(&mut events, sweep_at)?;
+            let slept_at = now();
+            self.wait(&mut events, slept_at, sweep_at)?;
             self.woke_at = now();
             for event in events.drain(..) {
                 match event.data.u64() {
                     WAKE_UP => loop {
                         match arrivals.try_recv() {
-                            Ok(connection) => self.watch(connection),
+                            Ok(arrival) => self.watch(arrival),
                             Err(TryRecvError::Empty) => break,
                             Err(TryRecvError::Disconnected) => return Ok(()),
                         }
@@ -152,12 +167,28 @@ impl Loop {
                     self.step(token, |connection, _| connection.sweep(time));
                 }
             }
+            if let Some(change) = self.crew.review(self.woke_at - slept_at, time) {
+                self.move_connections(change, time);
+            }
+        }
+    }
+
+    #[cold]
+    fn move_connections(&mut self, change: Move, time: u64) {
+        // The first worker may be the one that is stuck, and its clients must be able to escape to the others.
+        if change == Move::Lend && self.machine.lag.is_behind(time) {
+            return;
+        }
+        let movable = self.watched.iter().filter(|(_, it)| it.home > 0).map(|(token, _)| token);
+        for token in Vec::from_iter(movable.skip(if change == Move::Lend { KEPT } else { 0 })) {
+            let (connection, home) = self.unwatch(token);
+            self.crew.hand(if change == Move::Lend { 0 } else { home }, (connection, home));
         }
     }
 
     /// Waits for sockets, but not beyond the next due request or sweep.
-    fn wait(&mut self, events: &mut Vec<epoll::Event>, sweep_at: u64) -> io::Result<()> {
-        let (time, wake_at) = (now(), self.next_due().min(sweep_at));
+    fn wait(&mut self, events: &mut Vec<epoll::Event>, time: u64, sweep_at: u64) -> io::Result<()> {
+        let wake_at = self.next_due().min(sweep_at);
         let is_soon = wake_at <= time + SPIN_NS_MAX;
         if !is_soon && !self.watched.is_empty() && !(time + 1..=wake_at).contains(&self.alarm) {
             self.alarm = wake_at;
@@ -197,13 +228,27 @@ impl Loop {
         time
     }
 
-    fn watch(&mut self, connection: Box<dyn Peer>) {
+    fn watch(&mut self, (connection, home): Arrival) {
         let (entry, interest) = (self.watched.vacant_entry(), EventFlags::IN);
-        let token = EventData::new_u64(entry.key() as u64);
-        match epoll::add(&self.epoll, connection.socket(), token, interest) {
-            Ok(()) => drop(entry.insert(Watched { connection, interest, booked: None })),
+        let token = entry.key();
+        match epoll::add(
+            &self.epoll,
+            connection.socket(),
+            EventData::new_u64(token as u64),
+            interest,
+        ) {
+            Ok(()) => drop(entry.insert(Watched { connection, home, interest, booked: None })),
             Err(errno) => log::warn!("cannot watch a connection: {errno}"),
         }
+        // One that comes from another worker may be in the middle of a request.
+        self.step(token, |_, _| Ok(()));
+    }
+
+    fn unwatch(&mut self, token: usize) -> Arrival {
+        let Watched { connection, home, .. } = self.watched.remove(token);
+        // Closing alone would not do while a child of our host process shares the socket.
+        let _ = epoll::delete(&self.epoll, connection.socket());
+        (connection, home)
     }
 
     fn on_ready(&mut self, token: usize, ready: EventFlags) {
@@ -227,7 +272,7 @@ impl Loop {
         token: usize,
         act: impl FnOnce(&mut dyn Peer, &mut Turn<'_>) -> Result<(), Close>,
     ) {
-        let Some(Watched { connection, interest, booked }) = self.watched.get_mut(token) else {
+        let Some(Watched { connection, interest, booked, .. }) = self.watched.get_mut(token) else {
             return;
         };
         let mut turn = Turn {
@@ -252,10 +297,7 @@ impl Loop {
             epoll::modify(&self.epoll, connection.socket(), token, wanted).map_err(|_| Close::Gone)
         });
         if let Err(why) = outcome {
-            let connection = self.watched.remove(token).connection;
-            // Closing alone would not do while a child of our host process shares the socket.
-            let _ = epoll::delete(&self.epoll, connection.socket());
-            connection.close(why);
+            self.unwatch(token).0.close(why);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The memory node, through real sockets.
 
+mod crew;
 mod impostors;
 mod nic;
 mod private_files;

@@ -38,6 +38,14 @@ fn a_tick_takes_from_every_server_what_lasts_until_the_next() {
 }
 
 #[test]
+fn a_light_client_of_a_large_fleet_has_two_batches_left_at_its_tick() {
+    let mut client = Client::new(STOCKED);
+    (0..4).for_each(|server| client.see(server, |ring| ring.clients = 4 * CLIENTS));
+    let left = trading(client, PEAK / 4, PEAK / 4).window().size - TURNOVER / 4;
+    assert!(left > 2 * BATCH && 4 * CLIENTS * (left + TURNOVER / 8) < (4 << 26) / 20, "{left}");
+}
+
+#[test]
 fn a_refill_between_ticks_takes_only_what_lasts_until_the_next() {
     let mut client = at_the_peak();
     let Window { size, low, .. } = client.window();
