@@ -8,8 +8,8 @@ use std::hint::black_box;
 
 use crate::HeldPage;
 
-/// More cache misses than a core can have outstanding.
-const LOADED_TOGETHER: usize = 256;
+/// The rows in a cache line.
+const LINE_LEN: usize = 8;
 
 /// The positions in a row.
 pub(super) const ROW_LEN: usize = u64::BITS as usize;
@@ -90,18 +90,16 @@ impl Positions {
 
     /// Vacates those of these positions that have pages.
     ///
-    /// Their rows are seldom in the cache. Misses overlap only in a loop that does nothing but load.
-    pub fn vacate(&mut self, mut positions: impl ExactSizeIterator<Item = u32>) {
-        let (rows, mut vacated, mut chunk) = (&mut self.rows[..], 0, [0; LOADED_TOGETHER]);
-        while positions.len() > 0 {
-            let chunk = &mut chunk[..positions.len().min(LOADED_TOGETHER)];
-            chunk.iter_mut().zip(&mut positions).for_each(|(to, from)| *to = from as usize);
-            black_box(chunk.iter().fold(0, |any, at| any | rows.get(at / ROW_LEN).unwrap_or(&0)));
-            for position in chunk.iter() {
-                if let Some(row) = rows.get_mut(position / ROW_LEN) {
-                    vacated += (*row >> (position % ROW_LEN) & 1) as usize;
-                    *row &= !(1 << (position % ROW_LEN));
-                }
+    /// Their rows are seldom in the cache. If they touch most of its lines, those are best loaded in order.
+    pub fn vacate(&mut self, positions: impl ExactSizeIterator<Item = u32>) {
+        let (rows, mut vacated) = (&mut self.rows[..], 0);
+        if positions.len() > rows.len() / LINE_LEN {
+            black_box(rows.iter().step_by(LINE_LEN).fold(0, |any, row| any | row));
+        }
+        for position in positions.map(|position| position as usize) {
+            if let Some(row) = rows.get_mut(position / ROW_LEN) {
+                vacated += (*row >> (position % ROW_LEN) & 1) as usize;
+                *row &= !(1 << (position % ROW_LEN));
             }
         }
         self.len -= vacated;
