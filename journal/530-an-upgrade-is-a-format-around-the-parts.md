@@ -40,6 +40,11 @@ All servers finish each step before any begins the next.
 
 The test cuts a run at each WRITE and CAS, tears that WRITE, cuts the next run elsewhere, and compares every byte with an uncut run's.
 
+## Time
+
+A build of 325c1a76 filled five sparse servers of 256 GiB with 12,305 parcels, of 4.1 GiB in all and up to 1 GiB each, in over 200 groups. Today's nodes then started on its very files.
+The upgrade took 3.3 s in one run, on loopback and three cores, at optimisation level 1. It touches no page, and reads each part twice. Every parcel then read, listed and freed.
+
 ## Wrong guesses
 
 - We left half-done frees to the searchers. Those now know a free by a mark on its root, which format 7 did not set. The upgrade therefore drops such a root itself.

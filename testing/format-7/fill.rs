@@ -120,7 +120,7 @@ fn die(pool: &Pool, deaths: &[(&'static str, &'static str, i32)]) {
             match deed {
                 "put" | "seal" => _ = seal(&group, &key, pages),
                 "free" => _ = client.free_parcels(doomed.as_slice()),
-                "grab" => _ = client.grab_exact(300, HOUR, &mut pages),
+                "grab" => while client.grab_exact(300, HOUR, &mut pages).is_ok() {},
                 "return" => _ = (drop(pages), client.flush(HOUR)),
                 "close" => _ = group.close(),
                 _ => _ = client.join_group(&key, HOUR),

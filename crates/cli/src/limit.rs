@@ -80,7 +80,10 @@ pub fn run(args: Args) -> Result<()> {
     if args.save {
         args.pool.record(
             || Ok(admin::decided_settings(&pool)?),
-            |pool, now| pool.limits = now.limits().map(|(at, it)| (at.into(), it)).collect(),
+            |pool, now| {
+                pool.limits = now.limits().map(|(at, it)| (at.into(), it)).collect();
+                pool.teams = now.teams().map(|(at, it)| (at.into(), it.limit)).collect();
+            },
         )?;
     }
 

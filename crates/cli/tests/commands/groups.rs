@@ -83,3 +83,17 @@ fn a_teams_limit_binds_its_clients_and_their_groups_together() {
     succeeds(&file, "limit --unset --client red-* --together");
     eventually(|| second.grab_exact(limit, TIMEOUT, &mut pages).ok());
 }
+
+#[test]
+fn a_teams_saved_limit_comes_back_when_the_pool_is_founded_again() {
+    let cluster = crate::fixture::governed(&spec(1));
+    let file = cluster.pool_file();
+    succeeds(&file, "limit 77 --client red-* --together");
+    succeeds(&file, "limit --save");
+
+    let mut next = keelring_harness::fixture::Fixture::blank(1, spec(1).geometry());
+    next.pool.teams = keelring::Pool::load(&file).unwrap().teams;
+    next.format(0, false).unwrap();
+    let map = keelring::admin::configuration(&next.pool).unwrap().settings;
+    assert!(map.teams().map(|(pattern, team)| (pattern, team.limit)).eq([("red-*", 77)]));
+}

@@ -8,6 +8,7 @@ mod full_file_system;
 mod groups;
 mod intruders;
 mod memnode;
+mod orderly_stops;
 mod restarting;
 mod restored;
 mod restored_machines;

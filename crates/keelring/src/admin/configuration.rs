@@ -108,7 +108,7 @@ pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     format.geometry.check().map_err(Invalid::Geometry)?;
     run(pool, async |operator| {
         outrank_for_format();
-        operator.format(server, format, &pool.limits).await.map(drop)
+        operator.format_with_teams(server, format, &pool.limits, &pool.teams).await.map(drop)
     })
 }
 

@@ -122,6 +122,9 @@ impl Region {
 /// Nothing can change the memory any more, since workers and registrations keep the region alive.
 impl Drop for Region {
     fn drop(&mut self) {
+        if !is_deleted(self.space.file()) {
+            _ = self.run.end(identity::words(&self.map));
+        }
         let Some(rescue) = &self.rescue else { return };
         if !self.is_deleted() {
             _ = self.mend_identity_file(rescue);

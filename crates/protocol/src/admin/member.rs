@@ -40,9 +40,21 @@ impl Operator<'_> {
         format: &Format,
         limits: &BTreeMap<String, Limit>,
     ) -> Result<Census, ChangeError> {
+        self.format_with_teams(server, format, limits, &BTreeMap::new()).await
+    }
+
+    /// The same, for a pool file that also has the limits of teams.
+    pub async fn format_with_teams(
+        &self,
+        server: usize,
+        format: &Format,
+        limits: &BTreeMap<String, Limit>,
+        teams: &BTreeMap<String, u64>,
+    ) -> Result<Census, ChangeError> {
         let (mut known, agreement) = self.read_or_found(server, format.force).await?;
         let node = self.node_to_format(&known, server, format).await?;
         if !known.is_founded {
+            known.map.found_teams(teams).map_err(ChangeError::Refused)?;
             known.map.found_limits(limits).map_err(ChangeError::Refused)?;
         }
         let (is_fixed, replaces) = (known.map.is_fixed(), known.map.latest_format_id(server));

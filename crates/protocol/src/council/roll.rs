@@ -223,6 +223,7 @@ impl Rolls {
             match outcome {
                 Ok(roll) => all.rolls.push(roll),
                 Err(Fault::Unusable(Unusable::Blank | Unusable::Unfinished)) => all.blank += 1,
+                Err(fault) if fault.is_unconfirmed() => all.blank += 1,
                 Err(_) => {}
             }
         }

@@ -6,6 +6,9 @@ impl Layout {
     /// The address of the word by which the founders of a pool agree on its founding's id.
     pub const FOUNDING_WORD: u64 = Self::LEASE_WORDS / 2 - 16;
 
+    /// The address of the last of its node's stops for which the wardens have vouched. No format changes it.
+    pub const CONFIRMED_STOP: u64 = Self::FOUNDING_WORD - 64;
+
     /// The address of the count of the clients' asks for a newer board. Any value is safe.
     pub const BOARD_ASKS: u64 = 2816;
 

@@ -191,7 +191,6 @@ fn perhaps_stop_the_wardens(world: &Rc<World>) {
 
 fn power_cycle(pool: &[Rc<World>]) {
     for world in pool {
-        world.node.boot.update(|boot| boot + 1);
         restart_blank(world, ms(0));
     }
 }

@@ -120,7 +120,6 @@ fn serve_a_stray_region(world: &Rc<World>, span: Duration) {
     let bytes = header.encode();
     stray.memory.borrow_mut()[..bytes.len()].copy_from_slice(&bytes);
     stray.place.set(node.place.get() + 1);
-    stray.boot.set(node.boot.get());
     stray.incarnation.set(u64::MAX);
     stray.started_at.set(world.now());
     node.stray.replace(Some(Rc::new(stray)));

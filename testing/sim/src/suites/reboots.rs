@@ -73,7 +73,6 @@ async fn format(pool: &[Rc<World>], world: &Rc<World>) {
 }
 
 fn power_cycle(world: &Rc<World>) {
-    world.node.boot.update(|boot| boot + 1);
     restart_blank(world, world.rng.up_to(ms(3_000)));
 }
 
@@ -226,10 +225,9 @@ fn move_back(world: &Rc<World>, memory: Vec<u8>) {
     world.node.memory.replace(memory);
 }
 
-/// The node has the wrong path for a long time, whether or not its machine has rebooted.
+/// The node has the wrong path for a long time.
 async fn mistake_the_path(world: &Rc<World>) {
     start_wardens(world);
-    world.node.boot.update(|boot| boot + world.rng.below(2));
     move_away(world);
     expect_untouched(world, "its node has another path").await;
 }

@@ -78,7 +78,7 @@ impl Session for Way {
         ServerHello {
             region_len,
             incarnation: 1,
-            boot: 1,
+            doubted_stop: 0,
             place,
             uptime,
             started_at,

@@ -1,0 +1,82 @@
+//! A node that is stopped in good order, and started on its kept files in a new IPC namespace.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use keelring::{Client, Options, Transport, admin};
+use keelring_harness::{Process, Site, Warden};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::fixture::{KEELRING, command, eventually, fails, start, succeeds};
+
+fn stop(mut node: Process) {
+    kill_process(Pid::from_child(node.child()), Signal::TERM).unwrap();
+    assert!(node.child().wait().unwrap().success());
+}
+
+#[test]
+fn only_the_latest_stop_is_served_and_only_once_the_wardens_say_so() {
+    if !Command::new("unshare").args(["-Ur", "--ipc", "true"]).status().is_ok_and(|it| it.success())
+    {
+        return eprintln!("skipped: this user cannot make namespaces");
+    }
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let (pool, file, region) = (&site.pool, site.pool_file(), site.region(0));
+    let line = format!("memnode --server 0 --size 8MiB --region {}", region.display());
+    let contained = || {
+        let mut node = Command::new("unshare");
+        node.args(["-Ur", "--ipc", KEELRING]).args(line.split(' ')).env("KEELRING_POOL", &file);
+        node
+    };
+    let stays_unused = || {
+        std::thread::sleep(Duration::from_secs(2));
+        assert!(
+            Client::connect(pool, Options::default()).and_then(|it| it.grab().map(drop)).is_err()
+        );
+        fails(&file, "status", "--assume-current");
+        fails(&file, "format --force --seats 16", "--assume-current");
+    };
+
+    let node = start(command(&file, &line)).0;
+    succeeds(&file, "format --seats 16");
+    let (mut warden, client) =
+        (Warden::start(pool), Client::connect(pool, Options::default()).unwrap());
+    let parcel =
+        client.join_group("job", Duration::from_secs(600)).unwrap().put(b"", b"precious").unwrap();
+    drop(client);
+    let is_served = || {
+        eventually(|| admin::geometry(pool, 0).ok());
+        let mut bytes = [0; 8];
+        Client::connect(pool, Options::default())
+            .unwrap()
+            .read_parcel(&parcel, 0, &mut bytes)
+            .unwrap();
+        &bytes == b"precious"
+    };
+    stop(node);
+    let copy = [region.with_added_extension("witness"), region.clone()]
+        .map(|it| (fs::read(&it).unwrap(), it));
+
+    warden.stop();
+    let node = start(contained()).0;
+    stays_unused();
+    warden.restart(pool);
+    assert!(is_served());
+    stop(node);
+    let node = start(contained()).0;
+    assert!(is_served());
+    stop(node);
+
+    // The first namespace's count agrees with the copy, so only the wardens know better there.
+    copy.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    assert!(
+        String::from_utf8(contained().output().unwrap().stderr).unwrap().contains("cannot tell")
+    );
+    for _killed in 0..2 {
+        let _node = start(command(&file, &line));
+        stays_unused();
+    }
+    let _node = start(command(&file, &format!("{line} --assume-current")));
+    assert!(is_served());
+}

@@ -1,0 +1,74 @@
+//! What lets a node that was stopped in good order start again where the kernel's count is gone.
+//!
+//! The label names the run that has stopped. A copy of the files names it too, so the next node passes that name on in
+//! its hello, and nobody uses the region until the wardens have found it to be the last run that they saw. Wardens can
+//! miss a run. So a stop also makes an empty file, the *receipt*, which each start deletes and no copy can stand in for.
+//! See `journal/531-an-orderly-stop-is-confirmed.md`.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::UNIX_EPOCH;
+
+/// These words of the label hold the run that has stopped or else zero, its receipt, and the stop that is in doubt.
+const STOPPED: usize = 40;
+const RECEIPT: usize = 41;
+const DOUBTED: usize = 42;
+
+/// One start of a node on a region.
+pub(super) struct Run {
+    /// It is never zero.
+    pub(super) incarnation: u64,
+    receipt: PathBuf,
+}
+
+impl Run {
+    pub(super) fn new(region: &Path) -> Run {
+        let incarnation = u64::from_le_bytes(keelring_verbs::random()).max(1);
+        Run { incarnation, receipt: region.with_added_extension("stop") }
+    }
+
+    /// Whether the last run was stopped in good order, and the files show no later one.
+    pub(super) fn follows_a_stop(&self, label: &[AtomicU64]) -> bool {
+        label[STOPPED].load(SeqCst) != 0 && self.receipt().ok() == Some(label[RECEIPT].load(SeqCst))
+    }
+
+    /// Gives the stop for which the wardens must vouch, or zero. That doubt outlasts restarts, since the kernel's
+    /// new count says nothing of the time before it. So this must come before that count begins.
+    pub(super) fn begin(
+        &self,
+        label: &[AtomicU64],
+        knows_age: bool,
+        assume_current: bool,
+    ) -> io::Result<u64> {
+        let stopped = label[STOPPED].load(SeqCst);
+        if assume_current {
+            label[DOUBTED].store(0, SeqCst);
+        } else if stopped != 0 && !(knows_age && self.follows_a_stop(label)) {
+            // Our count has missed whatever a node in another namespace has done.
+            label[DOUBTED].store(stopped, SeqCst);
+        }
+        label[STOPPED].store(0, SeqCst);
+        match std::fs::remove_file(&self.receipt) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(label[DOUBTED].load(SeqCst)),
+        }
+    }
+
+    /// Nothing may change the region after this. A failure leaves what a crash leaves.
+    pub(super) fn end(&self, label: &[AtomicU64]) -> io::Result<()> {
+        File::options().write(true).create_new(true).mode(0o600).open(&self.receipt)?;
+        label[RECEIPT].store(self.receipt()?, SeqCst);
+        label[STOPPED].store(self.incarnation, SeqCst);
+        Ok(())
+    }
+
+    fn receipt(&self) -> io::Result<u64> {
+        let meta = self.receipt.symlink_metadata()?;
+        let born = meta.created()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+        Ok(meta.ino().rotate_left(32) ^ born.as_nanos() as u64)
+    }
+}
