@@ -29,3 +29,8 @@ The node only names the doubted stop in its hello, in place of a number of its b
 A snapshot of the whole block device brings the receipt back. The wardens then refuse it, unless no leader has met any run since, or their own disks have gone back too.
 They are not asked if the node also returns to a namespace that still has the count of that time.
 A node that is stopped again before it was confirmed needs `--assume-current`.
+
+## A check that was wrong
+
+The new commit shifted the simulator's seeds. In one, a limit was committed while every server was paused, and the wardens had no leader from the servers' return until the check read their copies.
+Nobody can publish then. In that case alone, the check now first waits for a leader and one second.

@@ -100,7 +100,7 @@ async fn drain_after_interrupted_undrains(pool: &[Rc<World>]) {
 /// In each round, a few commands meet paused servers, or are killed. Each has a clock that is up to a day
 /// ahead. All servers then answer, and no limit from before the last confirmed one may be in force.
 async fn set_limits_in_turn(pool: &[Rc<World>]) {
-    let (world, mut pages, mut confirmed) = (&pool[0], 0, 0);
+    let (world, mut pages, mut confirmed, mut stored) = (&pool[0], 0, 0, 0);
     for _ in 0..10 {
         for _ in 0..3 {
             pages += 1;
@@ -121,10 +121,17 @@ async fn set_limits_in_turn(pool: &[Rc<World>]) {
             } else {
                 Some(running.outcome().await)
             };
-            if outcome.is_some_and(|it| it.is_ok()) {
+            if let Some(Ok(now)) = outcome {
                 confirmed = pages;
+                stored = if now.copies.values().any(Result::is_ok) { pages } else { stored };
             }
             world.sleep(ms(20_000)).await;
+        }
+        // Only a leader can publish a limit that every server has missed, so one must have had a second for that.
+        if stored < confirmed {
+            until_done(pool, async |it: &Operator| it.decided().await.map(|_| Default::default()))
+                .await;
+            world.sleep(ms(1_000)).await;
         }
         let found = read(pool).await.map.limit_of("job").unwrap_or(0);
         if found < confirmed {
