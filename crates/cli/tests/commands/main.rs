@@ -9,6 +9,7 @@ mod groups;
 mod intruders;
 mod memnode;
 mod orderly_stops;
+mod moves;
 mod restarting;
 mod restored;
 mod restored_machines;
