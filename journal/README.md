@@ -162,6 +162,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 474 | [The build keeps thin LTO and its codegen units](474-the-builds-settings-stay.md) | stands |
 | 480 | [A cold grab claims its own batch](480-a-cold-grab-claims-its-own-batch.md) | stands; the target of 12 us is missed |
 | 530 | [An upgrade is a format around the parts](530-an-upgrade-is-a-format-around-the-parts.md) | stands |
+| 531 | [The wardens confirm an orderly stop](531-an-orderly-stop-is-confirmed.md) | stands |
 
 ## Running a pool
 

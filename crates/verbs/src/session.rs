@@ -97,8 +97,8 @@ pub struct ServerHello {
     pub region_len: u64,
     /// A number that differs for each start of the node, as a remote key does.
     pub incarnation: u64,
-    /// A number that differs for each boot of the node's machine.
-    pub boot: u64,
+    /// Zero, or an earlier incarnation at whose stop a copy of the region may have been taken and since put back.
+    pub doubted_stop: u64,
     /// A digest of the machine's identity and of the region's path. A reboot does not change it.
     pub place: u64,
     /// How long ago the node started.

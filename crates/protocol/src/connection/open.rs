@@ -8,7 +8,7 @@ use keelring_verbs::{Fabric, Session, WorkList};
 
 use super::Connection;
 use crate::base::timing::PROBE_PERIOD;
-use crate::layout::{FORMAT_WORD, FormatWord, HEADER_LEN, Header};
+use crate::layout::{FORMAT_WORD, FormatWord, HEADER_LEN, Header, Layout};
 use crate::{Fault, Runtime, Unusable};
 
 /// A memory server as the pool file describes it, and the means to reach it.
@@ -84,8 +84,21 @@ async fn with_probes<T>(
     select(pin!(call), pin!(probing)).await.factor_first().0
 }
 
+/// A node that doubts its region's age counts as silent until the wardens have vouched for it.
+pub(crate) async fn expect_confirmed(session: &dyn Session) -> Result<(), Fault> {
+    let hello = session.server_hello();
+    if hello.doubted_stop == 0 || hello.region_len < Layout::CONFIRMED_STOP + 8 {
+        return Ok(());
+    }
+    let mut work = WorkList::new();
+    let confirmed = work.read_word(Layout::CONFIRMED_STOP);
+    let is_confirmed = session.post(work).await?.word(confirmed) == hello.doubted_stop;
+    is_confirmed.then_some(()).ok_or_else(Fault::unconfirmed)
+}
+
 /// Reads a region's header and format word.
 async fn read_header(session: &dyn Session) -> Result<(Header, FormatWord), Fault> {
+    expect_confirmed(session).await?;
     if session.server_hello().region_len < FORMAT_WORD + 8 {
         return Err(Unusable::Blank.into());
     }

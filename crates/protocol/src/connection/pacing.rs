@@ -229,11 +229,12 @@ mod tests {
 
     impl Session for Dying {
         fn server_hello(&self) -> ServerHello {
-            let (incarnation, boot, place, uptime, started_at, keep_alive) = Default::default();
+            let (incarnation, doubted_stop, place, uptime, started_at, keep_alive) =
+                Default::default();
             ServerHello {
                 region_len: u64::MAX,
                 incarnation,
-                boot,
+                doubted_stop,
                 place,
                 uptime,
                 started_at,

@@ -53,4 +53,6 @@ pub enum Command {
     TeamUse { counts: Vec<(String, u64)> },
     /// Replaces or drops the shelves of some servers' numbers.
     Shelve { changes: Vec<(usize, Option<Shelf>)> },
+    /// Notes which run of a node serves a server's region, unless the last was another than `after`. The map stays as it is.
+    Ran { server: usize, run: u64, after: Option<u64> },
 }

@@ -22,6 +22,8 @@ pub struct State {
     groups: Groups,
     /// The shape of each server's latest format, with which the leader repeats that format.
     geometries: BTreeMap<usize, Geometry>,
+    /// The last run of each server's node that a leader has met.
+    runs: BTreeMap<usize, u64>,
     /// The last era in which the map was compared with the servers' copies.
     era: Option<u32>,
     /// The nonces and the outcomes of the last commands, newest first.
@@ -36,6 +38,12 @@ impl Replicated for State {
     fn apply(&mut self, Order { nonce, command }: Order) -> Result<(), String> {
         if let Command::Groups(change) = command {
             self.groups.apply(change, &self.map);
+            return Ok(());
+        } else if let Command::Ran { server, run, after } = command {
+            if after.is_some() && ![after, Some(run)].contains(&self.run(server)) {
+                return Err("another run has come between".into());
+            }
+            self.runs.insert(server, run);
             return Ok(());
         }
         if let Some((_, outcome)) = self.done.iter().find(|(earlier, _)| *earlier == nonce)
@@ -92,6 +100,10 @@ impl State {
     /// Whether the map has been compared with the servers' copies since the cold start of this era.
     pub(crate) fn is_adopted_in(&self, era: u32) -> bool {
         self.era == Some(era)
+    }
+
+    pub(crate) fn run(&self, server: usize) -> Option<u64> {
+        self.runs.get(&server).copied()
     }
 
     pub(crate) fn geometry(&self, server: usize) -> Option<Geometry> {
@@ -173,7 +185,7 @@ impl Map {
                     self.shelves.extend(shelf.clone().map(|shelf| (*number, shelf)));
                 }
             }
-            Command::Groups(_) => {}
+            Command::Groups(_) | Command::Ran { .. } => {}
         }
         Ok(())
     }

@@ -375,6 +375,12 @@ impl Map {
         }
     }
 
+    /// Gives a new pool the teams of its file.
+    #[doc(hidden)]
+    pub fn found_teams(&mut self, teams: &BTreeMap<String, u64>) -> Result<(), String> {
+        teams.iter().try_for_each(|(pattern, &pages)| self.teams.set(pattern, Some(pages)))
+    }
+
     /// Gives a new pool the limits of its file.
     pub(crate) fn found_limits(&mut self, limits: &BTreeMap<String, Limit>) -> Result<(), String> {
         limits.iter().try_for_each(|(pattern, &limit)| self.limits.set(pattern, Some(limit)))?;

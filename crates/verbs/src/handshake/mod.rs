@@ -50,7 +50,7 @@ pub use signer::Signer;
 pub use socket::ClientSocket;
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
-const VERSION: u8 = 8;
+const VERSION: u8 = 9;
 
 /// The purpose, the session's name, the keyring's name, the client's nonce, the server's name and
 /// the client's socket.
@@ -303,7 +303,7 @@ pub(crate) async fn receive_verdict(
             let server_hello = ServerHello {
                 region_len: word(1),
                 incarnation: word(2),
-                boot: word(6),
+                doubted_stop: word(6),
                 place: word(7),
                 uptime: Duration::from_micros(word(3)),
                 started_at: Duration::from_micros(word(4) >> 1),
@@ -481,7 +481,7 @@ pub async fn answer(
             ((server_hello.started_at.as_micros() as u64) << 1)
                 | u64::from(server_hello.keep_alive),
             token.0,
-            server_hello.boot,
+            server_hello.doubted_stop,
             server_hello.place,
         ],
         Verdict::Stale => [1, 0, 0, 0, 0, 0, 0, 0],

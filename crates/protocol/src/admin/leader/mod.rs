@@ -6,6 +6,7 @@
 mod groups;
 mod mover;
 mod presence;
+mod runs;
 mod shares;
 mod teams;
 mod tending;
@@ -168,8 +169,9 @@ impl Leader {
             |server: &usize| self.around.file.get(*server).is_some_and(String::is_empty);
         let silent = Vec::from_iter(found.unheard().map(|it| it.0).filter(|it| !is_given_up(it)));
         let has_forgotten = has_forgotten && !planted!("forgetful-wardens-skip-a-server");
+        let absent = found.unheard().filter(|it| silent.contains(&it.0) && !it.1.is_unconfirmed());
         let is_blind =
-            2 * silent.len() > found.copies.len() && !planted!("adoption-from-a-minority");
+            2 * absent.count() > found.copies.len() && !planted!("adoption-from-a-minority");
         if has_forgotten || is_blind { silent } else { Vec::new() }
     }
 

@@ -38,6 +38,9 @@ impl Leader {
                 outcome
             };
             let Err(fault) = attending.await;
+            if fault.is_unconfirmed() {
+                _ = self.confirm_stop(&node).await;
+            }
             if is_silence(&fault) {
                 self.told.borrow_mut().remove(&server);
                 if !self.map().lists(server) && planted!("removed-server-is-not-told") {
@@ -89,6 +92,7 @@ impl Leader {
                     map::stamp(conn, &self.map()).await?;
                 }
             }
+            self.note_run(conn).await;
             self.sleep(RENEWAL).await;
         }
     }
