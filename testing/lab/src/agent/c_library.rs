@@ -93,14 +93,14 @@ thread_local! {
 
 /// One process's connection through the C library.
 ///
-/// A grab is timed together with its look at `sampled`. That field shares a cache line with `client`,
-/// so the look adds no cache miss to the library's time.
+/// A grab is timed together with its look at `sampled`. That field begins close to `client` and `c`,
+/// so the look adds no walk of the page tables to the library's time.
 #[repr(C, align(64))]
 pub(super) struct CLibrary {
     client: Client,
+    c: Functions,
     /// For each server, the lease that last got a sample.
     sampled: [AtomicU64; Pool::SERVERS_MAX],
-    c: Functions,
     /// A handle from each lease that has given a page and is not known to be lost. A status code
     /// does not say which lease was lost, so `keelring_check` is asked about each of these.
     samples: Mutex<Vec<Handle>>,

@@ -1,5 +1,6 @@
 //! The workers' side of the peer: grabs, returns, and the contents of pages.
 
+use std::mem::MaybeUninit;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use keelring::parts::{block_on, now};
 use keelring::{Busy, Error, PAGE_SIZE, Policy, Pool, Result};
 use keelring_check::PageId;
 use keelring_protocol::ServerId;
-use keelring_protocol::client::cache::{Cache, Counter, Flush, Grab, Handle};
+use keelring_protocol::client::cache::{Cache, Counter, Flush, Grab, Handle, Platform};
 use redis::{Connection, FromRedisValue, Pipeline, RedisError, RedisResult};
 
 use super::connect;
@@ -60,6 +61,14 @@ impl Client {
         if let Some(page) = (most == 1).then(|| self.cache.try_grab()).flatten() {
             into.push(page);
             return Ok(1);
+        }
+        let cycles = || self.cache.platform().cycles();
+        if let Some(room) = into.spare_capacity_mut().get_mut(..most).filter(|_| least == most)
+            && self.cache.try_grab_all(cycles, room, MaybeUninit::new)
+        {
+            // SAFETY: the grab has filled that many places.
+            unsafe { into.set_len(into.len() + most) };
+            return Ok(most);
         }
         let mut grab = Grab::new(&*self.cache, least, most, deadline);
         block_on(&self.cache.platform().workers, || grab.poll(into))

@@ -1,7 +1,7 @@
 //! The peer's platform for the library's cache. Its background thread has no event loop, so it is
 //! woken as the workers are.
 
-use keelring::parts::{CycleCounter, EventCount, now, thread_hint};
+use keelring::parts::{CycleCounter, EventCount, now, prefetch, thread_hint};
 use keelring_protocol::client::cache::Platform;
 use keelring_protocol::{Instant, LeaseId, ServerId};
 
@@ -31,6 +31,11 @@ impl Platform for Threads {
     #[inline]
     fn thread_hint(&self) -> usize {
         thread_hint()
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, address: usize) {
+        prefetch(address);
     }
 
     fn wake_background(&self) {
