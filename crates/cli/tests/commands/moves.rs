@@ -14,7 +14,9 @@ const KEEP: Duration = Duration::from_secs(600);
 const PAGES: u32 = 16_384;
 
 fn start_warden(cluster: &Cluster) -> Process {
-    fixture::start(fixture::command(&cluster.pool_file(), "warden")).0
+    let file = cluster.pool_file();
+    let line = format!("warden --dir {}", file.with_file_name("warden").display());
+    fixture::start(fixture::command(&file, &line)).0
 }
 
 fn start(servers: usize) -> (Cluster, Process, Client) {

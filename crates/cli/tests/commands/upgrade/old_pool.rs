@@ -158,5 +158,5 @@ pub fn check_and_empty(pool: &Pool, folder: impl AsRef<Path>) {
         assert!(group.list_surviving().unwrap().is_empty());
     }
     drop(client);
-    assert_eq!(eventually(|| pages(pool)), (free + sealed, 0));
+    assert_eq!(eventually(|| (indexed() == 0).then(|| pages(pool))?), (free + sealed, 0));
 }

@@ -6,11 +6,13 @@
 //! | `indexes` | where the parts are that have moved |
 //! | `survey`  | finding the parts to copy, and the garbage |
 //! | `porter`  | a seat through which guests are sealed, and garbage is freed |
+//! | `guests`  | copying parts, and checking the copies |
 //! | `round`   | the steps by which guests take their sources' names |
 //!
 //! A leader remembers nothing for its successor. It never uses a guest that another has sealed, so garbage stays
 //! garbage, and a deposed leader's late frees harm nothing. The group of the indexes lives while there may be any.
 
+mod guests;
 mod indexes;
 mod porter;
 mod round;
@@ -55,6 +57,8 @@ struct Mover<'a> {
     survey_at: Instant,
     pairs_at: (Instant, Duration),
     prune_at: Instant,
+    /// When an index may next be written for its own sake. Each such change makes some calls begin again.
+    rewrite_at: Instant,
 }
 
 impl Leader {
@@ -71,6 +75,7 @@ impl Leader {
             survey_at,
             pairs_at,
             prune_at,
+            rewrite_at: now,
         };
         loop {
             self.sleep(RENEWAL).await;
@@ -148,19 +153,13 @@ impl Mover<'_> {
             .extend(surveys.iter().filter(|(_, it)| it.has_all_garbage).map(|(server, _)| server));
         let Findings { mut jobs, garbage, mut unsettled, .. } = surveys.into_values().sum();
 
-        if !garbage.is_empty() {
-            // The tables were read while we led, so these are no later leader's guests.
-            if !planted!("deposed-leader-sweeps") {
-                leader.leadership.confirm().await?;
-            }
-            // Whoever has left them may have died between a commit and its count.
-            for at in garbage.iter().filter(|_| !planted!("dead-porter-spoils-the-count")) {
-                leader
-                    .post(at.link.server.into())
-                    .inspect(|it| it.recounts.add(at.link.sealed().stamp.group()));
-            }
-            self.discard(garbage).await;
+        // Whoever has left them may have died between a commit and its count.
+        for at in garbage.iter().filter(|_| !planted!("dead-porter-spoils-the-count")) {
+            leader
+                .post(at.link.server.into())
+                .inspect(|it| it.recounts.add(at.link.sealed().stamp.group()));
         }
+        self.discard(garbage).await;
         // An earlier leader may have died in a round.
         if !planted!("dead-leader-holds-for-ever") {
             self.end_hold(true).await?;
@@ -252,8 +251,10 @@ impl Mover<'_> {
             self.prune_at = began + PRUNE_PAUSE * self.indexes.entries() as u32;
         }
         let due = self.indexes.outdated(&self.sight);
-        if !due.is_empty() {
+        if !due.is_empty() && began >= self.rewrite_at {
             self.replace_indexes(&due, &[]).await?;
+            self.rewrite_at =
+                began + PAUSE_MAX / 4 * (self.indexes.outdated(&self.sight) == due).into();
         }
         if self.sight.map.shelves().is_empty()
             && self.sight.map.members().all(|it| self.swept.contains(&it))

@@ -5,7 +5,7 @@ use crate::Outcome;
 use crate::base::rng::Rng;
 
 // Roots, leaves and pairs leave a server, and then their hosts and their index's too.
-play!("moves/drain", "4 servers: a join 1h; a seal 0; a seal 0,1; a seal 1,0,2; a pair 0,1; a pair 1,2,0,3; [wait 0s|a exit];
+play!("moves/drain", "4 servers, checked, [tcp|rdma]: a join 1h; a seal 0; a seal 0,1; a seal 1,0,2; a pair 0,1; a pair 1,2,0,3; [wait 0s|a exit];
     [drain 0; remove 0|drain 0,1; remove 0,1|replace 0,1,2,3,0]; b start; b join 1h; b list; whole 0s; wait 12s; b tidy;
     5 times b free then b list; wait 12s; sealed 0");
 
@@ -125,6 +125,16 @@ play!(
     "moves/close-in-a-move",
     "3 servers, steady: a join 1h; a seal 0,1; a pair 0,1; let N [#30]; leader far 20ms; drain 0; wait 0s~2.5s; a close; back 9s; living 0"
 );
+
+// The freer has the new index, and the reader does not.
+play!(
+    "moves/stale-reader",
+    "2 servers, steady: a join 1h; a seal 0; let N [#20]; leader far 100ms; drain 0; moved; wait 300ms~1s; a free; b read; c read"
+);
+
+// The leader sleeps between a READ and its WRITE, and its pages go to other parcels meanwhile.
+play!("moves/leader-sleeps-in-a-copy", "2 servers, no-keep-alive, steady: a join 1h; a seal 0*30; a seal 1; let N [#10]; leader far 100ms from 0; drain 0;
+    at verb leader 1 0 pause 0s move; wait 10ms~50ms; leader pause 20s; wait 8s; 18 times a seal 1*3; wait 15s; 20 times a read %");
 
 // A sealer or a freer dies, or sleeps through a whole move.
 play!("moves/freer-stops", "3 servers, steady: a join 1h; b join 1h; [a seal 0,1|a seal 1,0|a pair 0,1|a pair 1,0,2,1];

@@ -8,7 +8,7 @@ use keelring_verbs::WorkList;
 
 use super::sight::{room, slot_of, spot_of};
 use crate::admin::leader::Leader;
-use crate::base::timing::{PAUSE, TICK, VALIDITY_WINDOW, with_drift};
+use crate::base::timing::{PAUSE, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX, with_drift};
 use crate::client::parcels::Reach;
 use crate::client::parcels::moves::{self, parts_per_commit};
 use crate::connection::steps;
@@ -65,12 +65,13 @@ impl Porter {
         let wait =
             with_drift(VALIDITY_WINDOW + TICK).saturating_sub(conn.session.server_hello().uptime);
         seat.renew_until(&conn, conn.opened_at + wait).await?;
+        // All that we have found was found while we led, so no later leader's guest passes for garbage.
         let leads =
             seat.keep_during(&conn, async { Ok(leader.leadership.confirm().await) }).await?;
         let mut porter = Porter { conn, seat, stride: 4 };
         let outcome = match leads {
-            Ok(()) => Ok(work(&mut porter).await?),
-            Err(deposed) => Err(deposed.into()),
+            Err(deposed) if !planted!("deposed-leader-sweeps") => Err(deposed.into()),
+            _ => Ok(work(&mut porter).await?),
         };
         porter.commit_takes().await?;
         porter.seat.release(&porter.conn).await.and(outcome)
@@ -125,9 +126,9 @@ impl Porter {
             else {
                 return Ok(None);
             };
-            seat.renew_or_yield(conn).await?;
             // Without the keep-alive, only this check keeps the WRITEs of a leader that has slept from other holders' pages.
-            while (seat.must_renew_first(conn) || conn.now() > seat.renewed_at() + VALIDITY_WINDOW)
+            while (seat.must_renew_first(conn)
+                || conn.now() >= seat.renewal_at(conn).min(seat.renewed_at() + WRITE_AGE_MAX))
                 && !planted!("porter-writes-without-a-lease")
             {
                 seat.renew(conn).await?;

@@ -13,56 +13,24 @@
 //! A freer asks the source's server for its map after it has changed the source. So either step 3 sees the change,
 //! or the freer sees step 2 or 5, and begins again.
 
-use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
 
 use super::Mover;
-use super::indexes::{parts_of, read_pages};
+use super::guests::Guest;
+use super::indexes::parts_of;
 use super::porter::Porter;
-use super::sight::{PARTS_AT_ONCE, fetch, room};
-use super::survey::{Job, Jobs, Kind};
+use super::survey::Jobs;
 use crate::council::Deposed;
-use crate::layout::{Copies, GroupId, IndexCopy, PAGE_SIZE, Part, Shelf, Spot};
-use crate::map::groups::{Change, Entered, INDEXES};
+use crate::layout::{Copies, IndexCopy, Shelf, Spot};
 use crate::map::{self, Command, Order};
-use crate::{Fault, Instant, planted};
-
-/// For how long a round copies.
-const ROUND: Duration = Duration::from_secs(5);
+use crate::planted;
 
 /// A silent server may come back with the copies that were replaced. So a hold lasts for this much longer, and
 /// running clients have the new index before any free succeeds.
 const NOTICE: Duration = Duration::from_secs(1);
-
-/// The most bytes that the leader copies in a second. That is a third of a link of 25 Gbit/s.
-const RATE: f64 = 1e9;
-
-/// How many servers get guests at once, and about how many pages each gets in one go.
-const PORTERS: usize = 4;
-const LOAD: usize = 4096;
-
-/// A part that has been sealed for a job.
-pub(super) struct Guest {
-    kind: Kind,
-    job: Job,
-    spot: Spot,
-    is_abandoned: bool,
-}
-
-/// What the porters of one round share.
-struct Copying<'a> {
-    jobs: RefCell<&'a mut Jobs>,
-    guests: RefCell<Vec<Guest>>,
-    /// So many pages of each server are left for the indexes.
-    reserve: usize,
-    until: Instant,
-    /// When the rate allows the next page to be read.
-    next_at: Cell<Instant>,
-}
 
 impl Mover<'_> {
     /// Does some of the jobs, and says whether any part has moved.
@@ -108,131 +76,6 @@ impl Mover<'_> {
         self.change_shelves(|_, shelf| Some(Shelf { is_moving: false, ..shelf?.clone() }))
             .await
             .map(drop)
-    }
-
-    /// Step 1.
-    async fn copy(&mut self, jobs: &mut Jobs) -> Vec<Guest> {
-        let entries = jobs.names().count() + self.indexes.entries();
-        let reserve =
-            64 * entries / PAGE_SIZE + BTreeSet::from_iter(jobs.names().map(|it| it.shelf)).len();
-        let (now, guests) = (self.leader.now(), RefCell::default());
-        let all =
-            Copying { jobs: jobs.into(), guests, reserve, until: now + ROUND, next_at: now.into() };
-        let hosts =
-            self.sight.hosts().into_iter().filter(|at| room(&self.sight.conns[at]) > reserve);
-        let porters = stream::iter(hosts).map(async |host| (host, self.copy_to(host, &all).await));
-        for (host, outcome) in porters.buffer_unordered(PORTERS).collect::<Vec<_>>().await {
-            self.swept.retain(|&at| at != host || outcome.is_ok());
-        }
-        all.guests.into_inner()
-    }
-
-    async fn copy_to(&self, host: usize, all: &Copying<'_>) -> Result<(), Fault> {
-        let (leader, mut refused) = (self.leader, Vec::new());
-        let take = |refused: &[_]| {
-            (leader.now() < all.until)
-                .then(|| all.jobs.borrow_mut().take(&self.sight.map, host, refused))?
-        };
-        let Some(first) = take(&refused) else { return Ok(()) };
-        // This share tells later leaders to sweep the server, even if they have lost their disks.
-        if !planted!("guests-leave-no-trace") {
-            self.share(self.group_of_indexes().await?, host, Copies::One).await?;
-        }
-        Porter::on(leader, &self.sight.conns[&host], async |porter| {
-            let mut first = Some(first);
-            while let Some((kind, mut jobs)) = first.take().or_else(|| take(&refused)) {
-                let before = jobs.len();
-                if let Some(share) =
-                    porter.during(self.share(kind.group, host, kind.copies)).await??
-                {
-                    self.carry(porter, (kind, share), &mut jobs, all).await?;
-                }
-                refused.extend((jobs.len() == before).then_some(kind.group));
-                all.jobs.borrow_mut().add(kind, jobs);
-            }
-            Ok(())
-        })
-        .await
-    }
-
-    /// Seals a load of guests, and leaves in `jobs` those that are still to be done.
-    async fn carry(
-        &self,
-        porter: &mut Porter,
-        (kind, share): (Kind, (GroupId, u16)),
-        jobs: &mut Vec<Job>,
-        all: &Copying<'_>,
-    ) -> Result<(), Fault> {
-        let from = &self.sight.conns[&kind.from];
-        let wanted = Vec::from_iter(jobs.iter().map(|it| (it.source, it.name.nonce)));
-        let found = porter.during(fetch(from, &wanted)).await?.unwrap_or_default();
-        let pages = found.iter().flatten().map(|it| it.pages.len()).sum::<usize>().min(LOAD);
-        let most = porter.stock(pages + all.reserve).await?.saturating_sub(all.reserve).min(pages);
-        let (mut load, mut parts, mut sources) = (Vec::new(), Vec::<Part>::new(), Vec::new());
-        for (job, part) in std::mem::take(jobs).into_iter().zip(found) {
-            let make = if kind.replaces_source { Part::as_guest } else { Part::as_twin };
-            let Some(part) = part.and_then(|it| make(&it, job.source, it.pages.clone())) else {
-                continue;
-            };
-            if sources.len() + part.pages.len() > most {
-                jobs.push(job);
-                continue;
-            }
-            sources.extend(&part.pages);
-            load.push(job);
-            parts.push(part);
-        }
-        let source = async |pages: std::ops::Range<usize>| {
-            let start = all.next_at.get().max(from.now());
-            all.next_at
-                .set(start + Duration::from_secs_f64((pages.len() * PAGE_SIZE) as f64 / RATE));
-            from.runtime.sleep_until(start).await;
-            read_pages(from, &sources[pages]).await.ok()
-        };
-        let Some(held) = porter.fill(sources.len(), source).await? else { return Ok(()) };
-        parts
-            .iter_mut()
-            .flat_map(|it| &mut it.pages)
-            .zip(&held)
-            .for_each(|(id, page)| *id = page.index());
-        let spots = porter.seal(share, &parts, &held).await?;
-        jobs.extend(load.drain(spots.len()..));
-        let sealed = load.into_iter().zip(spots).zip(parts);
-        all.guests.borrow_mut().extend(sealed.map(|((job, spot), part)| Guest {
-            kind,
-            job,
-            spot,
-            is_abandoned: part.is_abandoned,
-        }));
-        Ok(())
-    }
-
-    /// Step 3. Says of each guest whether it is still there, and its source is unchanged on a server that was `told`
-    /// of the hold. That also proves that the pages had the sealed bytes when they were read.
-    async fn check(&self, guests: &[Guest], told: &BTreeSet<usize>) -> Vec<bool> {
-        let loads = guests.chunk_by(|one, other| {
-            (one.kind.from, one.spot.link.server) == (other.kind.from, other.spot.link.server)
-        });
-        let check = async |load: &[Guest]| {
-            let read = async |place: fn(&Guest) -> Spot| {
-                let wanted = Vec::from_iter(load.iter().map(|it| (place(it), it.job.name.nonce)));
-                fetch(&self.sight.conns[&wanted[0].0.link.server.into()], &wanted)
-                    .await
-                    .unwrap_or_default()
-            };
-            let (sources, copies) = (read(|it| it.job.source).await, read(|it| it.spot).await);
-            let is_told = told.contains(&load[0].kind.from) || planted!("move-holds-no-free");
-            let is_same = |parts: &[Option<Part>], at: usize| matches!(parts.get(at), Some(Some(it)) if it.is_abandoned == load[at].is_abandoned);
-            Vec::from_iter((0..load.len()).map(|at| {
-                is_told && is_same(&sources, at) && is_same(&copies, at)
-                    || planted!("source-is-not-read-again")
-            }))
-        };
-        stream::iter(loads.flat_map(|it| it.chunks(PARTS_AT_ONCE)))
-            .map(check)
-            .buffered(PORTERS)
-            .concat()
-            .await
     }
 
     /// Steps 4 and 5, and step 6 for the old indexes. Says whether the shelves have new indexes with these guests.
@@ -364,26 +207,5 @@ impl Mover<'_> {
         }
         self.sight.see_map(leader.map());
         Ok(self.sight.publish().await)
-    }
-
-    async fn group_of_indexes(&self) -> Result<GroupId, Deposed> {
-        let group = || self.leader.read_groups(|it| it.named(INDEXES));
-        if group().is_none() {
-            let random = self.leader.around.runtime.random(u64::MAX);
-            self.leader.change_groups(Change::MakeIndexes { random }).await?;
-        }
-        Ok(group().unwrap_or_default())
-    }
-
-    async fn share(
-        &self,
-        group: GroupId,
-        host: usize,
-        copies: Copies,
-    ) -> Result<Option<(GroupId, u16)>, Deposed> {
-        Ok(match self.leader.enter(group, host, copies).await? {
-            Entered::Open(share) => Some((group, share.place)),
-            _ => None,
-        })
     }
 }
