@@ -130,8 +130,8 @@ pub enum Invalid {
     Reference(BadReference),
     /// A server that is to be removed still has pages of parcels.
     #[error(
-        "the server still has {parts} parts of parcels; wait for their groups to end, which \
-         `keelring status` lists, or end each with `keelring group end NAME`"
+        "the server still has {parts} parts of parcels; wait while the wardens move them, which \
+         needs room on other servers, or end their groups with `keelring group end NAME`"
     )]
     ServerHasParcels {
         /// How many slots of its parcel table are in use.

@@ -79,10 +79,13 @@ impl Stage {
             }
             "whole" => self.expect_whole(words.span()).await,
             "risky" => self.oracle().risk(|it| it.is_pair),
-            "moving" => {
+            "moving" | "moved" => {
                 let until = world.now() + ms(30_000);
                 while world.now() < until
-                    && !wardens::map(world).shelves().values().any(|it| it.is_moving)
+                    && !wardens::map(world)
+                        .shelves()
+                        .values()
+                        .any(|it| verb == "moving" || !it.index.is_empty())
                 {
                     world.sleep(ms(1)).await;
                 }
