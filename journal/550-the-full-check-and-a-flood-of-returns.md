@@ -20,6 +20,7 @@ That was the first run on a fresh virtual machine, whose host had yet to back it
 
 The background thread drained the whole return set in one go, into outboxes that grew by 8 bytes a page. If it is slower than the returning workers, it follows them to the end, and renews nothing meanwhile.
 One drain now stops after half a million pages. A flush is covered, and the time of the returns moves on, only with a drain that has found everything.
+Each drain starts at the lowest cell, but a partial one does not send the workers back there. So new returns land behind the flood, and cannot starve its end unless they outrun the drain.
 
 | Three threads drop 66 million pages; one run each, in the tests' build, with warm memory | The longest time without a round trip during the flood |
 |---|---|
@@ -30,6 +31,19 @@ Slow page faults would stretch the first figure past a lease. **We have no trace
 We could have touched the outboxes' memory ahead, as we do the return set's. That costs every client 8 bytes for each held page, and leaves the drain unbounded.
 
 Our first attempt to show the stall dropped the pages from one thread. It showed nothing, since a warm drain outruns one worker.
+
+## The result
+
+Commit 36da0c02 has both changes. It ran three times in a row on a fresh virtual EPYC with 32 cores, and no run had a violation. None of the six runs had the `not_serving` of [the earlier failure](runs/full-shape-without-witnesses.md), so that known issue is closed.
+
+| Run | Pages grabbed | Calls in outages | Returns that were timed | The script stood still for |
+|---|---|---|---|---|
+| 1, with cold memory | 2.56 G | 3.3 M | 87,489 | 81 s |
+| 2 | 2.01 G | 1.7 M | 71,567 | 36 s |
+| 3 | 2.02 G | 1.7 M | 28,242 | about 39 s |
+
+The format is slow beside a hoarding fleet, probably for want of a core. It was in the earlier failure too, whose second churn began at about 63 s, against 70 s in run 2.
+The probe gets no whole server in these runs, so they do not repeat the loss above. A unit test guards the bound.
 
 ## The simulated cuts
 

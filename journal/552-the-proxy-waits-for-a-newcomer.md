@@ -27,3 +27,20 @@ From 20 ms it is still a known issue. A longer hold would take from the second i
 
 It is four waits of up to 30 ms: for the warden to see the ask, to look at every server, to write, and for the client to read. On paper, two could go.
 That would not help the default deadline of 5 ms. Only a proof that is kept fresh beforehand would, and that costs an idle client in a full pool ten round trips a second. `Busy` is a true answer meanwhile.
+
+## `few-free` reuses its returns because its pool is small
+
+We took its low share of returns through the ring for a fault of the search for pages. But that workload has the peak's rate in a pool of half the peak's size.
+Reserves may have 4% of the pool, so a mean refill is under four batches, and the policy then prefers a client's own returns.
+
+These are two runs each of 36da0c02, in turn on 32 quiet cores, with `scripts/workloads NAME --via c --seconds 6 --set clients.threads=44`.
+
+| Workload | Pages in the pool | Through the ring | Missed |
+|---|---|---|---|
+| `few-free` | 134 M | 39%, 39% | 0.12%, 0.11% |
+| `tidewell --set pool.pages_per_server=33554432`, on four servers that all have room | 134 M | 54%, 52% | 0.10%, 0.10% |
+| `few-free --set pool.pages_per_server=8388608` | 268 M, as at the peak | 93%, 94% | 0.063%, 0.061% |
+
+We changed neither the policy nor the workload, so `few-free` as it stands still misses its target.
+A client judges the budget by its own servers, which here are the crowded ones. Weighting each by its clients might close the gap between the first two rows. We did not build that.
+A slice of 80 clients showed nothing, with 99.9% through the ring, since the rule depends on the fleet's size.

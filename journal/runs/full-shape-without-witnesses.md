@@ -19,3 +19,5 @@ FAIL (through the Rust API, seed 4, after 177.685 s)
 Both violations are one second of one client. Its links to servers 3 and 0 had been cut at 63.7 and 63.8 s, one second after the fleet had begun to churn, and 64 clients at a time were being paused or killed.
 
 We had put [the same symptom](independent-check-at-full-shape.md#at-8cd8b781-and-6f40454a) down to the wait for two silent witnesses, and a prototype without them had passed once. So that was not the whole cause. The rest is not traced.
+
+[Later runs](../550-the-full-check-and-a-flood-of-returns.md#the-result) were clean.
