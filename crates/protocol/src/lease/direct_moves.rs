@@ -5,7 +5,8 @@ use keelring_verbs::{Replies, WorkList};
 
 use super::commit::Commit;
 use super::seat::Seat;
-use crate::layout::{GroupId, OwnerTag};
+use super::transaction::ShareKey;
+use crate::layout::OwnerTag;
 use crate::ring::{Claims, SlotRef};
 use crate::{Connection, Fault, HeldPage};
 
@@ -43,20 +44,20 @@ impl Seat {
         self.finish(conn).await
     }
 
-    /// The FILLING slots that are kept for later commits, each with its group. Nothing has been written to them.
-    pub fn stock(&self) -> &[(GroupId, SlotRef)] {
+    /// The FILLING slots that are kept for later commits, each with its share. Nothing has been written to them.
+    pub fn stock(&self) -> &[(ShareKey, SlotRef)] {
         &self.transaction.stock
     }
 
-    /// Those of one group, oldest first.
-    pub fn stock_of(&self, group: GroupId) -> impl Iterator<Item = SlotRef> {
-        self.stock().iter().filter(move |(of, _)| *of == group).map(|(_, at)| *at)
+    /// Those of one share, oldest first.
+    pub fn stock_of(&self, share: ShareKey) -> impl Iterator<Item = SlotRef> {
+        self.stock().iter().filter(move |(of, _)| *of == share).map(|(_, at)| *at)
     }
 
     /// Keeps the FILLING slots that have just been claimed out of the next commit.
-    pub fn add_to_stock(&mut self, group: GroupId) {
+    pub fn add_to_stock(&mut self, share: ShareKey) {
         let transaction = &mut self.transaction;
-        transaction.stock.extend(transaction.claims.filling.drain(..).map(|at| (group, at)));
+        transaction.stock.extend(transaction.claims.filling.drain(..).map(|at| (share, at)));
     }
 
     /// Lets the next commit cover these slots of the stock.
@@ -70,7 +71,7 @@ impl Seat {
     pub async fn trim_stock(
         &mut self,
         conn: &Connection,
-        is_wanted: impl FnMut(GroupId, SlotRef) -> bool,
+        is_wanted: impl FnMut(ShareKey, SlotRef) -> bool,
     ) -> Result<(), Fault> {
         let before = self.stock().len();
         self.transaction.trim_stock(&conn.layout, is_wanted);

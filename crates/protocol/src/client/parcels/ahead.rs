@@ -61,7 +61,7 @@ impl Announcements {
             && let count @ 1.. = self.hear(conn, seat, share)
             && claim_for_parts(seat, conn, share, count, Reach::Annexes).await?.is_ok()
         {
-            seat.add_to_stock(share.0);
+            seat.add_to_stock(share);
         }
         Ok(())
     }
@@ -70,14 +70,14 @@ impl Announcements {
     pub async fn claim_now(
         &self,
         (conn, seat): (&Connection, &mut Seat),
-        share @ (group, _): (GroupId, u16),
+        share: (GroupId, u16),
         seals: &[Rc<PartRequest>],
     ) -> Result<Result<bool, ParcelError>, Fault> {
         let (needed, reach) = (seals.iter().map(|it| it.slots()).sum::<usize>(), seals[0].reach());
         if reach == Reach::Direct {
             seat.trim_stock(conn, |_, at| !conn.layout.is_annexed(at.slot)).await?;
         }
-        let mut stocked = seat.stock_of(group).count();
+        let mut stocked = seat.stock_of(share).count();
         if stocked >= needed {
             return Ok(Ok(seat.prepare_to_claim(conn).await?.is_some()));
         }
@@ -91,8 +91,8 @@ impl Announcements {
                     false => Err(error),
                 });
             }
-            seat.add_to_stock(group);
-            let before = std::mem::replace(&mut stocked, seat.stock_of(group).count());
+            seat.add_to_stock(share);
+            let before = std::mem::replace(&mut stocked, seat.stock_of(share).count());
             // A seal of several parts may find its slots one by one.
             if stocked > before && stocked >= seals[0].slots() {
                 return Ok(Ok(true));
@@ -105,9 +105,9 @@ impl Announcements {
     /// Gives up the slots that no running put has announced.
     pub async fn trim(&self, conn: &Connection, seat: &mut Seat) -> Result<(), Fault> {
         self.forget_ended();
-        let mut wanted = Vec::from_iter(self.0.borrow().iter().map(|it| (it.share.0, it.slots)));
-        let is_wanted = |group, _| {
-            let put = wanted.iter_mut().find(|(of, slots)| *of == group && *slots > 0);
+        let mut wanted = Vec::from_iter(self.0.borrow().iter().map(|it| (it.share, it.slots)));
+        let is_wanted = |share, _| {
+            let put = wanted.iter_mut().find(|(of, slots)| *of == share && *slots > 0);
             put.map(|(_, slots)| *slots -= 1).is_some() || planted!("stock-outlives-its-put")
         };
         seat.trim_stock(conn, is_wanted).await

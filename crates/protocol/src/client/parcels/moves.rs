@@ -103,6 +103,11 @@ pub(crate) async fn seal(
 ) -> Result<bool, Fault> {
     let (layout, mut work) = (&conn.layout, WorkList::labelled("seal.commit"));
     for (at, part, held) in parts {
+        assert_eq!(
+            at.word.stamp.group(),
+            place,
+            "a slot is filled for the share that it was claimed for"
+        );
         let pointer =
             held.get(part.pages.len()).map(|it| Layout::pointer_to(it.index(), part.nonce));
         let body = layout.encode_part(at.slot, at.word.stamp, part);

@@ -210,7 +210,7 @@ impl PartQueue {
         if let Err(error) = may_commit {
             begun.iter().for_each(|request| request.outcome.set(Some(Err(error.into()))));
         }
-        let stock = Vec::from_iter(seat.stock_of(share.0).filter(|_| may_commit == Ok(true)));
+        let stock = Vec::from_iter(seat.stock_of(share).filter(|_| may_commit == Ok(true)));
         let (mut stock, mut filled, mut sealed) = (&stock[..], Vec::new(), Vec::new());
         for request in begun {
             let Some(claims) = stock.split_off(..request.slots()) else { break };
