@@ -34,6 +34,16 @@ fn explain(error: keelring::Error) -> io::Error {
     }
 }
 
+/// Repeats a call that only gave the notice of a lost lease. The files that had pages there fail when they are read.
+fn past_notices(call: impl Fn() -> keelring::Result<()>) -> io::Result<()> {
+    loop {
+        match call() {
+            Err(keelring::Error::LeaseLost { .. }) => {}
+            outcome => return outcome.map_err(explain),
+        }
+    }
+}
+
 impl SpillFile for PoolFile {
     fn size(&self) -> Option<u64> {
         Some(self.0.len())
@@ -62,7 +72,7 @@ impl SpillFile for PoolFile {
 /// Writes block their thread, as those of DataFusion's own spill files do.
 impl Write for PoolFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.append(bytes).map(|()| bytes.len()).map_err(explain)
+        past_notices(|| self.0.append(bytes)).map(|()| bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -72,6 +82,6 @@ impl Write for PoolFile {
 
 impl SpillWriter for PoolFile {
     fn finish(&mut self) -> Result<()> {
-        Ok(self.0.trim().map_err(explain)?)
+        Ok(past_notices(|| self.0.trim())?)
     }
 }

@@ -226,3 +226,47 @@ fn chunks_that_a_drain_leaves_no_room_for_go_to_the_overflow() {
     retire(&fixture, 0);
     assert_whole(&stream);
 }
+
+/// Wipes server 0, and waits until the client has a new lease there. Nobody is told of the old one.
+fn lose_first_lease(fixture: &Fixture, client: &Client) {
+    let lost = client.stats().leases_lost;
+    fixture.format(0, true).unwrap();
+    eventually(|| {
+        Some(client.stats()).filter(|it| it.leases_lost > lost && it.servers[0].reachable)
+    });
+}
+
+#[test]
+fn appends_keep_off_a_server_until_its_lost_lease_is_told() {
+    let ((fixture, client), folder) = (pool(&[""; 3]), tempfile::tempdir().unwrap());
+    lose_first_lease(&fixture, &client);
+    let once = StoreOptions::default();
+    let streams = [twice(), once, once.with_one_server(true)].map(|options| {
+        let overflow = Overflow::directory(&folder).unwrap();
+        let stream = Stream::with_overflow(client.clone(), options, overflow);
+        stream.append(&noise(CHUNKS * CHUNK_LEN)).and_then(|()| stream.trim()).unwrap();
+        stream
+    });
+    assert_eq!(client.stats().servers[0].held, 0);
+    await_held(&client, 1..3, 4 * PAGES);
+    streams.iter().for_each(assert_whole);
+
+    assert!(matches!(client.grab(), Err(Error::LeaseLost { server: 0, .. })));
+    let _later = filled(&client, twice());
+    assert!(client.stats().servers[0].held > 0);
+}
+
+#[test]
+fn an_append_that_needs_such_a_server_gives_the_notice() {
+    for copies in [1, 2] {
+        let (fixture, client) = pool(&[""; 2][..copies.into()]);
+        let (folder, bytes) = (tempfile::tempdir().unwrap(), noise(CHUNKS * CHUNK_LEN));
+        lose_first_lease(&fixture, &client);
+        let overflow = Overflow::directory(&folder).unwrap();
+        let stream = Stream::with_overflow(client.clone(), twice().with_copies(copies), overflow);
+        assert!(matches!(stream.append(&bytes), Err(Error::LeaseLost { server: 0, .. })));
+        stream.append(&bytes).and_then(|()| stream.trim()).unwrap();
+        await_held(&client, 0..1, PAGES);
+        assert_whole(&stream);
+    }
+}

@@ -7,6 +7,7 @@ pub(crate) mod ids;
 pub mod notify;
 #[doc(hidden)]
 pub mod planted;
+pub(crate) mod racks;
 pub(crate) mod round_trips;
 pub(crate) mod runtime;
 pub(crate) mod server_set;

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, TryLockError};
 use std::time::Duration;
 
+use keelring_protocol::client::cache::Notices;
 use keelring_protocol::{ServerId, planted};
 
 use super::Overflow;
@@ -115,7 +116,8 @@ impl Body {
     /// Begins a call whose error reaches no user.
     fn store(&self) -> BlockingStore<'_> {
         let options = self.target.options.with_full_wait(Duration::ZERO);
-        let leaves_notices = !planted!("keeper-takes-the-notice");
-        self.target.store_with(options.with_deadline(MOVE_DEADLINE), leaves_notices)
+        let notices =
+            if planted!("keeper-takes-the-notice") { Notices::Given } else { Notices::Ignored };
+        self.target.store_with(options.with_deadline(MOVE_DEADLINE), notices)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
+use keelring_protocol::client::cache::Notices;
 use keelring_protocol::{ServerId, planted};
 use keelring_verbs::channel::Direction;
 use smallvec::SmallVec;
@@ -45,15 +46,20 @@ impl Target {
         }
     }
 
-    /// Begins a call of the user's. A stream that can do without a server is not failed by the notice of its loss.
+    /// Begins a call of the user's. A stream that can do without a server keeps off it until its loss is told.
     pub fn store(&self) -> Result<BlockingStore<'_>> {
         fork::check(self.shared.number())?;
-        Ok(self.store_with(self.options, self.copies() > 1 || self.overflow.is_some()))
+        let notices = match self.copies() > 1 || self.overflow.is_some() {
+            true if planted!("append-ignores-the-notice") => Notices::Ignored,
+            true => Notices::Avoided,
+            false => Notices::Given,
+        };
+        Ok(self.store_with(self.options, notices))
     }
 
-    pub fn store_with(&self, options: StoreOptions, leaves_notices: bool) -> BlockingStore<'_> {
+    pub fn store_with(&self, options: StoreOptions, notices: Notices) -> BlockingStore<'_> {
         let store = BlockingStore::new(&self.shared, options, self.home().map(ServerId::get));
-        store.leaving_notices(leaves_notices)
+        store.with_notices(notices)
     }
 
     /// The server that the next chunk must follow the earlier ones to.
@@ -125,7 +131,10 @@ impl Target {
 
     /// Writes a chunk that the pool has refused to the overflow, if there is one.
     pub fn spill(&self, bytes: &[u8], why: Error) -> Result<Place> {
-        let is_pools_fault = !matches!(why, Error::Closed | Error::Forked);
+        // No other call would be given this notice.
+        let is_notice =
+            matches!(why, Error::LeaseLost { .. }) && !planted!("overflow-hides-the-notice");
+        let is_pools_fault = !is_notice && !matches!(why, Error::Closed | Error::Forked);
         let Some(overflow) = self.overflow.as_ref().filter(|_| is_pools_fault) else {
             return Err(why);
         };
