@@ -8,6 +8,8 @@ mod full_file_system;
 mod groups;
 mod intruders;
 mod memnode;
+mod moves;
+mod orderly_stops;
 mod restarting;
 mod restored;
 mod restored_machines;
