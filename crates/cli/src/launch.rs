@@ -10,6 +10,7 @@ use keelring::admin::{self, Format, Geometry};
 use keelring_node::local::{Scratch, die_with_this_thread, free_address};
 
 use crate::parallel::at_once;
+use crate::program;
 
 /// Formatted memory nodes and a warden. Dropping this ends them and removes their regions.
 pub(crate) struct LocalPool {
@@ -95,7 +96,8 @@ impl LocalPool {
     }
 
     fn command(&self, name: &str) -> Result<Command> {
-        let mut command = Command::new(std::env::current_exe()?);
+        let native = || std::env::current_exe().map(Command::new);
+        let mut command = program::interpreted().map_or_else(native, Ok)?;
         command.arg(name).arg("--pool").arg(self.pool_file()).stdin(Stdio::null());
         die_with_this_thread(&mut command);
         Ok(command)

@@ -1,6 +1,6 @@
 //! The `keelring` command. Each subcommand has a file of its own.
 //!
-//! This crate is a library only so that `keelring-lab` can start the same memory nodes and wardens.
+//! This crate is a library only so that `keelring-lab` and the Python package can run the same commands.
 //! The library's interface may change in any release.
 
 mod audit;
@@ -20,6 +20,7 @@ mod metrics;
 mod nodes;
 mod output;
 mod parallel;
+mod program;
 mod reference;
 mod server;
 mod shape;
@@ -35,6 +36,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+
+pub use program::set_interpreter;
 
 /// A free-page allocator for a pool of remote memory.
 #[derive(Parser)]

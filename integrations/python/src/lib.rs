@@ -5,6 +5,7 @@
 
 mod buffer;
 mod client;
+mod command;
 mod convert;
 mod error;
 mod handle;
@@ -21,6 +22,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         client::Client,
+        command::run_command,
         local_pool::LocalPool,
         pages::Pages,
         parcel::{Group, ParcelRef, RawParcelWriter},

@@ -1,0 +1,19 @@
+"""The `keelring` command, which is also `python -m keelring`."""
+
+import signal
+import sys
+
+from keelring._native import run_command
+
+
+def main() -> int:
+    # No Python code runs until the command ends, so Python's own handler would swallow Ctrl-C.
+    if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+    # With -P, a folder called keelring in the working directory cannot stand in for this package.
+    module = ["-P", "-m", "keelring"]
+    return 0 if run_command(["keelring", *sys.argv[1:]], sys.executable, module) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
