@@ -17,6 +17,7 @@ __all__ = [
     "RawParcelWriter",
     "RawReader",
     "RawStream",
+    "run_command",
 ]
 
 PAGE_SIZE: Final[int]
@@ -261,7 +262,10 @@ class LocalPool:
     def __enter__(self) -> Self: ...
     def __exit__(self, *_exception: object) -> None: ...
 
-# The rest is private to `keelring.files`.
+# The rest is private to the package.
+
+def run_command(line: list[str], python: str, module: list[str]) -> bool:
+    """Runs a line of the `keelring` command."""
 
 @final
 class RawStream:
