@@ -4,7 +4,7 @@ use std::mem::ManuallyDrop;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use keelring_protocol::client::cache::{Cache, Grab, Handle, Refusal};
+use keelring_protocol::client::cache::{Cache, Grab, Handle, Notices, Refusal};
 use keelring_protocol::client::store::{self, StoreError, StoreHost};
 use keelring_protocol::client::transfer::JobError;
 use keelring_protocol::council::Unanswered;
@@ -34,9 +34,9 @@ impl<'a> BlockingStore<'a> {
         BlockingStore { shared, inner }
     }
 
-    /// Leaves the notice of a lost lease to another call.
-    pub fn leaving_notices(mut self, leaves_notices: bool) -> Self {
-        self.inner.leaves_notices = leaves_notices;
+    /// Says what becomes of the notice of a lost lease.
+    pub fn with_notices(mut self, notices: Notices) -> Self {
+        self.inner.notices = notices;
         self
     }
 

@@ -114,9 +114,9 @@ impl Map {
         Some(&*self.servers.get(&server)?.rack).filter(|rack| !rack.is_empty())
     }
 
-    /// Whether two servers may hold the two copies of a part. A server without a rack is alone in its own.
+    /// Whether two servers may hold the two copies of a part.
     pub fn are_apart(&self, one: usize, other: usize) -> bool {
-        one != other && self.rack(one).is_none_or(|rack| Some(rack) != self.rack(other))
+        crate::base::racks::are_apart(one, other, |server| self.rack(server))
     }
 
     /// How many pages a server's latest format has.

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
 use std::time::Duration;
 
 use super::handle::Handle;
+use super::lease_state::Notices;
 use super::platform::Platform;
 use super::server_cache::{Availability, ServerCache};
 use super::state::{Cache, POP_MAX};
@@ -83,7 +84,7 @@ pub struct Grab<'a, P: Platform + ?Sized> {
     /// The only server whose pages will do, if there is one.
     only: Option<ServerId>,
     gives_up: Option<GiveUp>,
-    leaves_notices: bool,
+    notices: Notices,
 }
 
 /// When a grab takes dry rings for a full pool, and does not wait for a proof that they are empty.
@@ -115,7 +116,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             wanted: 0,
             only,
             gives_up,
-            leaves_notices: false,
+            notices: Notices::Given,
         }
     }
 
@@ -134,9 +135,9 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         self
     }
 
-    /// Leaves the notice of a lost lease to another call. The pages must then never reach a user.
-    pub(crate) fn leaving_notices(mut self, leaves_notices: bool) -> Self {
-        self.leaves_notices = leaves_notices;
+    /// Says what becomes of the notice of a lost lease.
+    pub(crate) fn with_notices(mut self, notices: Notices) -> Self {
+        self.notices = notices;
         self
     }
 
@@ -151,7 +152,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         let (cache, now) = (self.cache, self.cache.platform().now());
         let is_first = self.began.is_none();
         let began = *self.began.get_or_insert(now);
-        if !self.leaves_notices
+        if self.notices == Notices::Given
             && let Some(lease) = cache.report_any_loss()
         {
             return self.refuse(Refusal::LeaseLost(lease));
@@ -257,7 +258,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             1,
             &mut pages[..POP_MAX.min(self.most - self.got)],
             |_, page| page,
-            self.leaves_notices,
+            self.notices == Notices::Ignored,
         ) {
             sink.append(lease, &pages[..count]);
             self.got += count;

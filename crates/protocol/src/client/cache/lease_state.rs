@@ -5,6 +5,17 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use super::sync::AtomicU64;
 use crate::LeaseId;
 
+/// What a grab does about a lost lease of which no caller has been told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notices {
+    /// The grab fails with the notice.
+    Given,
+    /// The grab leaves the notice to another call, and takes no page of that server.
+    Avoided,
+    /// The grab leaves the notice, and may take pages of that server. It must not be part of a user's call.
+    Ignored,
+}
+
 /// The current lease id is in the low half, and the id that callers believe in is in the high half.
 /// A loss is unreported while the halves differ.
 ///

@@ -52,6 +52,7 @@ pub(crate) use grab::GiveUp;
 pub use grab::{Grab, Refusal, Sink, Step};
 pub use handle::Handle;
 pub(crate) use kit::{Depot, ERRAND_PAGES_MAX, ERRAND_PATIENCE, Kit};
+pub use lease_state::Notices;
 pub use platform::Platform;
 pub use refiller::{PageListener, Plan, Refiller};
 pub use return_set::{Pushed, ReturnSet};

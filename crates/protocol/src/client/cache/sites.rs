@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
+use crate::base::racks;
 use crate::base::server_set::SharedServerSet;
 use crate::layout::{ServerState, checksum};
 use crate::map::Map;
@@ -62,8 +63,8 @@ impl Sites {
 
     /// Whether the loss of one server, or of one declared rack, spares one of the two.
     pub fn are_apart(&self, one: ServerId, other: ServerId) -> bool {
-        let [rack, other_rack] = [one, other].map(|server| self.racks[server].load(Relaxed));
-        one != other && (rack == 0 || rack != other_rack || crate::planted!("chunks-share-a-rack"))
+        let is_declared = |&rack: &u32| rack != 0 && !crate::planted!("chunks-share-a-rack");
+        racks::are_apart(one, other, |at| Some(self.racks[at].load(Relaxed)).filter(is_declared))
     }
 
     /// Whether any two servers that lend are [apart](Self::are_apart).

@@ -278,6 +278,11 @@ impl<P: Platform + ?Sized> Cache<P> {
         servers.find_map(|(_, server)| self.report_if(server, |_| true))
     }
 
+    /// Whether a server has a lost lease of which no caller has been told.
+    pub(crate) fn owes_notice(&self, server: ServerId) -> bool {
+        self.servers[server].lease.settled().is_none()
+    }
+
     /// Notes that a caller is being told that this lease is lost.
     pub fn report_loss(&self, lease: LeaseId) {
         self.report_if(&self.servers[lease.server_id()], |lost| lost == lease);

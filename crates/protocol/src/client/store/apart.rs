@@ -37,6 +37,9 @@ impl<H: StoreHost> Store<H> {
         let (mut is_full, mut silent) = (false, ServerSet::default());
         while self.now() < until {
             let Some(server) = self.best_apart(others) else {
+                let sites = self.host.cache().sites();
+                self.give_notice(|server| others.ids().all(|other| sites.are_apart(server, other)))
+                    .map_err(StoreError::Refused)?;
                 if is_full && self.now() >= full_at {
                     break;
                 }
@@ -82,7 +85,7 @@ impl<H: StoreHost> Store<H> {
         let (cache, now) = (self.host.cache(), self.now());
         let (sites, lenders) = (cache.sites(), ServerSet::from_iter(self.lenders()));
         let cost = |server: ServerId| match cache.is_valid(server, now) {
-            _ if self.avoided.contains(server.get()) => None,
+            _ if self.avoided.contains(server.get()) || self.shuns(server) => None,
             _ if !others.ids().all(|other| sites.are_apart(server, other)) => None,
             true if cache.is_suspect(server) => Some(2),
             true => Some(u8::from(!lenders.contains(server.get()))),

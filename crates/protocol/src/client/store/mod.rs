@@ -5,7 +5,8 @@
 //! 2. Stored data waits. A call that needs a silent server is repeated until its deadline.
 //! 3. A full pool is waited for only as long as the caller has chosen. A server is full once a
 //!    search of its ring has found no batch for this client. No proof is needed that it is empty.
-//! 4. A grab that reports a lost lease ends the call, since only one caller is given that notice.
+//! 4. A grab that reports a lost lease ends the call, since only one caller is given that notice. A call
+//!    that can do without the server keeps off it instead, and gives the notice only if no other will do.
 //!
 //! A chunk's pages are held like any others, so a crash at any step leaves them to the lease.
 
@@ -20,7 +21,7 @@ pub use host::{StoreError, StoreHost};
 pub use options::StoreOptions;
 
 use crate::base::timing::{STORE_GRAB_DEADLINE, STORE_PAUSE_MAX, STORE_PAUSE_MIN};
-use crate::client::cache::{GiveUp, Grab, Handle, Platform, Refusal};
+use crate::client::cache::{GiveUp, Grab, Handle, Notices, Platform, Refusal};
 use crate::layout::{PAGE_SIZE, Part};
 use crate::{Instant, ServerId, ServerSet, planted};
 
@@ -39,8 +40,8 @@ pub struct Store<H> {
     /// The servers that this call has found silent or full.
     avoided: ServerSet,
     pause: Duration,
-    /// Whether the notice of a lost lease is left to the user's other calls, and does not end this one.
-    pub leaves_notices: bool,
+    /// What the call does about the notice of a lost lease.
+    pub notices: Notices,
 }
 
 impl<H: StoreHost> Store<H> {
@@ -56,7 +57,7 @@ impl<H: StoreHost> Store<H> {
             home: None,
             avoided: ServerSet::default(),
             pause: STORE_PAUSE_MIN,
-            leaves_notices: false,
+            notices: Notices::Given,
         }
     }
 
@@ -166,6 +167,11 @@ impl<H: StoreHost> Store<H> {
         // `unasked` has the servers that were silent during this turn of the servers.
         let (mut has_waited, mut unasked) = (false, ServerSet::default());
         while pages.len() < count {
+            match self.bound_to(pages) {
+                Some(only) => self.give_notice(|server| server == only)?,
+                None if self.candidates().next().is_none() => self.give_notice(|_| true)?,
+                None => {}
+            }
             let (began, lacking, server) = (self.now(), count - pages.len(), self.choose(pages));
             unasked |= self.host.cache().unreachable_lenders(began);
             self.home.inspect(|&home| self.host.cache().ask_for_seat(home));
@@ -180,7 +186,7 @@ impl<H: StoreHost> Store<H> {
             let deadline = STORE_GRAB_DEADLINE.min(self.time_left());
             let at = if has_other { began } else { full_at.min(began + deadline) };
             let grab = Grab::new(self.host.cache(), least, most, deadline).on(server);
-            let grab = grab.leaving_notices(self.leaves_notices);
+            let grab = grab.with_notices(self.notices);
             let refusal = match self.host.grab(grab.giving_up(GiveUp { at, findings_from })).await {
                 Ok(more) => {
                     pages.extend(more);
@@ -217,6 +223,7 @@ impl<H: StoreHost> Store<H> {
                 if has_other {
                     continue;
                 }
+                self.give_notice(|_| true)?;
             }
             if is_full {
                 let silent =
@@ -258,10 +265,31 @@ impl<H: StoreHost> Store<H> {
         servers.ids().for_each(|server| self.host.cache().note_put_back(server));
     }
 
+    /// Whether this call must keep off a server, until somebody has been told of the lease lost there.
+    fn shuns(&self, server: ServerId) -> bool {
+        self.notices == Notices::Avoided && self.host.cache().owes_notice(server)
+    }
+
+    /// Fails with the notice of a shunned server that answers and `would_do`, which opens it to the next call.
+    fn give_notice(&self, would_do: impl Fn(ServerId) -> bool) -> Result<(), Refusal> {
+        let cache = self.host.cache();
+        let is_needed = |at| {
+            self.shuns(at)
+                && would_do(at)
+                && cache.is_valid(at, self.now())
+                && !planted!("shunned-server-stays-shunned")
+        };
+        cache.report_loss_among(is_needed).map_or(Ok(()), |lease| Err(Refusal::LeaseLost(lease)))
+    }
+
+    /// The only server that may have a chunk's next pages.
+    fn bound_to(&self, pages: &[Handle]) -> Option<ServerId> {
+        self.home.or(pages.first().filter(|_| self.is_one_server).map(|page| page.server()))
+    }
+
     /// The server for a chunk's next pages, or `None` if any will do.
     fn choose(&mut self, pages: &[Handle]) -> Option<ServerId> {
-        let begun = pages.first().filter(|_| self.is_one_server).map(|page| page.server());
-        if let Some(server) = self.home.or(begun)
+        if let Some(server) = self.bound_to(pages)
             && (!planted!("one-server-strays") || pages.is_empty())
         {
             return Some(server);
@@ -269,7 +297,8 @@ impl<H: StoreHost> Store<H> {
             // Every server has had its turn, so those that failed get another.
             self.avoided = ServerSet::default();
         }
-        if !self.is_one_server && self.avoided.is_empty() {
+        let shuns_any = self.host.cache().lenders().any(|server| self.shuns(server));
+        if !self.is_one_server && self.avoided.is_empty() && !shuns_any {
             return None;
         }
         let mut servers: Vec<ServerId> = self.candidates().collect();
@@ -279,10 +308,10 @@ impl<H: StoreHost> Store<H> {
         (!servers.is_empty()).then(|| servers[self.host.random(servers.len())])
     }
 
-    /// The servers that lend pages and answer.
+    /// The servers that lend pages and answer, and that this call may use.
     fn lenders(&self) -> impl Iterator<Item = ServerId> {
         let (cache, now) = (self.host.cache(), self.now());
-        cache.lenders().filter(move |&server| cache.is_valid(server, now))
+        cache.lenders().filter(move |&server| cache.is_valid(server, now) && !self.shuns(server))
     }
 
     fn candidates(&self) -> impl Iterator<Item = ServerId> {

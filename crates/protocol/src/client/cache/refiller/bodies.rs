@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Refiller;
 use crate::base::timing::STORE_GRAB_DEADLINE;
+use crate::client::cache::Notices;
 use crate::client::cache::grab::{GiveUp, Grab, Refusal, Step};
 use crate::client::cache::handle::Handle;
 use crate::{HeldPage, Instant, Runtime, ServerId};
@@ -29,7 +30,8 @@ impl Refiller {
     ) -> Result<Handle, Refusal> {
         let (now, mut pages) = (runtime.now(), Vec::<Handle>::new());
         let grab = Grab::new(&*self.cache, 1, 1, STORE_GRAB_DEADLINE.min(until - now));
-        let grab = grab.leaving_notices(!crate::planted!("seal-swallows-a-notice"));
+        let swallows = crate::planted!("seal-swallows-a-notice");
+        let grab = grab.with_notices(if swallows { Notices::Given } else { Notices::Ignored });
         let mut grab = grab.on(Some(server)).giving_up(GiveUp { at: now, findings_from: now });
         self.listener.grabbing(true);
         loop {
