@@ -35,7 +35,7 @@ pub(super) async fn look_up<R: Remote>(
         }
         remote.prepare(server);
         next.filter(|_| !delay(&copy).is_prompt()).inspect(|it| remote.prepare(it.root.server()));
-        let hurried = next.filter(|next| delay(next) != Delay::Silent).map(|_| server);
+        let hurried = next.filter(|next| delay(next).may_relieve(delay(&copy))).map(|_| server);
         let reading = (number, shelf.buckets, hurried.into_iter().collect());
         // The wardens free an index only when the map has another, which we are about to see.
         if let Some(index) = read_buckets(remote, copy, reading, &buckets).await? {

@@ -181,7 +181,7 @@ impl<'a, R: Remote> Lookup<'a, R> {
                     it.failure = Some(Failure::unreachable(copy.server()));
                     continue;
                 }
-                let has_other = other.is_some_and(|other| delay(other) != Delay::Silent);
+                let has_other = other.is_some_and(|other| delay(other).may_relieve(delay(&copy)));
                 *if has_other { &mut hurried } else { &mut needed } |=
                     ServerSet::only(copy.server());
                 owners.push(number);

@@ -24,7 +24,6 @@ use arc_swap::ArcSwap;
 use super::lookup::{Finding, Goal, Lookup};
 use super::remote::{FoundPart, LEVELS_MAX, Outcomes, Remote, Sought, Span, layout_of, prepare};
 use super::{Failure, ParcelError, ParcelRef};
-use crate::client::transfer::Delay;
 use crate::layout::{Link, PAGE_SIZE, Shelves};
 use crate::{ServerSet, planted};
 
@@ -287,7 +286,8 @@ async fn read_once<R: Remote>(
     for part in touched.iter().flatten() {
         let (server, twin) = (usize::from(part.link.server), part.twin.map(usize::from));
         twin.filter(|_| !lookup.delay(server).is_prompt()).inspect(|&it| lookup.remote.prepare(it));
-        let has_other = twin.is_some_and(|twin| lookup.delay(twin) != Delay::Silent);
+        let has_other =
+            twin.is_some_and(|twin| lookup.delay(twin).may_relieve(lookup.delay(server)));
         *if has_other { &mut hurried } else { &mut needed } |= ServerSet::only(server);
         words.extend(part.words.map(|(address, _)| Span { server, address, len: 8 }));
     }

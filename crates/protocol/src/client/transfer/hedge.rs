@@ -53,6 +53,12 @@ impl Delay {
         }
     }
 
+    /// Whether a READ of the `chosen` server should give up early for the sake of this one. A server that is
+    /// being opened looks silent, and may still answer before one that has died.
+    pub fn may_relieve(self, chosen: Delay) -> bool {
+        self != Delay::Silent || !chosen.is_prompt()
+    }
+
     /// For how long a READ of `len` bytes may make no progress there, in a call that has taken `spent` so far.
     /// That doubles with each attempt, so a call ends even if both its servers are slow.
     pub fn patience(self, len: usize, spent: Duration) -> Duration {
