@@ -122,15 +122,19 @@ pub(crate) fn plan<'a>(
     waits: bool,
 ) -> Result<TransferPlan> {
     let mut plan = TransferPlan::new(direction, deadline);
-    for (page, at) in pages.into_iter().zip((0..bytes.len()).step_by(PAGE_SIZE).cycle()) {
+    for (page, at) in pages.into_iter().zip((0..bytes.len()).step_by(PAGE_SIZE)) {
         plan.add(page, 0, bytes.cast::<u8>().wrapping_add(at), PAGE_SIZE.min(bytes.len() - at))?;
     }
+    Ok(with_patience(plan, waits))
+}
+
+fn with_patience(mut plan: TransferPlan, waits: bool) -> TransferPlan {
     if waits {
         plan.wait_out_silence();
     } else {
         plan.give_up_when_stuck();
     }
-    Ok(plan)
+    plan
 }
 
 /// Says whether waiting can mend a transfer's failure.
@@ -174,11 +178,21 @@ impl StoreHost for &Shared {
         deadline: Duration,
         waits: bool,
     ) -> Attempt<()> {
-        let pages: Vec<_> = pages.iter().map(|&page| ManuallyDrop::new(Page(page))).collect();
-        let (pages, bytes) = (pages.iter().map(|page| &**page), std::ptr::from_ref(bytes));
-        let mut plan = plan(Direction::Write, pages, bytes.cast_mut(), deadline, waits)
-            .map_err(StoreError::Final)?;
+        let (mut plan, count) =
+            (TransferPlan::new(Direction::Write, deadline), bytes.len().div_ceil(PAGE_SIZE));
+        // Both copies of a page leave at about the same time, while its bytes are in the processor's cache.
+        for (position, bytes) in bytes.chunks(PAGE_SIZE).enumerate() {
+            for &page in pages[position..].iter().step_by(count) {
+                let added = plan.add(
+                    &ManuallyDrop::new(Page(page)),
+                    0,
+                    bytes.as_ptr().cast_mut(),
+                    bytes.len(),
+                );
+                added.map_err(StoreError::Final)?;
+            }
+        }
         // SAFETY: `bytes` is borrowed for the call, and a write only reads it.
-        unsafe { attempt(self, &mut plan) }.map_err(classify)
+        unsafe { attempt(self, &mut with_patience(plan, waits)) }.map_err(classify)
     }
 }
