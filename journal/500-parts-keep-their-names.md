@@ -35,9 +35,9 @@ Otherwise the call begins again, and gives `Busy` at its deadline. No clock and 
 
 A drain copies a part from its own server. A repair copies it from its twin. Either is the *source*.
 
-1. Seal guests on any servers whose racks differ from the twins'. Skip a root that is unpaired or abandoned. Write the new index. Nobody can find any of this yet.
+1. Seal guests on any servers whose racks differ from the twins'. Skip a root that is unpaired. Write the new index. Nobody can find any of this yet.
 2. Commit `is_moving`, and publish that on the sources' servers. Frees of these shelves now wait.
-3. READ each source again. Free the guest unless the source is still FULL, has the same nonce, and is not abandoned.
+3. READ each source again. Free the guest unless the source is still FULL, and has the same nonce and mark.
 4. Commit the new index, and publish it. A repair also sets `has_strays`, since the silent server may come back with the old copies.
 5. In a drain, free the sources, once their server has that map. Free the old index likewise.
 6. Commit the end of `is_moving`, and publish that.
@@ -56,3 +56,29 @@ So a group that has sealed only pairs on a server needs the wardens once more fo
 
 A list may skip silent shares without singles, if those that are not yet `covered` by a repair lie in one rack, and the group is not `exposed` by an unrepaired removal or format.
 It looks up each root of a shelf that the map has, and begins again if the shelves changed meanwhile.
+
+### Why a free marks both roots first
+
+With two copies, a reader that finds one root missing and the other server dead must still say `Gone`. Otherwise every parcel that was ever freed would give `Busy` until an operator removed that server.
+
+| Rule | Why it lost, or won |
+|---|---|
+| `Gone` only when both roots are missing | It is `Busy` for ever beside a dead server, and so is a repeated free. |
+| `Gone` when either is missing, and a searcher frees a root whose twin is missing | A freer that dies between the two lets the parcel come back. A repair that discards one root makes the searcher destroy the good one. |
+| **Mark both, then free** | A root that is missing under its own format proves that the other is marked. Nothing is freed because something else is missing. |
+
+The mark existed already, for parcels that had lost their first leaf. Other frees were recognised by that leaf, which had to lie on the root's server. A move breaks that rule, so every free of a tree now marks.
+That deleted the searcher's own walk of trees, and the stamps by which a repair was told from a free.
+
+## What it costs
+
+`keelring-lab parcels --copies` has the figures, which are in [501](501-hedged-reads-and-the-cost-of-two-copies.md).
+A parcel that has moved costs two or three more round trips for each level of its tree, when it is opened. Nothing caches an index.
+A free costs one more round trip for each level, to ask for a move. An index takes 43 bytes for each moved part and copy, and is written whole for each batch.
+
+## What we got wrong
+
+- The first plan let a repair skip marked roots. A free that had marked one root when the other server died would then have been `Busy` for ever.
+- The searcher first took the leaves of a pair for orphans when the first root was missing. `audit --repair` can discard that root, so it now asks for the second too.
+- An index first had plain checksums, and so needed a second look at its slots. They now cover the nonce and the bucket's number.
+- Shares expire one by one while a server is silent. A root could then be missing without a free, so a free could succeed while its twin lived on. The shares that have pairs now expire together.

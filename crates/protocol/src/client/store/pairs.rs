@@ -1,9 +1,7 @@
 //! Writing bytes twice.
 
-use std::time::Duration;
-
-use super::{Outcome, Store, StoreError, StoreHost};
-use crate::client::cache::{Grab, Handle, Refusal};
+use super::{Outcome, Store, StoreHost};
+use crate::client::cache::Handle;
 use crate::layout::{PAGE_SIZE, Part};
 use crate::{ServerId, ServerSet};
 
@@ -50,40 +48,13 @@ impl<H: StoreHost> Store<H> {
             let (count, mut others) = (step.min(count - start), ServerSet::default());
             for (number, copy) in copies.iter_mut().enumerate() {
                 self.home = homes.map(|homes| homes[number]);
-                copy.extend(match self.grab_reserved(count, others).await? {
-                    Some(pages) => pages,
-                    None if homes.is_some() => self.grab(count).await?,
+                copy.extend(match homes {
+                    Some(_) => self.grab(count).await?,
                     None => self.grab_apart(count, others).await?,
                 });
                 others |= copy[start].server();
             }
         }
         Ok(())
-    }
-
-    /// Takes the pages from the fullest reserve, if that has them all. A server that is chosen at random
-    /// makes a large put wait for a refill while other reserves are full.
-    async fn grab_reserved(
-        &mut self,
-        count: usize,
-        others: ServerSet,
-    ) -> Outcome<Option<Vec<Handle>>, H> {
-        let cache = self.host.cache();
-        let is_fit = |&at: &ServerId| {
-            !cache.is_suspect(at) && others.ids().all(|other| cache.sites().are_apart(at, other))
-        };
-        let fullest =
-            self.candidates().filter(is_fit).map(|at| (cache.levels(at).reserved, at)).max();
-        let Some((_, server)) = fullest.filter(|it| it.0 >= count as u64 && !self.is_one_server)
-        else {
-            return Ok(None);
-        };
-        match self.host.grab(Grab::new(cache, 1, count, Duration::ZERO).on(Some(server))).await {
-            Ok(pages) if pages.len() == count => return Ok(Some(pages)),
-            Ok(pages) => self.host.give_back(pages),
-            Err(notice @ Refusal::LeaseLost(_)) => return Err(StoreError::Refused(notice)),
-            Err(_) => {}
-        }
-        Ok(None)
     }
 }
