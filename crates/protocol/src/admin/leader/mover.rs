@@ -39,6 +39,9 @@ const PAUSE_MAX: Duration = Duration::from_secs(30);
 /// For so long after a loss, a seal that began before it may yet leave a part whose twin is lost.
 const LATE_SEALS: Duration = Duration::from_secs(90);
 
+/// The pause between two looks for guests that have been freed is so long for each guest.
+const PRUNE_PAUSE: Duration = Duration::from_micros(30);
+
 /// One leader's moves.
 struct Mover<'a> {
     leader: &'a Leader,
@@ -56,7 +59,6 @@ struct Mover<'a> {
 
 impl Leader {
     /// Runs until the warden is deposed. It posts nothing in a pool that has no pairs, shelves or draining shares.
-    #[expect(dead_code, reason = "clients do not follow moved parts yet")]
     pub(super) async fn move_parts(&self) -> Deposed {
         let ((sight, indexes, swept), now) = (Default::default(), self.now());
         let (troubled_at, survey_at, pairs_at, prune_at) = (now, now, (now, PAUSE_MIN), now);
@@ -83,11 +85,6 @@ impl Mover<'_> {
     async fn step(&mut self) -> Result<(), Deposed> {
         let leader = self.leader;
         self.look();
-        // An earlier leader has died in a round.
-        if !planted!("dead-leader-moves-for-ever") {
-            self.change_shelves(|_, shelf| Some(Shelf { is_moving: false, ..shelf?.clone() }))
-                .await?;
-        }
         let covered = leader.read_groups(|it| {
             BTreeSet::from_iter(it.living().flat_map(|it| it.1.exposure.covered.clone()))
         });
@@ -163,6 +160,10 @@ impl Mover<'_> {
                     .inspect(|it| it.recounts.add(at.link.sealed().stamp.group()));
             }
             self.discard(garbage).await;
+        }
+        // An earlier leader may have died in a round.
+        if !planted!("dead-leader-holds-for-ever") {
+            self.end_hold(true).await?;
         }
         unsettled.extend(jobs.groups());
         if has_pairs {
@@ -248,7 +249,7 @@ impl Mover<'_> {
             let keeps_lost = !self.groups(|it| it.exposure.is_exposed()).is_empty()
                 && !planted!("lost-guest-is-forgotten");
             self.indexes.prune(&self.sight, keeps_lost).await;
-            self.prune_at = leader.now() + 30 * (leader.now() - began);
+            self.prune_at = began + PRUNE_PAUSE * self.indexes.entries() as u32;
         }
         let due = self.indexes.outdated(&self.sight);
         if !due.is_empty() {
