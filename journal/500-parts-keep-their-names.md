@@ -82,3 +82,4 @@ A free costs one more round trip for each level, to ask for a move. An index tak
 - The searcher first took the leaves of a pair for orphans when the first root was missing. `audit --repair` can discard that root, so it now asks for the second too.
 - An index first had plain checksums, and so needed a second look at its slots. They now cover the nonce and the bucket's number.
 - Shares expire one by one while a server is silent. A root could then be missing without a free, so a free could succeed while its twin lived on. The shares that have pairs now expire together.
+- A sealer that lost a root's server before the pairing first freed its own parts. The wardens had already begun to repair them, and it never freed the guests of the lost server. It now only fails, and leaves a whole parcel or orphans.

@@ -447,8 +447,8 @@ enum keelring_status keelring_discard_parcel(struct keelring_parcel_writer *writ
 enum keelring_status keelring_parcel_len(const struct keelring_parcel_ref *reference,
                                          uint64_t *len);
 
-// Gives the number of the server that has a parcel's root. If the parcel was stored on one server,
-// this is that server. The reference alone says that, so the parcel may be gone.
+// Gives the number of the server where a parcel's root was first put. If the parcel was stored on one
+// server, this is that server. The reference alone says that, so the parcel may have moved or be gone.
 enum keelring_status keelring_parcel_server(const struct keelring_parcel_ref *reference,
                                             uint32_t *server);
 

@@ -380,8 +380,8 @@ pub unsafe extern "C" fn keelring_parcel_len(reference: *const ParcelRef, len: *
     })
 }
 
-/// Gives the number of the server that has a parcel's root. If the parcel was stored on one server,
-/// this is that server. The reference alone says that, so the parcel may be gone.
+/// Gives the number of the server where a parcel's root was first put. If the parcel was stored on one
+/// server, this is that server. The reference alone says that, so the parcel may have moved or be gone.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_parcel_server(
     reference: *const ParcelRef,

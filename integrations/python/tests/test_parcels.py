@@ -225,6 +225,20 @@ def test_a_parcel_stays_on_one_server_and_a_full_pool_is_reported(group):
         group.put(data, full_wait=-1)
 
 
+def test_two_copies_take_twice_the_room(group):
+    data = bytes(POOL_SIZE * 3 // 16)
+    with group.writer(copies=2) as writer:
+        writer.write(data)
+        writer.seal()
+    group.put(data, copies=2)
+    assert len(group.parcels()) == 2
+    with pytest.raises(keelring.PoolFullError):
+        group.put(data, full_wait=0, copies=2)
+    for copies in -1, 0, 3, 258:
+        with pytest.raises(keelring.InvalidError):
+            group.put(b"", copies=copies)
+
+
 @pytest.mark.parametrize("source", ["writer", "pages"])
 def test_a_seal_that_has_lost_its_bytes_does_not_say_to_try_again(source):
     with keelring.LocalPool(2**24) as pool, pool.connect(timeout=2) as client:

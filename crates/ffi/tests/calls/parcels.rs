@@ -160,6 +160,32 @@ fn options_keep_a_parcel_on_one_server() {
 }
 
 #[test]
+fn two_copies_outlive_a_server_and_older_options_mean_one() {
+    let mut fixture = pool_of(2, 1_000).governed();
+    let (client, mut group, mut read) = (C::connect(&fixture), null_mut(), [0u8; 4]);
+    let put = |group, size, copies| {
+        let (options, mut made) =
+            (StoreOptions { size, copies, ..Default::default() }, ParcelRef::default());
+        let from = b"rows".as_ptr().cast();
+        (unsafe { keelring_put_parcel_with(group, &options, null(), 0, from, 4, &mut made) }, made)
+    };
+    ok(unsafe { keelring_join_group(client.0, c"job".as_ptr(), 0, &mut group) });
+    for (size, asked, copies) in [(32, 2, 1), (40, 0, 1), (40, 2, 2)] {
+        let reference = keelring::ParcelRef::from_bytes(&put(group, size, asked).1.bytes);
+        assert_eq!(reference.unwrap().copies(), copies);
+    }
+    assert_eq!([3, 258].map(|copies| put(group, 40, copies).0), [KEELRING_INVALID; 2]);
+    let (reference, mut server) = (put(group, 40, 2).1, 9);
+    unsafe {
+        ok(keelring_parcel_server(&reference, &mut server));
+        fixture.stop(server as usize);
+        ok(keelring_read_parcel(client.0, &reference, 0, read.as_mut_ptr().cast(), 4));
+        ok(keelring_leave_group(group));
+    }
+    assert_eq!(&read, b"rows");
+}
+
+#[test]
 fn many_parcels_are_opened_and_read_together_and_each_has_its_own_code() {
     let fixture = pool_of(2, 1_000).governed();
     let (client, mut group) = (C::connect(&fixture), null_mut());

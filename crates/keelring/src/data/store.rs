@@ -11,11 +11,14 @@ use keelring_protocol::council::Unanswered;
 use keelring_protocol::{Instant, ServerId, ServerSet};
 use keelring_verbs::channel::Direction;
 
-use crate::data::transfer::{TransferPlan, attempt};
+use crate::data::transfer::{TransferPlan, attempt, attempt_in_parallel};
 use crate::os::clock;
 use crate::os::platform::{Os, block_on};
 use crate::shared::Shared;
 use crate::{Busy, Error, PAGE_SIZE, Page, Result, StoreOptions, io};
+
+/// Two copies of so many bytes are written by several threads. One thread cannot reach half of one copy's rate.
+const PARALLEL_LEN_MIN: usize = 2 << 20;
 
 /// The outcome of one attempt. Making one tells nobody of a lost lease, so it may be dropped.
 pub(crate) type Attempt<T> = Result<T, StoreError<Error>>;
@@ -192,7 +195,12 @@ impl StoreHost for &Shared {
                 added.map_err(StoreError::Final)?;
             }
         }
+        let mut plan = with_patience(plan, waits);
+        let is_shared = pages.len() > count && bytes.len() >= PARALLEL_LEN_MIN;
         // SAFETY: `bytes` is borrowed for the call, and a write only reads it.
-        unsafe { attempt(self, &mut with_patience(plan, waits)) }.map_err(classify)
+        unsafe {
+            if is_shared { attempt_in_parallel(self, plan) } else { attempt(self, &mut plan) }
+        }
+        .map_err(classify)
     }
 }

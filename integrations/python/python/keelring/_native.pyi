@@ -213,7 +213,7 @@ class ParcelRef:
 
     @property
     def server(self) -> int:
-        """The server that has the parcel's root, or the whole of a one-server parcel."""
+        """The server where the parcel's root, or the whole of a one-server parcel, was first put."""
 
     def __bytes__(self) -> bytes: ...
     def __hash__(self) -> int: ...

@@ -6,12 +6,14 @@
 
 mod blocking;
 mod buffer;
+mod parallel;
 mod plan;
 mod range;
 mod submitted;
 
 pub(crate) use blocking::{attempt, run, whole_pages};
 pub use buffer::{Buffer, RegisteredMemory};
+pub(crate) use parallel::attempt_in_parallel;
 pub(crate) use plan::TransferPlan;
 pub use range::{ReadRange, WriteRange};
 pub use submitted::Transfer;

@@ -62,24 +62,15 @@ pub(super) struct Leftovers {
 }
 
 impl Parcels {
-    /// Pairs a parcel's second root, or leaves that to the background. If a root's server has been lost
-    /// meanwhile, the parcel never had two copies, and its `parts` are freed.
-    pub(super) async fn pair(
-        &self,
-        reference: ParcelRef,
-        parts: &[Sought],
-        until: Instant,
-    ) -> Result<(), Failure> {
+    /// Pairs a parcel's second root, or leaves that to the background. It also fails if a root's server has been
+    /// lost meanwhile. The wardens then repair the parcel, unless a searcher has found it unpaired.
+    pub(super) async fn pair(&self, reference: ParcelRef, until: Instant) -> Result<(), Failure> {
         let server = reference.twin.unwrap_or(reference.root).server();
         let pair = async |conn: &Rc<Connection>| self.pair_on(conn, reference).await;
         let outcome = self.sessions.on_server(server, until - self.runtime.now(), pair).await;
-        if outcome.inspect_err(|_| self.resolve_later(server, Doubt::Pairing(reference)))? {
-            return Ok(());
-        }
-        // The roots go first, so that no list shows the rest.
-        _ = self.free_alone(&parts[parts.len() - 2..], until).await;
-        self.free_later(parts);
-        Err(Failure::unreachable(server))
+        let is_paired =
+            outcome.inspect_err(|_| self.resolve_later(server, Doubt::Pairing(reference)))?;
+        is_paired.then_some(()).ok_or(Failure::unreachable(reference.server()))
     }
 
     /// Says whether the root is paired, and this server's searcher cannot have taken it for an orphan.
@@ -91,8 +82,8 @@ impl Parcels {
         }
         let [from, to] = [Spot::NO_SLOT, root.link.slot].map(|slot| Pair::word(nonce, slot));
         let at = SlotRef { slot: twin.link.slot, word: twin.link.sealed() };
-        let body = conn.locate_parts("seal.pair", &[at]).await?[0];
-        let mut work = WorkList::labelled("seal.pair");
+        let body = conn.locate_parts("root.pair", &[at]).await?[0];
+        let mut work = WorkList::labelled("root.pair");
         let found = work.cas(body + Part::TWIN_AT, from, to);
         work.fence();
         let found = conn.post_and_read_counters(work).await?.word(found);

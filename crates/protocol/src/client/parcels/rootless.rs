@@ -98,7 +98,7 @@ pub(super) async fn judge(
                 let [from, to] = [Spot::NO_SLOT, slot].map(|slot| Pair::word(it.head.nonce, slot));
                 let address =
                     visits.own.locate_parts(steps::ORPHANS, &[it.at]).await?[0] + Part::TWIN_AT;
-                pairings.push(CasOp { step: "seal.pair", address, from, to });
+                pairings.push(CasOp { step: "root.pair", address, from, to });
             }
             (Fate::Sealed(_), _) => {}
             // A repair may have discarded the first root.

@@ -138,7 +138,7 @@ impl Parcels {
         let Some(twin) = twin else { return Ok(ParcelRef { root, twin: None, nonce, len }) };
         // A crash here leaves a whole parcel, whose second root a searcher pairs.
         let reference = ParcelRef::of_pair([root, twin], nonce, len);
-        self.pair(reference, &seal.sealed, seal.until).await.map(|()| reference)
+        self.pair(reference, seal.until).await.map(|()| reference)
     }
 
     /// Seals some parts together. Unless they are the last, a failure frees all that the seal has made.

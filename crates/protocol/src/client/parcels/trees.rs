@@ -136,7 +136,7 @@ impl<'a, F: Freer> Felling<'a, F> {
             (self.unmarked.take(), BTreeMap::<_, Vec<_>>::new());
         for FoundPart { link, layout, body: (address, from), .. } in roots {
             // The word has a checksum and half a nonce, so a late CAS loses to the slot's next part.
-            let mark = CasOp { step: "free.abandon", address, from, to: Part::abandoned(from) };
+            let mark = CasOp { step: "root.mark", address, from, to: Part::abandoned(from) };
             by_server.entry((usize::from(link.server), layout.format_id)).or_default().push(mark);
         }
         let marks = by_server.iter().map(async |(&(server, format_id), marks)| {

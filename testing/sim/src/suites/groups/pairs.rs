@@ -1,0 +1,156 @@
+//! The client's half of promise 7: sealing, reading, listing and freeing parcels that have two copies, or move.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError};
+
+use super::stage::{Stage, perform};
+use crate::base::executor::ms;
+
+// What is left is nothing, or a parcel that either server alone can list.
+play!("pairs/death-in-a-seal", "3 servers, steady: b join 1h; a join 1h; a pair 0,1; a pair 1,2; a grab-pair [0,1|0,2,1,0]; [wait 0s|wardens idle];
+    & at verb a [0|1] [#29] crash 0s seal root; a may seal; a crash; wait 9s; b tidy; down 0 8s; b tidy");
+
+play!("pairs/death-in-a-free", "3 servers, steady: b join 1h; a join 1h; a pair 1,2; a pair [0,1|0,2,1,0]; [wait 0s|wardens idle];
+    & at verb a [0|1] [#19] crash 0s root free take.finish; a may free; a crash; wait 9s; b tidy");
+
+// The sealer lives on, and is cut off for longer than the seal's deadline or its lease.
+play!(
+    "pairs/failed-seal",
+    "2 servers, steady: a join 1h; a pair 0,1; a grab-pair [0,1|0,1,1,0]; [let C 1.5s D 500ms|let C 7s D 500ms|let C 7s D 30s];
+    & at verb a [0|1] [#29] cut_both $C seal root; a may within $D seal; wait $C; wait 5s; a tidy; down 0 8s; a tidy"
+);
+
+// The first root's server is lost before the second root is paired, and a searcher frees that one.
+play!(
+    "pairs/loss-before-the-pairing",
+    "3 servers, steady: a join 1h; b join 1h; a grab-pair [0,1|0,2,1,0];
+    & at verb a 1 [0|1] pause 2.5s root.pair then [abandon|wipe] 0; a may seal; await; b may read; wait 20s; b tidy"
+);
+
+play!(
+    "pairs/one-rack",
+    "3 servers: a join 1h; a grab-pair 0,1; rack 0,1 east; wait 1s; a may seal; sealed 0"
+);
+
+// No repair has room, so the second copy stays the only one.
+play!(
+    "pairs/last-copy",
+    "2 servers: a join 1h; a pair 0,1,1,0; a pair 1,0,0,1; a exit; abandon [0|1]; wait 9s; b start; b join 1h; b list; 2 times b free; sealed 0"
+);
+
+// Its roots link to further links. Each copy in turn is made from the other.
+play!(
+    "pairs/many-levels",
+    "2 servers, 16384 pages, 256 to a batch, 256 slots, steady: a join 1h; a pair 0*14600,1*14600; a exit;
+    2 times wipe % then wait 30s; b start; b join 1h; b tidy; b free; sealed 0"
+);
+
+// A free has taken one root, and a repeat succeeds without the other server. Nobody may find the parcel there.
+play!(
+    "pairs/half-freed",
+    "3 servers, steady: [let S 0 T 1|let S 1 T 0]; a join 1h; c join 1h; a pair 0,1; b cut $T 1h; c cut $S 1h; wait 9s;
+    & at verb a $T 0 cut_both 9s free.claim; a may within 200ms free; b free; c read; c list"
+);
+
+// A root that is missing because its server has lost it says nothing of the twin, which is silent.
+play!(
+    "pairs/lost-root-beside-a-silent-twin",
+    "3 servers, steady: a join 1h; a pair 0,1; a exit; wait 1s; down 1 12s; [wipe 0|damage 0 root; repair 0];
+    b start; b cannot read; wait 12s; b read; risky"
+);
+
+play!(
+    "pairs/list-beside-silence",
+    "4 servers, steady: a join 1h; a pair 0,1; a pair 1,0; a pair 2,3; down 0 4s; a list; wait 5s;
+    [a seal 0; down 0 9s|down 0,1 9s]; a cannot list"
+);
+
+// The list reads the host before a root arrives there, and the source after it has left.
+play!(
+    "pairs/list-in-a-move",
+    "2 servers, steady: a join 1h; a seal 0; a seal 1; let N [#12]; a far 300ms from 0; & wait 0s~2s then drain 0; 4 times a list"
+);
+
+// The client sleeps between its look at a part and its claim, while the part is copied or has gone.
+play!(
+    "pairs/free-behind-a-move",
+    "3 servers, steady: a join 1h; a [seal 0|pair 0,1]; let N [#16]; leader far 20ms; drain 0; wait 0s~2s;
+    & at verb a 0 0 pause 0s~2s free.claim; a free; b insists read; remove 0; b insists read; wait 6s; sealed 0"
+);
+
+async fn open(stage: &Rc<Stage>) -> Manifest {
+    let reference = stage.oracle().parcels[0].reference.expect("it was sealed");
+    Manifest::load(&stage.runner("b").shipper, reference).await.expect("it is whole")
+}
+
+/// Reads an open parcel as the library does, and demands this outcome within so long.
+async fn expect(stage: &Rc<Stage>, parcel: &Manifest, is_there: bool, limit: Duration) {
+    let (reader, world, mut word) = (stage.runner("b").shipper, stage.world(), [0; 8]);
+    let (sealed, due) = (stage.oracle().parcels[0].words[0], world.now() + limit);
+    loop {
+        let outcome = parcel.read(&reader, 0, &mut word).await;
+        let violation = match outcome {
+            _ if world.now() > due => "hung",
+            Ok(()) if !is_there => "parcel_risen",
+            Ok(()) if word != sealed.to_le_bytes() => "corrupt",
+            Err(Failure::Parcel(_)) if is_there => "parcel_gone",
+            Ok(()) | Err(Failure::Parcel(ParcelError::Gone)) => return,
+            Err(_) => {
+                world.sleep(ms(2)).await;
+                continue;
+            }
+        };
+        return world.fail(violation, format!("an open parcel gives {outcome:?}"));
+    }
+}
+
+scene!("pairs/hedged-reads", 0..6, |seed, traced| {
+    let text = "2 servers: a join 1h; a pair 0,1; b read";
+    perform(text.into(), seed, traced, false, async move |stage| {
+        let parcel = open(stage).await;
+        let fault = ["freeze % 2s", "b cut % 2s", "b far 200ms from % for 2s"][seed as usize % 3];
+        for server in ["0", "1", "0"] {
+            stage.play(&fault.replace('%', server)).await;
+            for _ in 0..300 {
+                expect(stage, &parcel, true, ms(20)).await;
+                stage.play("wait 20ms").await;
+            }
+        }
+    })
+});
+
+scene!("pairs/open-parcel-moves", 0..3, |seed, traced| {
+    let seal = ["seal 0", "seal 1,0", "pair 0,1"][seed as usize % 3];
+    perform(format!("4 servers: a join 1h; a {seal}; b read"), seed, traced, false, async |stage| {
+        let parcel = open(stage).await;
+        for server in 0..4 {
+            stage.play(&format!("replace {server}")).await;
+            expect(stage, &parcel, true, ms(1_000)).await;
+        }
+        stage.play("a free").await;
+        expect(stage, &parcel, false, ms(1_000)).await;
+    })
+});
+
+// A server comes back with a copy that was replaced and then freed, and no leader sweeps it.
+scene!("pairs/stray-copy", 0..2, |seed, traced| {
+    let text = "3 servers: a join 1h; a pair 0,1; b read";
+    perform(text.into(), seed, traced, false, async move |stage| {
+        let (parcel, fault) = (open(stage).await, ["down", "freeze"][seed as usize % 2]);
+        stage
+            .play(&format!(
+                "{fault} 0 30s; wait 25s; a free; leader cut 0 20s; wait 12s; b read; a list"
+            ))
+            .await;
+        expect(stage, &parcel, false, ms(1_000)).await;
+        stage.play("wait 9s; sealed 0").await;
+    })
+});
+
+// The keep time passes while one server is silent. A free that succeeds meanwhile must count there too.
+play!(
+    "pairs/expiry-beside-silence",
+    "3 servers, steady: a join 4s; a pair 0,1; [wait 0s|a seal 1]; down 1 20s; a crash; lapsing; wait 14s; b may within 3s free; wait 7s; b read"
+);
