@@ -51,7 +51,7 @@ play!(
 play!(
     "pairs/half-freed",
     "3 servers, steady: [let S 0 T 1|let S 1 T 0]; a join 1h; c join 1h; a pair 0,1; b cut $T 1h; c cut $S 1h; wait 9s;
-    & at verb a $T 0 cut_both 9s free.claim; a may within 200ms free; b free; c read; c list"
+    & at verb a $T 0 cut_both 9s free.claim; a may within 200ms free; b free; wait 1ms; c read; c list"
 );
 
 // A root that is missing because its server has lost it says nothing of the twin, which is silent.
@@ -152,5 +152,5 @@ scene!("pairs/stray-copy", 0..2, |seed, traced| {
 // The keep time passes while one server is silent. A free that succeeds meanwhile must count there too.
 play!(
     "pairs/expiry-beside-silence",
-    "3 servers, steady: a join 4s; a pair 0,1; [wait 0s|a seal 1]; down 1 20s; a crash; lapsing; wait 14s; b may within 3s free; wait 7s; b read"
+    "3 servers, steady: a join 4s; a pair 0,1; [wait 0s|a seal 1]; down 1 20s; a crash; lapsing; wait 14s; b may within 3s free 0; wait 7s; b read 0"
 );
