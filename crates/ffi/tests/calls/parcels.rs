@@ -180,6 +180,8 @@ fn two_copies_outlive_a_server_and_older_options_mean_one() {
         ok(keelring_parcel_server(&reference, &mut server));
         fixture.stop(server as usize);
         ok(keelring_read_parcel(client.0, &reference, 0, read.as_mut_ptr().cast(), 4));
+        fixture.restart(server as usize);
+        ok(put(group, 40, 2).0);
         ok(keelring_leave_group(group));
     }
     assert_eq!(&read, b"rows");

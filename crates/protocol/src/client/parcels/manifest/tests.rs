@@ -181,7 +181,8 @@ fn many_parcels_share_their_round_trips_and_fail_one_by_one() {
     let mut reads: Vec<_> = reads.map(|(at, into)| (at, 9, &mut into[..])).collect();
     let outcomes =
         Manifest::read_all(&servers, &mut reads, ServerSet::only(3)).now_or_never().unwrap();
-    assert_eq!(servers.round_trips.take(), 1);
+    // The parcel whose word has changed may only have moved, so it is opened again.
+    assert_eq!(servers.round_trips.take(), 2);
     for ((server, outcome), bytes) in (2..).zip(outcomes.unwrap()).zip(buffers) {
         let expected = match server {
             3 => (Err(Failure::unreachable(3)), [0; 4]),
