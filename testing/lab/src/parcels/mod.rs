@@ -3,6 +3,7 @@
 //! In [another](jobs), groups come and go, and the wardens fail too.
 
 pub mod bench;
+pub mod copies;
 pub mod faults;
 pub mod jobs;
 pub mod scale;

@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 
 use super::{Groups, Time};
+use crate::layout::Copies;
 use crate::map::view::Map;
 use crate::planted;
 
@@ -28,9 +29,15 @@ impl Groups {
             let (clock, group) = (self.clock, self.living.get_mut(&id).expect("it lives"));
             let is_hidden = |server: &&usize| {
                 let may_be_renewed = !group.members.is_empty() && !planted!("silent-share-expires");
-                may_be_renewed && group.shares.contains_key(server)
+                may_be_renewed
+                    && group.shares.contains_key(server)
+                    && group.exposure.has(**server, Copies::One)
             };
-            let hidden = Vec::from_iter(silent.iter().filter(is_hidden).copied());
+            let mut hidden = BTreeSet::from_iter(silent.iter().filter(is_hidden).copied());
+            // A client takes a missing root for a free of both copies, so no share with pairs outlasts another.
+            if !hidden.is_disjoint(&group.exposure.pairs) && !planted!("one-twin-expires") {
+                hidden.extend(&group.exposure.pairs);
+            }
             for &server in &hidden {
                 let start = group.spared.entry(server).or_insert(since);
                 *start = match group.members.is_disjoint(vanished) {

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use keelring_check::parcels::Violations;
 use keelring_lab::Percentiles;
-use keelring_lab::parcels::{bench, faults};
+use keelring_lab::parcels::{bench, copies, faults};
 use keelring_lab::workload::PoolSpec;
 
 #[derive(clap::Args)]
@@ -36,6 +36,9 @@ pub struct Args {
     /// print the verdict as JSON
     #[arg(long, value_name = "SEED", conflicts_with_all = ["threads", "parcels", "len", "per_s"])]
     faults: Option<u64>,
+    /// Time one copy against two instead, with one client, also while a server is away
+    #[arg(long, conflicts_with_all = ["faults", "json"])]
+    copies: bool,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -48,7 +51,12 @@ pub fn run(args: Args) -> Result<()> {
     log::set_max_level(log::LevelFilter::Error);
     keelring_lab::catch_interrupts()?;
     let program = std::env::current_exe()?;
-    if let Some(seed) = args.faults {
+    if args.copies {
+        return copies::run(
+            &program,
+            &PoolSpec { pages_per_server: args.pages.unwrap_or(1 << 16), ..pool },
+        );
+    } else if let Some(seed) = args.faults {
         ensure!(clients > 0, "give at least one client");
         let pool = PoolSpec { pages_per_server: args.pages.unwrap_or(1 << 15), ..pool };
         let report = faults::run(&program, &faults::Plan { pool, clients, seconds, seed })?;

@@ -151,7 +151,7 @@ impl Stage {
         let steps = Vec::from_iter(
             crate::PARCEL_STEPS
                 .into_iter()
-                .chain(["move.write", "settings.commit"])
+                .chain(["move.write", "settings.commit", "root.pair", "root.mark"])
                 .filter(is_named),
         );
         let failpoint =
@@ -316,7 +316,7 @@ impl Stage {
                 let is_full = |&slot: &u32| {
                     Slot::from_word(node.word(node.layout.slot(slot))).state == SlotState::Full
                 };
-                let is_root = |&slot: &u32| node.word(node.layout.part(slot) + 20) as u8 == 1;
+                let is_root = |&slot: &u32| node.word(node.layout.part(slot) + 20) & 1 == 1;
                 let wants_root = words.word() == "root";
                 let slot = node.layout.table().filter(is_full).find(|it| is_root(it) == wants_root);
                 let address = node.layout.part(slot.expect("there is such a part"));
