@@ -17,6 +17,7 @@ __all__ = [
     "RawParcelWriter",
     "RawReader",
     "RawStream",
+    "run_command",
 ]
 
 PAGE_SIZE: Final[int]
@@ -213,7 +214,7 @@ class ParcelRef:
 
     @property
     def server(self) -> int:
-        """The server that has the parcel's root, or the whole of a one-server parcel."""
+        """The server where the parcel's root, or the whole of a one-server parcel, was first put."""
 
     def __bytes__(self) -> bytes: ...
     def __hash__(self) -> int: ...
@@ -261,7 +262,10 @@ class LocalPool:
     def __enter__(self) -> Self: ...
     def __exit__(self, *_exception: object) -> None: ...
 
-# The rest is private to `keelring.files`.
+# The rest is private to the package.
+
+def run_command(line: list[str], python: str, module: list[str]) -> bool:
+    """Runs a line of the `keelring` command."""
 
 @final
 class RawStream:
