@@ -162,6 +162,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 473 | [A TCP node can take its memory up front](473-memory-up-front.md) | stands |
 | 474 | [The build keeps thin LTO and its codegen units](474-the-builds-settings-stay.md) | stands |
 | 480 | [A cold grab claims its own batch](480-a-cold-grab-claims-its-own-batch.md) | stands; the target of 12 us is missed |
+| 520 | [A table that grows](520-a-table-that-grows.md) | stands |
+| 521 | [A put in three round trips](521-a-put-in-three-round-trips.md) | stands |
 | 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |
 | 571 | [Where the lists beyond two a visit come from](571-the-lists-beyond-two-a-visit.md) | stands |
 | 572 | [A quiet node serves its crowd on one thread](572-a-quiet-node-works-on-one-thread.md) | stands |

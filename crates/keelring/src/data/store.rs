@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use keelring_protocol::client::cache::{Cache, Grab, Handle, Notices, Refusal};
-use keelring_protocol::client::store::{self, StoreError, StoreHost};
+use keelring_protocol::client::store::{self, Announce, StoreError, StoreHost};
 use keelring_protocol::client::transfer::JobError;
 use keelring_protocol::council::Unanswered;
 use keelring_protocol::{Instant, ServerId, ServerSet};
@@ -63,23 +63,23 @@ impl<'a> BlockingStore<'a> {
         self.inner.may_grab_apart(others)
     }
 
-    pub fn write(&mut self, bytes: &[u8]) -> Result<Vec<Page>> {
-        finish(self.shared, self.inner.write(bytes)).map(own)
-    }
-
     /// Writes so many copies of bytes that continue the `earlier` ones.
     pub fn write_copies(
         &mut self,
         bytes: &[u8],
         copies: u8,
         earlier: &[Vec<Page>; 2],
+        announce: Announce<'_>,
     ) -> Result<[Vec<Page>; 2]> {
         let [first, second] = earlier.each_ref().map(|copy| Some(copy.first()?.0.server()));
         match copies {
-            1 => Ok([self.write(bytes)?, Vec::new()]),
+            1 => {
+                Ok([own(finish(self.shared, self.inner.write_once(bytes, announce))?), Vec::new()])
+            }
             2 if !self.shared.cache.sites().has_two_racks() => Err(crate::Invalid::OneRack.into()),
             2 => {
-                let write = self.inner.write_twice(bytes, first.zip(second).map(Into::into));
+                let write =
+                    self.inner.write_twice(bytes, first.zip(second).map(Into::into), announce);
                 finish(self.shared, write).map(|copies| copies.map(own))
             }
             _ => Err(crate::Invalid::Copies.into()),

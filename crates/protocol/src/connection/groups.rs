@@ -1,11 +1,12 @@
 //! What the tasks that serve groups share in one session.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use super::Connection;
 use crate::base::notify::Notify;
 use crate::base::turns::Turns;
+use crate::layout::Slot;
 
 /// The most seats that a session borrows at once, to free the parts of groups. Each has a commit in
 /// flight, behind which a renewal may have to wait.
@@ -22,6 +23,8 @@ pub(crate) struct SeenGroups {
     pub listers: Rc<Turns>,
     /// The annex in which a seal last found empty slots.
     pub annex: Cell<Option<u32>>,
+    /// The empty slots that the last search of a seal has left over.
+    pub vacancies: RefCell<Vec<(u32, Slot)>>,
 }
 
 impl SeenGroups {
@@ -32,6 +35,7 @@ impl SeenGroups {
             borrowers: Turns::new(BORROWED_SEATS_MAX),
             listers: Turns::new(1),
             annex: Cell::new(None),
+            vacancies: RefCell::default(),
         }
     }
 

@@ -21,6 +21,7 @@ impl Seat {
 
     /// Empties the ledger, and frees its segments.
     pub(super) async fn give_everything_back(&mut self, conn: &Connection) -> Result<(), Fault> {
+        self.transaction.trim_stock(&conn.layout, |_, _| planted!("stock-outlives-its-seat"));
         self.finish(conn).await?;
         self.give_pages(conn).await?;
 

@@ -13,16 +13,21 @@
 use super::quarantine::Quarantine;
 use super::room::Room;
 use crate::connection::CasOp;
-use crate::layout::{Layout, OwnerTag};
+use crate::layout::{GroupId, Layout, OwnerTag};
 use crate::ledger::{Segment, Staged};
 use crate::ring::{Claims, SlotRef, Tickets, WantedSlots};
 use crate::{Connection, Event, Fault, HeldPage, Instant, planted};
+
+/// A group and the place of its share. A group can get another place, and a claim's stamp names only one.
+pub(crate) type ShareKey = (GroupId, u16);
 
 #[derive(Default)]
 pub(super) struct Transaction {
     pub tickets: Tickets,
     pub claims: Claims,
     pub room: Room,
+    /// The slots of the parcel table that are claimed for seals which are about to come.
+    pub stock: Vec<(ShareKey, SlotRef)>,
     /// When the oldest take that is still open was handed over.
     pub taken_at: Instant,
     /// The record that a CAS in flight would commit, the pages that it takes, and how many it gives.
@@ -106,6 +111,16 @@ impl Transaction {
         self.due.extend(self.room.pop(count).map(|at| at.undo(layout)));
     }
 
+    /// Undoes the claims of the stock that are not wanted.
+    pub fn trim_stock(
+        &mut self,
+        layout: &Layout,
+        mut is_wanted: impl FnMut(ShareKey, SlotRef) -> bool,
+    ) {
+        let unwanted = self.stock.extract_if(.., |(share, at)| !is_wanted(*share, *at));
+        self.due.extend(unwanted.map(|(_, at)| at.undo(layout)));
+    }
+
     /// How many pages the staged record gives.
     pub fn staged_gives(&self) -> usize {
         self.staged.as_ref().map_or(0, |(.., given)| *given)
@@ -182,6 +197,7 @@ impl Transaction {
         // Workers may still be using those pages, even if our lease has ended.
         self.claims = Claims { handed_over, pages_handed_over, ..Claims::default() };
         self.tickets.discard();
+        self.trim_stock(layout, |_, _| planted!("stock-outlives-its-generation"));
         let takes = taking.into_iter().map(|(slot_ref, _)| slot_ref).chain(unreadable);
         self.due.extend(takes.map(|slot_ref| slot_ref.undo(layout)));
 

@@ -88,6 +88,36 @@ impl Shipper {
         self.seal_pages(group, written, None).await
     }
 
+    /// The same as a put does it, whose write takes so long. Unless it `seals`, it fails after that write.
+    /// Gives the time that the seal has taken.
+    pub async fn put(
+        &self,
+        group: &Joined,
+        count: usize,
+        write_time: Duration,
+        seals: bool,
+    ) -> Option<Duration> {
+        let (written, put) = (self.write_pages(count).await?, std::sync::Arc::new(()));
+        let mut runs = std::collections::BTreeMap::new();
+        written.0.iter().for_each(|page| *runs.entry(page.server()).or_default() += 1);
+        self.0[0].parcels.announce(
+            &group.0,
+            &[Vec::from_iter(runs)],
+            &std::sync::Arc::downgrade(&put),
+        );
+        self.world().sleep(write_time).await;
+        if seals {
+            let began = self.world().now();
+            return self
+                .seal_pages(group, written, None)
+                .await
+                .ok()
+                .map(|()| self.world().now() - began);
+        }
+        self.give_back(&written.0);
+        None
+    }
+
     /// Seals pages that have been written. The deadline is random unless one is given.
     pub async fn seal_pages(
         &self,
@@ -132,12 +162,16 @@ impl Shipper {
         if words.len() == pages.len() {
             return Some((pages, words));
         }
+        self.give_back(&pages);
+        None
+    }
+
+    fn give_back(&self, pages: &[Handle]) {
         for (client, page) in pages.iter().map(|page| (&self.0[page.server()], page)) {
             if client.cache.holds(page.lease()) {
                 client.give_back(&[page.index()]);
             }
         }
-        None
     }
 
     /// Opens a parcel, and reads some of its pages then and a little later.

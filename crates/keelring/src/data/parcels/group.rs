@@ -157,7 +157,9 @@ impl Group {
     pub fn put_with(&self, key: &[u8], bytes: &[u8], options: StoreOptions) -> Result<ParcelRef> {
         check_key(key)?;
         let mut store = BlockingStore::new(self.client().get()?, options, None);
-        let mut pages = store.write_copies(bytes, options.copies, &Default::default())?;
+        let (earlier, put) = Default::default();
+        let announce = |pages: &[_]| self.announce(&earlier, pages, &put);
+        let mut pages = store.write_copies(bytes, options.copies, &earlier, &announce)?;
         self.seal_until(key, &mut pages[..options.copies.into()], bytes.len() as u64, store.until())
     }
 
@@ -201,6 +203,30 @@ impl Group {
             len,
             clock::now() + self.client().get()?.io.deadline,
         )
+    }
+
+    /// Has the slots for a parcel claimed while its `last` pages are being written. They are kept until `put` is dropped.
+    pub(super) fn announce(&self, earlier: &[Vec<Page>; 2], last: &[Vec<Handle>], put: &Arc<()>) {
+        let runs = |(earlier, last): (&Vec<Page>, &Vec<Handle>)| {
+            let mut runs = Vec::new();
+            for page in earlier.iter().map(|page| &page.0).chain(last) {
+                match runs.iter_mut().find(|(server, _)| *server == page.server()) {
+                    Some((_, pages)) => *pages += 1,
+                    None => runs.push((page.server(), 1)),
+                }
+            }
+            runs
+        };
+        let copies = Vec::from_iter(earlier.iter().zip(last).map(runs));
+        let (Ok(shared), number, put) = (self.client().get(), self.0.number, Arc::downgrade(put))
+        else {
+            return;
+        };
+        shared.calls.post(async move |context| {
+            if let Some(member) = context.members.borrow().get(&number) {
+                context.parcels.announce(member, &copies, &put);
+            }
+        });
     }
 
     pub(super) fn seal_until(

@@ -103,7 +103,10 @@ impl ParcelWriter {
         check_key(key)?;
         let mut store =
             BlockingStore::new(shared, self.options, self.pages[0].first().map(Page::server));
-        extend(&mut self.pages, &mut store, &self.buffer, self.options)?;
+        let put = Default::default();
+        let announce = |last: &[_]| self.group.announce(&self.pages, last, &put);
+        let last = store.write_copies(&self.buffer, self.options.copies, &self.pages, &announce)?;
+        self.pages.iter_mut().zip(last).for_each(|(copy, last)| copy.extend(last));
         self.group.seal_until(
             key,
             &mut self.pages[..self.options.copies.into()],
@@ -120,7 +123,7 @@ fn extend(
     bytes: &[u8],
     options: StoreOptions,
 ) -> Result<()> {
-    let more = store.write_copies(bytes, options.copies, pages)?;
+    let more = store.write_copies(bytes, options.copies, pages, &|_| {})?;
     pages.iter_mut().zip(more).for_each(|(copy, more)| copy.extend(more));
     Ok(())
 }

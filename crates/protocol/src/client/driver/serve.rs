@@ -122,7 +122,7 @@ impl<'a> Service<'a> {
     pub async fn run(mut self) -> Result<(), Fault> {
         let conn = self.conn;
         self.seat.renew(conn).await?;
-        self.parcel_queue.resume(conn, self.seat, self.refiller);
+        self.parcel_queue.resume(self.seat, self.refiller);
         let announcer = self.announcer.clone();
         select(pin!(self.serve()), pin!(announcer.run())).await.factor_first().0?;
 

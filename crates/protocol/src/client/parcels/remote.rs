@@ -275,6 +275,14 @@ pub(super) async fn read_parts<R: Remote>(
                 differing as u32 == 0 || differing >> 32 == 0
             }
         };
+        // A root and its leaves can share a commit, and the root's slot may be finished first.
+        let is_linked = matches!(at.source, Source::LinkOn(_)) && link == at.link;
+        if is_linked
+            && matches!(state, SlotState::Filling(_))
+            && !planted!("unfinished-leaf-is-gone")
+        {
+            return Err(Failure::MOVING.into());
+        }
         if !matches!(state, SlotState::Full | SlotState::Taking(_)) || !may_be_it {
             continue;
         }

@@ -13,8 +13,8 @@ use keelring_verbs::WorkList;
 
 use super::calls::Call;
 use super::lookup::{Goal, Lookup};
-use super::queue::PartRequest;
 use super::remote::{Sought, Source, Wanted};
+use super::request::PartRequest;
 use super::sessions::{READS_MAX, SILENCE_MAX};
 use super::trees::Felling;
 use super::{Failure, ParcelRef, Parcels};

@@ -2,7 +2,8 @@
 //!
 //! No move involves two servers, so a parcel of several parts is sealed from the leaves to the root. The
 //! root is what makes a parcel exist. If a client dies on the way, the parts that it leaves are the
-//! group's like any others, until a searcher finds that they have no root.
+//! group's like any others, until a searcher finds that they have no root. A root with one copy shares its commit with
+//! the leaves on its own server, if those are few.
 //!
 //! With two copies, every part has a twin. The second root is sealed like a leaf, and the first one names it.
 //! The second root is then *paired*: a CAS tells it the first one's slot, so that it can stand in for that.
@@ -10,14 +11,16 @@
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Weak;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 
 use super::calls::WINDOW;
 use super::groups::Member;
-use super::queue::{PartMove, PartRequest, Placed};
+use super::moves::parts_per_commit;
 use super::remote::Sought;
+use super::request::{PartMove, PartRequest, Placed};
 use super::rollback::{Doubt, sought};
 use super::{Failure, ParcelError, ParcelRef, Parcels};
 use crate::base::timing::RECONNECT;
@@ -37,9 +40,28 @@ struct Seal<'a> {
     until: Instant,
     /// The parts that exist so far.
     sealed: Vec<Sought>,
+    /// The leaves that wait for the root's commit.
+    riders: Cell<Vec<Draft>>,
 }
 
 impl Parcels {
+    /// Says that some pages will be sealed before the `put` is dropped, so that their slots can be claimed while
+    /// they are being written. Each copy has runs of so many pages on a server.
+    pub fn announce(&self, member: &Member, copies: &[Vec<(ServerId, usize)>], put: &Weak<()>) {
+        for runs in copies {
+            let leaves = |&(_, pages): &(_, usize)| pages.div_ceil(Part::PAGES_MAX);
+            let mut root = usize::from(runs.iter().map(leaves).sum::<usize>() > 1);
+            for run @ &(server, _) in runs {
+                let slots = leaves(run) + std::mem::take(&mut root);
+                if let Some(share) =
+                    self.sessions.conn(server.get()).and_then(|it| member.share_on(&it))
+                {
+                    self.queues[server].announce((member.id, share.place), slots, put.clone());
+                }
+            }
+        }
+    }
+
     /// Seals pages that workers held into a parcel of `len` bytes, which just needs them all. No
     /// write to them may be outstanding. The key has at most [`Part::KEY_LEN_MAX`] bytes.
     ///
@@ -71,7 +93,7 @@ impl Parcels {
     ) -> Result<ParcelRef, Failure> {
         let (nonce, count) = (self.runtime.random(u64::MAX), pages.len());
         let copies = if count == 1 { Copies::One } else { Copies::Two };
-        let mut seal = Seal { member, copies, until, sealed: Vec::new() };
+        let mut seal = Seal { member, copies, until, sealed: Vec::new(), riders: Cell::default() };
         let mut level = self.cut_into_parts(pages, Part::new(nonce, len, &[])).await;
         while level.len() < count {
             let lease = self.await_lender(level.first().map(|it| it.0), until).await?;
@@ -108,8 +130,19 @@ impl Parcels {
                 break;
             }
             let leases = Vec::from_iter(level.iter().map(|(lease, ..)| *lease));
-            let placed = self.seal_level(&mut seal, level, false).await?;
+            let near = leases.iter().filter(|&&lease| lease == leases[0]).count();
+            let room = self.sessions.conn(server).map_or(0, |conn| parts_per_commit(&conn) / 2);
+            let has_riders = count == 1 && leases.len() <= Part::LINKS_MAX && near < room;
+            if has_riders {
+                seal.riders.set(level.extract_if(.., |(lease, ..)| *lease == leases[0]).collect());
+            }
+            let placed = self.seal_level(&mut seal, level, false).await;
+            let placed = placed.inspect_err(|_| self.take_back(&seal.riders.take()))?;
             let links = Vec::<Link>::from_iter(placed.into_iter().map(|(_, link)| link));
+            if has_riders {
+                level = vec![(leases[0], Part::new(nonce, len, &links), Vec::new())];
+                continue;
+            }
             // A part of links goes to servers that the parcel depends on anyway.
             let parents = links.chunks(Part::LINKS_MAX).zip(leases.chunks(Part::LINKS_MAX));
             level = Vec::from_iter(parents.flat_map(|(links, leases)| {
@@ -280,20 +313,24 @@ impl Parcels {
     /// what has become of them. If the part is the last, that also decides about all the others.
     async fn seal_part(
         &self,
-        &Seal { member, copies, until, ref sealed }: &Seal<'_>,
-        (lease, part, held): Draft,
+        &Seal { member, copies, until, ref sealed, ref riders }: &Seal<'_>,
+        draft: Draft,
         is_last: bool,
     ) -> Result<Placed, Failure> {
-        let (server, head, below) = (lease.server(), part.head(), is_last.then_some(&sealed[..]));
+        let (lease, head, below) = (draft.0, draft.1.head(), is_last.then_some(&sealed[..]));
+        let (server, mut drafts) =
+            (lease.server(), if is_last { riders.take() } else { Vec::new() });
+        drafts.push(draft);
         let share =
             self.groups.share(member, (server, copies), until).await.inspect_err(|failure| {
-                self.refiller.take_back(lease, &held);
+                self.take_back(&drafts);
                 if !matches!(failure, Failure::Parcel(_)) {
                     self.free_later(below.unwrap_or_default());
                 }
             })?;
+        let parts = drafts.into_iter().map(|(_, part, held)| (part, held)).collect();
         let request =
-            PartRequest::new(PartMove::Seal { lease, share: (member.id, share.place), part, held });
+            PartRequest::new(PartMove::Seal { lease, share: (member.id, share.place), parts });
         let mut outcome = self.queues[server].run(&self.sessions, (server, &request), until).await;
         // A close does not wait for claims. So a seal counts only if its share is live once its root is FULL.
         if outcome.is_ok()

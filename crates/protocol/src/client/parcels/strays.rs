@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
-use super::queue::Placed;
+use super::request::Placed;
 use crate::connection::steps;
 use crate::layout::{Head, Link, Spot};
 use crate::ring::SlotRef;

@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::future::join_all;
 
 use super::lookup::{Goal, Lookup};
-use super::queue::Placed;
 use super::remote::{FoundPart, LEVELS_MAX, Premise, Remote, Sought, Wanted};
+use super::request::Placed;
 use super::sessions::READS_MAX;
 use super::strays::find_strays;
 use super::{Failure, ParcelError, ParcelRef};

@@ -9,8 +9,8 @@ use futures_util::future::join_all;
 
 use super::Failure;
 use super::freeing::{Role, Visit, free_from_any_seat};
-use super::queue::Placed;
 use super::remote::{Denial, Premise, Remote, Span};
+use super::request::Placed;
 use super::sessions::read_spans;
 use super::trees::Freer;
 use crate::layout::{Layout, ServerState, Shelves};

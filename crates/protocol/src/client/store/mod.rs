@@ -27,6 +27,9 @@ use crate::{Instant, ServerId, ServerSet, planted};
 
 type Outcome<T, H> = Result<T, StoreError<<H as StoreHost>::Error>>;
 
+/// Hears of the pages of each copy of a chunk.
+pub type Announce<'a> = &'a dyn Fn(&[Vec<Handle>]);
+
 /// The state of one call that stores or fetches bytes.
 #[derive(Debug)]
 pub struct Store<H> {
@@ -83,9 +86,23 @@ impl<H: StoreHost> Store<H> {
     ///
     /// The pool is full, a lease was lost, or the deadline has passed. No page is then held.
     pub async fn write(&mut self, bytes: &[u8]) -> Outcome<Vec<Handle>, H> {
+        self.write_once(bytes, &|_| {}).await
+    }
+
+    /// The same, and it tells `announce` of the pages before it writes to them.
+    ///
+    /// # Errors
+    ///
+    /// The same as for [`write`](Self::write).
+    pub async fn write_once(
+        &mut self,
+        bytes: &[u8],
+        announce: Announce<'_>,
+    ) -> Outcome<Vec<Handle>, H> {
         loop {
             let pages = self.grab(bytes.len().div_ceil(PAGE_SIZE)).await?;
             let Some(first) = pages.first() else { return Ok(pages) };
+            announce(std::slice::from_ref(&pages));
             // A chunk that has nowhere else to go keeps what it has written so far.
             let waits = self.home.is_some() || self.host.cache().lenders().count() == 1;
             match self.host.write(&pages, bytes, self.time_left(), waits).await {

@@ -1,6 +1,6 @@
 //! Writing bytes twice.
 
-use super::{Outcome, Store, StoreHost};
+use super::{Announce, Outcome, Store, StoreHost};
 use crate::client::cache::Handle;
 use crate::layout::{PAGE_SIZE, Part};
 use crate::{ServerId, ServerSet};
@@ -16,6 +16,7 @@ impl<H: StoreHost> Store<H> {
         &mut self,
         bytes: &[u8],
         homes: Option<[ServerId; 2]>,
+        announce: Announce<'_>,
     ) -> Outcome<[Vec<Handle>; 2], H> {
         let (count, homes) =
             (bytes.len().div_ceil(PAGE_SIZE), homes.filter(|_| self.is_one_server));
@@ -25,6 +26,7 @@ impl<H: StoreHost> Store<H> {
                 self.put_back(&mut copies.concat());
                 return Err(error);
             }
+            announce(&copies);
             let pages = copies.concat();
             let Err(error) =
                 self.host.write(&pages, bytes, self.time_left(), homes.is_some()).await

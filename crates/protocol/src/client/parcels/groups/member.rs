@@ -43,7 +43,7 @@ impl Member {
         Member { id, name: name.into(), has_ended, shares, lookups, sized_at, sizes, departures }
     }
 
-    pub(super) fn share_on(&self, conn: &Connection) -> Option<Share> {
+    pub(crate) fn share_on(&self, conn: &Connection) -> Option<Share> {
         let last = self.shares.borrow().get(&conn.server).copied();
         last.filter(|share| share.format_id == conn.layout.format_id)
     }

@@ -6,7 +6,7 @@ use futures_util::FutureExt;
 
 use super::*;
 use crate::client::parcels::Reads;
-use crate::layout::{Geometry, Layout, Part, Spot, Stamp};
+use crate::layout::{Geometry, Layout, OwnerTag, Part, Slot, SlotState, Spot, Stamp};
 
 const LEN: u64 = PAGE_SIZE as u64;
 
@@ -211,4 +211,14 @@ fn an_open_annexed_parcel_is_gone_although_its_body_stays_and_its_stamp_has_come
     assert_eq!(read(), Ok(()));
     seal(9, 2);
     assert_eq!(read(), Err(ParcelError::Gone.into()));
+}
+
+#[test]
+fn a_leaf_whose_slot_is_finished_after_its_roots_is_waited_for() {
+    let servers = Servers::default();
+    let root = seal_across(&servers, 1);
+    let state = SlotState::Filling(OwnerTag { seat: 1, generation: 1 });
+    let (leaf, word) = (Link { server: 1, ..root }, Slot { state, stamp: Stamp(0) }.word());
+    servers.store(leaf, layout().slot(leaf.slot), &word.to_le_bytes());
+    assert_eq!(servers.load(root, 1).err(), Some(Failure::MOVING));
 }
