@@ -31,6 +31,15 @@ So a sealer opens one annex, for itself, when its own and four others are full.
 
 **Readers close annexes.** Otherwise one job of small parcels would slow every later list. The two steps are in `ring/table.rs`. Only empty annexes at the end are closed, so one old parcel can keep the lists long.
 
+## The figures
+
+These are single runs of a389573e through Python, with the node, a warden and the client on three cores.
+
+| Server | Parcels | Puts a second | One list | The close |
+|---|---|---|---|---|
+| 4 GiB | 131,072 of 16 KiB, which fill half of it | 8,560 | 0.36 s | |
+| 32 GiB | 1,048,576 empty ones | 14,400 | 3.9 s | 8.4 s, after which the audit found every page |
+
 ## Wrong guesses
 
 - The seal's grab of a page for a body first took the notice of a lost lease like any grab. Another part's error then hid that notice from the caller. A storm found that.
@@ -40,4 +49,4 @@ So a sealer opens one annex, for itself, when its own and four others are full.
 
 - The CASes that mark a root and pair a second root go to the body. A late one can reach a page that has a new holder. It expects 64 bits with half of the nonce, so it wins only on bytes that the holder has not written.
   That relies on a CAS being atomic with respect to a WRITE of the same word, which no real NIC has confirmed.
-- A searcher keeps an entry for each part, and reads every head once. That was tried with the parts below, and not with the 22 million that 512 GiB can hold.
+- A searcher keeps an entry for each part, and reads every head once. That was tried with a million parts, and not with the 22 million that 512 GiB can hold.
