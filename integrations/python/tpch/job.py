@@ -65,6 +65,8 @@ class Scan:
             file.flush()
             is_held = len(log.read_text().splitlines()) == self.pause_after
         if is_held:
+            # Another task may be waiting for this worker's only thread, and `pause` waits for that task.
+            distributed.secede()
             (self.scratch / "paused").touch()
             while (self.scratch / "paused").exists():
                 time.sleep(0.01)
