@@ -301,7 +301,7 @@ fn a_stranger_on_one_servers_port_keeps_no_client_out() {
     use std::io::{Read, Write};
     let fixture = Fixture::new(2, small(100));
     let wrong_proof = [&b"KEELWIRE\x07"[..], &[0; 57]].concat();
-    for answer in [&wrong_proof[..], b"KEELWIRE\x07\xff", b"KEELWIRE\x09", b"SSH-2.0-OpenSSH"] {
+    for answer in [&wrong_proof[..], b"KEELWIRE\x07\xff", b"KEELWIRE\x63", b"SSH-2.0-OpenSSH"] {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let (mut pool, answer) = (fixture.pool.clone(), answer.to_vec());
         pool.servers[1] = listener.local_addr().unwrap().to_string();
