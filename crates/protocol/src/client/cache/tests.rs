@@ -179,6 +179,7 @@ fn a_worker_that_flushes_after_each_refusal_is_still_served() {
 struct Preempting {
     elapsed: Cell<Duration>,
     counter_began: Cell<Duration>,
+    leases: Cell<u32>,
     meanwhile: Cell<Option<Box<dyn FnOnce()>>>,
 }
 
@@ -202,7 +203,7 @@ impl Platform for Preempting {
     fn wake_workers(&self) {}
 
     fn next_lease(&self, server: ServerId) -> LeaseId {
-        Still.next_lease(server)
+        LeaseId::new(0, server, 1 + self.leases.replace(self.leases.get() + 1))
     }
 }
 
@@ -382,4 +383,17 @@ fn a_flood_of_returns_is_gathered_in_turns_and_a_flush_waits_for_the_last() {
         refiller.delivered(SERVER, 0);
     }
     assert_eq!(flush.poll(), Step::Done(Ok(())));
+}
+
+#[test]
+fn the_grab_for_a_parts_body_leaves_the_notice_of_a_lost_lease() {
+    #[expect(clippy::arc_with_non_send_sync, reason = "the shipped cache is shared by an Arc")]
+    let cache = Arc::new(Cache::new(Preempting::default(), Arc::default()));
+    let machine = Rc::new(Returning { cache: cache.clone(), held: RefCell::default() });
+    let refiller = Refiller::new(cache.clone(), machine.clone(), Policy::default(), 0, 0);
+    refiller.add_server(SERVER);
+    refiller.renewed(SERVER, NOW);
+    refiller.lose_lease(SERVER);
+    assert!(refiller.grab_for_body(SERVER, &*machine, NOW).now_or_never().unwrap().is_err());
+    assert!(cache.report_any_loss().is_some());
 }
