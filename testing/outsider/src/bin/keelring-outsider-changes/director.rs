@@ -378,15 +378,17 @@ impl World {
 
     /// Drains and removes a server, and adds it again with a new region.
     fn retire(&self, own: &Client, server: usize) -> Result<()> {
+        let asked = now();
         self.interrupted(&format!("server drain {server}"))?;
         let from = now();
-        // This removal should be refused. If it drops a parcel, the record will show that.
+        // This removal must wait for the holders. If it drops a parcel, the record will show that.
         let remove = format!("server remove {server} --wait-s 6");
         while !self.keelring(&remove)?.status()?.success() {
             self.say(&format!("  {remove}: refused"));
             ensure!(now() < from + 90 * SECOND, "server {server} could not be removed for 90 s");
             self.check_parcels(own, true)?;
         }
+        self.note(What::Emptied(server), asked, now());
         self.say(&remove);
         let mut node = self.nodes[server].lock().unwrap();
         *node = None;

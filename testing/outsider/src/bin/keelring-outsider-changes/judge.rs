@@ -144,9 +144,21 @@ impl<'a> Judge<'a> {
         life.will_free.is_some_and(|time| time <= to)
             || self.notes(seal.asked, to).any(|note| match note.what {
                 What::GroupLeft(group) => group == life.group,
-                What::MemoryLost(server) => seal.servers == 0 || seal.servers & 1 << server != 0,
+                What::MemoryLost(server) => self.may_lie_on(seal, note.from) & 1 << server != 0,
                 _ => false,
             })
+    }
+
+    /// The servers that can have a part of a parcel at this time.
+    fn may_lie_on(&self, seal: &Event, at: Time) -> u16 {
+        let first = if seal.servers == 0 { u16::MAX } else { seal.servers };
+        self.notes(seal.asked, at).fold(first, |servers, note| match note.what {
+            What::Emptied(server) if servers & 1 << server != 0 => {
+                let has_left = seal.answered < note.to && note.to < at;
+                !(u16::from(has_left) << server)
+            }
+            _ => servers,
+        })
     }
 
     /// Whether a call was made under a setting that its client had had the time to read.
@@ -229,9 +241,15 @@ impl<'a> Judge<'a> {
             {
                 continue;
             }
-            verdict.check("untold", life.used.max(life.read) < at, case);
+            // A parcel gives up a page in a drain of that page's server. Its reads are still judged.
+            let drain = What::Emptied((first.value / PAGES) as usize);
+            let may_have_moved = life
+                .seal
+                .is_some_and(|s| s.asked < at && self.notes(s.asked, at).any(|n| n.what == drain));
+            let needed = if may_have_moved { life.used } else { life.used.max(life.read) };
+            verdict.check("untold", needed < at, case);
             let is_free = match &life.seal {
-                Some(seal) if self.may_be_gone(life, seal, at) => true,
+                Some(seal) if may_have_moved || self.may_be_gone(life, seal, at) => true,
                 Some(seal) if seal.answered < at => false,
                 _ => {
                     life.left.unwrap_or(NEVER) < at
@@ -290,5 +308,51 @@ impl<'a> Judge<'a> {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A page of server 1 is sealed at 10 s, and perhaps lent again at 30 s. The parcel is read at 50 s.
+    fn violations(notes: &[(What, Time, Time)], is_lent: bool, read: Answer) -> Vec<&'static str> {
+        let event = |call, object, second: Time, value| {
+            let at = second * SECOND;
+            Event { answered: at, value, servers: 2, ..Event::new(0, call, object, at) }
+        };
+        let mut events = vec![
+            event(Call::Page, 1, 9, PAGES),
+            event(Call::WillSeal, 1, 10, 1),
+            event(Call::Seal, 1, 10, 0),
+            Event { answer: read, ..event(Call::ReadParcel, 1, 50, 1) },
+        ];
+        events.extend(is_lent.then(|| event(Call::Page, 2, 30, PAGES)));
+        let note = |&(what, from, to)| Note { what, from: from * SECOND, to: to * SECOND };
+        let notes = notes.iter().map(note).collect();
+        let record = Record { began: 0, events, notes, failures: vec![] };
+        Judge::new(&record).judge().violations.into_keys().collect()
+    }
+
+    #[test]
+    fn only_a_drain_of_its_server_in_between_frees_the_page_of_a_living_parcel() {
+        let after =
+            |server, from, to| violations(&[(What::Emptied(server), from, to)], true, Answer::Ok);
+        assert!(after(1, 20, 25).is_empty());
+        for (server, from, to) in [(0, 20, 25), (1, 2, 8), (1, 31, 35)] {
+            assert_eq!(after(server, from, to), ["double_hold", "untold"]);
+        }
+    }
+
+    #[test]
+    fn a_moved_parcel_may_be_lost_only_with_a_server_that_can_have_it() {
+        let after = |drained, lost| {
+            let notes = [(What::Emptied(drained), 20, 25), (What::MemoryLost(lost), 40, 41)];
+            violations(&notes, false, Answer::Gone)
+        };
+        assert!(after(1, 2).is_empty() && after(0, 1).is_empty());
+        assert_eq!(after(1, 1), ["parcel_gone"]);
+        assert_eq!(after(0, 2), ["parcel_gone"]);
+        assert_eq!(violations(&[(What::Emptied(1), 20, 25)], false, Answer::Gone), ["parcel_gone"]);
     }
 }

@@ -118,6 +118,8 @@ pub enum What {
     Draining(usize),
     /// Likewise, for the clients with even numbers.
     Limited,
+    /// From the start of a drain's command until the server was removed. Only then can parcels move.
+    Emptied(usize),
     /// The passing group of this number may have ended.
     GroupLeft(u32),
     WardenKilled,
