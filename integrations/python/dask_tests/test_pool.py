@@ -44,6 +44,20 @@ def test_a_parcel_lost_before_the_barrier_restarts_the_shuffle(
     assert events(client).count("lost") == events(client).count("pooled") == 1
 
 
+@pytest.mark.parametrize("fault", [LocalPool.replace_server, LocalPool.stop_server])
+def test_two_copies_spare_a_shuffle_the_loss_of_a_server(fault: Any) -> None:
+    with (
+        LocalPool(48 * 2**20, servers=3) as pool,
+        cluster(pool.pool_file, {"keelring.copies": 2}) as client,
+    ):
+        job = client.compute(mix(drawn(gate := Gate(8))))
+        with gate.holding():
+            rig.await_copies(client, "transfer", 8)
+            pages = [each["sealed"] for each in pool.audit()]
+            fault(pool, pages.index(max(pages)))
+        assert (ids(job), events(client), len(gate.runs)) == (ALL, ["pooled"], PARTS)
+
+
 def test_a_parcel_lost_after_some_outputs_drops_what_came_of_them(pool: LocalPool) -> None:
     with cluster(pool.pool_file, threads_per_worker=1, n_workers=2) as client:
         gate = Gate(2)
@@ -276,7 +290,8 @@ def test_a_large_manifest_is_in_the_pool(client: Client) -> None:
 
 
 @pytest.mark.parametrize(
-    "name, value", [("pool-file", None), ("timeout", "soon"), ("keep", -1), ("linger", [])]
+    "name, value",
+    [("pool-file", None), ("timeout", "soon"), ("keep", -1), ("linger", []), ("copies", 3)],
 )
 def test_a_wrong_setting_is_named(name: str, value: Any) -> None:
     with dask.config.set({"keelring.pool-file": "pool.toml", f"keelring.{name}": value}):

@@ -18,7 +18,7 @@ import org.apache.spark.util.ThreadUtils
 
 /** The functions of src/lib.rs. */
 private class Native {
-  @native def open(poolFile: String, group: String, keepMs: Long, readMs: Long, writeMs: Long): Long
+  @native def open(poolFile: String, group: String, keepMs: Long, readMs: Long, writeMs: Long, copies: Int): Long
   @native def join(id: Long): Unit
   @native def expectRoom(id: Long): Unit
   @native def putFile(id: Long, shuffle: Int, task: Long, path: String, index: Array[Byte]): Array[Byte]
@@ -87,12 +87,18 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
     value
   }
 
+  // Two copies spare every finished map task the loss of a server. One is the default, since two take twice
+  // the memory and the writes. Choose two for long map stages. See journal/500-parts-keep-their-names.md.
+  private val copies = conf.get("spark.keelring.copies", "1").trim
+  require(copies == "1" || copies == "2", "spark.keelring.copies must be 1 or 2")
+
   private val id = Native.open(
     conf.get(Pool.FileKey),
     group,
     millis("spark.keelring.keepTime", "60s"),
     millis("spark.keelring.readTimeout", "15s"),
-    millis("spark.keelring.writeTimeout", "15s"))
+    millis("spark.keelring.writeTimeout", "15s"),
+    copies.toInt)
   private val timer = ThreadUtils.newDaemonSingleThreadScheduledExecutor("keelring-timer")
   private val lastWarned = TrieMap.empty[String, Long]
 

@@ -77,6 +77,7 @@ extern "system" fn open(
     keep_ms: i64,
     read_ms: i64,
     write_ms: i64,
+    copies: i32,
 ) -> i64 {
     static NEXT_ID: AtomicI64 = AtomicI64::new(1);
     run(env, |env| {
@@ -86,6 +87,7 @@ extern "system" fn open(
             keep: Duration::from_millis(keep_ms.try_into()?),
             read_timeout: Duration::from_millis(read_ms.try_into()?),
             write_timeout: Duration::from_millis(write_ms.try_into()?),
+            copies: copies.try_into()?,
         });
         let id = NEXT_ID.fetch_add(1, Relaxed);
         SESSIONS.lock().unwrap().insert(id, Arc::new(session));

@@ -265,6 +265,29 @@ def servers() -> None:
         pool.check_all_back()
 
 
+def copies() -> None:
+    with Pool(192) as pool:
+        pool.start()
+        with on(pool, {"spark.keelring.copies": 2}) as app:
+            for fault, stage in (pool.replace, "reduce"), (pool.kill, "reduce"), (pool.kill, "map"):
+
+                def lose_the_fullest() -> None:
+                    sealed = [server["sealed"] for server in pool.audit()]
+                    victims.append(sealed.index(max(sealed)))
+                    fault(victims[0])
+
+                victims = []
+                ends = Shuffle(app).run_with(lose_the_fullest, stage)
+                assert finished_maps(ends) == EVERY_MAP, finished_maps(ends)
+                assert not any(map(failure, ends))
+                assert None not in app.servers(), f"outputs stayed in files: {app.servers()}"
+                if fault == pool.kill:
+                    pool.start_node(victims[0])
+                drop_shuffles(app, pool)
+        pool.check_all_back()
+    say("with two copies, a server was wiped or stayed down: no task failed or was repeated")
+
+
 def fallback() -> None:
     settings = {
         "spark.dynamicAllocation.enabled": "true",
@@ -528,7 +551,7 @@ def run_apart(name: str) -> bool:
 
 
 def main(names: list[str]) -> None:
-    every = [queries, examples, servers, executors, fallback, *row_checks.SCENARIOS]
+    every = [queries, examples, servers, copies, executors, fallback, *row_checks.SCENARIOS]
     every += [room, stall, wide, order, pause, damage, early, settings]
     scenarios = {each.__name__: each for each in every}
     if names == ["--list"]:

@@ -32,6 +32,7 @@ pub struct Settings {
     pub keep: Duration,
     pub read_timeout: Duration,
     pub write_timeout: Duration,
+    pub copies: u8,
 }
 
 pub struct Session {
@@ -174,7 +175,8 @@ impl Session {
     /// An output can go to a file, so room is not worth a wait.
     fn writer(&self, group: &Group) -> ParcelWriter {
         let options = StoreOptions::default().with_full_wait(Duration::ZERO).with_one_server(true);
-        group.writer_with(options.with_deadline(self.settings.write_timeout))
+        let Settings { write_timeout, copies, .. } = self.settings;
+        group.writer_with(options.with_deadline(write_timeout).with_copies(copies))
     }
 
     fn noting_the_end<T>(&self, outcome: keelring::Result<T>) -> Result<T> {

@@ -30,17 +30,23 @@ class Pool:
     timeout: float
     keep: float
     linger: float
+    copies: int = 1
 
     @classmethod
     def from_settings(cls) -> Self:
         file = dask.config.get("keelring.pool-file", None)
         if not file or not isinstance(file, str | os.PathLike):
             raise ValueError("set keelring.pool-file to the path of the pool file on every machine")
+        # Two copies spare a shuffle the loss of a server. One is the default, since two take twice
+        # the memory and the writes. Choose two for costly inputs. See journal/500.
+        if str(copies := dask.config.get("keelring.copies", 1)) not in ("1", "2"):
+            raise ValueError(f"keelring.copies must be 1 or 2, and is {copies!r}")
         return cls(
             os.path.abspath(os.path.expanduser(file)),
             timeout=_seconds("keelring.timeout", "15s"),
             keep=_seconds("keelring.keep", "30s"),
             linger=_seconds("keelring.linger", "5m"),
+            copies=int(copies),
         )
 
     def client(self) -> keelring.Client:

@@ -86,10 +86,10 @@ class Store:
             # A worker asks for no keep time, so a group that it makes too late soon expires.
             group = self._group = self._group or self._pool.join(self._name)
         try:
-            return past_losses(group.put, data, full_wait=0)
+            return past_losses(group.put, data, full_wait=0, copies=self._pool.copies)
         except keelring.PoolFullError:
             self.ask("make_room")
-            return past_losses(group.put, data)
+            return past_losses(group.put, data, copies=self._pool.copies)
 
     def _keep(self, data: bytes) -> Overflow:
         name = uuid.uuid4().hex
