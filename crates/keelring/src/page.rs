@@ -83,7 +83,8 @@ impl Page {
     /// [`Options::transfer_deadline`](crate::Options::transfer_deadline) as the deadline.
     pub fn read(&self, offset: usize, into: &mut [u8]) -> Result<()> {
         let shared = client_of(self.lease())?;
-        let plan = ReadRange::plan(&mut [ReadRange::new(self, offset, into)], shared.io.deadline)?;
+        let plan =
+            ReadRange::plan(&mut [ReadRange::new(self, offset, into)], shared.io.deadline())?;
         // SAFETY: `into` is borrowed for the call.
         unsafe { run(&shared, plan) }
     }
@@ -111,7 +112,7 @@ impl Page {
     /// ```
     pub fn write(&mut self, offset: usize, from: &[u8]) -> Result<()> {
         let shared = client_of(self.lease())?;
-        let plan = WriteRange::plan(&[WriteRange::new(self, offset, from)], shared.io.deadline)?;
+        let plan = WriteRange::plan(&[WriteRange::new(self, offset, from)], shared.io.deadline())?;
         // SAFETY: `from` is borrowed for the call.
         unsafe { run(&shared, plan) }
     }

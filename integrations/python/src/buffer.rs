@@ -81,23 +81,56 @@ pub fn read_new<'py>(
 ) -> PyResult<Bound<'py, PyBytes>> {
     let size = size.unwrap_or(total.saturating_sub(offset));
     check_range(offset, size, total)?;
-    PyBytes::new_with(py, size as usize, read)
+    let mut new = Unfilled::new(py, size as usize)?;
+    read(new.bytes_mut()).map(|()| new.filled())
 }
 
-/// Raises `MemoryError` where `vec!` would abort the interpreter.
-pub fn zeroed(len: usize) -> PyResult<Vec<u8>> {
-    let mut bytes = Vec::new();
-    bytes.try_reserve_exact(len).map_err(|why| PyMemoryError::new_err(why.to_string()))?;
-    bytes.resize(len, 0);
-    Ok(bytes)
+/// A new `bytes` object that nobody else has. `PyBytes::new_with` would clear it first, while it holds the GIL.
+pub struct Unfilled<'py> {
+    object: Bound<'py, PyBytes>,
+    len: usize,
 }
+
+impl<'py> Unfilled<'py> {
+    pub fn new(py: Python<'py>, len: usize) -> PyResult<Self> {
+        let size = len.try_into().map_err(|_| PyMemoryError::new_err("too many bytes"))?;
+        // SAFETY: the thread is attached, and the call gives a new `bytes` object or null.
+        let object = unsafe {
+            let new = ffi::PyBytes_FromStringAndSize(std::ptr::null(), size);
+            Bound::from_owned_ptr_or_err(py, new)?.cast_into_unchecked()
+        };
+        Ok(Unfilled { object, len })
+    }
+
+    /// Its memory, of which no byte may be read before it is written.
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        // SAFETY: the object has so many bytes, which Python lets its maker write until it is shared.
+        unsafe {
+            std::slice::from_raw_parts_mut(
+                ffi::PyBytes_AsString(self.object.as_ptr()).cast(),
+                self.len,
+            )
+        }
+    }
+
+    /// The object, once all its bytes have been written.
+    pub fn filled(self) -> Bound<'py, PyBytes> {
+        self.object
+    }
+}
+
+/// A shorter copy keeps the GIL, since getting it back may take longer than the copy.
+const DETACHED_COPY_LEN_MIN: usize = 1 << 20;
 
 /// Raises `MemoryError` where `PyBytes::new` would panic.
 pub fn copy_of<'py>(py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyBytes>> {
-    PyBytes::new_with(py, bytes.len(), |into| {
-        into.copy_from_slice(bytes);
-        Ok(())
-    })
+    let mut new = Unfilled::new(py, bytes.len())?;
+    let into = new.bytes_mut();
+    match bytes.len() {
+        ..DETACHED_COPY_LEN_MIN => into.copy_from_slice(bytes),
+        _ => py.detach(|| into.copy_from_slice(bytes)),
+    }
+    Ok(new.filled())
 }
 
 /// Fails unless `size` bytes from `offset` on lie within `total` bytes.

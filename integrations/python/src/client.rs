@@ -10,13 +10,14 @@ use keelring::{Options, ParcelRead, Pool};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
-use crate::buffer::{Target, check_range, copy_of, read_new, zeroed};
+use crate::buffer::{Target, Unfilled, check_range, read_new};
 use crate::convert::{file_object, report, seconds, store_options};
 use crate::error::Failure;
 use crate::handle::{Dependents, Handle, KeptPool, SharedClient};
 use crate::pages::Pages;
 use crate::parcel::{Group, ParcelRef};
 use crate::reader::RawReader;
+use crate::signals::apart;
 use crate::stream::RawStream;
 
 /// A file's small reads come from a buffer of this size, which saves a round trip for each of them.
@@ -41,8 +42,8 @@ impl Client {
         let timeout = seconds("timeout", timeout)?;
         let mut options = Options::default().with_deadline(timeout).with_transfer_deadline(timeout);
         options.name = name.unwrap_or(options.name);
-        let connect = || keelring::Client::connect(&Pool::load(pool_file)?, options);
-        let client = Arc::new(py.detach(connect).map_err(Failure::from)?);
+        let connect = move || Ok(keelring::Client::connect(&Pool::load(pool_file)?, options)?);
+        let client = Arc::new(apart(py, connect)?);
         let client = Arc::new(Handle::keeping("client", client, pool.clone()));
         Ok(Client { client, dependents: Dependents::new(pool), timeout })
     }
@@ -93,71 +94,89 @@ impl Client {
     }
 
     /// Joins a group, and creates it if it does not exist.
-    #[pyo3(signature = (name, *, keep = 0.0))]
-    fn join_group(&self, py: Python<'_>, name: String, keep: f64) -> PyResult<Group> {
+    #[pyo3(signature = (name, *, keep = 0.0, timeout = None))]
+    fn join_group(
+        &self,
+        py: Python<'_>,
+        name: String,
+        keep: f64,
+        timeout: Option<f64>,
+    ) -> PyResult<Group> {
         let keep = seconds("keep", keep)?;
-        let group = self.client.call(py, |client| Ok(client.join_group(&name, keep)?))?;
+        let group =
+            self.client.call_within(py, timeout, |client| Ok(client.join_group(&name, keep)?))?;
         Ok(Group::new(group, self.client.clone()))
     }
 
     /// Reads a parcel, or `size` bytes of it from `offset` on.
-    #[pyo3(signature = (reference, *, offset = 0, size = None))]
+    #[pyo3(signature = (reference, *, offset = 0, size = None, timeout = None))]
     fn read_parcel<'py>(
         &self,
         py: Python<'py>,
         reference: ParcelRef,
         offset: u64,
         size: Option<u64>,
+        timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyBytes>> {
         read_new(py, (offset, size), reference.0.len(), |into| {
-            self.client.call(py, |client| Ok(client.read_parcel(&reference.0, offset, into)?))
+            self.client.call_within(py, timeout, |client| {
+                Ok(client.read_parcel(&reference.0, offset, into)?)
+            })
         })
     }
 
     /// Fills a buffer with the bytes of a parcel from `offset` on.
-    #[pyo3(signature = (reference, buffer, *, offset = 0))]
+    #[pyo3(signature = (reference, buffer, *, offset = 0, timeout = None))]
     fn read_parcel_into(
         &self,
         py: Python<'_>,
         reference: ParcelRef,
         buffer: Target<'_>,
         offset: u64,
+        timeout: Option<f64>,
     ) -> PyResult<()> {
-        self.read_parcels_into(py, vec![(reference, buffer, offset)])
+        self.read_parcels_into(py, vec![(reference, buffer, offset)], timeout)
     }
 
     /// Fills a buffer for each `(reference, buffer, offset)`. The reads share their round trips.
+    #[pyo3(signature = (reads, *, timeout = None))]
     fn read_parcels_into(
         &self,
         py: Python<'_>,
         mut reads: Vec<(ParcelRef, Target<'_>, u64)>,
+        timeout: Option<f64>,
     ) -> PyResult<()> {
         let reads =
             reads.iter_mut().map(|(it, into, at)| ParcelRead::new(it.0, *at, into.bytes_mut()));
         let reads: Vec<_> = reads.collect();
         let results = |client: &Arc<keelring::Client>| client.read_parcels(reads).into_iter();
-        self.client.call(py, |client| Ok(results(client).collect::<Result<(), _>>()?))
+        self.client
+            .call_within(py, timeout, |client| Ok(results(client).collect::<Result<(), _>>()?))
     }
 
     /// Reads each `(reference, offset, size)`. The reads share their round trips. With
     /// `return_exceptions`, a read that fails gives its exception in place of its bytes.
-    #[pyo3(signature = (reads, *, return_exceptions = false))]
+    #[pyo3(signature = (reads, *, return_exceptions = false, timeout = None))]
     fn read_parcels(
         &self,
         py: Python<'_>,
         reads: Vec<(ParcelRef, u64, u64)>,
         return_exceptions: bool,
+        timeout: Option<f64>,
     ) -> PyResult<Vec<Py<PyAny>>> {
         reads.iter().try_for_each(|(it, offset, size)| check_range(*offset, *size, it.0.len()))?;
-        let buffers = reads.iter().map(|(.., size)| zeroed(*size as usize));
+        let buffers = reads.iter().map(|(.., size)| Unfilled::new(py, *size as usize));
         let mut buffers = buffers.collect::<PyResult<Vec<_>>>()?;
         let reads = reads.iter().zip(&mut buffers);
-        let reads = reads.map(|((it, offset, _), into)| ParcelRead::new(it.0, *offset, into));
-        let results = self.client.call(py, |client| Ok(client.read_parcels(reads)))?;
-        let object = |(result, bytes): (keelring::Result<()>, Vec<u8>)| match result
+        let reads =
+            reads.map(|((it, offset, _), into)| ParcelRead::new(it.0, *offset, into.bytes_mut()));
+        let reads: Vec<_> = reads.collect();
+        let results =
+            self.client.call_within(py, timeout, |client| Ok(client.read_parcels(reads)))?;
+        let object = |(result, bytes): (keelring::Result<()>, Unfilled)| match result
             .map_err(|error| PyErr::from(Failure::from(error)))
         {
-            Ok(()) => Ok(copy_of(py, &bytes)?.into_any().unbind()),
+            Ok(()) => Ok(bytes.filled().into_any().unbind()),
             Err(error) if return_exceptions => Ok(error.into_value(py).into_any()),
             Err(error) => Err(error),
         };
@@ -165,12 +184,14 @@ impl Client {
     }
 
     /// Opens a parcel as a seekable binary file.
+    #[pyo3(signature = (reference, *, timeout = None))]
     fn open_parcel<'py>(
         &self,
         py: Python<'py>,
         reference: ParcelRef,
+        timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let reader = self.client.call(py, |client| {
+        let reader = self.client.call_within(py, timeout, |client| {
             let parcel = client.open_parcel(&reference.0)?;
             Ok(RawReader::new(
                 BufReader::with_capacity(READ_BUFFER_LEN, parcel),
@@ -182,10 +203,15 @@ impl Client {
     }
 
     /// Frees parcels. Freeing one twice is harmless.
-    #[pyo3(signature = (*references))]
-    fn free_parcels(&self, py: Python<'_>, references: Vec<ParcelRef>) -> PyResult<()> {
+    #[pyo3(signature = (*references, timeout = None))]
+    fn free_parcels(
+        &self,
+        py: Python<'_>,
+        references: Vec<ParcelRef>,
+        timeout: Option<f64>,
+    ) -> PyResult<()> {
         let references: Vec<_> = references.iter().map(|reference| reference.0).collect();
-        self.client.call(py, |client| Ok(client.free_parcels(&references)?))
+        self.client.call_within(py, timeout, |client| Ok(client.free_parcels(&references)?))
     }
 
     /// Returns this client's counters.
@@ -195,7 +221,8 @@ impl Client {
 
     /// Asks every server how many of its pages are free.
     fn space<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        report(py, &self.client.call(py, |client| Ok(client.space()?))?)
+        let client = self.client.clone();
+        report(py, &apart(py, move || client.call_detached(|client| Ok(client.space()?)))?)
     }
 
     /// Waits up to `timeout` seconds for an operator to drain a server, and returns its number.
@@ -216,8 +243,9 @@ impl Client {
 
     /// Gives back all pages and streams, and leaves the pool. Parcels stay with their groups.
     fn close(&self, py: Python<'_>) -> PyResult<()> {
-        self.client.close(py, |client| {
-            self.dependents.close_all();
+        let dependents = self.dependents.clone();
+        self.client.close(py, move |client| {
+            dependents.close_all();
             // A dependent that another thread is dropping right now closes the client when it ends.
             Ok(Arc::into_inner(client).map_or(Ok(()), keelring::Client::close)?)
         })

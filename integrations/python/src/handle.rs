@@ -2,16 +2,21 @@
 //!
 //! Three rules hold for every such value, and they are enforced here and nowhere else.
 //!
-//! 1. A thread releases the GIL before it takes the lock, and so before it waits for the pool.
+//! 1. A thread releases the GIL before it takes the lock, and so before it waits for the pool. A signal can end either wait.
 //! 2. Closing waits for the calls in progress. Later calls raise `ClosedError`.
 //! 3. A forked child never touches the value or its lock, because both may be in use by threads
 //!    that the child does not have. Calls raise `ForkedError`, and the value is leaked.
 
-use std::sync::{Arc, Mutex, PoisonError, RwLock, Weak};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, PoisonError, RwLock, TryLockError, TryLockResult, Weak};
 
+use keelring::parts::poll;
 use pyo3::prelude::*;
 
+use crate::convert::seconds;
 use crate::error::{ClosedError, ForkedError, Result};
+use crate::signals::{apart, detach, is_in_handler, is_main_thread};
 
 /// A client. Its pages and groups each hold a clone, so that the garbage collector cannot close their client.
 pub type SharedClient = Arc<Handle<Arc<keelring::Client>>>;
@@ -19,23 +24,26 @@ pub type SharedClient = Arc<Handle<Arc<keelring::Client>>>;
 /// The `LocalPool` that a client came from, if any. The garbage collector must not stop a pool in use.
 pub type KeptPool = Option<Arc<dyn Send + Sync>>;
 
-pub struct Handle<T: Send + Sync> {
+pub struct Handle<T: Send + Sync + 'static> {
     /// What a message calls the value.
     noun: &'static str,
     /// The process that made the value.
     process: u32,
     value: RwLock<Option<T>>,
+    /// How many calls are polling for the value to themselves. Calls that share it let those go first.
+    claims: AtomicUsize,
     _pool: KeptPool,
 }
 
-impl<T: Send + Sync> Handle<T> {
+impl<T: Send + Sync + 'static> Handle<T> {
     pub fn new(noun: &'static str, value: T) -> Handle<T> {
         Handle::keeping(noun, value, None)
     }
 
     /// A handle whose value needs a pool, even while that value is being dropped.
     pub fn keeping(noun: &'static str, value: T, pool: KeptPool) -> Handle<T> {
-        Handle { noun, process: std::process::id(), value: RwLock::new(Some(value)), _pool: pool }
+        let (process, value) = (std::process::id(), RwLock::new(Some(value)));
+        Handle { noun, process, value, claims: 0.into(), _pool: pool }
     }
 
     /// Runs a call that may share the value with other threads.
@@ -44,13 +52,26 @@ impl<T: Send + Sync> Handle<T> {
         py: Python<'_>,
         call: impl FnOnce(&T) -> Result<R> + Send,
     ) -> PyResult<R> {
-        Ok(py.detach(|| self.call_detached(call))?)
+        detach(py, || self.call_detached(call))
+    }
+
+    /// The same, with `timeout` in the place of the client's.
+    pub fn call_within<R: Send>(
+        &self,
+        py: Python<'_>,
+        timeout: Option<f64>,
+        call: impl FnOnce(&T) -> Result<R> + Send,
+    ) -> PyResult<R> {
+        let Some(timeout) = timeout else { return self.call(py, call) };
+        let deadline = seconds("timeout", timeout)?;
+        self.call(py, |value| keelring::with_deadline(deadline, || call(value)))
     }
 
     /// Does what [`call`](Self::call) does, on a thread that has released the GIL already.
     pub fn call_detached<R>(&self, call: impl FnOnce(&T) -> Result<R>) -> Result<R> {
         self.check_process()?;
-        let value = self.value.read().unwrap_or_else(PoisonError::into_inner);
+        let is_unclaimed = || self.claims.load(Relaxed) == 0;
+        let value = poll(|| is_unclaimed().then(|| taken(self.value.try_read()))?)?;
         call(value.as_ref().ok_or_else(|| self.closed())?)
     }
 
@@ -61,6 +82,18 @@ impl<T: Send + Sync> Handle<T> {
         call: impl FnOnce(&mut T) -> Result<R> + Send,
     ) -> PyResult<R> {
         self.lock(py, |value| call(value.as_mut().ok_or_else(|| self.closed())?))
+    }
+
+    /// The same, for a call that the library cannot interrupt.
+    pub fn call_apart<R: Send + 'static>(
+        self: &Arc<Self>,
+        py: Python<'_>,
+        call: impl FnOnce(&mut T) -> Result<R> + Send + 'static,
+    ) -> PyResult<R> {
+        let this = self.clone();
+        apart(py, move || {
+            this.lock_detached(|value| call(value.as_mut().ok_or_else(|| this.closed())?))
+        })
     }
 
     /// Runs a call that uses the value up.
@@ -74,20 +107,33 @@ impl<T: Send + Sync> Handle<T> {
 
     /// Hands the value to `close`. It does nothing a second time, and nothing in a forked child,
     /// which may well leave a `with` block that its parent entered.
+    ///
+    /// The close goes on after a signal. A handler does not wait for it, since it waits for the call beneath the handler.
     pub fn close(
-        &self,
+        self: &Arc<Self>,
         py: Python<'_>,
-        close: impl FnOnce(T) -> Result<()> + Send,
+        close: impl FnOnce(T) -> Result<()> + Send + 'static,
     ) -> PyResult<()> {
         if self.is_inherited() {
             return Ok(());
         }
-        self.lock(py, |value| value.take().map_or(Ok(()), close))
+        let this = self.clone();
+        let close = move || this.lock_detached(|value| value.take().map_or(Ok(()), close));
+        match is_in_handler() {
+            true => Ok(std::thread::Builder::new().spawn(close).map(drop)?),
+            false => apart(py, close),
+        }
     }
 
-    /// Drops the value, as [`close`](Self::close) does.
+    /// The same for a value that is dropped without a wait.
     pub fn discard(&self, py: Python<'_>) -> PyResult<()> {
-        self.close(py, |_value| Ok(()))
+        if self.is_inherited() {
+            return Ok(());
+        }
+        self.lock(py, |value| {
+            *value = None;
+            Ok(())
+        })
     }
 
     fn lock<R: Send>(
@@ -95,8 +141,22 @@ impl<T: Send + Sync> Handle<T> {
         py: Python<'_>,
         call: impl FnOnce(&mut Option<T>) -> Result<R> + Send,
     ) -> PyResult<R> {
+        detach(py, || self.lock_detached(call))
+    }
+
+    fn lock_detached<R>(&self, call: impl FnOnce(&mut Option<T>) -> Result<R>) -> Result<R> {
         self.check_process()?;
-        Ok(py.detach(|| call(&mut self.value.write().unwrap_or_else(PoisonError::into_inner)))?)
+        let mut value = match taken(self.value.try_write()) {
+            Some(value) => value,
+            None if is_main_thread() => {
+                self.claims.fetch_add(1, Relaxed);
+                let value = poll(|| taken(self.value.try_write()));
+                self.claims.fetch_sub(1, Relaxed);
+                value?
+            }
+            None => self.value.write().unwrap_or_else(PoisonError::into_inner),
+        };
+        call(&mut value)
     }
 
     fn is_inherited(&self) -> bool {
@@ -118,7 +178,15 @@ impl<T: Send + Sync> Handle<T> {
     }
 }
 
-impl<T: Send + Sync> Drop for Handle<T> {
+fn taken<G>(attempt: TryLockResult<G>) -> Option<G> {
+    match attempt {
+        Ok(guard) => Some(guard),
+        Err(TryLockError::Poisoned(guard)) => Some(guard.into_inner()),
+        Err(TryLockError::WouldBlock) => None,
+    }
+}
+
+impl<T: Send + Sync + 'static> Drop for Handle<T> {
     fn drop(&mut self) {
         let mut value = self.value.get_mut().unwrap_or_else(PoisonError::into_inner).take();
         if self.is_inherited() {
@@ -141,7 +209,7 @@ trait Dependent: Send + Sync {
     fn drop_value(&self);
 }
 
-impl<T: Send + Sync> Dependent for Handle<T> {
+impl<T: Send + Sync + 'static> Dependent for Handle<T> {
     fn drop_value(&self) {
         *self.value.write().unwrap_or_else(PoisonError::into_inner) = None;
     }

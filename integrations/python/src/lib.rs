@@ -13,6 +13,7 @@ mod local_pool;
 mod pages;
 mod parcel;
 mod reader;
+mod signals;
 mod stream;
 
 use pyo3::prelude::*;

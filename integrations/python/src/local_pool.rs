@@ -17,6 +17,7 @@ use crate::client::Client;
 use crate::convert::report;
 use crate::error::{InvalidError, Result};
 use crate::handle::Handle;
+use crate::signals::apart;
 
 /// A whole pool on threads of this process, for a notebook or a test.
 #[pyclass(frozen, module = "keelring")]
@@ -137,7 +138,7 @@ impl LocalPool {
         let geometry =
             if is_cramped { geometry.with_seats(geometry.seats.min(64)) } else { geometry };
         let size = count * u64::from(geometry.pages) * PAGE_SIZE as u64;
-        let running = py.detach(|| Running::start(servers, geometry, room.directory))?;
+        let running = apart(py, move || Running::start(servers, geometry, room.directory))?;
         Ok(LocalPool {
             pool_file: running.pool_file(),
             size,
@@ -160,7 +161,7 @@ impl LocalPool {
             fields["sound"] = audit.is_sound().into();
             Ok(fields)
         };
-        let audits: Vec<_> = self.running.call(py, |running| {
+        let audits: Vec<_> = self.running.call_apart(py, move |running| {
             (0..running.nodes.len()).map(|server| audit(running, server)).collect()
         })?;
         report(py, &audits)
@@ -168,12 +169,12 @@ impl LocalPool {
 
     /// Stops a server and discards its memory, as a power cut would.
     fn stop_server(&self, py: Python<'_>, server: usize) -> PyResult<()> {
-        self.running.call_mut(py, |running| running.stop(server))
+        self.running.call_apart(py, move |running| running.stop(server))
     }
 
     /// Stops the pool's warden for good. Joins, lists and closes of groups then give `BusyError`.
     fn stop_warden(&self, py: Python<'_>) -> PyResult<()> {
-        self.running.call_mut(py, |running| {
+        self.running.call_apart(py, move |running| {
             running.warden = None;
             Ok(())
         })
@@ -181,12 +182,12 @@ impl LocalPool {
 
     /// Puts an empty, formatted server in the place of one that is stopped or running.
     fn replace_server(&self, py: Python<'_>, server: usize) -> PyResult<()> {
-        self.running.call_mut(py, |running| running.replace(server))
+        self.running.call_apart(py, move |running| running.replace(server))
     }
 
     /// Stops the pool, and discards all that it holds.
     fn close(&self, py: Python<'_>) -> PyResult<()> {
-        self.running.discard(py)
+        self.running.close(py, |_running| Ok(()))
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {

@@ -17,7 +17,7 @@ pub struct Pages {
     pub pages: Handle<Vec<Page>>,
     pub client: SharedClient,
     count: usize,
-    timeout: Duration,
+    pub timeout: Duration,
 }
 
 impl Pages {

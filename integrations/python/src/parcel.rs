@@ -7,7 +7,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple, PyType};
 
 use crate::buffer::{Source, check_range};
-use crate::convert::{file_object, store_options};
+use crate::convert::{file_object, seconds, store_options};
 use crate::error::{InvalidError, of_seal};
 use crate::handle::{Handle, SharedClient};
 use crate::pages::Pages;
@@ -81,10 +81,13 @@ impl Group {
 }
 
 #[pymethods]
+#[allow(clippy::too_many_arguments, reason = "they are keywords in Python")]
 impl Group {
     /// Writes a buffer to the pool as a new parcel.
-    #[pyo3(signature = (data, *, key = &b""[..], full_wait = 1.5, one_server = false, copies = 1))]
-    #[pyo3(text_signature = "($self, data, *, key=b'', full_wait=1.5, one_server=False, copies=1)")]
+    #[pyo3(signature = (data, *, key = &b""[..], full_wait = 1.5, one_server = false, copies = 1, timeout = None))]
+    #[pyo3(
+        text_signature = "($self, data, *, key=b'', full_wait=1.5, one_server=False, copies=1, timeout=None)"
+    )]
     fn put(
         &self,
         py: Python<'_>,
@@ -93,34 +96,70 @@ impl Group {
         full_wait: f64,
         one_server: bool,
         copies: i64,
+        timeout: Option<f64>,
     ) -> PyResult<ParcelRef> {
         let (bytes, options) = (
             data.bytes(),
             store_options(full_wait, one_server)?.with_copies(copies.try_into().unwrap_or(0)),
         );
-        self.group.call(py, |group| Ok(ParcelRef(group.put_with(key, bytes, options)?)))
+        self.group
+            .call_within(py, timeout, |group| Ok(ParcelRef(group.put_with(key, bytes, options)?)))
+    }
+
+    /// Writes each buffer to the pool as a new parcel. Small ones share their round trips.
+    #[pyo3(signature = (buffers, *, keys = None, full_wait = 1.5, one_server = false, copies = 1, timeout = None))]
+    fn put_many(
+        &self,
+        py: Python<'_>,
+        buffers: Vec<Source<'_>>,
+        keys: Option<Vec<Bound<'_, PyBytes>>>,
+        full_wait: f64,
+        one_server: bool,
+        copies: i64,
+        timeout: Option<f64>,
+    ) -> PyResult<Vec<ParcelRef>> {
+        if keys.as_ref().is_some_and(|keys| keys.len() != buffers.len()) {
+            return Err(InvalidError::new_err("give as many keys as buffers"));
+        }
+        let keys =
+            keys.iter().flatten().map(|key| key.as_bytes()).chain(std::iter::repeat(&[][..]));
+        let parcels = Vec::from_iter(keys.zip(buffers.iter().map(Source::bytes)));
+        let options =
+            store_options(full_wait, one_server)?.with_copies(copies.try_into().unwrap_or(0));
+        let made =
+            self.group.call_within(py, timeout, |group| Ok(group.put_many(&parcels, options)?))?;
+        Ok(made.into_iter().map(ParcelRef).collect())
     }
 
     /// Starts a binary file that becomes a parcel when it is sealed.
-    #[pyo3(signature = (*, full_wait = 1.5, one_server = false, copies = 1))]
+    #[pyo3(signature = (*, full_wait = 1.5, one_server = false, copies = 1, timeout = None))]
     fn writer<'py>(
         &self,
         py: Python<'py>,
         full_wait: f64,
         one_server: bool,
         copies: i64,
+        timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let options =
+        let mut options =
             store_options(full_wait, one_server)?.with_copies(copies.try_into().unwrap_or(0));
+        options.deadline = timeout.map(|timeout| seconds("timeout", timeout)).transpose()?;
         let writer =
             Handle::new("writer", self.group.call(py, |group| Ok(group.writer_with(options)))?);
         file_object(py, "ParcelWriter", RawParcelWriter { writer, _client: self.client.clone() })
     }
 
     /// Makes a parcel of the first `size` bytes of pages, without a copy. The pages are used up.
-    #[pyo3(signature = (pages, size, *, key = &b""[..]))]
-    #[pyo3(text_signature = "($self, pages, size, *, key=b'')")]
-    fn seal(&self, py: Python<'_>, pages: &Pages, size: u64, key: &[u8]) -> PyResult<ParcelRef> {
+    #[pyo3(signature = (pages, size, *, key = &b""[..], timeout = None))]
+    #[pyo3(text_signature = "($self, pages, size, *, key=b'', timeout=None)")]
+    fn seal(
+        &self,
+        py: Python<'_>,
+        pages: &Pages,
+        size: u64,
+        key: &[u8],
+        timeout: Option<f64>,
+    ) -> PyResult<ParcelRef> {
         // The pages are used up even if the library refuses them, so mistakes are caught here.
         check_range(0, size, pages.nbytes())?;
         check_key(key)?;
@@ -129,10 +168,12 @@ impl Group {
                 "pages of another client; join the group with that one",
             ));
         }
+        let deadline = timeout.map_or(Ok(pages.timeout), |timeout| seconds("timeout", timeout))?;
         let group = self.group.call(py, |group| Ok(group.clone()))?;
         pages.pages.consume(py, move |mut pages| {
             pages.truncate((size as usize).div_ceil(keelring::PAGE_SIZE));
-            Ok(ParcelRef(group.seal(key, &mut pages, size).map_err(of_seal)?))
+            let sealed = keelring::with_deadline(deadline, || group.seal(key, &mut pages, size));
+            Ok(ParcelRef(sealed.map_err(of_seal)?))
         })
     }
 
@@ -140,10 +181,15 @@ impl Group {
     // With `surviving`, a group that has had a loss still gives a list. That is no gain in speed, and
     // nothing was measured. It is off by default, because a short list must not pass for a whole one.
     // Turn it on if the caller makes missing parcels again. See journal/110-a-group-is-its-record.md.
-    #[pyo3(signature = (*, surviving = false))]
-    fn parcels(&self, py: Python<'_>, surviving: bool) -> PyResult<Vec<(Vec<u8>, ParcelRef)>> {
+    #[pyo3(signature = (*, surviving = false, timeout = None))]
+    fn parcels(
+        &self,
+        py: Python<'_>,
+        surviving: bool,
+        timeout: Option<f64>,
+    ) -> PyResult<Vec<(Vec<u8>, ParcelRef)>> {
         let list = if surviving { keelring::Group::list_surviving } else { keelring::Group::list };
-        let parcels = self.group.call(py, |group| Ok(list(group)?))?;
+        let parcels = self.group.call_within(py, timeout, |group| Ok(list(group)?))?;
         Ok(parcels.into_iter().map(|parcel| (parcel.key, ParcelRef(parcel.reference))).collect())
     }
 
@@ -153,8 +199,9 @@ impl Group {
     }
 
     /// Ends the group for all its members, and frees every parcel.
-    fn close(&self, py: Python<'_>) -> PyResult<()> {
-        self.group.call(py, |group| Ok(group.close()?))
+    #[pyo3(signature = (*, timeout = None))]
+    fn close(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<()> {
+        self.group.call_within(py, timeout, |group| Ok(group.close()?))
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {

@@ -10,7 +10,7 @@ use keelring::{Parcel, stream};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
-use crate::buffer::{Target, copy_of};
+use crate::buffer::{Target, Unfilled, copy_of};
 use crate::error::InvalidError;
 use crate::handle::{Dependents, Handle};
 
@@ -96,12 +96,12 @@ impl RawReader {
 
     /// A negative size means all that is left.
     fn read<'py>(&self, py: Python<'py>, size: i64) -> PyResult<Bound<'py, PyBytes>> {
-        let (len, mut filled) = (self.whole(py, remaining)?.min(size.cast_unsigned()) as usize, 0);
-        let read =
-            |into: &mut [u8]| self.whole(py, |source| fill(source, into)).map(|len| filled = len);
-        let bytes = PyBytes::new_with(py, len, read)?;
+        let len = self.whole(py, remaining)?.min(size.cast_unsigned()) as usize;
+        let mut new = Unfilled::new(py, len)?;
+        let into = new.bytes_mut();
+        let filled = self.whole(py, |source| fill(source, into))?;
         // Another thread may have moved the position in between.
-        if filled == len { Ok(bytes) } else { copy_of(py, &bytes.as_bytes()[..filled]) }
+        if filled == len { Ok(new.filled()) } else { copy_of(py, &into[..filled]) }
     }
 
     fn readline<'py>(&self, py: Python<'py>, size: i64) -> PyResult<Bound<'py, PyBytes>> {

@@ -58,7 +58,7 @@ impl Run {
         }
         let Some(first) = self.pages.first() else { return Ok(()) };
         let shared = client_of(first.lease())?;
-        let plan = TransferPlan::new(direction, shared.io.deadline);
+        let plan = TransferPlan::new(direction, shared.io.deadline());
         // SAFETY: the caller's promise.
         unsafe { run(&shared, lay_out(plan, &self.pages, std::iter::once(start..end), bytes)?) }
     }

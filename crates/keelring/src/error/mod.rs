@@ -127,6 +127,9 @@ pub enum Busy {
     /// A call on a group needs a warden, and none answers.
     #[error("{}", keelring_protocol::council::Unanswered::NoWarden)]
     NoWarden,
+    /// The caller has [interrupted](crate::interruptible) the call.
+    #[error("the call was interrupted; try again")]
+    Interrupted,
 }
 
 fn describe_io(action: &str, source: &io::Error, out: &mut fmt::Formatter<'_>) -> fmt::Result {

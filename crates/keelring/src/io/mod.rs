@@ -34,6 +34,7 @@ pub(crate) use share::JobListener;
 use share::Share;
 
 use crate::os::platform::Os;
+use crate::os::waits;
 use crate::{Busy, Error, Invalid, Options, ServerSet};
 
 /// The most channels of one class that a client may keep to one server.
@@ -44,8 +45,7 @@ pub(crate) struct Io {
     cache: Arc<Cache<Os>>,
     servers: ServerTable<OnceLock<ServerIo>>,
     channels: Option<usize>,
-    /// The deadline of the calls that take none.
-    pub deadline: Duration,
+    deadline: Duration,
     /// For reads and for writes.
     counters: [TransferCounters; 2],
     pub disposer: Arc<Disposer>,
@@ -69,6 +69,11 @@ impl Io {
             counters: Default::default(),
             disposer: Arc::default(),
         }
+    }
+
+    /// The deadline of the calls that take none.
+    pub fn deadline(&self) -> Duration {
+        waits::time_left().unwrap_or(self.deadline)
     }
 
     /// A server's pages come after its first session, so it is [`attach`](Self::attach) that makes this.
@@ -136,6 +141,8 @@ impl Io {
             } else if outcome.is_err() && !had_failed {
                 // The outstanding lists may finish, which is cheaper than dropping their channels.
                 pipelines.iter_mut().for_each(Pipeline::cut_short);
+            } else if waits::is_interrupted() {
+                pipelines.iter_mut().for_each(Pipeline::expire);
             } else {
                 sleep::until_ready(&mut pipelines, None);
             }

@@ -8,7 +8,7 @@ use keelring_protocol::client::transfer::{Awaited, Pipeline};
 use rustix::event::{PollFd, PollFlags};
 
 use super::route::Route;
-use crate::os::clock;
+use crate::os::{clock, waits};
 
 /// A thread in a pool's queue wakes this often, in case all the borrowers are stalled and the
 /// server has meanwhile become unreachable. It loses its place in the queue then.
@@ -24,7 +24,7 @@ pub(super) fn until_ready<T>(
     // A thread queues for a slot only while it has borrowed none, so no two can deadlock.
     if also.is_none() && !any(Awaited::Channel) && !any(Awaited::Renewal) && !any(Awaited::Claim) {
         let deadline = pipelines.iter().map(Pipeline::deadline).min().unwrap_or(Instant::NEVER);
-        let (first, limit) = (&mut pipelines[0], SLOT_POLL.min(deadline - now));
+        let (first, limit) = (&mut pipelines[0], waits::slice(SLOT_POLL.min(deadline - now)));
         let slept = first.pool().queue().sleep_if(|| first.join_queue(), limit);
         return slept.map_or((), |was_woken| first.leave_queue(was_woken));
     }
@@ -44,5 +44,5 @@ pub(super) fn until_ready<T>(
         descriptors.push(PollFd::from_borrowed_fd(readiness.fd, PollFlags::IN | writable));
     }
     // Every error, such as a signal, means "look again".
-    _ = rustix::event::poll(&mut descriptors, (wake_at - now).try_into().ok().as_ref());
+    _ = rustix::event::poll(&mut descriptors, waits::slice(wake_at - now).try_into().ok().as_ref());
 }

@@ -6,3 +6,4 @@ pub mod lock;
 pub mod platform;
 pub mod registry;
 pub mod sync;
+pub mod waits;

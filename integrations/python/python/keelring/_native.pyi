@@ -35,7 +35,8 @@ class Client:
     """A connection to a pool, for all the threads of a process.
 
     `name` is what `keelring status` calls this client. `timeout` is the most seconds that one step
-    of a call waits for the pool. Leaving a `with` block closes the client.
+    of a call waits for the pool, unless the call has a `timeout` of its own. Leaving a `with` block
+    closes the client.
     """
 
     def __new__(
@@ -61,38 +62,56 @@ class Client:
         given. The other options are those of `Group.put`.
         """
 
-    def join_group(self, name: str, *, keep: float = 0.0) -> Group:
+    def join_group(self, name: str, *, keep: float = 0.0, timeout: float | None = None) -> Group:
         """Joins a group, and creates it if it does not exist.
 
         The group outlasts its last member by `keep` seconds, and by at least one lease.
         """
 
     def read_parcel(
-        self, reference: ParcelRef, *, offset: int = 0, size: int | None = None
+        self,
+        reference: ParcelRef,
+        *,
+        offset: int = 0,
+        size: int | None = None,
+        timeout: float | None = None,
     ) -> bytes:
         """Reads a parcel, or `size` bytes of it from `offset` on. Any client may do so."""
 
-    def read_parcel_into(self, reference: ParcelRef, buffer: _Buffer, *, offset: int = 0) -> None:
+    def read_parcel_into(
+        self,
+        reference: ParcelRef,
+        buffer: _Buffer,
+        *,
+        offset: int = 0,
+        timeout: float | None = None,
+    ) -> None:
         """Fills a buffer with the bytes of a parcel from `offset` on.
 
         After an exception, the buffer may hold anything.
         """
 
-    def read_parcels_into(self, reads: Sequence[tuple[ParcelRef, _Buffer, int]]) -> None:
+    def read_parcels_into(
+        self, reads: Sequence[tuple[ParcelRef, _Buffer, int]], *, timeout: float | None = None
+    ) -> None:
         """Fills a buffer for each `(reference, buffer, offset)`. The reads share round trips."""
 
     def read_parcels(
-        self, reads: Sequence[tuple[ParcelRef, int, int]], *, return_exceptions: bool = False
+        self,
+        reads: Sequence[tuple[ParcelRef, int, int]],
+        *,
+        return_exceptions: bool = False,
+        timeout: float | None = None,
     ) -> list[Any]:
         """Reads each `(reference, offset, size)` as `bytes`. The reads share their round trips.
 
         With `return_exceptions`, a read that fails gives its exception in place of its bytes.
         """
 
-    def open_parcel(self, reference: ParcelRef) -> Reader:
+    def open_parcel(self, reference: ParcelRef, *, timeout: float | None = None) -> Reader:
         """Opens a parcel as a seekable binary file."""
 
-    def free_parcels(self, *references: ParcelRef) -> None:
+    def free_parcels(self, *references: ParcelRef, timeout: float | None = None) -> None:
         """Frees parcels. Any client may do so, and freeing one twice is harmless."""
 
     def stats(self) -> dict[str, Any]:
@@ -165,6 +184,7 @@ class Group:
         full_wait: float = 1.5,
         one_server: bool = False,
         copies: int = 1,
+        timeout: float | None = None,
     ) -> ParcelRef:
         """Writes a buffer to the pool as a new parcel. The key labels it in `parcels`.
 
@@ -173,18 +193,42 @@ class Group:
         `copies=2`, it survives the loss of any one server or rack.
         """
 
+    def put_many(
+        self,
+        buffers: Sequence[_Buffer],
+        *,
+        keys: Sequence[bytes] | None = None,
+        full_wait: float = 1.5,
+        one_server: bool = False,
+        copies: int = 1,
+        timeout: float | None = None,
+    ) -> list[ParcelRef]:
+        """Does what `put` does for each buffer. Small parcels share their round trips.
+
+        After an exception, the parcels that it is known to have made are freed.
+        """
+
     def writer(
-        self, *, full_wait: float = 1.5, one_server: bool = False, copies: int = 1
+        self,
+        *,
+        full_wait: float = 1.5,
+        one_server: bool = False,
+        copies: int = 1,
+        timeout: float | None = None,
     ) -> ParcelWriter:
         """Starts a binary file that becomes a parcel when it is sealed, with `put`'s options."""
 
-    def seal(self, pages: Pages, size: int, *, key: bytes = b"") -> ParcelRef:
+    def seal(
+        self, pages: Pages, size: int, *, key: bytes = b"", timeout: float | None = None
+    ) -> ParcelRef:
         """Makes a parcel of the first `size` bytes of pages, without a copy, and uses them up.
 
         A seal that runs out of time has used them up too, and raises `LostError`.
         """
 
-    def parcels(self, *, surviving: bool = False) -> list[tuple[bytes, ParcelRef]]:
+    def parcels(
+        self, *, surviving: bool = False, timeout: float | None = None
+    ) -> list[tuple[bytes, ParcelRef]]:
         """Lists the key and the reference of each parcel.
 
         Once a server has lost its share of the group, this raises `ParcelGoneError`. With
@@ -194,7 +238,7 @@ class Group:
     def leave(self) -> None:
         """Stops keeping the group alive. This frees nothing."""
 
-    def close(self) -> None:
+    def close(self, *, timeout: float | None = None) -> None:
         """Ends the group for all its members, and frees every parcel."""
 
     def __enter__(self) -> Self: ...

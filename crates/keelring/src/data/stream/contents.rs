@@ -97,7 +97,8 @@ impl Contents {
     /// Forgets the chunks from `offset` on, and returns their pages before this call does.
     fn cut(&mut self, offset: u64) {
         let kept = self.writing.partition_point(|writing| writing.start < offset);
-        self.writing.drain(kept..).flat_map(|it| it.writes).for_each(|it| drop(it.discard()));
+        let writes = self.writing.drain(kept..).flat_map(|it| it.writes);
+        writes.filter(|it| it.heed_interrupt().is_ok()).for_each(|it| drop(it.discard()));
         self.stored.truncate(offset);
         self.tail_start = offset;
         if offset == 0 {

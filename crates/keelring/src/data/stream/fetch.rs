@@ -10,9 +10,9 @@ use smallvec::SmallVec;
 
 use super::chunk::{Chunk, Replica};
 use crate::data::store::plan;
-use crate::os::clock;
 use crate::os::lock::lock;
 use crate::os::sync::EventCount;
+use crate::os::{clock, waits};
 use crate::shared::Shared;
 use crate::{ServerSet, Transfer};
 
@@ -150,8 +150,8 @@ impl Fetch {
                 hedge_at = Instant::NEVER;
                 self.read_another(Vec::new());
             }
-            self.reads.first()?;
-            self.ends.wait(seen, hedge_at - clock::now());
+            self.reads.first().filter(|_| !waits::is_interrupted())?;
+            self.ends.wait(seen, waits::slice(hedge_at - clock::now()));
         }
     }
 }

@@ -48,8 +48,8 @@ pub(crate) use keeper::Keeper;
 pub use overflow::Overflow;
 pub use reader::Reader;
 
-use crate::os::fork;
 use crate::os::lock::lock;
+use crate::os::{fork, waits};
 use crate::{Client, Error, PAGE_SIZE, Result, StoreOptions};
 
 /// The most bytes in one chunk. A stream that is being written keeps up to three chunks in local
@@ -153,7 +153,11 @@ impl Stream {
     }
 
     fn contents(&self) -> Result<MutexGuard<'_, Contents>> {
-        self.check().map(|()| lock(&self.body.contents))
+        self.check()?;
+        match waits::is_watched() && !self.body.contents.is_poisoned() {
+            true => waits::poll(|| self.body.contents.try_lock().ok()),
+            false => Ok(lock(&self.body.contents)),
+        }
     }
 }
 

@@ -21,7 +21,7 @@ pub(crate) unsafe fn whole_pages(
     if len != pages.len() * PAGE_SIZE {
         return Err(Invalid::BufferLength { expected: pages.len() * PAGE_SIZE, actual: len }.into());
     }
-    let mut plan = TransferPlan::new(direction, shared.io.deadline);
+    let mut plan = TransferPlan::new(direction, shared.io.deadline());
     for (at, page) in pages.iter().enumerate() {
         plan.add(page, 0, first.wrapping_add(at * PAGE_SIZE), PAGE_SIZE)?;
     }

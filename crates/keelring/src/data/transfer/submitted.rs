@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::sync::{Arc, Condvar, Mutex};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use keelring_protocol::Instant;
 use keelring_protocol::client::transfer::JobError;
@@ -13,7 +14,7 @@ use keelring_verbs::channel::Direction;
 use super::plan::TransferPlan;
 use crate::io::{self, JobListener};
 use crate::os::lock::lock;
-use crate::os::{clock, fork};
+use crate::os::{clock, fork, waits};
 use crate::shared::Shared;
 use crate::{Client, Error, Invalid, LeaseId, PAGE_SIZE, Page, Result};
 
@@ -194,6 +195,19 @@ impl<T> Transfer<T> {
             false => lock(&self.state.status).outcome,
         };
         (outcome, self.take_owned())
+    }
+
+    /// Fails if this thread is interrupted before the transfer ends. A thread that cannot be does not wait here.
+    pub(crate) fn heed_interrupt(&self) -> Result<()> {
+        while waits::is_watched() && !self.is_finished() {
+            if waits::is_interrupted() {
+                return Err(crate::Busy::Interrupted.into());
+            }
+            let (mut status, limit) = (lock(&self.state.status), waits::slice(Duration::MAX));
+            status.has_sleeper = true;
+            drop(self.state.ended.wait_timeout_while(status, limit, |it| it.jobs_left > 0));
+        }
+        Ok(())
     }
 
     fn block(&self) {

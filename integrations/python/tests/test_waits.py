@@ -1,0 +1,208 @@
+"""Ctrl-C and timeouts end the calls that wait for a frozen pool, and leave everything usable."""
+
+import contextlib
+import os
+import signal
+import threading
+import time
+from types import SimpleNamespace
+
+import pytest
+from conftest import eventually
+
+import keelring
+
+DATA = os.urandom(3 * 2**20)
+
+
+@contextlib.contextmanager
+def signalled(handler=signal.default_int_handler):
+    """Another thread takes the signal, so it interrupts no system call of ours."""
+    before = signal.signal(signal.SIGINT, handler)
+    timer = threading.Timer(0.15, signal.raise_signal, [signal.SIGINT])
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
+        timer.join()
+        signal.signal(signal.SIGINT, before)
+
+
+def interrupt(call):
+    began = time.monotonic()
+    with pytest.raises(KeyboardInterrupt), signalled():
+        call()
+    assert time.monotonic() - began < 2.15
+
+
+@pytest.fixture
+def job(processes, tmp_path):
+    with keelring.Client(processes.pool_file) as client, client.join_group("job") as group:
+        stream, pages = client.stream(overflow=tmp_path), client.grab(len(DATA) // 4096)
+        stream.write(DATA)
+        stream.trim()
+        pages.write(DATA)
+        spare = client.grab(1)
+        spare.write(bytes(4096))
+        parcels = {}
+        while len(parcels) < 2:
+            reference = group.put(DATA[:8192], one_server=True)
+            parcels[reference.server] = reference
+        yield SimpleNamespace(
+            client=client,
+            group=group,
+            stream=stream,
+            pages=pages,
+            spare=spare,
+            parcel=parcels[0],
+            listed=group.parcels(),
+            buffer=bytearray(8192),
+            pool_file=processes.pool_file,
+        )
+
+
+PARCEL_CALLS = {
+    "join": lambda job, **limit: job.client.join_group("other", **limit),
+    "list": lambda job, **limit: job.group.parcels(**limit),
+    "put": lambda job, **limit: job.group.put(DATA, **limit),
+    "put twice": lambda job, **limit: job.group.put(DATA, copies=2, **limit),
+    "put many": lambda job, **limit: job.group.put_many([b"rows"] * 9, **limit),
+    "seal": lambda job, **limit: job.group.seal(job.spare, 4, **limit),
+    "writer": lambda job, **limit: job.group.writer(**limit).write(DATA),
+    "open": lambda job, **limit: job.client.open_parcel(job.parcel, **limit),
+    "read": lambda job, **limit: job.client.read_parcel(job.parcel, **limit),
+    "read into": lambda job, **limit: job.client.read_parcel_into(job.parcel, job.buffer, **limit),
+    "read many": lambda job, **limit: job.client.read_parcels(
+        [(job.parcel, 0, 4)], return_exceptions=not limit, **limit
+    ),
+}
+DESTRUCTIVE_CALLS = {
+    "free": lambda job, **limit: job.client.free_parcels(job.parcel, **limit),
+    "close group": lambda job, **limit: job.group.close(**limit),
+}
+CALLS = PARCEL_CALLS | {
+    "connect": lambda job: keelring.Client(job.pool_file),
+    "grab": lambda job: job.client.grab(20_000),
+    "return": lambda job: job.spare.return_confirmed(),
+    "space": lambda job: job.client.space(),
+    "drain": lambda job: job.client.next_drain(timeout=30),
+    "read pages": lambda job: job.pages.read_into(job.buffer),
+    "write pages": lambda job: job.pages.write(DATA),
+    "read stream": lambda job: job.stream.reader().readinto(job.buffer),
+    "write stream": lambda job: job.stream.write(DATA * 3),
+}
+
+
+def is_answering(client):
+    return all(server["reachable"] for server in client.stats()["servers"])
+
+
+@pytest.mark.parametrize("name", CALLS)
+def test_ctrl_c_ends_a_call_and_leaves_nothing(processes, job, name):
+    with processes.frozen():
+        interrupt(lambda: CALLS[name](job))
+        job.buffer[:] = b"ours" * 2048
+    eventually(lambda: is_answering(job.client))
+    # Seals are served in order, so the interrupted one ends before these.
+    job.client.free_parcels(*[job.group.put(b"x", one_server=True) for _ in range(16)])
+    eventually(lambda: job.group.parcels() == job.listed)
+    assert job.client.read_parcel(job.parcel) == DATA[:8192]
+    assert job.pages.read() == DATA
+    job.stream.write(DATA)
+    job.stream.trim()
+    assert job.stream.reader().read() == DATA * 2
+    job.spare.close()
+    # The count also shows that the stream has not taken the signal for a reason to overflow.
+    eventually(lambda: job.client.stats()["held"] == 3 * len(job.pages))
+    assert job.buffer == b"ours" * 2048
+
+
+@pytest.mark.parametrize("name", DESTRUCTIVE_CALLS)
+def test_an_interrupted_free_can_be_repeated(processes, job, name):
+    with processes.frozen():
+        interrupt(lambda: DESTRUCTIVE_CALLS[name](job))
+    DESTRUCTIVE_CALLS[name](job)
+    with pytest.raises(keelring.ParcelGoneError):
+        job.client.read_parcel(job.parcel)
+
+
+def test_a_stream_keeps_the_chunks_that_were_in_flight(processes, job):
+    reader = job.stream.reader()
+    first = reader.read(4)
+    with processes.frozen():
+        job.stream.write(DATA[:8192])
+        interrupt(job.stream.trim)
+        interrupt(reader.read)
+    job.stream.trim()
+    assert first + reader.read() == DATA + DATA[:8192]
+
+
+def test_ctrl_c_ends_a_wait_for_another_threads_call(processes, job):
+    calls = [job.group.parcels, lambda: job.stream.write(DATA * 3)]
+    others = [threading.Thread(target=call) for call in calls]
+    with processes.frozen():
+        for other in others:
+            other.start()
+        time.sleep(0.5)
+        interrupt(lambda: job.stream.write(b"rows"))
+        interrupt(job.stream.close)
+        interrupt(job.group.leave)
+    for other in others:
+        other.join()
+    assert job.group.parcels() == job.listed
+    assert job.stream.reader().read() == DATA * 4
+
+
+def test_an_interrupted_close_goes_on(processes, job):
+    with processes.frozen():
+        interrupt(job.client.close)
+    with pytest.raises(keelring.ClosedError):
+        job.client.stats()
+
+
+def test_a_handler_that_returns_lets_the_call_go_on(processes, job):
+    def thaw(*_):
+        os.kill(processes.nodes[0], signal.SIGCONT)
+
+    with processes.frozen(processes.nodes[0]), signalled(thaw):
+        assert job.client.read_parcel(job.parcel) == DATA[:8192]
+
+
+def test_a_handler_may_close_what_the_call_is_using(processes, job):
+    def leave(*_):
+        job.client.close()
+        raise KeyboardInterrupt
+
+    with processes.frozen():
+        refused = pytest.raises(keelring.BusyError, match="signal handler")
+        with refused, signalled(lambda *_: job.group.leave()):
+            job.group.parcels()
+        with pytest.raises(KeyboardInterrupt), signalled(leave):
+            job.client.read_parcel(job.parcel)
+
+    def is_closed():
+        with contextlib.suppress(keelring.ClosedError):
+            return not job.client.stats()
+        return True
+
+    eventually(is_closed)
+
+
+def test_each_parcel_call_takes_a_timeout(processes, job):
+    with processes.frozen():
+        for name, call in (PARCEL_CALLS | DESTRUCTIVE_CALLS).items():
+            with pytest.raises(keelring.InvalidError):
+                call(job, timeout=-1)
+            began = time.monotonic()
+            with pytest.raises(keelring.LostError if name == "seal" else keelring.BusyError):
+                call(job, timeout=0.2)
+            assert time.monotonic() - began < 2, name
+    eventually(lambda: is_answering(job.client))
+
+
+def test_a_timeout_may_be_longer_than_the_clients(processes, job):
+    node = processes.nodes[0]
+    with keelring.Client(processes.pool_file, timeout=0.1) as hasty, processes.frozen(node):
+        threading.Timer(0.6, os.kill, [node, signal.SIGCONT]).start()
+        assert hasty.read_parcel(job.parcel, timeout=30) == DATA[:8192]
