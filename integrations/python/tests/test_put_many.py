@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from conftest import POOL_SIZE, eventually, sealed_pages
+from conftest import POOL_SIZE, eventually
 
 import keelring
 
@@ -19,7 +19,8 @@ def test_each_parcel_has_its_own_key_and_bytes(pool, client, group, copies):
     assert group.parcels() == list(zip(keys, references, strict=True))
     client.free_parcels(*references[::2])
     assert client.read_parcels([(it, 0, it.nbytes) for it in references[1::2]]) == buffers[1::2]
-    eventually(lambda: sealed_pages(pool) == copies * sum(-(-size // 4096) for size in sizes[1::2]))
+    pages = copies * sum(-(-size // 4096) for size in sizes[1::2])
+    eventually(lambda: sum(each["sealed"] - each["table"] for each in pool.audit()) == pages)
 
 
 def test_a_full_pool_leaves_none_of_them(pool, client, group):

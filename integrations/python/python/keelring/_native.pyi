@@ -258,7 +258,7 @@ class ParcelRef:
 
     @property
     def server(self) -> int:
-        """The server where the parcel's root, or the whole of a one-server parcel, was first put."""
+        """The server where the parcel's root, or all of a one-server parcel, was first put."""
 
     def __bytes__(self) -> bytes: ...
     def __hash__(self) -> int: ...

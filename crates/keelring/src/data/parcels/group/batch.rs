@@ -67,7 +67,7 @@ impl Group {
         }
         let shared = self.client().get()?;
         let mut store = BlockingStore::new(shared, options, None);
-        let written = store.write_copies(&chunk, options.copies, &Default::default())?;
+        let written = store.write_copies(&chunk, options.copies, &Default::default(), &|_| {})?;
         let mut written = written.map(Vec::into_iter);
         let drafts = Vec::from_iter(batch.iter().map(|put @ (key, bytes)| {
             let copies = written[..options.copies.into()].iter_mut();
