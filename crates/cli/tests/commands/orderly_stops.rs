@@ -15,10 +15,13 @@ fn stop(mut node: Process) {
     assert!(node.child().wait().unwrap().success());
 }
 
+fn has_namespaces() -> bool {
+    Command::new("unshare").args(["-Ur", "--ipc", "true"]).status().is_ok_and(|it| it.success())
+}
+
 #[test]
 fn only_the_latest_stop_is_served_and_only_once_the_wardens_say_so() {
-    if !Command::new("unshare").args(["-Ur", "--ipc", "true"]).status().is_ok_and(|it| it.success())
-    {
+    if !has_namespaces() {
         return eprintln!("skipped: this user cannot make namespaces");
     }
     let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
@@ -79,4 +82,43 @@ fn only_the_latest_stop_is_served_and_only_once_the_wardens_say_so() {
     }
     let _node = start(command(&file, &format!("{line} --assume-current")));
     assert!(is_served());
+}
+
+#[test]
+fn a_copy_of_a_running_node_is_not_served_in_a_namespace_that_has_missed_a_later_run() {
+    if !has_namespaces() {
+        return eprintln!("skipped: this user cannot make namespaces");
+    }
+    for copied_run in 0..2 {
+        let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+        let (pool, file, region) = (&site.pool, site.pool_file(), site.region(0));
+        let line = format!("memnode --server 0 --size 8MiB --region {}", region.display());
+        let copy = || {
+            [region.with_added_extension("witness"), region.clone()]
+                .map(|it| (fs::read(&it).unwrap(), it))
+        };
+        let node = start(command(&file, &line)).0;
+        succeeds(&file, "format --seats 16");
+        let first = copy();
+        stop(node);
+
+        let mut node = Command::new("unshare");
+        node.args(["-Ur", "--ipc", KEELRING]).args(line.split(' ')).arg("--assume-current");
+        node.env("KEELRING_POOL", &file);
+        let node = start(node).0;
+        let copies = [first, copy()];
+        Client::connect(pool, Options::default()).unwrap();
+        stop(node);
+
+        copies[copied_run].iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        if copied_run == 0 {
+            let _node = start(command(&file, &line));
+            assert!(admin::geometry(pool, 0).is_err(), "the old copy is served");
+        } else {
+            let mut node = Command::new("timeout");
+            node.args(["10", KEELRING]).args(line.split(' ')).env("KEELRING_POOL", &file);
+            let refusal = String::from_utf8(node.output().unwrap().stderr).unwrap();
+            assert!(refusal.contains("cannot tell"), "the old copy is served: {refusal}");
+        }
+    }
 }

@@ -123,7 +123,12 @@ impl Region {
 impl Drop for Region {
     fn drop(&mut self) {
         if !is_deleted(self.space.file()) {
-            _ = self.run.end(identity::words(&self.map));
+            let label = identity::words(&self.map);
+            // A copy from before the stop lacks its mark, and so must be stale wherever it turns up.
+            if !self.identity_file.is_ahead_of(label) {
+                self.identity_file.note_change(label);
+                _ = self.run.end(label);
+            }
         }
         let Some(rescue) = &self.rescue else { return };
         if !self.is_deleted() {

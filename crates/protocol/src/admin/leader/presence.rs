@@ -5,11 +5,11 @@
 //! present too. But one that was seen to lose a seat is absent until it is seen to renew another. It may
 //! be doing so behind a cut, so each tick names the silent servers, and their shares do not expire.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::base::timing::{LEASE, RENEWAL};
-use crate::layout::{HolderWord, LeaseWord, SeatState};
+use crate::layout::{GroupId, HolderWord, LeaseWord, SeatState};
 use crate::map::groups::{Groups, Tick};
 use crate::{Connection, Instant, SERVERS_MAX, ServerSet, planted};
 
@@ -39,6 +39,8 @@ pub(super) struct Presence {
     stood_at: Instant,
     /// The servers that were silent lately, and the last such round.
     silent_at: BTreeMap<usize, Instant>,
+    /// The shares that were shut before a scan of this round.
+    pub shut: BTreeSet<(usize, GroupId)>,
 }
 
 /// The seats of one server.
@@ -148,6 +150,7 @@ impl Presence {
         // After a cut has healed, it takes two scans to see that a member has been renewing behind it.
         self.silent_at.retain(|_, at| now <= *at + SCAN_AGE_MAX);
         self.silent_at.extend(silent.iter().map(|server| (server, now)));
+        let shut = std::mem::take(&mut self.shut);
         if !counts {
             self.stood_at = now;
             return None;
@@ -155,7 +158,7 @@ impl Presence {
         self.counted.1 += (now - last).min(2 * PERIOD) / 101 * 100;
 
         let (mut tick, unseen) =
-            (Tick { seen: groups.serial(), ..Tick::default() }, Sighting::default());
+            (Tick { seen: groups.serial(), shut, ..Tick::default() }, Sighting::default());
         tick.silent.extend(self.silent_at.keys());
         for (&id, client) in groups.clients() {
             let seen = self.sightings.get(&id).unwrap_or(&unseen);

@@ -3,44 +3,41 @@
 //! A member that is absent may be running behind a cut, and renewing on the servers that are silent. So each
 //! share has its own keep time, which stands still while its server is silent. The group ends with its last
 //! share. An earlier one *lapses*, and the group is then partly lost, as if that server had lost its memory.
+//! A share with pairs never does, because a client takes a missing root for a free of both copies.
 //!
-//! A share that lapses passes to the group's [ghost](GroupId::ghost), and is freed like that of any ended group.
+//! 1. A tick finds the share *overdue*.
+//! 2. The leader *shuts* its word, and then reads the seats. Only the wardens can confirm a seal into a shut share.
+//! 3. If it is still overdue at the next tick, it passes to the group's [ghost](GroupId::ghost), and is freed like
+//!    the share of any ended group. That raises the map's revision, so wardens with older disks know that they have forgotten.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Groups, Time};
-use crate::layout::Copies;
-use crate::map::view::Map;
+use super::{Groups, Tick, Time};
+use crate::layout::{Copies, GroupId};
 use crate::planted;
 
 impl Groups {
-    /// Ends what is due. The `silent` servers have been so for the time `elapsed`, in which the clients
-    /// that have `vanished` became absent.
-    pub(super) fn expire(
-        &mut self,
-        silent: &[usize],
-        elapsed: Time,
-        vanished: &BTreeSet<u64>,
-        map: &Map,
-    ) {
+    /// Ends what is due. The tick's servers have been silent for the time `elapsed`.
+    pub(super) fn expire(&mut self, Tick { silent, absent, shut, .. }: &Tick, elapsed: Time) {
+        let vanished = BTreeSet::from_iter(absent.iter().map(|(id, _)| *id));
         let unattended =
             self.living().filter_map(|(id, it)| Some((id, self.unattended_since(it)?)));
-        for (id, since) in Vec::from_iter(unattended) {
+        let unattended = Vec::from_iter(unattended);
+        self.overdue.clear();
+        for (id, since) in unattended {
             let (clock, group) = (self.clock, self.living.get_mut(&id).expect("it lives"));
             let is_hidden = |server: &&usize| {
                 let may_be_renewed = !group.members.is_empty() && !planted!("silent-share-expires");
-                may_be_renewed
-                    && group.shares.contains_key(server)
-                    && group.exposure.has(**server, Copies::One)
+                // All its parts were replaced while a member was still in sight.
+                let is_spent = group.exposure.covered.contains(server)
+                    && !group.exposure.has(**server, Copies::One)
+                    && (group.spared.get(server) < Some(&since) || planted!("repair-ends-a-group"));
+                may_be_renewed && group.shares.contains_key(server) && !is_spent
             };
-            let mut hidden = BTreeSet::from_iter(silent.iter().filter(is_hidden).copied());
-            // A client takes a missing root for a free of both copies, so no share with pairs outlasts another.
-            if !hidden.is_disjoint(&group.exposure.pairs) && !planted!("one-twin-expires") {
-                hidden.extend(&group.exposure.pairs);
-            }
+            let hidden = Vec::from_iter(silent.iter().filter(is_hidden).copied());
             for &server in &hidden {
                 let start = group.spared.entry(server).or_insert(since);
-                *start = match group.members.is_disjoint(vanished) {
+                *start = match group.members.is_disjoint(&vanished) {
                     true => since.max(*start).saturating_add(elapsed).min(clock),
                     false => clock,
                 };
@@ -60,16 +57,34 @@ impl Groups {
             for server in Vec::from_iter(group.shares.keys().copied().filter(is_due)) {
                 let places = self.servers.entry(server).or_default();
                 // An earlier share that has lapsed there must be freed first.
-                if !places.ended.contains_key(&id.ghost()) && !planted!("no-share-lapses") {
-                    let place = group.shares.remove(&server).expect("it was just listed");
-                    places.taken.insert(place, id.ghost());
-                    places.ended.insert(id.ghost(), place);
-                    group.exposure.lose(server, map);
-                    group.exposure.retire(server);
-                    group.lapsed.insert((server, place));
-                    group.lost_on = Some(server).filter(|_| !planted!("lapse-goes-unnoted"));
+                if places.ended.contains_key(&id.ghost())
+                    || group.exposure.has(server, Copies::Two) && !planted!("one-twin-expires")
+                    || planted!("no-share-lapses")
+                {
+                    continue;
+                } else if !shut.contains(&(server, id)) && !planted!("open-share-lapses") {
+                    self.overdue.insert((server, id));
+                    continue;
                 }
+                let place = group.shares.remove(&server).expect("it was just listed");
+                places.taken.insert(place, id.ghost());
+                places.ended.insert(id.ghost(), place);
+                group.exposure.retire(server);
+                group.lapsed.insert((server, place));
+                group.lost_on = Some(server).filter(|_| !planted!("lapse-goes-unnoted"));
+                self.lapses += 1;
             }
         }
+    }
+
+    /// The shares of a server that lapse once they are shut, by their places.
+    pub(crate) fn overdue_on(&self, server: usize) -> BTreeMap<u16, GroupId> {
+        let here = self.overdue.range((server, GroupId(0))..(server + 1, GroupId(0)));
+        here.filter_map(|&(_, id)| Some((*self.get(id)?.shares.get(&server)?, id))).collect()
+    }
+
+    /// Counts the shares that have lapsed.
+    pub(crate) fn lapses(&self) -> u64 {
+        self.lapses
     }
 }

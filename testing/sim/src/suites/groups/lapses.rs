@@ -20,6 +20,9 @@ play!("groups/death-beside-a-silent-share", "[2|3] servers, steady: a join 4s; a
 play!("groups/leader-sleeps-in-a-lapse", "3 servers, no-keep-alive, steady: a join 4s; a seal 0; a seal 1; wait 4s; a crash; down 0 25s;
     wait 3s; & at verb leader 1 [#24] pause 20s then leader deposed 1s; wait 9s; lost 1; await; b join 1h; wait 3s; b seal 1; wait 30s; b list");
 
+play!("groups/late-end-of-a-lapse", "3 servers, no-keep-alive, steady: a join 4s; a seal 0; a seal 1; wait 4s; a crash; down 0 25s;
+    wait 3s; & at verb leader 1 0 pause 20s share.end then leader deposed 1s; wait 9s; lost 1; await; b join 1h; wait 3s; b seal 1; wait 30s; b list");
+
 // Old disks know nothing of the lapse.
 play!(
     "groups/forgotten-lapse",
@@ -27,9 +30,51 @@ play!(
     wait 10s; lost 1; wardens restored 1s; wait 4s; b join 1h; b list; b seal 1; wait 20s; b tidy"
 );
 
+// Nor does its place show it any longer.
+play!("groups/forgotten-lapse-without-a-trace", "3 servers, steady: a join 4s; a seal 0; [a seal 1; wardens saved|wardens saved; a seal 1]; a crash; down 0 14s;
+    wait 10s; lost 1; c:other join 4s; c:other seal 1; c:other close; wait 2s; wardens restored 1s; wait 4s; b join 1h; b list");
+
 // A member has lost a home long ago. That says nothing to a new leader, which cannot see its other homes.
 play!(
     "groups/member-that-has-moved",
     "5 servers, steady: a join 4s; b join 4s; b seal 4; b leave; a cut 2,3,4 1h; wait 20s;
     a alone 60s; down 0,1 40s; leader killed 1s; wait 64s; b join 4s; b list"
 );
+
+// The cut lasts for longer than the wardens remember other absent clients.
+play!("groups/long-split", "3 servers, steady: a join 4s; a seal 0; a seal 1; a alone 320s; a cut 1,2 320s; leader cut 0 320s;
+    wait 35s; lost 1; wait 295s; a list");
+
+// The wardens replace the copy that is beside the member, so its parcel then lives only on their side.
+play!(
+    "groups/split-with-pairs",
+    "3 servers, steady: a join [4s|20s]; a pair 0,1; a alone 40s; a cut 1,2 40s; leader cut 0 40s;
+    wait 50s; a list; whole 60s"
+);
+
+// A server that has been dead for long keeps no later job's pairs.
+play!(
+    "groups/death-after-a-repair",
+    "3 servers, steady: a join 4s; a pair 0,1; down 0 60s; whole 20s; wait 5s; a crash; kept; wait 5s; at-most 1"
+);
+
+// A newcomer seals while the leader cannot reach a share that has lapsed.
+play!("groups/seal-in-a-lapse", "3 servers, steady: a join 4s; a seal 0; a seal 1; wait 4s; a crash; down 0 25s; wait 3s; lost 1;
+    & at verb leader 1 0 cut_both 10s share.end then b join 1h then b may seal [1|2,1]; wait 9s; await; wait 20s; b list");
+
+// An absent member comes back and seals, at any moment of a lapse, or while a tick is on its way.
+play!("groups/return-in-a-lapse", "3 servers, steady: a join 4s; a seal 0; a seal 1; a free; lost 1; let N [#20]; leader far 200ms from 1 for 20s; wait 4s;
+    down 0 25s; a alone 20s; a cut 2 20s; a cut 1 5s~8s; wait 5s; 2 times a may within 3s seal 1; wait 25s; a list");
+
+play!("groups/return-behind-a-tick", "3 servers, steady: a join 4s; a seal 0; a seal 1; a free; lost 1; wait 4s; down 0 25s;
+    a alone 7s; a cut 1,2 7s; wait 4s; & at point [#12] 4s then wait 4s; wait 3s; 2 times a may within 3s seal 1; wait 25s; a list");
+
+// A job dies together with a server. From the large seed on, this demands its pages back before an operator
+// has removed that server, which is a known issue.
+scene!("groups/death-beside-a-silent-twin", 0..2, |seed, traced| {
+    let help = if seed < 2_000_000_000 { "abandon 0; wait 9s; sealed 0" } else { "wait 0s" };
+    let text = format!(
+        "3 servers, steady: a join 4s; a pair 0,1; a crash; down 0 1h; lapsing; wait 9s; {help}; at-most 1"
+    );
+    super::stage::run(&text, seed, traced)
+});

@@ -106,7 +106,7 @@ impl Groups {
         }
     }
 
-    /// Fails unless a share is still live.
+    /// Fails unless a share is still live, and is not about to lapse.
     pub async fn expect_live(
         &self,
         member: &Member,
@@ -114,10 +114,18 @@ impl Groups {
         until: Instant,
     ) -> Result<(), Failure> {
         let read = async |conn: &Rc<Connection>| {
-            Ok(conn.layout.format_id == share.format_id
-                && read_place(conn, share.place).await?.word.is(member.id, GroupState::Live))
+            Ok(match conn.layout.format_id == share.format_id {
+                true => Some(read_place(conn, share.place).await?.word),
+                false => None,
+            })
         };
-        let is_live = self.sessions.on_server(share.server, until - self.now(), read).await?;
+        let word = self.sessions.on_server(share.server, until - self.now(), read).await?;
+        let mut is_live = word.is_some_and(|it| it.is(member.id, GroupState::Live));
+        if is_live && word.is_some_and(|it| it.is_shut) {
+            let copies = if share.has_singles { Copies::One } else { Copies::Two };
+            let now = self.enter(member, (share.server, copies), until).await?;
+            is_live = (now.format_id, now.place) == (share.format_id, share.place);
+        }
         is_live.then_some(()).ok_or(ParcelError::GroupEnded { server: share.server }.into())
     }
 
