@@ -78,3 +78,9 @@ scene!("groups/death-beside-a-silent-twin", 0..2, |seed, traced| {
     );
     super::stage::run(&text, seed, traced)
 });
+
+// The leader is far from a server whose watchers are near.
+play!(
+    "groups/end-from-afar",
+    "3 servers, steady: a join 4s; a seal 1; leader far [200ms|300ms] from 1; wait 5s~6s; a close"
+);
