@@ -26,6 +26,11 @@ Redis gets the first two. We did not time the four apart, but Redis shows the fi
 | Through Redis | 1.7, 1.5, 1.5 | 0.67, 0.67, 0.64 |
 | Through C | 3.1, 2.6, 2.7 | 2.0, 2.3, 2.0 |
 
+## A regression that the peak hid
+
+Those runs of C had a fault. Once the loop that turns pages into handles was inlined, the compiler no longer inlined what that loop calls. Each handle then passed through the stack three times in a `Result`, and stalled at each copy.
+A grab of 4,096 pages took 86 us in place of 43, and `large` missed 1.5, 1.2 and 1.0% in place of 0.82, 0.51 and 0.45%. The peak still gained, so only a run of `large` showed it. The loop now has no `Result`. [573](573-what-the-main-job-still-misses.md) has the later figures.
+
 ## On paper
 
 | Design | Why not |

@@ -12,7 +12,7 @@ The simulator's model hides some of that, since it scales the batches down and n
 | A light client aims to have 1,400 pages left at its tick, but a tick's grabs vary by 1,200. So it refills early in most periods. | Its cushion is three batches, or what an idle client keeps if that is less. |
 | A short give let go of the slots that were claimed ahead, and then merged in six lists. Those slots became holes, and each cost some taker two more. | A merge uses those slots, and takes four lists. |
 | Workers empty one reserve at a time, so a busy client wants over 8,192 pages from that server. A larger transaction had to be earned in the last 25 ms. | A prompt commit earns half as much again for the next tick, up to 16,384 pages. |
-| Records have 40 to 270 KB, so the spare segments often fall short. | A seat keeps half as many again. |
+| Records have 40 to 270 KB, so the spare segments often fall short. | We tried half as many again. That gained little, and hid a planted bug from `grabs/cold-round-trips`. |
 
 ## What each gains by itself
 
@@ -24,11 +24,11 @@ These are lists a second for each client, in single runs of 5 s. Repeats differ 
 | The cushion | no change, by design | 26.4 | 3.4%; 99% |
 | The merge | has none | 27.7 | 2.5%; 97% |
 | The larger transaction | 20.5 | not run | |
-| More segments | 20.4 | not run | |
+| More segments, **dropped** | 20.4 | not run | |
 | A turnover that is averaged over 1.2 s, **dropped** | 20.9 | 30.3 | 2.3%; 96% |
 | All five | 20.7 | 25.9 | 3.3%; 99% |
 
-At full size the peak went from 21 to 20 in three runs of three, and its background from 3.1, 3.1 and 2.8 cores to 3.1, 3.0 and 2.7. The cushion's price is a percent of the pool.
+At full size, with all five, the peak went from 21 to 20 in three runs of three, and its background from 3.1, 3.1 and 2.8 cores to 3.1, 3.0 and 2.7. The cushion's price is a percent of the pool.
 
 ## Wrong guesses
 

@@ -56,16 +56,35 @@ impl Handle {
         // before that handle is written.
         unsafe {
             for at in (0..count).rev() {
-                let page = pages.add(at).read();
+                let page = &*pages.add(at);
                 let table = at_hand.get(page.server()).copied().flatten();
                 let table = table.unwrap_or_else(|| table_for(page.lease()));
-                out.add(at).write(Handle::issue(page, table).inspect_err(|_| {
-                    std::ptr::slice_from_raw_parts_mut(pages, at).drop_in_place();
-                    (at + 1..count).for_each(|at| _ = (*out.add(at)).give_back());
-                })?);
+                // No `Result` passes through this loop, since its copies cost more than all the rest.
+                let Some(generation) = table.word(page.position()).and_then(Word::held) else {
+                    let issued = std::slice::from_raw_parts(out.add(at + 1), count - at - 1);
+                    return Err(Handle::abandon(
+                        std::ptr::slice_from_raw_parts_mut(pages, at + 1),
+                        issued,
+                    ));
+                };
+                out.add(at).write(Handle::new(table, pages.add(at).read(), generation));
             }
         }
         Ok(())
+    }
+
+    /// Returns the pages of a grab whose table has no memory for one of them.
+    ///
+    /// # Safety
+    ///
+    /// The caller gives up `pages`.
+    #[cold]
+    #[inline(never)]
+    unsafe fn abandon(pages: *mut [Page], issued: &[Handle]) -> Failure {
+        // SAFETY: the caller's promise.
+        unsafe { pages.drop_in_place() };
+        issued.iter().for_each(|handle| _ = handle.give_back());
+        no_memory()
     }
 
     /// The handle of a page whose word has this generation.

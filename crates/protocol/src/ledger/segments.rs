@@ -127,8 +127,7 @@ impl SegmentCache {
     /// Adds verbs to a commit, by which the next record will have its segments even if this one frees none.
     /// A busy seat so needs no round trip for those. [`receive`](Self::receive) comes next.
     pub fn top_up(&mut self, conn: &Connection, work: &mut WorkList, owner: OwnerTag) -> TopUp {
-        // Records differ much in length.
-        let need = (1.5 * self.recent_need) as usize;
+        let need = self.recent_need.round() as usize;
         let missing = need.saturating_sub(self.ready.len());
         let claims = self.add_claims(&conn.layout, work, owner, missing);
         // The READ must not overtake our claims, or we could claim a segment twice.

@@ -85,7 +85,7 @@ fn run_any(seed: u64, traced: bool) -> Outcome {
     })
 }
 
-scene!("leases/train-of-a-waiter", 0..24, run_waiter);
+scene!("leases/train-of-a-waiter", 0..64, run_waiter);
 
 /// A client is paused behind each of its lists for the wait list, which renew nothing.
 fn run_waiter(seed: u64, traced: bool) -> Outcome {
