@@ -73,10 +73,11 @@ impl Leader {
             let (Some(tick), before) = (tick, self.read_groups(|it| it.living().len())) else {
                 continue;
             };
+            let lapses = self.read_groups(Groups::lapses);
             if let Err(deposed) = self.change_groups(Change::Tick(tick)).await {
                 return deposed;
             }
-            if self.read_groups(|it| it.living().len()) < before {
+            if self.read_groups(|it| it.living().len() < before || it.lapses() > lapses) {
                 self.around.runtime.report(Event::Took(Branch::GroupExpired));
                 self.posts.borrow().values().for_each(|post| post.work.notify());
             }
@@ -187,12 +188,18 @@ impl Leader {
         self.expect_current(conn)?;
         let (layout, seen) = (&conn.layout, read_place(conn, place).await?);
         let opening = seen.change(conn, "share.open", seen.word.opened(group, copies));
+        let has_place = |it: &&Group| it.shares.get(&conn.server) == Some(&place);
+        if seen.word.is_shut && !planted!("reopened-share-lapses") {
+            self.change_groups(Change::Prolong(group)).await?;
+            if self.read_groups(|it| it.get(group).filter(has_place).is_none()) {
+                return Ok(false);
+            }
+        }
         if seen.word.is(group, GroupState::Live) {
             return Ok(opening.from == opening.to || conn.cas_all(&[opening]).await? == 1);
         } else if !planted!("deposed-leader-opens") {
             self.leadership.confirm().await?;
         }
-        let has_place = |it: &&Group| it.shares.get(&conn.server) == Some(&place);
         let label =
             self.read_groups(|it| it.get(group).filter(has_place).map(|it| it.label.clone()));
         let Some(label) = label.filter(|_| seen.word.state == GroupState::Free) else {

@@ -12,10 +12,10 @@ use super::strays::placed;
 use crate::base::timing::PAUSE;
 use crate::client::servers::{Need, Use};
 use crate::connection::{BORROWED_SEATS_MAX, steps};
-use crate::layout::SeatState;
+use crate::layout::{ClientId, SeatState};
 use crate::lease::Seat;
 use crate::ring::{SlotRef, closed_claims};
-use crate::{Connection, Fault, Server, Unusable};
+use crate::{Connection, Fault, Server, Unusable, planted};
 
 /// A further seat is worth taking for so many commits.
 const COMMITS_PER_SEAT_MIN: usize = 16;
@@ -91,17 +91,21 @@ pub(super) async fn free_from_borrowed_seats(
     let seats = (commits / COMMITS_PER_SEAT_MIN).min(conn.layout.geometry.seats as usize / 16);
     let lot = parts.len().div_ceil(seats.clamp(1, BORROWED_SEATS_MAX));
     let mut lots = Vec::from_iter(parts.chunks(lot).map(Vec::from));
-    let outcomes = join_all(lots.iter_mut().map(|lot| free_lot(conn, lot))).await;
+    let outcomes = join_all(lots.iter_mut().map(|lot| free_lot(conn, lot, true))).await;
     *parts = lots.concat();
     outcomes.into_iter().collect()
 }
 
-/// Does that through one seat.
-async fn free_lot(conn: &Connection, parts: &mut Vec<SlotRef>) -> Result<(), Fault> {
+/// Does that through one seat. A nearer watcher ends a distant freer's `brief` lease, and frees nothing itself. So
+/// the second attempt has a client's lease.
+async fn free_lot(conn: &Connection, parts: &mut Vec<SlotRef>, brief: bool) -> Result<(), Fault> {
     let mut remaining = Vec::new();
     let steps = async {
         let _turn = conn.groups.borrowers.take().await;
-        let mut seat = Seat::join_as_reclaimer(conn, "end of a group").await?;
+        let mut seat = match brief {
+            true => Seat::join_as_reclaimer(conn, "end of a group").await?,
+            false => Seat::join(conn, "end of a group", ClientId::default()).await?,
+        };
         let mut due: Vec<_> = parts.iter().map(SlotRef::as_full).collect();
         // The first round undoes the frees of the dead, and the second frees those parts.
         for _ in 0..2 {
@@ -117,6 +121,9 @@ async fn free_lot(conn: &Connection, parts: &mut Vec<SlotRef>) -> Result<(), Fau
     };
     match steps.await {
         Ok(()) => *parts = remaining,
+        Err(Fault::Fenced) if brief && !planted!("distant-leader-frees-nothing") => {
+            return Box::pin(free_lot(conn, parts, false)).await;
+        }
         Err(Fault::Fenced | Fault::Unusable(Unusable::NoSeat(_))) => {}
         Err(fault) => return Err(fault),
     }

@@ -91,7 +91,7 @@ pub(crate) async fn claim_for_parts(
 
 /// Seal 3 and 4, with each claimed slot and its part. [`Seat::commits`] then says
 /// whether the commit won. If the session breaks, it says so after the resume. This gives whether the share
-/// was seen live after step 4. A part for an annexed slot has one more held page, the last, for its body.
+/// was seen open after step 4. A part for an annexed slot has one more held page, the last, for its body.
 ///
 /// A crash before the commit leaves the pages in our ledger, and they go back to the ring. A
 /// crash after it leaves committed moves, which our reclaimer finishes.
@@ -124,7 +124,7 @@ pub(crate) async fn seal(
     let mut work = WorkList::labelled("seal.finish");
     work.faa(layout.group_pages(place), pages.len() as u64);
     let word = seat.finish_behind(conn, work, layout.group_word(place)).await?;
-    Ok(ShareWord::from_word(word).is(group, GroupState::Live))
+    Ok(ShareWord::from_word(word).is_open(group))
 }
 
 /// Frees the parts in these FULL slots, whose pages are then in `arrived`. Says of each part whether it

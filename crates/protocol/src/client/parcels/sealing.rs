@@ -332,12 +332,8 @@ impl Parcels {
         let request =
             PartRequest::new(PartMove::Seal { lease, share: (member.id, share.place), parts });
         let mut outcome = self.queues[server].run(&self.sessions, (server, &request), until).await;
-        // A close does not wait for claims. So a seal counts only if its share is live once its root is FULL.
-        if outcome.is_ok()
-            && below.is_some()
-            && !request.was_live.get()
-            && !crate::planted!("seal-outlasts-a-close")
-        {
+        // A close does not wait for claims. So a part counts only if its share is open once it is FULL.
+        if outcome.is_ok() && !request.was_live.get() && !crate::planted!("seal-outlasts-a-close") {
             outcome = self.groups.expect_live(member, share, until).await.and(outcome);
         }
         if let Err(Failure::Parcel(ParcelError::GroupEnded { .. })) = outcome {

@@ -39,6 +39,8 @@ pub enum Change {
     Mended { groups: Vec<GroupId>, silent: BTreeSet<usize>, seen: Revision },
     /// Notes that a server may have copies again that nothing replaces.
     Uncover { server: usize },
+    /// Begins a group's keep time anew, because a seal has met a share that was shut.
+    Prolong(GroupId),
 }
 
 /// What the leader has seen since its last tick.
@@ -56,6 +58,8 @@ pub struct Tick {
     pub moved: Vec<(u64, Vec<usize>)>,
     /// The servers on which the leader could not have seen a renewal.
     pub silent: Vec<usize>,
+    /// The servers and groups of the shares that it had shut before it last read those servers' seats.
+    pub shut: BTreeSet<(usize, GroupId)>,
 }
 
 impl Groups {
@@ -72,6 +76,9 @@ impl Groups {
                     self.living.get_mut(&group).filter(|it| it.shares.contains_key(&server));
                 group.into_iter().for_each(|it| it.exposure.allow(server, copies));
             }
+            Change::Prolong(group) => {
+                self.living.entry(group).and_modify(|it| it.left = Left::Lately(self.serial));
+            }
             Change::End(group) => self.end(group),
             Change::Damaged { group, server } => {
                 self.living.entry(group).and_modify(|it| it.lost_on = Some(server));
@@ -85,7 +92,7 @@ impl Groups {
             Change::Survey { server, format_id, found } if has_format(server, format_id) => {
                 self.survey(server, found);
             }
-            Change::Tick(tick) => self.tick(tick, map),
+            Change::Tick(tick) => self.tick(&tick),
             Change::MakeIndexes { random } => {
                 let label = Label { name: INDEXES.into(), owner: String::new(), keep: KEEP_MAX };
                 self.find_or_make(label, random);
@@ -217,17 +224,17 @@ impl Groups {
         }
     }
 
-    fn tick(&mut self, Tick { seen, elapsed, absent, back, moved, silent }: Tick, map: &Map) {
+    fn tick(&mut self, tick: &Tick) {
+        let &Tick { seen, elapsed, ref absent, ref back, ref moved, ref silent, .. } = tick;
         let elapsed = if self.inherited.is_some() { Duration::ZERO } else { elapsed };
         let spared = self.grace.min(millis(elapsed));
         self.grace -= spared;
         self.clock += millis(elapsed) - spared;
         for (id, homes) in moved {
-            self.clients.entry(id).and_modify(|it| it.homes = homes);
+            self.clients.entry(*id).and_modify(|it| it.homes.clone_from(homes));
         }
-        let vanished = absent.iter().map(|(id, _)| *id).collect();
-        let absent = absent.into_iter().map(|(id, span)| (id, Some(self.clock - millis(span))));
-        for (id, since) in absent.chain(back.into_iter().map(|id| (id, None))) {
+        let absent = absent.iter().map(|&(id, span)| (id, Some(self.clock - millis(span))));
+        for (id, since) in absent.chain(back.iter().map(|&id| (id, None))) {
             // A client that has spoken since the leader looked is present, whatever the leader saw.
             if let Some(client) = self.clients.get_mut(&id)
                 && (client.heard_at <= seen || planted!("tick-overrides-a-join"))
@@ -240,12 +247,17 @@ impl Groups {
                 group.left = Left::At(self.clock);
             }
         }
-        self.expire(&silent, millis(elapsed) - spared, &vanished, map);
+        self.expire(tick, millis(elapsed) - spared);
 
         let long_ago = self.clock - millis(FORGET_AFTER);
-        let gone =
-            self.clients.extract_if(.., |_, it| it.absent_since.is_some_and(|at| at < long_ago));
-        for (id, client) in gone {
+        let may_be_renewed = |id: &GroupId| {
+            silent.iter().any(|server| self.living[id].shares.contains_key(server))
+                && !planted!("member-behind-a-cut-is-forgotten")
+        };
+        let gone = self.clients.extract_if(.., |_, it| {
+            it.absent_since.is_some_and(|at| at < long_ago) && !it.groups.iter().any(may_be_renewed)
+        });
+        for (id, client) in Vec::from_iter(gone) {
             for group in client.groups {
                 let group = self.living.get_mut(&group).expect("a client is in living groups only");
                 group.members.remove(&id);

@@ -54,6 +54,9 @@ pub struct Groups {
     started_at: u64,
     /// Until an upgraded pool has been surveyed, the groups that were found so far.
     inherited: Option<BTreeSet<GroupId>>,
+    /// The servers and groups of the shares that would have lapsed at the last tick, had they been shut.
+    overdue: BTreeSet<(usize, GroupId)>,
+    lapses: u64,
     clock: Time,
     /// How much time must pass before the clock runs again.
     grace: Time,

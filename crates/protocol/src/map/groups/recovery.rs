@@ -100,7 +100,7 @@ impl Groups {
         let (holder, ghost) = (self.holder(server, *place), word.group.ghost());
         if holder == Some(ghost) {
             // The share is about to be marked as lapsed, or else the wardens have forgotten that it has.
-            return self.get(ghost).is_some() && !planted!("forgotten-lapse-is-no-loss");
+            return self.get(ghost).is_some();
         }
         word.state != GroupState::Free && holder != Some(word.group)
             || self.get(word.group).is_some_and(is_behind)
