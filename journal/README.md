@@ -167,6 +167,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |
 | 571 | [Where the lists beyond two a visit come from](571-the-lists-beyond-two-a-visit.md) | stands |
 | 572 | [A quiet node serves its crowd on one thread](572-a-quiet-node-works-on-one-thread.md) | stands |
+| 573 | [What the main job still misses, and why](573-what-the-main-job-still-misses.md) | open |
 | 530 | [An upgrade is a format around the parts](530-an-upgrade-is-a-format-around-the-parts.md) | stands |
 | 531 | [The wardens confirm an orderly stop](531-an-orderly-stop-is-confirmed.md) | stands |
 
@@ -369,6 +370,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A repair hid lost parcels](bug-repair-hides-lost-parcels.md)
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
+- [A lapse lost parcels that had to stay](bug-lapses-lost-living-parcels.md)
+- [An earlier namespace vouched for an old copy](bug-old-namespace-vouched-for-a-copy.md)
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
 - [A restore brought back the parcels of an ended group](bug-restore-raised-an-ended-group.md)
 - [A restored server answered from its old state](bug-restored-server-answered.md)
