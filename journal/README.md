@@ -207,6 +207,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 166 | [A warm grab touches few pages of memory](166-a-warm-grab-touches-five-pages.md) | stands; the target is missed through C |
 | 167 | [A scattered return is one cache miss, so it must be short](167-a-return-is-one-cache-miss.md) | stands; the aim is missed |
 | 236 | [A cold grab through C waits for its cache misses together](236-a-cold-grab-waits-for-its-misses-together.md) | stands; the aims are missed |
+| 600 | [The command in the wheel](600-the-command-in-the-wheel.md) | stands |
+| 601 | [An interrupt is an early deadline](601-an-interrupt-is-an-early-deadline.md) | stands |
+| 602 | [Many puts in one call, and no copy under the GIL](602-many-puts-and-no-copy-under-the-gil.md) | stands |
 | 87 | [Every Python object owns its value through one guarded handle](87-one-guarded-handle-for-python.md) | stands |
 | 88 | [Dask's driver keeps the references to a shuffle's parcels](88-the-dask-driver-keeps-the-references.md) | replaced by 320 |
 | 320 | [A plug-in under Dask's own shuffle replaces our join](320-a-plug-in-under-dasks-shuffle.md) | stands |

@@ -74,6 +74,7 @@ pub use keelring_verbs::{ConnectError, Key};
 #[cfg(feature = "testing")]
 pub use options::Intercept;
 pub use options::Options;
+pub use os::waits::{interruptible, with_deadline};
 pub use page::Page;
 pub use pool::{Pool, Transport};
 pub use space::Space;
@@ -86,6 +87,7 @@ pub use stats::{ServerStats, Stats};
 /// The benchmark puts the same cache in front of Redis, so that the comparison is fair.
 #[doc(hidden)]
 pub mod parts {
+    pub use crate::os::waits::poll;
     pub use crate::runtime::council::{PoolReach, run_event_loop};
     #[cfg(feature = "testing")]
     pub use crate::{

@@ -65,7 +65,7 @@ class Scan:
             file.flush()
             is_held = len(log.read_text().splitlines()) == self.pause_after
         if is_held:
-            # Another task may be waiting for this worker's only thread, and `pause` waits for that task.
+            # Another task may be waiting for this worker's only thread, and `pause` waits for it.
             distributed.secede()
             (self.scratch / "paused").touch()
             while (self.scratch / "paused").exists():

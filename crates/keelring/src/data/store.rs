@@ -12,8 +12,8 @@ use keelring_protocol::{Instant, ServerId, ServerSet};
 use keelring_verbs::channel::Direction;
 
 use crate::data::transfer::{TransferPlan, attempt, attempt_in_parallel};
-use crate::os::clock;
 use crate::os::platform::{Os, block_on};
+use crate::os::{clock, waits};
 use crate::shared::Shared;
 use crate::{Busy, Error, PAGE_SIZE, Page, Result, StoreOptions, io};
 
@@ -32,7 +32,7 @@ pub(crate) struct BlockingStore<'a> {
 impl<'a> BlockingStore<'a> {
     /// A call that begins now. `first_server` has the first of the bytes that it continues.
     pub fn new(shared: &'a Shared, options: StoreOptions, first_server: Option<usize>) -> Self {
-        let inner = store::Store::new(shared, options, shared.io.deadline)
+        let inner = store::Store::new(shared, options, shared.io.deadline())
             .after(first_server.map(ServerId::new));
         BlockingStore { shared, inner }
     }
@@ -103,11 +103,14 @@ fn finish<T>(shared: &Shared, work: impl Future<Output = Attempt<T>>) -> Result<
 /// The user's error for a failure.
 pub(crate) fn explain(shared: &Shared, error: impl Into<StoreError<Error>>) -> Error {
     match error.into() {
+        StoreError::Final(error) => error,
+        // The notice of a lost lease is given only once.
+        StoreError::Refused(lost @ Refusal::LeaseLost(_)) => shared.explain(lost),
+        _ if waits::was_interrupted() => Busy::Interrupted.into(),
         StoreError::Refused(refusal) => shared.explain(refusal),
         StoreError::TimedOut => Busy::TimedOut.into(),
         StoreError::Wardens(Unanswered::Busy) => Busy::Undecided.into(),
         StoreError::Wardens(Unanswered::NoWarden) => Busy::NoWarden.into(),
-        StoreError::Final(error) => error,
     }
 }
 
@@ -157,12 +160,16 @@ impl StoreHost for &Shared {
         &self.cache
     }
 
+    fn is_interrupted(&self) -> bool {
+        waits::is_interrupted()
+    }
+
     fn random(&self, bound: usize) -> usize {
         fastrand::Rng::with_seed(clock::now().0).usize(..bound)
     }
 
     async fn sleep_until(&self, until: Instant) {
-        std::thread::sleep(until - clock::now());
+        std::thread::sleep(waits::slice(until - clock::now()));
     }
 
     async fn grab(&self, mut grab: Grab<'_, Os>) -> Result<Vec<Handle>, Refusal> {
@@ -196,7 +203,9 @@ impl StoreHost for &Shared {
             }
         }
         let mut plan = with_patience(plan, waits);
-        let is_shared = pages.len() > count && bytes.len() >= PARALLEL_LEN_MIN;
+        // Only the thread that moves the bytes can let go of them early.
+        let is_shared =
+            pages.len() > count && bytes.len() >= PARALLEL_LEN_MIN && !waits::is_watched();
         // SAFETY: `bytes` is borrowed for the call, and a write only reads it.
         unsafe {
             if is_shared { attempt_in_parallel(self, plan) } else { attempt(self, &mut plan) }

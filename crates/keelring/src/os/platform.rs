@@ -8,6 +8,7 @@ use crate::LeaseId;
 use crate::os::clock::{self, CycleCounter};
 use crate::os::registry::ClientNumber;
 use crate::os::sync::{EventCount, EventFd};
+use crate::os::waits;
 
 /// One client's clocks and wake-ups.
 #[derive(Debug)]
@@ -94,7 +95,8 @@ pub fn block_on<T>(events: &EventCount, mut poll: impl FnMut() -> Step<T>) -> Re
         let seen = events.count();
         match poll() {
             Step::Done(result) => return result,
-            Step::Wait(until) => events.wait(seen, until - clock::now()),
+            Step::Wait(_) if waits::is_interrupted() => return Err(Refusal::Contention),
+            Step::Wait(until) => events.wait(seen, waits::slice(until - clock::now())),
         }
     }
 }

@@ -20,9 +20,9 @@ use keelring_protocol::client::parcels::{Failure, Member, Parcels};
 use keelring_verbs::event_loop::{sleep_until, spawn};
 
 use crate::ServerSet;
-use crate::os::clock;
 use crate::os::lock::lock;
 use crate::os::platform::Os;
+use crate::os::{clock, waits};
 
 /// A call that ends at its own deadline knows best why it failed, so a caller waits this much longer.
 /// Many steps of a call wait for a silent server whatever the deadline.
@@ -93,10 +93,10 @@ impl Calls {
 
         let until = until + GRACE;
         while !reply.is_over.load(Acquire) {
-            if clock::now() >= until {
+            if clock::now() >= until || waits::is_interrupted() {
                 return Err(self.why_late());
             }
-            std::thread::park_timeout(until - clock::now());
+            std::thread::park_timeout(waits::slice(until - clock::now()));
         }
         lock(&reply.result).take().ok_or(Failure::Refused(Refusal::Closed))
     }

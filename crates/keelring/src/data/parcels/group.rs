@@ -1,5 +1,8 @@
 //! A membership of a group.
 
+mod batch;
+mod unwanted;
+
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -101,7 +104,7 @@ pub(crate) fn join_group(client: &Client, name: &str, keep: Duration) -> Result<
         (ClientRef(client.shared_unchecked().clone()), NEXT_NUMBER.fetch_add(1, Relaxed));
     let group = Group(Arc::new(GroupInner { client, name: name.into(), number }));
     let (name, wanted) = (name.to_owned(), Arc::downgrade(&group.0));
-    let until = clock::now() + shared.io.deadline;
+    let until = clock::now() + shared.io.deadline();
     let join = || {
         shared.calls.run_until(until, async move |context| {
             let member = context.parcels.join(&name, keep, until).await?;
@@ -201,7 +204,7 @@ impl Group {
             key,
             std::slice::from_mut(pages),
             len,
-            clock::now() + self.client().get()?.io.deadline,
+            clock::now() + self.client().get()?.io.deadline(),
         )
     }
 
@@ -251,8 +254,10 @@ impl Group {
             let copies = Vec::from_iter(copies.iter().map(Vec::as_slice));
             parcels.seal_copies(member, &key, (&copies, len), until).await
         };
-        let seal =
-            || self.call(until, Late::Finish, seal).map_err(|failure| explain(shared, failure));
+        let seal = || {
+            self.seal_unless_unwanted(until, |sealed| vec![*sealed], seal)
+                .map_err(|failure| explain(shared, failure))
+        };
         // The grab of a page came after the report of every earlier loss on that page's server.
         if len > 0 { seal() } else { reporting_loss(shared, seal) }
     }
@@ -309,7 +314,7 @@ impl Group {
     /// silent. In the second case the group has ended, and its pages there come back with the server.
     pub fn close(&self) -> Result<()> {
         let shared = self.client().get()?;
-        let until = clock::now() + shared.io.deadline;
+        let until = clock::now() + shared.io.deadline();
         let close = || {
             self.call(until, Late::Stop, async move |parcels, member| {
                 parcels.close(member, until).await

@@ -111,6 +111,8 @@ impl Target {
         (mut kept, mut writes): (Replicas, Writes),
     ) -> Result<Place> {
         loop {
+            // Abandoned writes return their pages when they end, and the next call writes the chunk again.
+            writes.iter().try_for_each(Transfer::heed_interrupt)?;
             let mut failures = Vec::new();
             for (outcome, (replica, _)) in writes.into_iter().map(Transfer::end) {
                 outcome.map_or_else(|failure| failures.push(failure), |()| kept.push(replica));
@@ -134,7 +136,11 @@ impl Target {
         // No other call would be given this notice.
         let is_notice =
             matches!(why, Error::LeaseLost { .. }) && !planted!("overflow-hides-the-notice");
-        let is_pools_fault = !is_notice && !matches!(why, Error::Closed | Error::Forked);
+        let is_pools_fault = !is_notice
+            && !matches!(
+                why,
+                Error::Closed | Error::Forked | Error::Busy(crate::Busy::Interrupted)
+            );
         let Some(overflow) = self.overflow.as_ref().filter(|_| is_pools_fault) else {
             return Err(why);
         };

@@ -47,6 +47,11 @@ pub trait StoreHost {
     /// The client's cache.
     fn cache(&self) -> &Cache<Self::Platform>;
 
+    /// Whether the caller has stopped waiting. Every deadline has then passed.
+    fn is_interrupted(&self) -> bool {
+        false
+    }
+
     /// A random number below `bound`, which is not zero.
     fn random(&self, bound: usize) -> usize;
 

@@ -341,6 +341,6 @@ impl<H: StoreHost> Store<H> {
     }
 
     fn now(&self) -> Instant {
-        self.host.cache().platform().now()
+        if self.host.is_interrupted() { Instant::NEVER } else { self.host.cache().platform().now() }
     }
 }

@@ -207,6 +207,13 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         });
     }
 
+    /// Makes the deadline of every job pass.
+    pub fn expire(&mut self) {
+        self.deadline = self.host.now();
+        self.queue.iter_mut().for_each(|queued| queued.job.deadline = self.deadline);
+        self.blocked.iter_mut().for_each(|blocked| blocked.job.deadline = self.deadline);
+    }
+
     /// Does all that can be done without waiting, and notes what to wait for.
     pub fn advance(&mut self, finish: &mut impl Finish<T>) {
         if self.waiting != Awaited::Idle || self.jobs() > 0 {
