@@ -189,6 +189,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | stands |
 | 400 | [The wardens decide about groups](400-the-wardens-decide-about-groups.md) | stands |
 | 401 | [One limit for a team](401-one-limit-for-a-team.md) | stands |
+| 500 | [Parts keep their names, and a shelf says where they went](500-parts-keep-their-names.md) | stands |
+| 501 | [Hedged reads, and what two copies cost](501-hedged-reads-and-the-cost-of-two-copies.md) | stands |
 | 420 | [A client has a few homes, which it chooses freely](420-homes.md) | stands |
 | 421 | [Wardens write a board of spare pages, and clients date it by asking](421-the-board-of-spare-pages.md) | stands |
 | 550 | [The full check waits for its wardens, and a flood of returns is gathered in turns](550-the-full-check-and-a-flood-of-returns.md) | stands |
