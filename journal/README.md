@@ -167,6 +167,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |
 | 571 | [Where the lists beyond two a visit come from](571-the-lists-beyond-two-a-visit.md) | stands |
 | 572 | [A quiet node serves its crowd on one thread](572-a-quiet-node-works-on-one-thread.md) | stands |
+| 573 | [What the main job still misses, and why](573-what-the-main-job-still-misses.md) | open |
 | 530 | [An upgrade is a format around the parts](530-an-upgrade-is-a-format-around-the-parts.md) | stands |
 | 531 | [The wardens confirm an orderly stop](531-an-orderly-stop-is-confirmed.md) | stands |
 
@@ -188,6 +189,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | stands |
 | 400 | [The wardens decide about groups](400-the-wardens-decide-about-groups.md) | stands |
 | 401 | [One limit for a team](401-one-limit-for-a-team.md) | stands |
+| 500 | [Parts keep their names, and a shelf says where they went](500-parts-keep-their-names.md) | stands |
+| 501 | [Hedged reads, and what two copies cost](501-hedged-reads-and-the-cost-of-two-copies.md) | stands |
 | 420 | [A client has a few homes, which it chooses freely](420-homes.md) | stands |
 | 421 | [Wardens write a board of spare pages, and clients date it by asking](421-the-board-of-spare-pages.md) | stands |
 | 550 | [The full check waits for its wardens, and a flood of returns is gathered in turns](550-the-full-check-and-a-flood-of-returns.md) | stands |
@@ -206,6 +209,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 166 | [A warm grab touches few pages of memory](166-a-warm-grab-touches-five-pages.md) | stands; the target is missed through C |
 | 167 | [A scattered return is one cache miss, so it must be short](167-a-return-is-one-cache-miss.md) | stands; the aim is missed |
 | 236 | [A cold grab through C waits for its cache misses together](236-a-cold-grab-waits-for-its-misses-together.md) | stands; the aims are missed |
+| 600 | [The command in the wheel](600-the-command-in-the-wheel.md) | stands |
+| 601 | [An interrupt is an early deadline](601-an-interrupt-is-an-early-deadline.md) | stands |
+| 602 | [Many puts in one call, and no copy under the GIL](602-many-puts-and-no-copy-under-the-gil.md) | stands |
 | 87 | [Every Python object owns its value through one guarded handle](87-one-guarded-handle-for-python.md) | stands |
 | 88 | [Dask's driver keeps the references to a shuffle's parcels](88-the-dask-driver-keeps-the-references.md) | replaced by 320 |
 | 320 | [A plug-in under Dask's own shuffle replaces our join](320-a-plug-in-under-dasks-shuffle.md) | stands |
@@ -369,6 +375,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A repair hid lost parcels](bug-repair-hides-lost-parcels.md)
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
+- [A lapse lost parcels that had to stay](bug-lapses-lost-living-parcels.md)
+- [An earlier namespace vouched for an old copy](bug-old-namespace-vouched-for-a-copy.md)
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
 - [A restore brought back the parcels of an ended group](bug-restore-raised-an-ended-group.md)
 - [A restored server answered from its old state](bug-restored-server-answered.md)
