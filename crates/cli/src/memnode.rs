@@ -155,7 +155,7 @@ pub fn run(args: Args) -> Result<()> {
     say(format!("listening on {}", node.address()));
     let follow = move || follow_file(&pool, &args.pool.path, &mut entry);
     std::thread::Builder::new().name("keys".into()).spawn(follow)?;
-    serve_until(signals)
+    serve_until(signals).map(|()| node.stop())
 }
 
 #[cfg(feature = "rdma")]

@@ -6,8 +6,9 @@ use std::time::Duration;
 use keelring_verbs::Fabric;
 
 use keelring_protocol::HeldPage;
+use keelring_protocol::layout::Term;
 
-use crate::{LeaseId, Policy};
+use crate::{Invalid, LeaseId, Policy};
 
 /// Wraps the way to each server. It is called each time that one is opened, on the thread that will use it, with
 /// the server's place in the pool file. Tests use it to cut a link, or to stop between two verbs.
@@ -37,8 +38,19 @@ pub struct Options {
     /// How long [`Client::grab`](crate::Client::grab) may take. By default, 5 ms.
     pub deadline: Duration,
     /// How long a read or a write may take, if the call has no deadline of its own. By default,
-    /// 30 s. A transfer fails much sooner than that if its server is silent.
+    /// 30 s. A transfer fails much sooner than that if its server is silent. It waits up to 10 s for a node
+    /// that was stopped in good order.
     pub transfer_deadline: Duration,
+    /// Whether reads and writes of pages wait for a silent server until their deadlines.
+    ///
+    /// A job then outlasts a node's crash, or a cut link. It is no gain in speed. It is off by default, because a
+    /// lost rack would block every worker that touches it. Turn it on if the job could only fail without
+    /// its pages. See `journal/591-a-goodbye-and-a-chosen-lease.md`.
+    pub patient_transfers: bool,
+    /// For how long this client may be silent, as at a breakpoint, before it loses its pages and leaves its groups.
+    /// By default, and at the least, it is the pool's lease. It is rounded up to 5, 10, 15, 20, 30, 45, 60 or 90 s,
+    /// or to 2, 3, 5, 10, 15, 30 or 60 minutes. After a crash, the client's pages stay out of use for as long.
+    pub lease: Duration,
     /// How many threads may transfer to one server at once, from 1 to 24. Each needs a channel, and
     /// small and large transfers each have this many. A channel is opened only when all the others
     /// are busy. By default the transport chooses, and TCP chooses eight small and four large.
@@ -80,6 +92,23 @@ impl Options {
         Options { transfer_deadline, ..self }
     }
 
+    /// Sets [`patient_transfers`](Self::patient_transfers).
+    #[must_use]
+    pub fn with_patient_transfers(self, patient_transfers: bool) -> Options {
+        Options { patient_transfers, ..self }
+    }
+
+    /// Sets the [`lease`](Self::lease).
+    #[must_use]
+    pub fn with_lease(self, lease: Duration) -> Options {
+        Options { lease, ..self }
+    }
+
+    /// The lease, as the servers store it.
+    pub(crate) fn term(&self) -> Result<Term, Invalid> {
+        Term::at_least(self.lease).ok_or(Invalid::Lease { limit: Term::MAX.lease() })
+    }
+
     /// Sets the number of [`channels`](Self::channels).
     #[must_use]
     pub fn with_channels(self, channels: usize) -> Options {
@@ -117,6 +146,8 @@ impl fmt::Debug for Options {
             .field("job", &self.job)
             .field("deadline", &self.deadline)
             .field("transfer_deadline", &self.transfer_deadline)
+            .field("patient_transfers", &self.patient_transfers)
+            .field("lease", &self.lease)
             .field("channels", &self.channels)
             .field("policy", &self.policy)
             .finish_non_exhaustive()
@@ -134,6 +165,8 @@ impl Default for Options {
             job: std::env::var("KEELRING_JOB").ok().filter(|job| !job.is_empty()),
             deadline: Duration::from_millis(5),
             transfer_deadline: Duration::from_secs(30),
+            patient_transfers: false,
+            lease: Duration::ZERO,
             channels: None,
             policy: Policy::default(),
             #[cfg(feature = "testing")]

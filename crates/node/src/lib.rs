@@ -39,6 +39,9 @@ use region::restores::Executor;
 pub use region::room::Room;
 use region::space::{NoSpace, RangeUse};
 
+/// How often a node that has said goodbye looks whether its clients have hung up.
+const GOODBYE_POLL: Duration = Duration::from_millis(2);
+
 /// What a node offers, and to whom.
 #[derive(Clone, Debug)]
 pub struct Config {

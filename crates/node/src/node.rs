@@ -3,50 +3,70 @@
 use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use futures_util::future::select;
 use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::Builder;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::LocalSet;
 
 use crate::tcp::acceptor::Acceptor;
-use crate::{Config, Error, Origin};
+use crate::{Config, Error, GOODBYE_POLL, Origin};
 
-/// A running memory node. Dropping the node stops it, and leaves the region for the next node.
+/// How long a node waits for its clients to hang up. A client that takes longer has let its validity window
+/// close. So its transfers cannot take broken channels for a crash before it has read the goodbye.
+const GOODBYE_WAIT: Duration = Duration::from_millis(850);
+
+/// A running memory node. Dropping the node stops it at once, and leaves the region for the next node.
 #[derive(Debug)]
 pub struct Node {
     address: SocketAddr,
     origin: Origin,
+    goodbye: Arc<Notify>,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
 impl Node {
     /// Opens the region and starts serving it over TCP.
     pub fn start(config: Config) -> Result<Self, Error> {
-        Self::start_with(|| {
+        Self::start_with(|goodbye| {
             let mut acceptor = Acceptor::open(config)?;
-            Ok((
-                acceptor.listener.address(),
-                acceptor.origin,
-                async move { acceptor.serve().await },
-            ))
+            Ok((acceptor.listener.address(), acceptor.origin, async move {
+                select(pin!(goodbye.notified()), pin!(acceptor.serve())).await;
+                acceptor.say_goodbye().await;
+            }))
         })
+    }
+
+    /// Says goodbye to the clients, and stops. Their transfers then wait a while for the next node.
+    pub fn stop(self) {
+        self.goodbye.notify_one();
+        let began = Instant::now();
+        while self.running.as_ref().is_some_and(|(_, thread)| !thread.is_finished())
+            && began.elapsed() < GOODBYE_WAIT
+        {
+            thread::sleep(GOODBYE_POLL);
+        }
     }
 
     /// Starts a node of any transport. `open` runs on the node's thread, inside a [`LocalSet`],
     /// and gives its address, its region's origin, and the future that serves until it is dropped.
+    /// When `open`'s argument is notified, that future says goodbye, and ends once the clients have hung up.
     pub(crate) fn start_with<F: Future>(
-        open: impl FnOnce() -> Result<(SocketAddr, Origin, F), Error> + Send + 'static,
+        open: impl FnOnce(Arc<Notify>) -> Result<(SocketAddr, Origin, F), Error> + Send + 'static,
     ) -> Result<Self, Error> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (ready, is_ready) = std::sync::mpsc::channel();
         let (stop, stopped) = oneshot::channel();
+        let goodbye = Arc::<Notify>::default();
+        let cue = goodbye.clone();
         let thread = thread::Builder::new().name("memnode-listen".into()).spawn(move || {
             raise_priority();
             LocalSet::new().block_on(&runtime, async {
-                match open() {
+                match open(cue) {
                     Ok((address, origin, serving)) => {
                         let _ = ready.send(Ok((address, origin)));
                         select(stopped, pin!(serving)).await;
@@ -56,7 +76,7 @@ impl Node {
             })
         })?;
         let (address, origin) = is_ready.recv().map_err(io::Error::other)??;
-        Ok(Self { address, origin, running: Some((stop, thread)) })
+        Ok(Self { address, origin, goodbye, running: Some((stop, thread)) })
     }
 
     /// The address on which the node listens.

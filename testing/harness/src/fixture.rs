@@ -88,6 +88,11 @@ impl Fixture {
         self.nodes.stop(server);
     }
 
+    /// Has a server's node say goodbye, and end.
+    pub fn stop_with_goodbye(&mut self, server: usize) {
+        self.nodes.take(server).unwrap().stop();
+    }
+
     /// Starts a server's node again.
     pub fn restart(&mut self, server: usize) {
         self.nodes.restart(server).unwrap();

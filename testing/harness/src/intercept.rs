@@ -95,6 +95,10 @@ impl<I: Interceptor> Session for InterceptedSession<I> {
         None
     }
 
+    fn has_heard_goodbye(&self) -> bool {
+        self.inner.has_heard_goodbye()
+    }
+
     fn is_node_behind(&self) -> bool {
         self.inner.is_node_behind()
     }

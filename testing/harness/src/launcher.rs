@@ -82,6 +82,11 @@ impl<N> Launcher<N> {
         self.nodes[server] = None;
     }
 
+    /// Hands a server's node over, if it is running.
+    pub fn take(&mut self, server: usize) -> Option<N> {
+        self.nodes[server].take()
+    }
+
     /// Starts a server's node on its old address and region, after stopping any earlier node.
     pub fn restart(&mut self, server: usize) -> Result<&mut N> {
         self.stop(server);

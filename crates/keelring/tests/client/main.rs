@@ -5,6 +5,7 @@ mod copies;
 mod drains;
 mod heap;
 mod homes;
+mod interruptions;
 mod overload;
 mod parcel_deadlines;
 mod parcel_outages;

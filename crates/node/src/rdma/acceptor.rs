@@ -102,8 +102,8 @@ impl RdmaAcceptor {
         })
     }
 
-    /// Serves until the device fails, and says how it failed.
-    pub async fn serve(self, mut listener: Listener) -> String {
+    /// Serves until the device fails, and says how it failed. Gives `None` after a goodbye.
+    pub async fn serve(self, mut listener: Listener, goodbye: &Notify) -> Option<String> {
         let acceptor = Rc::new(Self { shortage: listener.shortage(), ..self });
         let accept = async {
             loop {
@@ -111,8 +111,14 @@ impl RdmaAcceptor {
                 spawn_local(acceptor.clone().attend(client));
             }
         };
-        tokio::select! {
-            never = accept => never,
+        let accept = async {
+            tokio::select! {
+                () = accept => {}
+                () = goodbye.notified() => acceptor.say_goodbye().await,
+            }
+        };
+        Some(tokio::select! {
+            () = accept => return None,
             never = acceptor.do_rounds() => match never {},
             never = acceptor.say_when_behind() => match never {},
             never = acceptor.end_sessions_in_shortages() => match never {},
@@ -121,6 +127,16 @@ impl RdmaAcceptor {
                 Err(error) => format!("cannot watch the device: {error}"),
             },
             error = acceptor.revoker.failure() => error.to_string(),
+        })
+    }
+
+    /// Says goodbye on every session, and waits until those have ended.
+    async fn say_goodbye(&self) {
+        for session in self.sessions.borrow().iter() {
+            _ = session.answers.send(Message::new(MessageKind::Goodbye, 0, 0));
+        }
+        while self.sessions.borrow().iter().any(|session| session.revoked_by.get().is_none()) {
+            sleep(crate::GOODBYE_POLL).await;
         }
     }
 

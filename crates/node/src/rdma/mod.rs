@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use keelring_verbs::RdmaDevice;
 use keelring_verbs::ibverbs::Nic;
+use tokio::sync::Notify;
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::sleep;
 
@@ -37,7 +38,7 @@ impl Node {
     ///
     /// The device, the region or the listening address cannot be used.
     pub fn start_rdma(config: Config, device: RdmaDevice, address: IpAddr) -> Result<Self, Error> {
-        Self::start_with(move || {
+        Self::start_with(move |goodbye| {
             // A machine without a suitable device keeps its region's file as it was.
             let nic = Nic::open(&device, address)?;
             nic.check_port()?;
@@ -48,7 +49,11 @@ impl Node {
             let mut server = RdmaNode { config, device, address, region };
             let (acceptor, listener) = server.open(nic)?;
             server.config.listen = listener.address();
-            Ok((listener.address(), server.region.origin(), server.run(acceptor, listener)))
+            Ok((
+                listener.address(),
+                server.region.origin(),
+                server.run(acceptor, listener, goodbye),
+            ))
         })
     }
 }
@@ -71,12 +76,13 @@ impl RdmaNode {
         Ok((acceptor, Listener::open(listen, keyring, number)?))
     }
 
-    async fn run(self, mut acceptor: RdmaAcceptor, mut listener: Listener) {
+    async fn run(self, mut acceptor: RdmaAcceptor, mut listener: Listener, goodbye: Arc<Notify>) {
         let region = self.region.clone();
         spawn_local(async move { region.watch_files().await });
         loop {
             // Dropping the set ends every session, and takes the region away from the device.
-            let why = LocalSet::new().run_until(acceptor.serve(listener)).await;
+            let why = LocalSet::new().run_until(acceptor.serve(listener, &goodbye)).await;
+            let Some(why) = why else { return };
             log::error!("{why}; reopening the device");
             (acceptor, listener) = self.reopen().await;
         }

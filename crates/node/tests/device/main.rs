@@ -72,6 +72,22 @@ mod conformance {
 }
 
 #[test]
+fn only_an_orderly_stop_says_goodbye() {
+    for is_orderly in [false, true] {
+        let mut fixture = RdmaFixture::start(true);
+        let (fabric, node) = (fixture.fabric(KEY), fixture.node.take().unwrap());
+        run(async {
+            let session = fabric.connect().await.unwrap();
+            let stop =
+                std::thread::spawn(move || if is_orderly { node.stop() } else { drop(node) });
+            while load(&*session, 0).await.is_ok() {}
+            assert_eq!(session.has_heard_goodbye(), is_orderly);
+            stop.join().unwrap();
+        });
+    }
+}
+
+#[test]
 fn an_unsuitable_client_is_told_the_remedy() {
     let fixture = RdmaFixture::start(true);
     let address = fixture.config.listen.to_string();

@@ -36,7 +36,7 @@ use self::homes::Homes;
 use self::parcels::Parcels;
 use self::servers::KnownPool;
 use crate::council::Wardens;
-use crate::layout::ClientId;
+use crate::layout::{ClientId, Term};
 use crate::{Policy, Runtime, Server, ServerId};
 
 /// What a client's [`Background`] is built from.
@@ -52,6 +52,8 @@ pub struct ClientConfig {
     /// The number and the machine of each server that the pool file says was added. A machine may be
     /// zero, if the file does not name it.
     pub added: Vec<(usize, u32)>,
+    /// The lease that the client has chosen.
+    pub term: Term,
     /// How the client keeps its reserves.
     pub policy: Policy,
     /// The cache that the client's workers use. No other client may have had it.
@@ -76,6 +78,7 @@ pub struct Background {
     refiller: Rc<Refiller>,
     parcels: Rc<Parcels>,
     membership: Rc<Membership>,
+    term: Term,
 }
 
 impl Background {
@@ -87,6 +90,7 @@ impl Background {
             job,
             addresses,
             added,
+            term,
             policy,
             cache,
             runtime,
@@ -118,7 +122,7 @@ impl Background {
             pool,
             on_addresses,
         );
-        Background { runtime, refiller, parcels, membership: Rc::new(membership) }
+        Background { runtime, refiller, parcels, membership: Rc::new(membership), term }
     }
 
     /// The client's groups and parcels.
@@ -185,9 +189,9 @@ impl UndrivenServer {
     /// Serves the workers from this server until the client has closed, is evicted or no longer needs
     /// the server, or until that is removed. Dropping the future is a crash.
     pub async fn drive(self, server: Server, listener: Rc<dyn SessionListener>) {
-        let Background { refiller, membership, .. } = self.client;
+        let Background { refiller, membership, term, .. } = self.client;
         let (address, prober) = (self.address, Default::default());
-        Driver { server, address, membership, refiller, listener, prober }.run().await;
+        Driver { server, address, membership, refiller, listener, prober, term }.run().await;
     }
 
     /// Makes the client do without this server.

@@ -4,7 +4,7 @@
 //! It relies on the seat's [`HolderWord`], which only a CAS changes.
 
 use super::codec::put_name;
-use super::{ByteReader, NAME_LEN_MAX};
+use super::{ByteReader, NAME_LEN_MAX, Term};
 
 /// Names one client process for as long as it runs. It is drawn at random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -22,15 +22,25 @@ impl serde::Serialize for ClientId {
     }
 }
 
-/// Names the client that last joined a seat: the low 48 bits of its id, and then the generation with
-/// which it joined. The generation makes the word differ for each join of the same client.
+/// Names the client that last joined a seat: the low 48 bits of its id, its [`Term`], and the low 12 bits of the
+/// generation with which it joined. Those make the word differ for successive joins of the same client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HolderWord(pub u64);
 
 impl HolderWord {
     /// The word of a client that joins with this generation.
     pub fn new(id: ClientId, generation: u16) -> HolderWord {
-        HolderWord(id.0 << 16 | u64::from(generation))
+        HolderWord(id.0 << 16 | u64::from(generation & 0xfff))
+    }
+
+    /// This word, for a client that has chosen its lease.
+    pub fn with_term(self, term: Term) -> HolderWord {
+        HolderWord(self.0 & !0xf000 | u64::from(term.0) << 12)
+    }
+
+    /// The lease that the client has chosen.
+    pub fn term(self) -> Term {
+        Term((self.0 >> 12 & 0xf) as u8)
     }
 
     /// As much of the client's id as the word has.
@@ -40,7 +50,7 @@ impl HolderWord {
 
     /// Whether this client wrote the word.
     pub fn names(self, id: ClientId) -> bool {
-        self == HolderWord::new(id, self.0 as u16)
+        self.client() == HolderWord::new(id, 0).client()
     }
 }
 

@@ -194,6 +194,7 @@ impl Route {
                 fence: None,
                 deadline,
                 is_patient,
+                outlasts_restart: true,
                 can_move: false,
                 hedge_after: None,
             },

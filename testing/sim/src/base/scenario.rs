@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelring_protocol::base::timing::LEASE;
-use keelring_protocol::layout::Geometry;
+use keelring_protocol::layout::{Geometry, Term};
 
 use crate::base::executor::{ms, us};
 
@@ -45,6 +45,8 @@ pub(crate) struct Scenario {
     pub errand_stalls: Option<u64>,
     /// The most channels from a client's workers to one server.
     pub channels: usize,
+    /// The lease that every client chooses.
+    pub term: Term,
 }
 
 impl Scenario {
@@ -82,7 +84,13 @@ impl Scenario {
             preemptions: 0,
             errand_stalls: None,
             channels: 2,
+            term: Term::default(),
         }
+    }
+
+    /// How long a client's lease lasts.
+    pub fn lease(&self) -> Duration {
+        self.geometry.lease.max(self.term.lease())
     }
 
     /// Whether the node's process must be running while its sessions are served.

@@ -103,7 +103,7 @@ impl Checker {
         page: &Page,
         stopped_at: Time,
     ) -> Option<Time> {
-        let (lease, since) = (env.scenario.geometry.lease, self.watched_since(env)?);
+        let (lease, since) = (env.scenario.lease(), self.watched_since(env)?);
         let afresh = since.max(stopped_at);
         let seat = match page.holder {
             Some(Holder::Seat(seat)) => self.recoveries.seats.get(&seat),

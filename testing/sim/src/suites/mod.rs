@@ -21,6 +21,7 @@ mod groups;
 mod hazards;
 mod hiccups;
 mod homes;
+mod interruptions;
 mod leases;
 mod links;
 mod narrow;

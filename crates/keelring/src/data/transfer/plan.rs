@@ -63,6 +63,7 @@ impl TransferPlan {
                 fence: None,
                 deadline,
                 is_patient: false,
+                outlasts_restart: false,
                 can_move: false,
                 hedge_after: None,
             });
@@ -89,6 +90,15 @@ impl TransferPlan {
     /// Makes the jobs that were added so far wait for a silent server until their deadline.
     pub fn wait_out_silence(&mut self) {
         self.jobs.iter_mut().for_each(|job| job.is_patient = true);
+    }
+
+    /// Makes a transfer of the user's pages wait for a node's restart, and for any silence if the user has asked.
+    pub(super) fn wait_as_chosen(mut self, shared: &Shared) -> TransferPlan {
+        for job in &mut self.jobs {
+            job.outlasts_restart = true;
+            job.is_patient |= shared.io.is_patient;
+        }
+        self
     }
 
     /// Makes the transfer fail when a channel is stuck, because other servers can take the bytes.

@@ -2,6 +2,7 @@
 
 use keelring_verbs::channel::{Direction, Extent};
 
+use super::path::DataPath;
 use super::unwritten::Piece;
 use crate::{Instant, LeaseId};
 
@@ -22,6 +23,8 @@ pub struct Job {
     pub deadline: Instant,
     /// Whether the job waits for a silent server until its deadline.
     pub is_patient: bool,
+    /// Whether the job waits for a silent server whose node has just said goodbye.
+    pub outlasts_restart: bool,
     /// Whether the bytes can go to another server instead. The job then fails when its channel is
     /// stuck, although its server answers. Other jobs get a new channel.
     pub can_move: bool,
@@ -33,6 +36,12 @@ impl Job {
     /// Whether the job has nothing to do.
     pub fn is_empty(&self) -> bool {
         self.extents.is_empty() && self.pieces.is_empty()
+    }
+
+    /// Whether the job must fail, because its server is silent and it does not wait for that.
+    pub fn is_turned_away(&self, path: &DataPath, now: impl FnOnce() -> Instant) -> bool {
+        let is_patient = self.is_patient && !crate::planted!("patience-is-ignored");
+        path.is_silent() && !(is_patient || self.outlasts_restart && path.is_expected_back(now()))
     }
 
     /// Cuts an extent in two, after `len` bytes.

@@ -52,6 +52,8 @@ pub struct DataPath {
     /// When the validity window ends. It is zero before the first renewal.
     valid_until: AtomicU64,
     liveness: AtomicU8,
+    /// Until when a node that has said goodbye is expected back, or zero.
+    expected_until: AtomicU64,
     /// Whether a job has gone to another copy since the server was last heard.
     pub(super) is_late: AtomicBool,
     /// How many doubts have been raised. Each shows that the server was heard after the one before.
@@ -92,6 +94,7 @@ impl DataPath {
             window: LinkWindow::default(),
             valid_until,
             liveness,
+            expected_until: AtomicU64::new(0),
             is_late: AtomicBool::new(false),
             doubts,
             round_trips,
@@ -121,6 +124,11 @@ impl DataPath {
         self.change_liveness(Liveness::Doubted, Liveness::Silent);
     }
 
+    /// Says until when the server is expected back, or that it no longer is.
+    pub(crate) fn expect_back(&self, until: Option<Instant>) {
+        self.expected_until.store(until.unwrap_or_default().0, SeqCst);
+    }
+
     /// Ends the path for good, because the session has ended or the client is closing.
     pub(crate) fn end(&self) {
         self.ended.store(true, SeqCst);
@@ -147,6 +155,11 @@ impl DataPath {
     /// Whether the server has been found silent, so that only a patient transfer should try it.
     pub fn is_silent(&self) -> bool {
         self.liveness() == Liveness::Silent
+    }
+
+    /// Whether the node has said goodbye, and may still be about to come back.
+    pub(super) fn is_expected_back(&self, now: Instant) -> bool {
+        now.0 < self.expected_until.load(SeqCst)
     }
 
     /// How soon the server is likely to answer, if the lease is valid.

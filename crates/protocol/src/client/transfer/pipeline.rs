@@ -294,8 +294,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             let host = self.host;
             let late = if is_usable { JobError::TimedOut } else { JobError::Unreachable };
             let verdict = |Queued { job, .. }: &Queued<T>| {
-                let is_hopeless = !host.holds(job.lease)
-                    || is_silent && (!job.is_patient || planted!("patience-is-ignored"));
+                let is_hopeless = !host.holds(job.lease) || job.is_turned_away(&path, || now);
                 is_hopeless
                     .then_some(JobError::Unreachable)
                     .or((now >= job.deadline).then_some(late))
@@ -343,8 +342,9 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
     /// Ends the blocked jobs that need not or must not wait any longer, and lets the others try again.
     fn unblock(&mut self, now: Instant, finish: &mut impl Finish<T>) {
         for blocked in std::mem::take(&mut self.blocked) {
-            let (job, is_silent) = (&blocked.job, self.host.path().is_none_or(|at| at.is_silent()));
-            if !self.host.holds(job.lease) || is_silent && !job.is_patient {
+            let (job, path) = (&blocked.job, self.host.path());
+            let is_turned_away = path.map_or(!job.is_patient, |at| job.is_turned_away(&at, || now));
+            if !self.host.holds(job.lease) || is_turned_away {
                 finish(blocked.owner, Err(JobError::Unreachable));
             } else if job.is_empty() {
                 // It was only to pad pages, and another write has done that.

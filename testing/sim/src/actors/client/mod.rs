@@ -87,6 +87,7 @@ impl Client {
             job: job.map(String::from),
             addresses: operator::pool_file(worlds),
             added: Vec::new(),
+            term: worlds[0].scenario.term,
             policy,
             cache: cache.clone(),
             runtime: first.clone(),
