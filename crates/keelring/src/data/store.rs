@@ -5,17 +5,20 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use keelring_protocol::client::cache::{Cache, Grab, Handle, Notices, Refusal};
-use keelring_protocol::client::store::{self, StoreError, StoreHost};
+use keelring_protocol::client::store::{self, Announce, StoreError, StoreHost};
 use keelring_protocol::client::transfer::JobError;
 use keelring_protocol::council::Unanswered;
 use keelring_protocol::{Instant, ServerId, ServerSet};
 use keelring_verbs::channel::Direction;
 
-use crate::data::transfer::{TransferPlan, attempt};
-use crate::os::clock;
+use crate::data::transfer::{TransferPlan, attempt, attempt_in_parallel};
 use crate::os::platform::{Os, block_on};
+use crate::os::{clock, waits};
 use crate::shared::Shared;
 use crate::{Busy, Error, PAGE_SIZE, Page, Result, StoreOptions, io};
+
+/// Two copies of so many bytes are written by several threads. One thread cannot reach half of one copy's rate.
+const PARALLEL_LEN_MIN: usize = 2 << 20;
 
 /// The outcome of one attempt. Making one tells nobody of a lost lease, so it may be dropped.
 pub(crate) type Attempt<T> = Result<T, StoreError<Error>>;
@@ -29,7 +32,7 @@ pub(crate) struct BlockingStore<'a> {
 impl<'a> BlockingStore<'a> {
     /// A call that begins now. `first_server` has the first of the bytes that it continues.
     pub fn new(shared: &'a Shared, options: StoreOptions, first_server: Option<usize>) -> Self {
-        let inner = store::Store::new(shared, options, shared.io.deadline)
+        let inner = store::Store::new(shared, options, shared.io.deadline())
             .after(first_server.map(ServerId::new));
         BlockingStore { shared, inner }
     }
@@ -60,23 +63,23 @@ impl<'a> BlockingStore<'a> {
         self.inner.may_grab_apart(others)
     }
 
-    pub fn write(&mut self, bytes: &[u8]) -> Result<Vec<Page>> {
-        finish(self.shared, self.inner.write(bytes)).map(own)
-    }
-
     /// Writes so many copies of bytes that continue the `earlier` ones.
     pub fn write_copies(
         &mut self,
         bytes: &[u8],
         copies: u8,
         earlier: &[Vec<Page>; 2],
+        announce: Announce<'_>,
     ) -> Result<[Vec<Page>; 2]> {
         let [first, second] = earlier.each_ref().map(|copy| Some(copy.first()?.0.server()));
         match copies {
-            1 => Ok([self.write(bytes)?, Vec::new()]),
+            1 => {
+                Ok([own(finish(self.shared, self.inner.write_once(bytes, announce))?), Vec::new()])
+            }
             2 if !self.shared.cache.sites().has_two_racks() => Err(crate::Invalid::OneRack.into()),
             2 => {
-                let write = self.inner.write_twice(bytes, first.zip(second).map(Into::into));
+                let write =
+                    self.inner.write_twice(bytes, first.zip(second).map(Into::into), announce);
                 finish(self.shared, write).map(|copies| copies.map(own))
             }
             _ => Err(crate::Invalid::Copies.into()),
@@ -100,11 +103,14 @@ fn finish<T>(shared: &Shared, work: impl Future<Output = Attempt<T>>) -> Result<
 /// The user's error for a failure.
 pub(crate) fn explain(shared: &Shared, error: impl Into<StoreError<Error>>) -> Error {
     match error.into() {
+        StoreError::Final(error) => error,
+        // The notice of a lost lease is given only once.
+        StoreError::Refused(lost @ Refusal::LeaseLost(_)) => shared.explain(lost),
+        _ if waits::was_interrupted() => Busy::Interrupted.into(),
         StoreError::Refused(refusal) => shared.explain(refusal),
         StoreError::TimedOut => Busy::TimedOut.into(),
         StoreError::Wardens(Unanswered::Busy) => Busy::Undecided.into(),
         StoreError::Wardens(Unanswered::NoWarden) => Busy::NoWarden.into(),
-        StoreError::Final(error) => error,
     }
 }
 
@@ -122,15 +128,19 @@ pub(crate) fn plan<'a>(
     waits: bool,
 ) -> Result<TransferPlan> {
     let mut plan = TransferPlan::new(direction, deadline);
-    for (page, at) in pages.into_iter().zip((0..bytes.len()).step_by(PAGE_SIZE).cycle()) {
+    for (page, at) in pages.into_iter().zip((0..bytes.len()).step_by(PAGE_SIZE)) {
         plan.add(page, 0, bytes.cast::<u8>().wrapping_add(at), PAGE_SIZE.min(bytes.len() - at))?;
     }
+    Ok(with_patience(plan, waits))
+}
+
+fn with_patience(mut plan: TransferPlan, waits: bool) -> TransferPlan {
     if waits {
         plan.wait_out_silence();
     } else {
         plan.give_up_when_stuck();
     }
-    Ok(plan)
+    plan
 }
 
 /// Says whether waiting can mend a transfer's failure.
@@ -150,12 +160,16 @@ impl StoreHost for &Shared {
         &self.cache
     }
 
+    fn is_interrupted(&self) -> bool {
+        waits::is_interrupted()
+    }
+
     fn random(&self, bound: usize) -> usize {
         fastrand::Rng::with_seed(clock::now().0).usize(..bound)
     }
 
     async fn sleep_until(&self, until: Instant) {
-        std::thread::sleep(until - clock::now());
+        std::thread::sleep(waits::slice(until - clock::now()));
     }
 
     async fn grab(&self, mut grab: Grab<'_, Os>) -> Result<Vec<Handle>, Refusal> {
@@ -174,11 +188,28 @@ impl StoreHost for &Shared {
         deadline: Duration,
         waits: bool,
     ) -> Attempt<()> {
-        let pages: Vec<_> = pages.iter().map(|&page| ManuallyDrop::new(Page(page))).collect();
-        let (pages, bytes) = (pages.iter().map(|page| &**page), std::ptr::from_ref(bytes));
-        let mut plan = plan(Direction::Write, pages, bytes.cast_mut(), deadline, waits)
-            .map_err(StoreError::Final)?;
+        let (mut plan, count) =
+            (TransferPlan::new(Direction::Write, deadline), bytes.len().div_ceil(PAGE_SIZE));
+        // Both copies of a page leave at about the same time, while its bytes are in the processor's cache.
+        for (position, bytes) in bytes.chunks(PAGE_SIZE).enumerate() {
+            for &page in pages[position..].iter().step_by(count) {
+                let added = plan.add(
+                    &ManuallyDrop::new(Page(page)),
+                    0,
+                    bytes.as_ptr().cast_mut(),
+                    bytes.len(),
+                );
+                added.map_err(StoreError::Final)?;
+            }
+        }
+        let mut plan = with_patience(plan, waits);
+        // Only the thread that moves the bytes can let go of them early.
+        let is_shared =
+            pages.len() > count && bytes.len() >= PARALLEL_LEN_MIN && !waits::is_watched();
         // SAFETY: `bytes` is borrowed for the call, and a write only reads it.
-        unsafe { attempt(self, &mut plan) }.map_err(classify)
+        unsafe {
+            if is_shared { attempt_in_parallel(self, plan) } else { attempt(self, &mut plan) }
+        }
+        .map_err(classify)
     }
 }

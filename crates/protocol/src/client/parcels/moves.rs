@@ -71,6 +71,9 @@ pub(crate) async fn claim_for_parts(
     let has_won = found.iter().zip(&empty).map(|(&at, was)| replies.word(at) == was.word.word());
     let won: Vec<_> = has_won.zip(claims).filter_map(|(won, at)| won.then_some(at)).collect();
     seat.claims().filling.clone_from(&won);
+    if won.len() < empty.len() {
+        conn.groups.vacancies.take();
+    }
     if !ShareWord::from_word(replies.word(group_word)).is(group, GroupState::Live) {
         conn.took(Branch::SealedTooLate);
         return seat.unclaim(conn).await.map(|()| Err(ParcelError::GroupEnded { server }));
@@ -80,6 +83,7 @@ pub(crate) async fn claim_for_parts(
     {
         conn.took(Branch::AnnexClosedOnSealer);
         conn.groups.annex.set(None);
+        conn.groups.vacancies.take();
         return seat.unclaim(conn).await.map(|()| Ok(Vec::new()));
     }
     Ok(Ok(won))
@@ -87,7 +91,7 @@ pub(crate) async fn claim_for_parts(
 
 /// Seal 3 and 4, with each claimed slot and its part. [`Seat::commits`] then says
 /// whether the commit won. If the session breaks, it says so after the resume. This gives whether the share
-/// was seen live after step 4. A part for an annexed slot has one more held page, the last, for its body.
+/// was seen open after step 4. A part for an annexed slot has one more held page, the last, for its body.
 ///
 /// A crash before the commit leaves the pages in our ledger, and they go back to the ring. A
 /// crash after it leaves committed moves, which our reclaimer finishes.
@@ -99,6 +103,11 @@ pub(crate) async fn seal(
 ) -> Result<bool, Fault> {
     let (layout, mut work) = (&conn.layout, WorkList::labelled("seal.commit"));
     for (at, part, held) in parts {
+        assert_eq!(
+            at.word.stamp.group(),
+            place,
+            "a slot is filled for the share that it was claimed for"
+        );
         let pointer =
             held.get(part.pages.len()).map(|it| Layout::pointer_to(it.index(), part.nonce));
         let body = layout.encode_part(at.slot, at.word.stamp, part);
@@ -115,7 +124,7 @@ pub(crate) async fn seal(
     let mut work = WorkList::labelled("seal.finish");
     work.faa(layout.group_pages(place), pages.len() as u64);
     let word = seat.finish_behind(conn, work, layout.group_word(place)).await?;
-    Ok(ShareWord::from_word(word).is(group, GroupState::Live))
+    Ok(ShareWord::from_word(word).is_open(group))
 }
 
 /// Frees the parts in these FULL slots, whose pages are then in `arrived`. Says of each part whether it
