@@ -127,6 +127,13 @@ typedef struct keelring_options {
   // How many threads may transfer to one server at once, up to 24; or zero, to let the transport
   // choose. Small and large transfers each have this many channels.
   uint64_t channels;
+  // For how long this client may be silent, as at a breakpoint, before it loses its pages and leaves
+  // its groups; or zero, for the pool's lease. It is rounded up, to an hour at most. After a crash, the
+  // client's pages stay out of use for as long.
+  uint64_t lease_us;
+  // Nonzero makes reads and writes of pages wait for a silent server until their deadlines. Otherwise
+  // they wait only for a node that was stopped in good order, so that a lost rack blocks no worker.
+  uint64_t patient_transfers;
 } keelring_options;
 
 // A page that this process holds. Copy it freely: once any copy has been returned, all are

@@ -55,6 +55,13 @@ pub struct Options {
     /// How many threads may transfer to one server at once, up to 24; or zero, to let the transport
     /// choose. Small and large transfers each have this many channels.
     pub channels: u64,
+    /// For how long this client may be silent, as at a breakpoint, before it loses its pages and leaves
+    /// its groups; or zero, for the pool's lease. It is rounded up, to an hour at most. After a crash, the
+    /// client's pages stay out of use for as long.
+    pub lease_us: u64,
+    /// Nonzero makes reads and writes of pages wait for a silent server until their deadlines. Otherwise
+    /// they wait only for a node that was stopped in good order, so that a lost rack blocks no worker.
+    pub patient_transfers: u64,
 }
 
 // SAFETY: it has only words.
@@ -73,6 +80,8 @@ impl Default for Options {
             linger_us: rust.policy.linger.as_micros() as u64,
             transfer_deadline_us: rust.transfer_deadline.as_micros() as u64,
             channels: 0,
+            lease_us: 0,
+            patient_transfers: 0,
         }
     }
 }
@@ -109,6 +118,8 @@ pub unsafe extern "C" fn keelring_connect(
                 chosen.transfer_deadline = Duration::from_micros(options.transfer_deadline_us);
             }
             chosen.channels = Some(options.channels as usize).filter(|&count| count > 0);
+            chosen.lease = Duration::from_micros(options.lease_us);
+            chosen.patient_transfers = options.patient_transfers != 0;
         }
         start_logging();
         let pool = Pool::load(pool_file)?;

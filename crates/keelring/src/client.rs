@@ -81,6 +81,7 @@ impl Client {
     pub fn connect(pool: &Pool, options: Options) -> Result<Client> {
         pool.check()?;
         options.policy.check().map_err(Invalid::Policy)?;
+        options.term()?;
         if options.channels.is_some_and(|count| !(1..=CHANNELS_MAX).contains(&count)) {
             return Err(Invalid::Channels { limit: CHANNELS_MAX }.into());
         }

@@ -69,6 +69,11 @@ pub trait Session {
         false
     }
 
+    /// Whether the node has ended the session by saying that it is being stopped in good order.
+    fn has_heard_goodbye(&self) -> bool {
+        false
+    }
+
     /// Whether the region gets its memory only as it is written, so that a first write may be refused.
     fn is_sparse(&self) -> bool {
         false

@@ -36,11 +36,12 @@ impl Client {
         py: Python<'_>,
         pool_file: PathBuf,
         name: Option<String>,
-        timeout: f64,
+        (timeout, lease, patient_transfers): (f64, f64, bool),
         pool: KeptPool,
     ) -> PyResult<Self> {
         let timeout = seconds("timeout", timeout)?;
         let mut options = Options::default().with_deadline(timeout).with_transfer_deadline(timeout);
+        (options.lease, options.patient_transfers) = (seconds("lease", lease)?, patient_transfers);
         options.name = name.unwrap_or(options.name);
         let connect = move || Ok(keelring::Client::connect(&Pool::load(pool_file)?, options)?);
         let client = Arc::new(apart(py, connect)?);
@@ -52,14 +53,16 @@ impl Client {
 #[pymethods]
 impl Client {
     #[new]
-    #[pyo3(signature = (pool_file, *, name = None, timeout = 30.0))]
+    #[pyo3(signature = (pool_file, *, name = None, timeout = 30.0, lease = 0.0, patient_transfers = false))]
     fn new(
         py: Python<'_>,
         pool_file: PathBuf,
         name: Option<String>,
         timeout: f64,
+        lease: f64,
+        patient_transfers: bool,
     ) -> PyResult<Self> {
-        Client::connect(py, pool_file, name, timeout, None)
+        Client::connect(py, pool_file, name, (timeout, lease, patient_transfers), None)
     }
 
     /// Borrows `count` pages of 4 KiB, or none.

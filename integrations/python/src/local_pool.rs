@@ -147,10 +147,18 @@ impl LocalPool {
     }
 
     /// Connects a client, which keeps the pool running unless the pool is closed.
-    #[pyo3(signature = (*, name = None, timeout = 30.0))]
-    fn connect(&self, py: Python<'_>, name: Option<String>, timeout: f64) -> PyResult<Client> {
+    #[pyo3(signature = (*, name = None, timeout = 30.0, lease = 0.0, patient_transfers = false))]
+    fn connect(
+        &self,
+        py: Python<'_>,
+        name: Option<String>,
+        timeout: f64,
+        lease: f64,
+        patient_transfers: bool,
+    ) -> PyResult<Client> {
         self.running.call(py, |_| Ok(()))?;
-        Client::connect(py, self.pool_file.clone(), name, timeout, Some(self.running.clone()))
+        let waits = (timeout, lease, patient_transfers);
+        Client::connect(py, self.pool_file.clone(), name, waits, Some(self.running.clone()))
     }
 
     /// Accounts for every page of each server by its id.

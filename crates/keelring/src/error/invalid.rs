@@ -146,6 +146,12 @@ pub enum Invalid {
         /// The most channels of each class that a client can have to one server.
         limit: usize,
     },
+    /// [`Options::lease`](crate::Options::lease) is too long.
+    #[error("the lease is too long; choose at most {limit:?}")]
+    Lease {
+        /// The longest lease that a client can choose.
+        limit: std::time::Duration,
+    },
     /// [`StoreOptions::copies`](crate::StoreOptions::copies) is neither 1 nor 2.
     #[error("the number of copies is out of range; choose 1 or 2")]
     Copies,

@@ -33,6 +33,7 @@ use route::Route;
 pub(crate) use share::JobListener;
 use share::Share;
 
+use crate::os::clock;
 use crate::os::platform::Os;
 use crate::os::waits;
 use crate::{Busy, Error, Invalid, Options, ServerSet};
@@ -46,6 +47,8 @@ pub(crate) struct Io {
     servers: ServerTable<OnceLock<ServerIo>>,
     channels: Option<usize>,
     deadline: Duration,
+    /// Whether the user's transfers wait for a silent server.
+    pub is_patient: bool,
     /// For reads and for writes.
     counters: [TransferCounters; 2],
     pub disposer: Arc<Disposer>,
@@ -66,6 +69,7 @@ impl Io {
             cache: cache.clone(),
             channels: options.channels,
             deadline: options.transfer_deadline,
+            is_patient: options.patient_transfers,
             counters: Default::default(),
             disposer: Arc::default(),
         }
@@ -118,7 +122,7 @@ impl Io {
                 .path
                 .load()
                 .as_ref()
-                .is_some_and(|path| job.is_patient || !path.is_silent());
+                .is_some_and(|path| !job.is_turned_away(path, clock::now));
             let pools = io.pools.get().filter(|_| is_worth_trying);
             let pools = pools.ok_or((server, JobError::Unreachable))?;
             let mut pipeline = Pipeline::new(&*io.route, &pools[class as usize]);

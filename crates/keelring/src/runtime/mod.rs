@@ -65,6 +65,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         job: options.job.clone(),
         addresses: shared.pool.load().servers.clone(),
         added: shared.pool.load().added_machines(),
+        term: options.term()?,
         policy: options.policy,
         cache: shared.cache.clone(),
         runtime: machine(0, phase, Arc::default()),

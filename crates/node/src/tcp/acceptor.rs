@@ -5,6 +5,7 @@ use std::io;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{Either, select};
@@ -59,7 +60,8 @@ impl Acceptor {
         let nic = EmulatedNic::new(config.latency, config.atomics_per_s);
         let barrier = ExecutionBarrier::new(3 * ordinary);
         let lag = LagMonitor::new(ordinary + 1, now());
-        let machine = Arc::new(EmulatedServer { region, nic, barrier, lag });
+        let machine =
+            Arc::new(EmulatedServer { region, nic, barrier, lag, is_stopping: false.into() });
         let mut workers = Vec::new();
         for kind in 0..3 {
             workers.extend(Worker::start_crew(kind * ordinary..(kind + 1) * ordinary, &machine)?);
@@ -109,6 +111,14 @@ impl Acceptor {
                 self.session_table.retain(|session| Arc::strong_count(session) > 1);
                 self.relayed.end_silent(files_max() / 8, now());
             }
+        }
+    }
+
+    /// Has the workers say goodbye on every session when they next check in, and waits until those have ended.
+    pub(crate) async fn say_goodbye(&self) {
+        self.machine.is_stopping.store(true, SeqCst);
+        while self.session_table.iter().any(|session| !session.session_deadline.is_dead(now())) {
+            tokio::time::sleep(crate::GOODBYE_POLL).await;
         }
     }
 

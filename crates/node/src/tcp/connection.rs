@@ -190,6 +190,12 @@ impl Peer for SessionSocket {
         if is_over { Err(WireFault::Dead.into()) } else { Ok(()) }
     }
 
+    /// The socket stays open, since a reset could overtake these bytes.
+    fn say_goodbye(&mut self, turn: &mut Turn<'_>) -> Result<(), Close> {
+        self.outbound.append(turn.spares).extend(wire::refusal(WireFault::Goodbye));
+        self.respond(turn)
+    }
+
     /// Ends the session, and so its channels.
     fn close(self: Box<Self>, why: Close) {
         self.session.session_deadline.cut();

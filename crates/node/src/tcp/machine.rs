@@ -1,5 +1,7 @@
 //! The emulated server: its memory, its NIC, and the barrier that orders the end of a session.
 
+use std::sync::atomic::AtomicBool;
+
 use crate::region::Region;
 use crate::tcp::barrier::ExecutionBarrier;
 use crate::tcp::lag::LagMonitor;
@@ -12,4 +14,6 @@ pub(crate) struct EmulatedServer {
     pub(crate) barrier: ExecutionBarrier,
     /// Watches the workers that serve sessions, by their numbers, and then the listener.
     pub(crate) lag: LagMonitor,
+    /// Whether the node is saying goodbye.
+    pub is_stopping: AtomicBool,
 }

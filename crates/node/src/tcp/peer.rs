@@ -31,6 +31,11 @@ pub(crate) trait Peer: Send {
     /// Housekeeping, about once a second. It notices a dead session that has fallen silent.
     fn sweep(&mut self, now: u64) -> Result<(), Close>;
 
+    /// Tells the client that the node is being stopped. A channel leaves that to its session.
+    fn say_goodbye(&mut self, _turn: &mut Turn<'_>) -> Result<(), Close> {
+        Ok(())
+    }
+
     fn close(self: Box<Self>, why: Close);
 }
 

@@ -6,6 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -156,6 +157,9 @@ impl Loop {
                     TIMER => {}
                     CHECK_IN => {
                         set_timer(&self.check_in, self.machine.lag.check_in(self.index, now()))?;
+                        if self.machine.is_stopping.load(SeqCst) {
+                            self.say_goodbye();
+                        }
                     }
                     token => self.on_ready(token as usize, event.flags),
                 }
@@ -198,6 +202,13 @@ impl Loop {
         match epoll::wait(&self.epoll, spare_capacity(events), timeout.as_ref()) {
             Ok(_) | Err(Errno::INTR) => Ok(()),
             Err(errno) => Err(errno.into()),
+        }
+    }
+
+    #[cold]
+    fn say_goodbye(&mut self) {
+        for token in 0..self.watched.capacity() {
+            self.step(token, |connection, turn| connection.say_goodbye(turn));
         }
     }
 

@@ -145,6 +145,9 @@ pub const PROBE_PERIOD: Duration = ms(40);
 /// wait. TCP repeats a lost packet after 200 ms, so a lost probe is no silence either.
 pub const SILENT_AFTER: Duration = ms(250);
 
+/// For how long after a node's goodbye transfers of pages wait for its successor.
+pub const RESTART_WAIT: Duration = ms(10_000);
+
 /// A slow server also gets so many of its round trips. That is enough to lose a packet twice, and
 /// to begin a new session.
 pub const SILENT_ROUND_TRIPS: u32 = 16;

@@ -9,7 +9,7 @@ use keelring_verbs::WorkList;
 use super::seat::Seat;
 use super::word::Lease;
 use crate::base::timing::LEASE;
-use crate::layout::{ClientId, ClientInfo, HolderWord, LeaseWord, SeatState};
+use crate::layout::{ClientId, ClientInfo, HolderWord, LeaseWord, SeatState, Term};
 use crate::{Branch, Connection, Fault, Unusable};
 
 /// How many seats a joiner reads at first, and by what factor that grows if none of them is free.
@@ -19,6 +19,17 @@ impl Seat {
     /// Takes a free seat. A crash or a broken session here leaves an empty seat to be reclaimed:
     /// two joiners propose the same word, so a join in doubt cannot be resumed.
     pub async fn join(conn: &Connection, name: &str, id: ClientId) -> Result<Seat, Fault> {
+        Seat::join_for(conn, name, id, Term::default()).await
+    }
+
+    /// The same, with a lease of the client's choice. A crash before the holder word is set leaves the empty
+    /// seat under its last holder's term.
+    pub async fn join_for(
+        conn: &Connection,
+        name: &str,
+        id: ClientId,
+        term: Term,
+    ) -> Result<Seat, Fault> {
         loop {
             let (index, free) = find_free_seat(conn).await?;
             // After a rollback, the clients of the lost time and of the new time start from the same
@@ -31,7 +42,8 @@ impl Seat {
             work.fence();
             let mut lease = Lease::seen(conn, index, free);
             let Ok(replies) = lease.cas(conn, work, live).await? else { continue };
-            let (before, holder) = (replies.word(before), HolderWord::new(id, live.generation));
+            let (before, holder) =
+                (replies.word(before), HolderWord::new(id, live.generation).with_term(term));
 
             let client_info = ClientInfo { name: name.into(), id, ..ClientInfo::default() };
             let mut work = WorkList::labelled("join");

@@ -152,6 +152,7 @@ pub(super) struct NodeStream {
     pub token: Cell<KeepAliveToken>,
     /// Whether the session is still being opened, so that its owner cannot post yet.
     pub is_waiting: Cell<bool>,
+    pub has_heard_goodbye: Cell<bool>,
     keep_alive: bool,
     ack: Cell<KeepAliveToken>,
     ack_is_due: Notify,
@@ -188,6 +189,7 @@ impl NodeStream {
             handle: Arc::new(handle),
             token: Cell::new(token),
             is_waiting: Cell::new(true),
+            has_heard_goodbye: Cell::new(false),
             keep_alive,
             ack: Cell::default(),
             ack_is_due: Notify::new(),
@@ -350,6 +352,10 @@ impl NodeStream {
                     _ = asker.ok_or_else(unasked)?.send(message);
                 }
                 MessageKind::Behind => self.said_behind_at.set(Some(Instant::now())),
+                MessageKind::Goodbye => {
+                    self.has_heard_goodbye.set(true);
+                    return Err(io::Error::other("the memory node is being stopped"));
+                }
                 _ => return Err(unasked()),
             }
             on_answer();

@@ -367,6 +367,10 @@ impl Session for RdmaSession {
         RdmaWorkChannel::open(&self.channels.as_ref()?.opener, reply_len_max)
     }
 
+    fn has_heard_goodbye(&self) -> bool {
+        self.shared.node.has_heard_goodbye.get()
+    }
+
     fn is_node_behind(&self) -> bool {
         self.shared.node.is_behind()
     }

@@ -11,6 +11,7 @@
 //! | `Close` | nothing | |
 //! | `Echo` | `Echo` | |
 //! | nothing | `Behind` | kept some new session out |
+//! | nothing | `Goodbye` | been asked to stop |
 //!
 //! Either end finishes the session by closing the stream.
 
@@ -108,6 +109,8 @@ pub enum MessageKind {
     Behind = 9,
     /// The value is a guess at the node's clock.
     Guess = 10,
+    /// The node is being stopped in good order. The client ends the session.
+    Goodbye = 11,
 }
 
 /// A request or an answer. Its [`MessageKind`] says what the other fields mean.

@@ -25,6 +25,9 @@ pub enum WireFault {
     /// The connection is not direct, and the request lacks the client's signature.
     #[error("a request that its client has not signed")]
     Forged = 7,
+    /// The node is being stopped in good order.
+    #[error("further requests, because it is being stopped")]
+    Goodbye = 8,
 }
 
 impl WireFault {
@@ -36,6 +39,7 @@ impl WireFault {
             WireFault::Dead,
             WireFault::NoSpace,
             WireFault::Forged,
+            WireFault::Goodbye,
         ];
         known.into_iter().find(|&fault| fault as u32 == code).unwrap_or(WireFault::Malformed)
     }

@@ -165,6 +165,10 @@ impl Session for TcpSession {
         Some(Arc::new(Opener(self.shared.channels.clone())))
     }
 
+    fn has_heard_goodbye(&self) -> bool {
+        self.shared.pipeline.borrow().has_heard_goodbye
+    }
+
     fn is_node_behind(&self) -> bool {
         self.shared.pipeline.borrow().is_node_behind
     }

@@ -9,6 +9,7 @@ use std::task::Waker;
 
 use slab::Slab;
 
+use super::fault::WireFault;
 use super::wire::{self, HEADER_LEN, ReplyHeader};
 use crate::handshake::Signer;
 use crate::{InDoubt, KeepAliveToken, Replies, WorkList};
@@ -32,6 +33,7 @@ pub(super) struct Outstanding {
     answers: Slab<Answer>,
     /// What the latest reply said.
     pub(super) is_node_behind: bool,
+    pub(super) has_heard_goodbye: bool,
     /// Wakes the socket's task.
     pub(super) pump: Option<Waker>,
     signer: Option<Signer>,
@@ -109,7 +111,9 @@ impl Outstanding {
                 waker.wake_by_ref();
             }
         }
-        *self = Self { answers: std::mem::take(&mut self.answers), ..Self::default() };
+        let (answers, has_heard_goodbye) =
+            (std::mem::take(&mut self.answers), self.has_heard_goodbye);
+        *self = Self { answers, has_heard_goodbye, ..Self::default() };
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -192,8 +196,8 @@ impl Outstanding {
             if self.received < HEADER_LEN {
                 return Ok(());
             }
-            let Reply { len, header, .. } = &self.awaited[0];
-            let header = checked(header, Some(*len))?;
+            let Reply { len, header, .. } = self.awaited[0];
+            let header = self.checked(header, Some(len))?;
             newest.set(newest.get().max(header.token));
             self.is_node_behind = header.is_node_behind;
             let Some(beyond) = self.received.checked_sub(HEADER_LEN + len) else { return Ok(()) };
@@ -207,16 +211,22 @@ impl Outstanding {
         }
         self.unasked.1 += std::mem::take(&mut self.received);
         if self.unasked.1 == HEADER_LEN {
-            checked(&self.unasked.0, None)?;
+            self.checked(self.unasked.0, None)?;
         }
         Ok(())
     }
-}
 
-fn checked(header: &[u8; HEADER_LEN], owed_len: Option<usize>) -> Result<ReplyHeader, InDoubt> {
-    match ReplyHeader::decode(header) {
-        Ok(header) if Some(header.len) == owed_len => Ok(header),
-        Ok(_) => Err(InDoubt("the memory node sent a reply that fits no request".into())),
-        Err(fault) => Err(InDoubt(format!("the memory node refused {fault}"))),
+    fn checked(
+        &mut self,
+        header: [u8; HEADER_LEN],
+        owed_len: Option<usize>,
+    ) -> Result<ReplyHeader, InDoubt> {
+        let header = ReplyHeader::decode(&header);
+        self.has_heard_goodbye = matches!(header, Err(WireFault::Goodbye));
+        match header {
+            Ok(header) if Some(header.len) == owed_len => Ok(header),
+            Ok(_) => Err(InDoubt("the memory node sent a reply that fits no request".into())),
+            Err(fault) => Err(InDoubt(format!("the memory node refused {fault}"))),
+        }
     }
 }

@@ -37,10 +37,20 @@ class Client:
     `name` is what `keelring status` calls this client. `timeout` is the most seconds that one step
     of a call waits for the pool, unless the call has a `timeout` of its own. Leaving a `with` block
     closes the client.
+
+    `lease` is for how many seconds the client may be stopped, as at a breakpoint, before it loses
+    its pages and leaves its groups. It is at least the pool's lease, and at most an hour. With
+    `patient_transfers`, reads and writes of pages wait for a silent server until the `timeout`.
     """
 
     def __new__(
-        cls, pool_file: str | os.PathLike[str], *, name: str | None = None, timeout: float = 30.0
+        cls,
+        pool_file: str | os.PathLike[str],
+        *,
+        name: str | None = None,
+        timeout: float = 30.0,
+        lease: float = 0.0,
+        patient_transfers: bool = False,
     ) -> Self: ...
     def grab(self, count: int = 1, *, timeout: float | None = None) -> Pages:
         """Borrows `count` pages of 4 KiB, or raises `PoolFullError` and borrows none.
@@ -285,7 +295,14 @@ class LocalPool:
     def pool_file(self) -> Path:
         """The file that other processes of this machine connect with."""
 
-    def connect(self, *, name: str | None = None, timeout: float = 30.0) -> Client:
+    def connect(
+        self,
+        *,
+        name: str | None = None,
+        timeout: float = 30.0,
+        lease: float = 0.0,
+        patient_transfers: bool = False,
+    ) -> Client:
         """Connects a client, which keeps the pool running unless the pool is closed."""
 
     def audit(self) -> list[dict[str, Any]]:

@@ -153,6 +153,10 @@ impl Session for Handle {
         Some(SimulatedWorkChannel::open(&ends.process, self.0.clone()))
     }
 
+    fn has_heard_goodbye(&self) -> bool {
+        self.0.ends.world.node.said_goodbye.get() == Some(self.0.ends.server_hello.incarnation)
+    }
+
     fn is_node_behind(&self) -> bool {
         let world = &self.0.ends.world;
         world.scenario.has_running_node()

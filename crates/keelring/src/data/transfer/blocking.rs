@@ -34,7 +34,8 @@ pub(crate) unsafe fn whole_pages(
 /// # Safety
 ///
 /// The plan's local memory is the caller's to transfer in the plan's direction.
-pub(crate) unsafe fn run(shared: &Shared, mut plan: TransferPlan) -> Result<()> {
+pub(crate) unsafe fn run(shared: &Shared, plan: TransferPlan) -> Result<()> {
+    let mut plan = plan.wait_as_chosen(shared);
     // SAFETY: the caller's promise.
     let outcome = unsafe { attempt(shared, &mut plan) };
     // A lost lease or a closed client is the better reason, if there is one.

@@ -100,8 +100,10 @@ impl<T: Send + 'static> Transfer<T> {
         owned: T,
         plan: impl FnOnce(&mut T) -> Result<TransferPlan>,
     ) -> Transfer<T> {
+        let shared = client.shared_unchecked();
+        let plan = |owned: &mut T| Ok(plan(owned)?.wait_as_chosen(shared));
         // SAFETY: the caller's promise.
-        unsafe { Transfer::start_on(client.shared_unchecked(), owned, plan) }
+        unsafe { Transfer::start_on(shared, owned, plan) }
     }
 
     /// # Safety

@@ -102,7 +102,9 @@ impl Driver {
             self.shut(&Unusable::Draining.into());
             return Ok(None);
         }
-        let seat = match Seat::join(conn, &self.membership.name, self.membership.id).await {
+        let seat = match Seat::join_for(conn, &self.membership.name, self.membership.id, self.term)
+            .await
+        {
             Err(full @ Fault::Unusable(Unusable::NoSeat(_))) => {
                 self.shut(&full);
                 return Ok(None);

@@ -14,7 +14,7 @@ use futures_util::future::select;
 use keelring_verbs::{KeepAliveToken, Silence};
 
 use crate::base::notify::Notify;
-use crate::base::timing::{PROBE_AFTER, PROBE_PERIOD, SILENT_AFTER};
+use crate::base::timing::{PROBE_AFTER, PROBE_PERIOD, RESTART_WAIT, SILENT_AFTER};
 use crate::client::cache::Refiller;
 use crate::client::transfer::{DataPath, Liveness};
 use crate::connection::probe;
@@ -126,6 +126,16 @@ impl Prober {
         self.conn.replace(Some(conn.clone()));
         let outcome = select(pin!(session), pin!(probing)).await.factor_first().0;
         self.conn.take();
+        if conn.session.has_heard_goodbye() && !crate::planted!("goodbye-is-ignored")
+            || crate::planted!("crash-is-waited-out")
+        {
+            let wait = if crate::planted!("stopped-node-is-awaited") {
+                9 * RESTART_WAIT
+            } else {
+                RESTART_WAIT
+            };
+            self.path.borrow().iter().for_each(|path| path.expect_back(Some(conn.now() + wait)));
+        }
         outcome
     }
 
@@ -134,6 +144,14 @@ impl Prober {
         if self.path.borrow().as_ref().is_some_and(|path| path.doubt()) {
             refiller.cache().ask_for_probe(server);
         }
+    }
+
+    /// Hears that no restart will bring our pages back.
+    pub(super) fn abandon(&self) {
+        if !crate::planted!("blank-node-is-awaited") {
+            self.path.borrow().iter().for_each(|path| path.expect_back(None));
+        }
+        self.give_up();
     }
 
     /// Hears that the server refuses us, so that waiting for it is pointless.
@@ -147,6 +165,6 @@ impl Prober {
 
 impl Drop for Prober {
     fn drop(&mut self) {
-        self.give_up();
+        self.abandon();
     }
 }

@@ -8,7 +8,7 @@ use crate::base::timing::{
     BRIEF_SESSION, COMEBACK_ROUND_TRIPS, OBSERVATION_AGE_MAX, RECLAIMER_LEASE, VALIDITY_WINDOW,
     with_drift,
 };
-use crate::layout::{Geometry, HolderWord, LeaseWord, SeatState, TallyWord};
+use crate::layout::{Geometry, HolderWord, LeaseWord, SeatState, TallyWord, Term};
 use crate::planted;
 
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +22,8 @@ pub(super) struct Observation {
     pub holder: Option<HolderWord>,
     /// The round trip that the holder has published, as last read. It is zero for a near holder.
     pub distance: Duration,
+    /// The lease that the holder has chosen, as last read. Each scan reads it while the seat is overdue.
+    pub term: Term,
     /// Further silence, which counts once our session has lasted long enough for the holder to
     /// come back from its distance.
     unproven: Duration,
@@ -43,6 +45,7 @@ impl Observation {
             silence,
             holder: None,
             distance,
+            term: Term::default(),
             unproven,
             doubt: Doubt::default(),
             tallies: None,
@@ -170,7 +173,12 @@ impl Observation {
     }
 
     fn allowed(&self, geometry: &Geometry) -> Option<Duration> {
+        let is_long = self.term.lease() > geometry.lease && !planted!("chosen-lease-is-ignored");
         match self.word.state {
+            SeatState::Live | SeatState::Resuming if is_long => Some(self.term.lease()),
+            SeatState::Evicted if is_long && planted!("chosen-lease-delays-an-eviction") => {
+                Some(self.term.lease())
+            }
             SeatState::Live | SeatState::Resuming | SeatState::Evicted => {
                 Some(if planted!("short-lease") { geometry.lease * 3 / 4 } else { geometry.lease })
             }

@@ -104,7 +104,7 @@ impl SeatWindow {
             }
             observation.holder = holder.or(observation.holder);
             if let Some((holder, sequence, tally)) = details {
-                observation.distance = sequence.distance();
+                (observation.distance, observation.term) = (sequence.distance(), holder.term());
                 let current = TallyWord::of(conn.layout.format_id, word, sequence, holder);
                 observation.inherit_tally(tally, current);
             }

@@ -134,6 +134,7 @@ impl Holder {
             deadline,
             is_patient: false,
             can_move: false,
+            outlasts_restart: true,
             hedge_after: None,
         }
     }
