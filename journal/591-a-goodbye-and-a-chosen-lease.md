@@ -36,3 +36,7 @@ The choice only makes detectors wait. The validity window, the keep-alive and th
 Groups needed nothing: a member is present while it has a seat that nobody has fenced.
 
 A stopped client keeps its reserve too, so a full pool answers `Busy`, and not `Empty`, for as long.
+
+## A trial
+
+A Python process with two clients was stopped by SIGSTOP for 12 s. The one with `lease=60` then read its pages and its parcel, and the other got `LeaseLostError`. With both nodes stopped by SIGTERM for 2 s, a read succeeded after 2.8 s.
