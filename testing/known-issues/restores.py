@@ -11,7 +11,7 @@ from harness import Pool, attempt, expected_to_fail, require
 def snapshot_returns_to_its_namespace() -> None:
     """A stopped node's volume gets a snapshot. The node runs in another IPC namespace, and then in the first on that
     snapshot. A hard link brings the stop's receipt back as a snapshot of the block device would."""
-    node = (pool := Pool(size="8MiB")).nodes[0]
+    node = (pool := Pool("--seats", 16, size="8MiB")).nodes[0]
     node.terminate()
     node.wait()
     snapshot = {path: path.read_bytes() for path in map(Path, ["region0", "region0.witness"])}

@@ -78,6 +78,47 @@ fn wardens_that_meet_the_upgraded_servers_one_by_one_inherit_each_group_once() {
 }
 
 #[test]
+fn upgrades_that_run_at_once_lose_nothing() {
+    for gap in [0, 5, 20].map(Duration::from_millis) {
+        let nodes = nodes();
+        let file = nodes.pool_file();
+        std::thread::scope(|threads| {
+            for _ in 0..3 {
+                threads.spawn(|| command(&file, "upgrade").output().unwrap());
+                std::thread::sleep(gap);
+            }
+        });
+        succeeds(&file, "upgrade");
+        let _warden = Warden::start(&nodes.pool);
+        check_and_empty(&nodes.pool, FOLDER);
+    }
+}
+
+#[test]
+fn a_server_that_is_lost_before_its_first_survey_is_reported_even_by_wiped_wardens() {
+    for is_wiped in [false, true] {
+        let mut nodes = nodes();
+        let file = nodes.pool_file();
+        succeeds(&file, "upgrade");
+        nodes.stop(3);
+        let mut without = nodes.pool.clone();
+        without.servers[3].clear();
+        let mut warden = Warden::start(&without);
+        succeeds(&file, "server drain 3");
+        succeeds(&file, "server remove 3 --force");
+        if is_wiped {
+            warden.stop();
+        }
+        let _successor = is_wiped.then(|| Warden::start(&without));
+        let client = connect(&without);
+        let group = client.join_group("kept", MINUTE).unwrap();
+        let list =
+            eventually(|| Some(group.list()).filter(|it| !matches!(it, Err(Error::Busy(_)))));
+        assert!(matches!(list, Err(Error::Parcel(ParcelError::PartlyLost { .. }))), "{list:?}");
+    }
+}
+
+#[test]
 fn a_drain_after_an_upgrade_loses_nothing() {
     let mut nodes = nodes();
     let file = nodes.pool_file();
