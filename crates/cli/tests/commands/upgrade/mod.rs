@@ -107,7 +107,9 @@ fn a_server_that_is_lost_before_its_first_survey_is_reported_even_by_wiped_warde
         succeeds(&file, "server drain 3");
         succeeds(&file, "server remove 3 --force");
         if is_wiped {
+            let address = admin::wardens(&without).unwrap().into_iter().next().unwrap().0;
             warden.stop();
+            succeeds(&file, &format!("warden remove {address}"));
         }
         let _successor = is_wiped.then(|| Warden::start(&without));
         let client = connect(&without);

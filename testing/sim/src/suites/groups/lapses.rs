@@ -84,3 +84,7 @@ play!(
     "groups/end-from-afar",
     "3 servers, steady: a join 4s; a seal 1; leader far [200ms|300ms] from 1; wait 5s~6s; a close"
 );
+
+// A split meets singles, pairs, repairs and a drain on either side.
+play!("groups/split-with-moves", "4 servers, steady: a join 4s; a seal 0; a seal 3; a pair 0,1; a pair 1,2; a seal 1; lost 3; let N [#4];
+    & wait 0s~40s then drain [0|1|2]; a alone 40s; a cut 1,2,3 40s; leader cut 0 40s; wait 50s; await; a list; whole 60s");
