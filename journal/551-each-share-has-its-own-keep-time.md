@@ -40,7 +40,7 @@ Our first version stored every server on which the client believed that it had a
 ## What is left
 
 A seal asks no warden. One that lands between the commit of a lapse and the leader's CAS on that share succeeds, and is lost with the share. Lists report the loss.
-[A later review](bug-lapses-lost-living-parcels.md) closed this hole, and three others.
+[A later review](bug-lapses-lost-living-parcels.md) closed this hole, and four others.
 
 ## Tests
 

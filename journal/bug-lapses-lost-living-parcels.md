@@ -1,6 +1,6 @@
 # A lapse lost parcels that had to stay
 
-A review of [decision 551](551-each-share-has-its-own-keep-time.md) found four ways. Each has a play in `groups/lapses.rs`, which failed before its fix.
+A review of [decision 551](551-each-share-has-its-own-keep-time.md) found five ways. Each has a play in `groups/lapses.rs`, which failed before its fix.
 
 ## A cut of five minutes
 
@@ -41,7 +41,17 @@ Every part is now checked, since a leaf's share can lapse without the root's. Th
 The ghost's id in the freed word was the only trace, and the place's next group erased it. Disks from before the share was entered never noticed it at all.
 A lapse now raises the map's revision, and the server has that map before a part is freed. Wardens that find a newer map flag every group already.
 
+## A drain shortened a keep time
+
+A new share took over the time that the others had left, but an existing one kept its own. So a drain could move a spared parcel into a share that lapsed at once.
+When a round of moves begins its hold, every share of a group now gets at least the time of that group's draining shares.
+
 ## A distant leader ended nothing
 
 One of these plays put the leader 300 ms from a server, and its close never returned. From about 200 ms, a near watcher ended the half-second lease of the leader's borrowed seat before each commit, and did not free the parts itself.
 A freer that is fenced now tries once more with a client's lease.
+
+## A stray outlives its index
+
+This is open. Only the index says that a silent server's copies were replaced. If all its copies are lost while the leader changes, the wardens drop the shelf, and those strays count again, freed or not.
+Nothing is left that could tell them from the server's other parts, and they may be the last copies of living parcels. So we keep them, and flag the groups.

@@ -83,3 +83,8 @@ def far_caller_that_gives_first():
 def pairs_outlast_their_job_beside_a_silent_server() -> None:
     """A job with two copies dies together with one of its servers. The other copy must be back 5 s after the keep time."""
     require_seed("groups/death-beside-a-silent-twin", 2000000000)
+
+@expected_to_fail(r"parcel_risen")
+def stray_outlives_its_index() -> None:
+    """A parcel is freed after a silent server's copy was replaced. All copies of the index are lost, and that server returns."""
+    require_seed("groups/stray-beside-a-lost-index", 2000000000)

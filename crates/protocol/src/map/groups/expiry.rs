@@ -12,8 +12,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Groups, Tick, Time};
-use crate::layout::{Copies, GroupId};
+use super::{Group, Groups, Tick, Time};
+use crate::layout::{Copies, GroupId, ServerState};
+use crate::map::view::Map;
 use crate::planted;
 
 impl Groups {
@@ -73,6 +74,20 @@ impl Groups {
                 group.lapsed.insert((server, place));
                 group.lost_on = Some(server).filter(|_| !planted!("lapse-goes-unnoted"));
                 self.lapses += 1;
+            }
+        }
+    }
+
+    /// Parts that leave a draining server keep the time that they have left, in whichever share they arrive.
+    pub(super) fn carry_keep_times(&mut self, map: &Map) {
+        if !map.shelves().values().any(|it| it.is_moving) || planted!("move-shortens-a-keep-time") {
+            return;
+        }
+        for Group { shares, spared, .. } in self.living.values_mut() {
+            let drains = |(at, _): &(&usize, _)| map.server_state(**at) == ServerState::Draining;
+            let Some(latest) = spared.iter().filter(drains).map(|it| *it.1).max() else { continue };
+            for &server in shares.keys() {
+                spared.entry(server).and_modify(|it| *it = latest.max(*it)).or_insert(latest);
             }
         }
     }

@@ -86,5 +86,20 @@ play!(
 );
 
 // A split meets singles, pairs, repairs and a drain on either side.
-play!("groups/split-with-moves", "4 servers, steady: a join 4s; a seal 0; a seal 3; a pair 0,1; a pair 1,2; a seal 1; lost 3; let N [#4];
+play!("groups/split-with-moves", "4 servers, steady: a join 4s; a seal 0; a seal 3; a free; a pair 0,1; a pair 1,2; a seal 1; lost 3; let N [#4];
     & wait 0s~40s then drain [0|1|2]; a alone 40s; a cut 1,2,3 40s; leader cut 0 40s; wait 50s; await; a list; whole 60s");
+
+// A drain moves a parcel from a share that was spared into one whose keep time is nearly over.
+play!("groups/drain-of-a-spared-share", "3 servers, steady: a join 60s; a seal 0; a seal 1; a:other join 1h; a:other seal 2*30;
+    a alone 1h; a cut 1,2 1h; leader cut 0 50s; wait 50s; a crash; drain 0; [wait 0s|remove 0]; wait 40s; b read 0");
+
+// A silent server has the old copy of a freed parcel, and the index's hosts are lost. From the large seed on
+// they all are, which is a known issue.
+scene!("groups/stray-beside-a-lost-index", 0..2, |seed, traced| {
+    let hosts = if seed < 2_000_000_000 { "[1|2]" } else { "1,2" };
+    let text = format!(
+        "3 servers, steady: a join 1h; a pair 0,1; a pair 0,1; down 0 40s; whole 30s; a insists free 0; risky; wait 3s;
+        leader killed 3s; blank {hosts} 1s; wait 60s; b read 0"
+    );
+    super::stage::run(&text, seed, traced)
+});
