@@ -6,6 +6,8 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="keelring"}', values: 1x20 }
+      - { series: 'keelring_warden_has_leader{pool="p"}', values: 1x20 }
+      - { series: 'keelring_parcels_lacking_a_copy{pool="p"}', values: 0x8 5 5 0x10 }
       - { series: 'keelring_server_up{pool="p",server="0",instance="a"}', values: 1x20 }
       - { series: 'keelring_server_up{pool="p",server="0",instance="b"}', values: 0x20 }
       - { series: 'keelring_server_draining{pool="p",server="0"}', values: 0x20 }
@@ -26,6 +28,8 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="keelring"}', values: 0x1500 }
+      - { series: 'keelring_warden_has_leader{pool="p"}', values: 0x1500 }
+      - { series: 'keelring_parcels_lacking_a_copy{pool="p"}', values: 5x1500 }
       - { series: 'keelring_server_up{pool="p",server="2"}', values: 0x1500 }
       - { series: 'keelring_server_draining{pool="p",server="0"}', values: 0x1500 }
       - { series: 'keelring_server_draining{pool="p",server="1"}', values: 1x1500 }
@@ -48,6 +52,8 @@ tests:
         eval_time: 1450m
         exp_samples:
           - { labels: '{alertname="KeelringNoWarden"}', value: 1 }
+          - { labels: '{alertname="KeelringNoLeader"}', value: 1 }
+          - { labels: '{alertname="KeelringParcelsLackACopy"}', value: 1 }
           - { labels: '{alertname="KeelringServerDown"}', value: 1 }
           - { labels: '{alertname="KeelringPoolNearlyFull"}', value: 1 }
           - { labels: '{alertname="KeelringSeatsNearlyFull"}', value: 1 }

@@ -12,6 +12,22 @@ groups:
           summary: No warden answers, so no other alert about the pool can fire.
           description: Start keelring-warden.service.
 
+      - alert: KeelringNoLeader
+        expr: max by (pool) (keelring_warden_has_leader) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The wardens of {{ $labels.pool }} have no leader.
+          description: Nobody can join a group, and no lost copy is restored. Run `keelring doctor`.
+
+      - alert: KeelringParcelsLackACopy
+        expr: max by (pool) (keelring_parcels_lacking_a_copy) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $value }} parcels of {{ $labels.pool }} would not survive another loss.'
+          description: The wardens need free pages in a second rack. `keelring status` names the groups.
+
       - alert: KeelringServerDown
         expr: max by (pool, server) (keelring_server_up) == 0
         for: 30s

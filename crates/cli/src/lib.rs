@@ -9,6 +9,7 @@ mod evict;
 mod flags;
 mod format;
 mod group;
+mod health;
 mod http;
 mod init;
 mod key;
@@ -59,6 +60,8 @@ pub enum Command {
     Top(top::Args),
     /// Check this machine and every server, and say what to fix
     Doctor(doctor::Args),
+    /// Check one memory node or one warden, and exit with 0 if it is well
+    Health(health::Args),
     /// Account for every page by id
     Audit(audit::Args),
     /// Show or set the most pages that a client may hold
@@ -91,6 +94,7 @@ impl Command {
             Command::Status(args) => status::run(args),
             Command::Top(args) => top::run(args),
             Command::Doctor(args) => doctor::run(args),
+            Command::Health(args) => health::run(args),
             Command::Audit(args) => audit::run(args),
             Command::Limit(args) => limit::run(args),
             Command::Evict(args) => evict::run(args),

@@ -1,0 +1,65 @@
+//! `keelring health` checks one memory node or one warden, for a supervisor's probe.
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use keelring::Pool;
+use keelring::admin::{self, WardenReport};
+
+use crate::flags::{PoolFile, address_of};
+use crate::output::say;
+
+const PATIENCE: Duration = Duration::from_secs(8);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolFile,
+    /// Check that this server's node answers, and that its region is formatted for this pool
+    #[arg(long, value_name = "N", required_unless_present = "warden")]
+    server: Option<usize>,
+    /// Check only that the node answers at this address. A restart mends nothing else
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "warden")]
+    alive_at: Option<String>,
+    /// Check that the warden which advertises this address leads, or follows a leader
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "server")]
+    warden: Option<String>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (pool, (sender, verdict)) = (args.pool.load()?, mpsc::channel());
+    std::thread::Builder::new().spawn(move || {
+        sender.send(match args.server {
+            Some(server) => check_node(pool, server, args.alive_at),
+            None => check_warden(&pool, &args.warden.unwrap_or_default()),
+        })
+    })?;
+    say(verdict.recv_timeout(PATIENCE).context("no answer; run `keelring doctor`")??);
+    Ok(())
+}
+
+fn check_node(mut pool: Pool, server: usize, alive_at: Option<String>) -> Result<String> {
+    address_of(&pool, server)?;
+    if let Some(address) = alive_at {
+        pool.servers[server] = address;
+        admin::greet(&pool, server)?;
+        return Ok(format!("server {server} answers"));
+    }
+    admin::geometry(&pool, server)?;
+    Ok(format!("server {server} answers, and is formatted"))
+}
+
+fn check_warden(pool: &Pool, address: &str) -> Result<String> {
+    let wardens = admin::wardens(pool)?;
+    match wardens.iter().find(|(listed, _)| listed == address).map(|(_, report)| report) {
+        Some(Ok(WardenReport::Leads(_))) => Ok(format!("{address} leads")),
+        Some(Ok(WardenReport::Follows)) => Ok(format!("{address} follows a leader")),
+        Some(Ok(WardenReport::Waits(why))) => bail!("{address} has no leader: {why}"),
+        Some(Err(_)) => bail!("{address} does not answer; run `keelring doctor`"),
+        None => bail!(
+            "the servers that answer list no warden at {address}, but only {:?}",
+            Vec::from_iter(wardens.iter().map(|(listed, _)| listed))
+        ),
+    }
+}
