@@ -104,6 +104,7 @@ SLOW = [
     Job("package-test", "scripts/release --prepared deb", 60, ("build/package", "build/tools"), 4),
     Job("pack-crates/build", "scripts/release --prepare crates", 200),
     Job("pack-crates/try", "scripts/release --prepared crates", 10, ("pack-crates/build",), 4),
+    Job("pods", 'testing/pods/run "$TARGET/release/keelring"', 100, ("build/python", *RELEASE), 2),
     Job("python/lint", "scripts/python --lint", 100, ("build/python",)),
     Job("python/tests", PYTEST, 150, ("build/python",), 4),
     Job("python/wheel", "scripts/release --prepared wheel", 10, ("python/tests", "python/lint"), 4),

@@ -1,11 +1,13 @@
 //! The warden's Prometheus endpoint.
 
+mod leader;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use keelring::{Pool, Stats, Warden};
-use prometheus::{GaugeVec, IntCounter, Opts, Registry, TextEncoder};
+use prometheus::{Gauge, GaugeVec, IntCounter, Opts, Registry, TextEncoder};
 
 use crate::http;
 use crate::view::{ClientView, LiveView, PoolView, Usage};
@@ -14,7 +16,8 @@ use crate::view::{ClientView, LiveView, PoolView, Usage};
 /// view, so it neither waits for a silent server nor adds to the servers' load.
 pub fn serve(address: SocketAddr, pool: &Pool, warden: Arc<Warden>) -> Result<String> {
     let live = LiveView::start(pool);
-    let page = move || render(&live.now(), &warden.stats());
+    let lacking = leader::Lacking::watch(Arc::downgrade(&warden))?;
+    let page = move || render(&live.now(), &warden.stats(), lacking.now());
     let address = http::serve_metrics(address, page).map_err(|error| {
         anyhow!("cannot listen on {address}: {error}; choose another --metrics")
     })?;
@@ -44,6 +47,12 @@ impl Scrape<'_> {
         self.registry.register(Box::new(gauges)).expect("the name is new");
     }
 
+    fn gauge(&self, name: &str, help: &str, value: f64) {
+        let gauge = Gauge::with_opts(self.opts(name, help)).expect("the name is valid");
+        gauge.set(value);
+        self.registry.register(Box::new(gauge)).expect("the name is new");
+    }
+
     fn counter(&self, name: &str, help: &str, value: u64) {
         let counter = IntCounter::with_opts(self.opts(name, help)).expect("the name is valid");
         counter.inc_by(value);
@@ -51,7 +60,7 @@ impl Scrape<'_> {
     }
 }
 
-fn render(view: &PoolView, warden: &Stats) -> String {
+fn render(view: &PoolView, warden: &Stats, lacking: Option<u64>) -> String {
     let page = Scrape { registry: Registry::new(), pool: &view.pool };
     let up = view.servers.iter().map(|view| (view.server, view.usage.is_some().into()));
     page.gauges("server_up", "Whether the server answers and can be used.", "server", up);
@@ -92,6 +101,14 @@ fn render(view: &PoolView, warden: &Stats) -> String {
     let live = view.groups.iter().filter(|group| !group.ending);
     let samples = live.map(|group| (&group.name, group.pages as f64));
     page.gauges("group_pages", "Pages in a group's parcels.", "group", samples);
+    page.gauge("warden_has_leader", "Whether a leader answers.", lacking.is_some().into());
+    if let Some(count) = lacking {
+        page.gauge(
+            "parcels_lacking_a_copy",
+            "Parcels that have one of their two copies.",
+            count as f64,
+        );
+    }
 
     for (name, help, value) in [
         ("adoptions_total", "Dead clients' seats that this warden emptied.", warden.adoptions),
