@@ -64,6 +64,7 @@ impl Groups {
                 group.exposure.retire(server);
             }
         }
+        self.carry_keep_times(after);
         let has_joined_a_rack = |at| after.rack(at).is_some_and(|it| Some(it) != before.rack(at));
         if after.members().any(has_joined_a_rack) {
             for Group { exposure, .. } in self.living.values_mut() {
