@@ -99,6 +99,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 541 | [A stream keeps its own copies, and leaves a draining server](541-a-stream-keeps-its-own-copies.md) | stands |
 | 590 | [Appends keep off a server whose loss is untold](590-appends-keep-off-an-untold-loss.md) | stands |
 | 591 | [A node says goodbye, and a client chooses its lease](591-a-goodbye-and-a-chosen-lease.md) | stands |
+| 592 | [Polling does not bring reads up to plain sockets](592-polling-does-not-close-the-gap.md) | stands |
 | 145 | [One store for parcels and streams: stored data waits, and new data goes elsewhere](145-one-store.md) | stands |
 | 146 | [Only an error that reaches the user clears the notice of a lost lease](146-who-clears-the-notice.md) | stands |
 | 147 | [A parcel on one server, and a wait for a full pool that may be zero](147-one-server-and-no-wait.md) | stands |
