@@ -56,6 +56,7 @@ QUICK = [
     Job("faults", '"$TESTS/$PART"', 300, TIMED, 4, parts=r'ls "$TESTS" | grep "^lab\."'),
     Job("outsider", '"$TESTS/$PART"', 100, TIMED, 4, parts=r'ls "$TESTS" | grep "^outsider\."'),
     Job("outsider/changes", '"$TARGET/ci/keelring-outsider-changes"', 200, TIMED, 4),
+    Job("outsider/copies", '"$TARGET/ci/keelring-outsider-changes" --copies', 160, TIMED, 2),
     Job(
         "confirmed-returns",
         """

@@ -3,6 +3,7 @@
 
 use std::path::Path;
 
+pub use keelring::stream::Stream;
 pub use keelring::{Client, Group, ListedParcel as Listed, Page, ReadRange, WriteRange};
 use keelring::{Options, Pool};
 

@@ -11,6 +11,7 @@
 
 mod parcels;
 mod status;
+mod streams;
 mod transfers;
 #[allow(non_camel_case_types, clippy::all)]
 mod sys {
@@ -25,10 +26,11 @@ use std::path::Path;
 use std::ptr;
 use std::time::Duration;
 
-use keelring::{Error, LeaseId, Options, Result};
+use keelring::{Error, LeaseId, Options, Result, StoreOptions};
 
 pub use self::parcels::{Group, Listed};
 use self::status::{answer, remember_leases};
+pub use self::streams::Stream;
 use self::sys::*;
 pub use self::transfers::{ReadRange, WriteRange};
 
@@ -64,6 +66,14 @@ fn give_back(handle: keelring_page) -> keelring_status {
 
 fn micros(time: Duration) -> u64 {
     time.as_micros() as u64
+}
+
+/// The copies of `wanted`, and otherwise C's defaults.
+fn store_options(wanted: StoreOptions) -> keelring_store_options {
+    let size = size_of::<keelring_store_options>();
+    let mut options = keelring_store_options { size, ..<_>::default() };
+    assert_eq!(unsafe { keelring_default_store_options(&mut options) }, KEELRING_OK);
+    keelring_store_options { copies: wanted.copies.into(), ..options }
 }
 
 /// The handles of pages that a call is about to spend.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{ptr, slice};
 
-use keelring::{ParcelRef, Result};
+use keelring::{ParcelRef, Result, StoreOptions};
 
 use super::status::lost_share;
 use super::sys::*;
-use super::{Client, Page, answer, give_back, into_handles, micros};
+use super::{Client, Page, answer, give_back, into_handles, micros, store_options};
 
 #[derive(Clone)]
 pub struct Group(Arc<Membership>);
@@ -76,6 +76,15 @@ impl Group {
         Ok(from_c(&made))
     }
 
+    pub fn put_with(&self, key: &[u8], bytes: &[u8], options: StoreOptions) -> Result<ParcelRef> {
+        let (key, key_len, mut made) = (key.as_ptr().cast(), key.len(), <_>::default());
+        let (from, len, options) = (bytes.as_ptr().cast(), bytes.len(), store_options(options));
+        let status = unsafe {
+            keelring_put_parcel_with(self.0.0, &options, key, key_len, from, len, &mut made)
+        };
+        answer(status, &[]).map(|()| from_c(&made))
+    }
+
     pub fn seal(&self, key: &[u8], pages: &mut Vec<Page>, len: u64) -> Result<ParcelRef> {
         let (key, key_len, mut made) = (key.as_ptr().cast(), key.len(), <_>::default());
         let pages = into_handles(std::mem::take(pages));
@@ -94,6 +103,12 @@ impl Group {
     pub fn writer(&self) -> Writer {
         let mut writer = ptr::null_mut();
         unsafe { keelring_begin_parcel(self.0.0, &mut writer) };
+        Writer(writer)
+    }
+
+    pub fn writer_with(&self, options: StoreOptions) -> Writer {
+        let mut writer = ptr::null_mut();
+        unsafe { keelring_begin_parcel_with(self.0.0, &store_options(options), &mut writer) };
         Writer(writer)
     }
 

@@ -28,6 +28,9 @@ struct Arguments {
     /// Picks the faults and their victims
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Check promise 7 instead: two copies, drains and repairs
+    #[arg(long)]
+    copies: bool,
     /// Be this client of a run
     #[arg(long, hide = true, requires = "pool")]
     client: Option<u16>,
@@ -36,13 +39,14 @@ struct Arguments {
 }
 
 fn main() -> Result<ExitCode> {
-    let Arguments { seed, client, pool } = Arguments::parse();
+    let Arguments { seed, copies, client, pool } = Arguments::parse();
     if let (Some(id), Some(pool)) = (client, pool) {
-        client::run(&pool, id)?;
+        client::run(&pool, id, copies)?;
         return Ok(ExitCode::SUCCESS);
     }
     let directory = tempfile::Builder::new().prefix("keelring-changes").tempdir_in("/dev/shm")?;
-    let record = director::play(directory.path(), seed)?;
+    let play = if copies { director::copies::play } else { director::play };
+    let record = play(directory.path(), seed)?;
     let passed = judge::report(&record);
     if !passed {
         println!("The record is kept in {}", directory.keep().display());

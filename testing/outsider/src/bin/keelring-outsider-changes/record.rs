@@ -8,6 +8,9 @@ use rustix::time::{ClockId, clock_gettime};
 pub type Time = i64;
 pub const SECOND: Time = 1_000_000;
 pub const NEVER: Time = Time::MAX / 2;
+/// The time in which a lost copy must be restored.
+pub const REPAIR: Time = 60 * SECOND;
+pub const SERVERS: usize = 5;
 /// On each server.
 pub const PAGES: u32 = 16_384;
 /// The most pages that a limited client may hold.
@@ -32,6 +35,7 @@ pub enum Call {
     Join,
     /// Recorded before the seal. `value` is the group's number.
     WillSeal,
+    /// `value` is the number of copies.
     Seal,
     /// `value` is 1 if the whole parcel was asked for.
     ReadParcel,
@@ -40,6 +44,12 @@ pub enum Call {
     Free,
     /// The final list of the lasting group had this parcel.
     Listed,
+    Append,
+    ReadStream,
+    /// Small parcels were put until the pool was half full. `value` of them found no room.
+    Filled,
+    /// Whatever was kept with two copies could be read while each rack in turn was frozen.
+    Inspected,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, NoUninit, CheckedBitPattern)]
@@ -122,7 +132,12 @@ pub enum What {
     Emptied(usize),
     /// The passing group of this number may have ended.
     GroupLeft(u32),
+    /// From the loss of a server or a rack until the last inspection of its repair.
+    CopiesLost,
     WardenKilled,
+    /// The wardens' leader was killed soon after it had begun to copy parcels.
+    MoverKilled,
+    NoWardens,
     CommandKilled,
 }
 
@@ -135,6 +150,8 @@ pub struct Note {
 
 #[derive(Clone)]
 pub struct Record {
+    /// Whether this is the run for promise 7.
+    pub copies: bool,
     pub began: Time,
     pub events: Vec<Event>,
     pub notes: Vec<Note>,

@@ -1,5 +1,7 @@
 //! A client process: workers that move pages and parcels by every kind of call, and record it.
 
+pub mod stock;
+
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -7,8 +9,8 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
-use keelring::{Options, PAGE_SIZE, ParcelRef};
+use anyhow::{Context, Result};
+use keelring::{Options, PAGE_SIZE, ParcelRef, StoreOptions};
 
 use crate::api::{self, Client, Group, Page, ReadRange, WriteRange};
 use crate::record::{Answer, Call, Event, PAGES, Time, now};
@@ -29,16 +31,20 @@ pub fn join(client: &Client, group: u32) -> keelring::Result<Group> {
         .join_group(&format!("job-{group}"), Duration::from_secs(if group == 0 { 900 } else { 0 }))
 }
 
-/// Runs until it is killed.
-pub fn run(pool: &Path, id: u16) -> Result<()> {
-    let directory = pool.parent().expect("the pool file is in the run's directory");
+pub fn connect(pool: &Path, id: u16) -> Result<Client> {
     let options = Options::default().with_name(name(id)).with_transfer_deadline(PATIENCE);
-    let client = api::connect(pool, options)?;
+    api::connect(pool, options).context("cannot connect")
+}
+
+/// Runs until it is killed. With `copies`, all parcels of group 0 have two.
+pub fn run(pool: &Path, id: u16, copies: bool) -> Result<()> {
+    let directory = pool.parent().expect("the pool file is in the run's directory");
+    let client = connect(pool, id)?;
     Worker::new(&client, directory, id)?.note(Call::Connect, 0, 0);
     thread::scope(|scope| {
         for _ in 0..3 {
             let mut worker = Worker::new(&client, directory, id)?;
-            scope.spawn(move || worker.work());
+            scope.spawn(move || worker.work(copies));
         }
         Ok(())
     })
@@ -78,20 +84,20 @@ impl<'a> Worker<'a> {
         Ok(Worker { client, directory, id, events, board, runs, groups, unfreed })
     }
 
-    fn work(&mut self) -> ! {
+    fn work(&mut self, copies: bool) -> ! {
         loop {
             thread::sleep(Duration::from_micros(fastrand::u64(..6000)));
             self.join_groups();
             match fastrand::u8(..10) {
                 0..3 => self.grab(),
                 3..5 => self.visit(),
-                5 => self.seal(),
+                5 => self.seal(copies),
                 _ => self.use_parcel(),
             }
         }
     }
 
-    fn save(&self, events: &[Event]) {
+    pub fn save(&self, events: &[Event]) {
         (&self.events).write_all(bytemuck::cast_slice(events)).expect("the record is full");
     }
 
@@ -221,10 +227,12 @@ impl<'a> Worker<'a> {
     }
 
     /// A parcel's key is its name and its stamp, so that whoever finds it can check it.
-    fn seal(&mut self) {
+    fn seal(&mut self, copies: bool) {
         let place = fastrand::usize(..2);
         let Some((number, group)) = self.groups[place].clone() else { return };
-        let run = if fastrand::bool() { self.runs.pop() } else { None };
+        let copies = if copies && number == 0 { 2 } else { 1 };
+        let two = (copies == 2).then(|| StoreOptions::default().with_copies(2));
+        let run = if fastrand::bool() && two.is_none() { self.runs.pop() } else { None };
         let fresh = (fastrand::u64(1..), fastrand::u64(..), 0);
         let (object, stamp, servers) =
             run.as_ref().map_or(fresh, |r| (r.object, r.stamp, r.servers));
@@ -238,14 +246,18 @@ impl<'a> Worker<'a> {
                 let len = run.pages.len() * PAGE_SIZE - fastrand::usize(..PAGE_SIZE);
                 group.seal(&key, &mut run.pages, len as u64)
             }
-            None if fastrand::bool() => group.put(&key, &bytes),
+            None if fastrand::bool() => match two {
+                Some(two) => group.put_with(&key, &bytes, two),
+                None => group.put(&key, &bytes),
+            },
             None => {
-                let mut writer = group.writer();
+                let mut writer = two.map_or_else(|| group.writer(), |two| group.writer_with(two));
                 let appended = bytes.chunks(70_001).try_for_each(|chunk| writer.append(chunk));
                 appended.and_then(|()| writer.seal(&key))
             }
         };
-        let event = Event { servers, ..self.event(Call::Seal, object, asked) }.answered(&result);
+        let event = Event { servers, value: copies, ..self.event(Call::Seal, object, asked) };
+        let event = event.answered(&result);
         self.save(&[event]);
         if event.answer == Answer::GroupEnded {
             self.groups[place] = None;
@@ -295,7 +307,8 @@ impl<'a> Worker<'a> {
         }
     }
 
-    pub fn read_parcel(&self, object: u64, stamp: u64, reference: &ParcelRef, whole: bool) {
+    /// Says whether it got the right bytes.
+    pub fn read_parcel(&self, object: u64, stamp: u64, reference: &ParcelRef, whole: bool) -> bool {
         let len = reference.len() as usize;
         let from = if whole { 0 } else { fastrand::usize(..len) };
         let to = if whole { len } else { fastrand::usize(from + 1..=len) };
@@ -318,7 +331,8 @@ impl<'a> Worker<'a> {
         }
         self.save(&[event]);
         if event.answer == Answer::LeaseLost {
-            self.read_parcel(object, stamp, reference, whole);
+            return self.read_parcel(object, stamp, reference, whole);
         }
+        event.answer == Answer::Ok
     }
 }

@@ -1,5 +1,7 @@
 //! Starts a pool, and runs the faults and the operator's script side by side.
 
+pub mod copies;
+
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -18,12 +20,11 @@ use crate::api::{Client, Group, Listed};
 use crate::client::{self, Worker};
 use crate::process::{Process, address};
 use crate::proxy::{Cut, Proxy};
-use crate::record::{Call, Event, NEVER, Note, PAGES, Record, SECOND, Time, What, now};
+use crate::record::{Call, Event, NEVER, Note, PAGES, Record, SECOND, SERVERS, Time, What, now};
 
 const CLIENTS: usize = 12;
 /// The clients in the first places reach the first four servers through proxies.
 const PROXIED: usize = 3;
-const SERVERS: usize = 5;
 const SEATS: u32 = 256;
 const SLOTS: u32 = 4096;
 /// The number under which the director records its own calls.
@@ -39,7 +40,11 @@ fn wait(seconds: f64) {
     thread::sleep(Duration::from_secs_f64(seconds));
 }
 
+type Storm = fn(&World) -> Result<()>;
+
 struct World {
+    /// Whether this is the run for promise 7, in which the parcel tables grow.
+    copies: bool,
     directory: PathBuf,
     began: Time,
     addresses: Vec<String>,
@@ -54,36 +59,11 @@ struct World {
 }
 
 pub fn play(directory: &Path, seed: u64) -> Result<Record> {
-    let addresses: Vec<_> = (0..SERVERS).map(address).collect();
-    let world: &'static World = Box::leak(Box::new(World {
-        directory: directory.into(),
-        began: now(),
-        proxies: addresses[..4].iter().cloned().map(Proxy::start).collect::<Result<_, _>>()?,
-        addresses,
-        nodes: (0..SERVERS).map(|_| Mutex::default()).collect(),
-        clients: (0..CLIENTS).map(|_| Mutex::default()).collect(),
-        started: AtomicU16::new(0),
-        calm: AtomicBool::new(false),
-        notes: Mutex::default(),
-        failures: Mutex::default(),
-    }));
-    fastrand::seed(seed);
-    Pool::new("changes", world.addresses[..4].to_vec()).save(world.path("pool.toml"))?;
-    world.copy_pool_file()?;
-    File::create(world.path("board"))?;
-    File::create(world.path("group"))?.set_len(1)?;
-    for server in 0..4 {
-        *world.nodes[server].lock().unwrap() = Some(world.node(server)?);
-    }
-    world.command(&format!("format {} --shuffle {seed}", shape()))?;
+    let world = World::start(directory, seed, CLIENTS, false)?;
     let _warden = Process::spawn(&mut world.keelring("warden")?)?;
-    for place in 0..CLIENTS {
-        *world.clients[place].lock().unwrap() = Some(world.client(place)?);
-    }
+    world.start_clients()?;
     let own = Client::open(world.path("pool.toml"))?;
     wait(3.0);
-
-    let (done, ended) = std::sync::mpsc::channel();
     let storms = [
         World::strike_client,
         World::strike_client,
@@ -91,42 +71,8 @@ pub fn play(directory: &Path, seed: u64) -> Result<Record> {
         World::strike_warden,
         World::next_group,
     ];
-    for storm in storms {
-        let (done, seed) = (done.clone(), fastrand::u64(..));
-        thread::spawn(move || {
-            fastrand::seed(seed);
-            while !world.calm.load(SeqCst) {
-                storm(world).unwrap_or_else(|error| world.fail(format!("a fault: {error:#}")));
-            }
-            done.send(()).expect("the director waits");
-            loop {
-                thread::park(); // Its children would end with it.
-            }
-        });
-    }
-    world.operate(&own).unwrap_or_else(|error| world.fail(format!("the operator: {error:#}")));
-    world.calm.store(true, SeqCst);
-    ended.iter().take(storms.len()).for_each(drop);
-    world.finish(own).unwrap_or_else(|error| world.fail(format!("the census: {error:#}")));
-    for server in 0..SERVERS {
-        *world.nodes[server].lock().unwrap() = None;
-        let _ = fs::remove_file(world.region(server));
-    }
-
-    let mut events = vec![];
-    for id in (0..world.started.load(SeqCst)).chain([DIRECTOR]) {
-        let bytes = fs::read(world.path(&format!("{id}.events"))).unwrap_or_default();
-        let whole = bytes.chunks_exact(size_of::<Event>());
-        events.extend(whole.map(bytemuck::checked::pod_read_unaligned::<Event>));
-    }
-    let notes = world.notes.lock().unwrap().clone();
-    let lines = notes.iter().map(|note| format!("{:?} {} {}\n", note.what, note.from, note.to));
-    fs::write(
-        world.path("notes"),
-        format!("Began {}\n", world.began) + &lines.collect::<String>(),
-    )?;
-    let failures = world.failures.lock().unwrap().clone();
-    Ok(Record { began: world.began, events, notes, failures })
+    world.under_storms(&storms, || world.operate(&own));
+    world.end(own)
 }
 
 /// Keeps the pool nearly dry for 15 s, so that each page that comes back is used again at once.
@@ -139,11 +85,92 @@ fn hoard(own: &Client) {
     }
 }
 
-fn shape() -> String {
-    format!("--pages {PAGES} --seats {SEATS} --parcel-slots {SLOTS}")
-}
-
 impl World {
+    /// Starts and formats the servers.
+    fn start(directory: &Path, seed: u64, clients: usize, copies: bool) -> Result<&'static World> {
+        let first = if copies { SERVERS } else { 4 };
+        let addresses: Vec<_> = (0..SERVERS).map(address).collect();
+        let world: &'static World = Box::leak(Box::new(World {
+            directory: directory.into(),
+            copies,
+            began: now(),
+            proxies: addresses[..4].iter().cloned().map(Proxy::start).collect::<Result<_, _>>()?,
+            addresses,
+            nodes: (0..SERVERS).map(|_| Mutex::default()).collect(),
+            clients: (0..clients).map(|_| Mutex::default()).collect(),
+            started: AtomicU16::new(0),
+            calm: AtomicBool::new(false),
+            notes: Mutex::default(),
+            failures: Mutex::default(),
+        }));
+        fastrand::seed(seed);
+        Pool::new("changes", world.addresses[..first].to_vec()).save(world.path("pool.toml"))?;
+        world.copy_pool_file()?;
+        File::create(world.path("board"))?;
+        File::create(world.path("group"))?.set_len(1)?;
+        for server in 0..first {
+            *world.nodes[server].lock().unwrap() = Some(world.node(server)?);
+        }
+        world.command(&format!("format {} --shuffle {seed}", world.shape()))?;
+        Ok(world)
+    }
+
+    fn start_clients(&self) -> Result<()> {
+        for (place, member) in self.clients.iter().enumerate() {
+            *member.lock().unwrap() = Some(self.client(place)?);
+        }
+        Ok(())
+    }
+
+    fn under_storms(&'static self, storms: &[Storm], script: impl FnOnce() -> Result<()>) {
+        let (done, ended) = std::sync::mpsc::channel();
+        for &storm in storms {
+            let (done, seed) = (done.clone(), fastrand::u64(..));
+            thread::spawn(move || {
+                fastrand::seed(seed);
+                while !self.calm.load(SeqCst) {
+                    storm(self).unwrap_or_else(|error| self.fail(format!("a fault: {error:#}")));
+                }
+                done.send(()).expect("the director waits");
+                loop {
+                    thread::park(); // Its children would end with it.
+                }
+            });
+        }
+        script().unwrap_or_else(|error| self.fail(format!("the operator: {error:#}")));
+        self.calm.store(true, SeqCst);
+        ended.iter().take(storms.len()).for_each(drop);
+    }
+
+    /// Takes the census, stops the servers, and gathers the record.
+    fn end(&self, own: Client) -> Result<Record> {
+        self.finish(own).unwrap_or_else(|error| self.fail(format!("the census: {error:#}")));
+        for server in 0..SERVERS {
+            *self.nodes[server].lock().unwrap() = None;
+            let _ = fs::remove_file(self.region(server));
+        }
+
+        let mut events = vec![];
+        for id in (0..self.started.load(SeqCst)).chain([DIRECTOR]) {
+            let bytes = fs::read(self.path(&format!("{id}.events"))).unwrap_or_default();
+            let whole = bytes.chunks_exact(size_of::<Event>());
+            events.extend(whole.map(bytemuck::checked::pod_read_unaligned::<Event>));
+        }
+        let notes = self.notes.lock().unwrap().clone();
+        let lines = notes.iter().map(|note| format!("{:?} {} {}\n", note.what, note.from, note.to));
+        fs::write(
+            self.path("notes"),
+            format!("Began {}\n", self.began) + &lines.collect::<String>(),
+        )?;
+        let failures = self.failures.lock().unwrap().clone();
+        Ok(Record { copies: self.copies, began: self.began, events, notes, failures })
+    }
+
+    fn shape(&self) -> String {
+        let table = if self.copies { String::new() } else { format!(" --parcel-slots {SLOTS}") };
+        format!("--pages {PAGES} --seats {SEATS}{table}")
+    }
+
     fn path(&self, name: &str) -> PathBuf {
         self.directory.join(name)
     }
@@ -183,7 +210,8 @@ impl World {
     }
 
     fn node(&self, server: usize) -> Result<Process> {
-        let size = Geometry::new(PAGES).with_seats(SEATS).with_parcel_slots(SLOTS).region_len();
+        let shape = Geometry::new(PAGES).with_seats(SEATS);
+        let size = if self.copies { shape } else { shape.with_parcel_slots(SLOTS) }.region_len();
         let listen = &self.addresses[server];
         let mut command = self.keelring(&format!("memnode --size {size} --listen {listen}"))?;
         Process::spawn_node(command.arg("--region").arg(self.region(server)))
@@ -194,6 +222,7 @@ impl World {
         let pool = self.path(if place < PROXIED { "proxied.toml" } else { "pool.toml" });
         let mut command = Command::new(env::current_exe()?);
         command.args(["--client", &id.to_string(), "--pool"]).arg(pool);
+        command.args(self.copies.then_some("--copies"));
         Ok((id, Process::spawn(&mut command)?))
     }
 
@@ -234,7 +263,7 @@ impl World {
 
     fn strike_client(&self) -> Result<()> {
         wait(fastrand::f64());
-        let place = fastrand::usize(..CLIENTS);
+        let place = fastrand::usize(..self.clients.len());
         let Ok(mut member) = self.clients[place].try_lock() else { return Ok(()) };
         let Some((id, process)) = member.as_mut() else {
             *member = Some(self.client(place)?);
@@ -315,7 +344,7 @@ impl World {
         let mut node = self.nodes[4].lock().unwrap();
         *node = Some(self.node(4)?);
         drop(node);
-        self.interrupted(&format!("server add {} {}", self.addresses[4], shape()))?;
+        self.interrupted(&format!("server add {} {}", self.addresses[4], self.shape()))?;
         self.command("key add")?;
         self.copy_pool_file()?;
         self.command("key retire")?;
@@ -378,6 +407,12 @@ impl World {
 
     /// Drains and removes a server, and adds it again with a new region.
     fn retire(&self, own: &Client, server: usize) -> Result<()> {
+        let from = self.remove(server, || self.check_parcels(own, true).map(drop))?;
+        self.add_again(server, from)
+    }
+
+    /// Says from when the server was draining.
+    fn remove(&self, server: usize, when_refused: impl Fn() -> Result<()>) -> Result<Time> {
         let asked = now();
         self.interrupted(&format!("server drain {server}"))?;
         let from = now();
@@ -386,17 +421,21 @@ impl World {
         while !self.keelring(&remove)?.status()?.success() {
             self.say(&format!("  {remove}: refused"));
             ensure!(now() < from + 90 * SECOND, "server {server} could not be removed for 90 s");
-            self.check_parcels(own, true)?;
+            when_refused()?;
         }
         self.note(What::Emptied(server), asked, now());
         self.say(&remove);
+        Ok(from)
+    }
+
+    fn add_again(&self, server: usize, from: Time) -> Result<()> {
         let mut node = self.nodes[server].lock().unwrap();
         *node = None;
         fs::remove_file(self.region(server))?;
         wait(2.0);
         *node = Some(self.node(server)?);
         self.note(What::Draining(server), from, now());
-        self.interrupted(&format!("server add {} {}", self.addresses[server], shape()))
+        self.interrupted(&format!("server add {} {}", self.addresses[server], self.shape()))
     }
 
     /// Restarts a node with its region of three seconds ago, or with none, and formats it later.
@@ -414,7 +453,7 @@ impl World {
         *node = Some(self.node(server)?);
         wait(3.0);
         self.note(What::MemoryLost(server), from, now());
-        self.command(&format!("format --server {server} {}", shape()))
+        self.command(&format!("format --server {server} {}", self.shape()))
     }
 
     /// Removes a dead server by force. It comes back with its region, and is added again.
@@ -428,14 +467,15 @@ impl World {
         *node = Some(self.node(server)?);
         wait(2.0);
         self.note(What::MemoryLost(server), from, now());
-        self.command(&format!("server add {} --force {}", self.addresses[server], shape()))
+        self.command(&format!("server add {} --force {}", self.addresses[server], self.shape()))
     }
 
     /// Lists a group. A whole list may be refused only for a server that has lost its memory, and the
-    /// parcels that survived must then be listed all the same.
+    /// parcels that survived must then be listed all the same. With two copies it may not be refused.
     fn list(&self, group: &Group) -> keelring::Result<Vec<Listed>> {
         let has_lost = |server| {
-            self.notes.lock().unwrap().iter().any(|note| note.what == What::MemoryLost(server))
+            let notes = self.notes.lock().unwrap();
+            !self.copies && notes.iter().any(|note| note.what == What::MemoryLost(server))
         };
         match group.list() {
             Err(Error::Parcel(ParcelError::PartlyLost { server })) if has_lost(server) => {

@@ -1,5 +1,7 @@
 //! Holds the record against the promises.
 
+mod copies;
+
 use std::collections::{BTreeMap, HashMap};
 
 use crate::record::{Answer, Call, Event, LIMIT, NEVER, Note, PAGES, Record, SECOND, Time, What};
@@ -57,11 +59,13 @@ pub fn report(record: &Record) -> bool {
         cases.iter().take(5).for_each(|case| println!("    {case}"));
     }
     record.failures.iter().for_each(|failure| println!("FAILURE {failure}"));
-    forgeries_are_caught(record) && verdict.violations.is_empty() && record.failures.is_empty()
+    let missed = if record.copies { copies::forgeries_missed } else { forgeries_missed }(record);
+    println!("forgeries missed: {missed:?}");
+    missed.is_empty() && verdict.violations.is_empty() && record.failures.is_empty()
 }
 
 /// Falsifies the record, to show that the checks which need reasoning can fail.
-fn forgeries_are_caught(record: &Record) -> bool {
+fn forgeries_missed(record: &Record) -> Vec<&'static str> {
     let mut forged = record.clone();
     forged.events.retain(|event| event.call != Call::WillFree);
     for event in forged.events.iter_mut().filter(|event| event.call == Call::Free) {
@@ -82,8 +86,7 @@ fn forgeries_are_caught(record: &Record) -> bool {
     let mut names = vec!["double_hold", "untold", "evicted", "guessed", "parcel_gone", "unlisted"];
     names.extend(["read_after_free", "over_limit", "lent_while_draining", "outlived_eviction"]);
     names.retain(|name| !found.contains_key(name));
-    println!("forgeries missed: {names:?}");
-    names.is_empty()
+    names
 }
 
 fn earliest(time: &mut Option<Time>, other: Time) {
@@ -144,6 +147,7 @@ impl<'a> Judge<'a> {
         life.will_free.is_some_and(|time| time <= to)
             || self.notes(seal.asked, to).any(|note| match note.what {
                 What::GroupLeft(group) => group == life.group,
+                What::MemoryLost(_) if seal.value == 2 => false,
                 What::MemoryLost(server) => self.may_lie_on(seal, note.from) & 1 << server != 0,
                 _ => false,
             })
@@ -177,6 +181,9 @@ impl<'a> Judge<'a> {
         self.holds(&mut verdict);
         self.parcels(&mut verdict);
         self.settings(&mut verdict);
+        if self.record.copies {
+            self.copies(&mut verdict);
+        }
         verdict
     }
 
@@ -188,7 +195,7 @@ impl<'a> Judge<'a> {
         for event in self.record.events.iter().filter(|event| event.call != Call::Page) {
             let case = || self.show(event);
             verdict.check("surprise", event.answer != Answer::Surprise, case);
-            let is_read = matches!(event.call, Call::Read | Call::ReadParcel);
+            let is_read = matches!(event.call, Call::Read | Call::ReadParcel | Call::ReadStream);
             if is_read {
                 verdict.check("corrupt", event.answer != Answer::WrongBytes, case);
             }
@@ -330,7 +337,7 @@ mod tests {
         events.extend(is_lent.then(|| event(Call::Page, 2, 30, PAGES)));
         let note = |&(what, from, to)| Note { what, from: from * SECOND, to: to * SECOND };
         let notes = notes.iter().map(note).collect();
-        let record = Record { began: 0, events, notes, failures: vec![] };
+        let record = Record { copies: false, began: 0, events, notes, failures: vec![] };
         Judge::new(&record).judge().violations.into_keys().collect()
     }
 
