@@ -173,6 +173,15 @@ def test_the_lease_survives_a_thread_that_keeps_the_gil(client):
     assert client.stats()["leases_lost"] == 0
 
 
+def test_only_an_explicit_close_reports_a_server_that_is_gone() -> None:
+    with keelring.LocalPool(2**24) as pool, pool.connect() as client, pool.connect() as other:
+        held = [client.grab(), other.grab()]
+        pool.stop_server(0)
+        with pytest.raises(keelring.UnreachableError):
+            other.close()
+    del held
+
+
 def test_a_silent_server_and_then_an_empty_one_give_typed_errors():
     with keelring.LocalPool(2**24) as pool, pool.connect() as client:
         pages = client.grab()

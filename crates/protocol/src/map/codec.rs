@@ -63,7 +63,10 @@ impl Map {
         let servers = (0..end).step_by(SERVERS_IN_A_SECTION).map(|first| {
             encode(&Vec::from_iter(self.servers.range(first..first + SERVERS_IN_A_SECTION)))
         });
-        [rules, encode(&self.evictions), encode(&self.shelves)].into_iter().chain(servers).collect()
+        [rules, encode(&self.evictions), encode(&(&self.shelves, &self.silent))]
+            .into_iter()
+            .chain(servers)
+            .collect()
     }
 
     /// The index's checksum covers `context`, which names the format and the copy's serial number.
@@ -83,7 +86,7 @@ impl Map {
             return None;
         };
         let (pool_id, key_reload, reserved, limits, teams) = decode(rules)?;
-        let mut servers = BTreeMap::new();
+        let ((shelves, silent), mut servers) = (decode(shelves)?, BTreeMap::new());
         for block in blocks {
             servers.extend(decode::<Vec<(usize, Entry)>>(block)?);
         }
@@ -97,7 +100,8 @@ impl Map {
             limits,
             teams,
             evictions,
-            shelves: decode(shelves)?,
+            shelves,
+            silent,
             key_reload,
         })
         .filter(Map::is_plausible)

@@ -1,5 +1,7 @@
 //! The changes to the map that the wardens commit. They lie on disks, so variants are only appended.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::groups::Change;
@@ -55,4 +57,6 @@ pub enum Command {
     Shelve { changes: Vec<(usize, Option<Shelf>)> },
     /// Notes which run of a node serves a server's region, unless the last was another than `after`. The map stays as it is.
     Ran { server: usize, run: u64, after: Option<u64> },
+    /// Names the servers whose copies of pairs are replaced. No other stays covered.
+    Silent { servers: BTreeSet<usize> },
 }

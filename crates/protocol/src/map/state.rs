@@ -179,6 +179,7 @@ impl Map {
                     self.teams.0.entry(pattern.clone()).and_modify(|team| team.used = *used);
                 }
             }
+            Command::Silent { ref servers } => self.silent.clone_from(servers),
             Command::Shelve { ref changes } => {
                 for (number, shelf) in changes {
                     self.shelves.remove(number);

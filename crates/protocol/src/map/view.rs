@@ -39,6 +39,8 @@ pub struct Map {
     pub(super) teams: Teams,
     pub(super) evictions: Evictions,
     pub(super) shelves: Shelves,
+    /// The servers whose copies of pairs the wardens replace, or have replaced. They must hear of each new one.
+    pub(crate) silent: BTreeSet<usize>,
     /// When clients were last asked to read their keys again. No key is ever stored here.
     pub(super) key_reload: Revision,
 }
@@ -358,7 +360,9 @@ impl Map {
         let limits = self.limits.0.keys().map(|pattern| 12 + pattern.len());
         let limits = limits.chain(self.teams.0.keys().map(|pattern| 21 + pattern.len()));
         let why = "the pool's map is full; unset some limits, or use shorter addresses and racks";
-        (servers.chain(reserved).chain(limits).sum::<usize>() + SHELF_LEN * self.shelves.len()
+        (servers.chain(reserved).chain(limits).sum::<usize>()
+            + SHELF_LEN * self.shelves.len()
+            + 2 * self.silent.len()
             <= ROOM)
             .then_some(())
             .ok_or(why.into())

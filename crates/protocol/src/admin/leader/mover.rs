@@ -28,6 +28,7 @@ use super::Leader;
 use crate::base::timing::RENEWAL;
 use crate::council::Deposed;
 use crate::layout::{GroupId, Shelf};
+use crate::map::Command;
 use crate::map::groups::{Change, Group, INDEXES};
 use crate::{Instant, planted};
 use indexes::Indexes;
@@ -90,19 +91,25 @@ impl Mover<'_> {
     async fn step(&mut self) -> Result<(), Deposed> {
         let leader = self.leader;
         self.look();
-        let covered = leader.read_groups(|it| {
-            BTreeSet::from_iter(it.living().flat_map(|it| it.1.exposure.covered.clone()))
-        });
-        for server in covered.into_iter().filter(|it| {
-            self.sight.conns.contains_key(it) && !planted!("returned-server-stays-covered")
-        }) {
-            leader.change_groups(Change::Uncover { server }).await?;
-        }
+        self.name_the_silent().await?;
         if leader.now() >= self.survey_at {
             self.indexes.load(&self.sight).await;
             self.give_up_lost_shelves().await?;
             self.survey_and_move().await?;
             self.tidy_shelves().await?;
+        }
+        Ok(())
+    }
+
+    /// Tells the sealers of pairs which servers may come to count as covered.
+    async fn name_the_silent(&mut self) -> Result<(), Deposed> {
+        let Sight { map, conns, silent, .. } = &self.sight;
+        let mut servers = &map.silent | silent;
+        servers.retain(|at| {
+            !conns.contains_key(at) && !self.groups(|it| it.exposure.pairs.contains(at)).is_empty()
+        });
+        if servers != map.silent {
+            self.change_map(Command::Silent { servers }).await?;
         }
         Ok(())
     }
@@ -137,6 +144,11 @@ impl Mover<'_> {
     async fn survey_and_move(&mut self) -> Result<(), Deposed> {
         let (leader, began) = (self.leader, self.leader.now());
         let has_pairs = began >= self.pairs_at.0 && began < self.troubled_at + LATE_SEALS;
+        // Either these surveys see a pair, or its sealer sees this map and has the silent server uncovered.
+        let uncoverings = leader.read_groups(|it| it.uncoverings);
+        let is_told = !has_pairs
+            || self.sight.map.silent.is_empty()
+            || self.sight.publish().await.len() == self.sight.conns.len();
         let surveys = self.sight.conns.values().map(async |conn| {
             let sweeps = !self.swept.contains(&conn.server);
             Some((
@@ -166,7 +178,9 @@ impl Mover<'_> {
         }
         unsettled.extend(jobs.groups());
         if has_pairs {
-            self.note_mended(&surveyed, &unsettled).await?;
+            if is_told {
+                self.note_mended(&surveyed, &unsettled, uncoverings).await?;
+            }
             let pause =
                 if unsettled.is_empty() { PAUSE_MAX.min(2 * self.pairs_at.1) } else { PAUSE_MIN };
             self.pairs_at = (leader.now() + pause.max(rest), pause);
@@ -198,6 +212,7 @@ impl Mover<'_> {
         &self,
         surveyed: &BTreeSet<usize>,
         unsettled: &BTreeSet<GroupId>,
+        uncoverings: u64,
     ) -> Result<(), Deposed> {
         let (leader, Sight { map, silent, .. }) = (self.leader, &self.sight);
         let mut groups = self.groups(|it| it.exposure.could_be_mended(surveyed, silent, map));
@@ -216,7 +231,11 @@ impl Mover<'_> {
             .borrow_mut()
             .retain(|server, _| !silent.contains(server) || planted!("replaced-copies-count"));
         leader
-            .change_groups(Change::Mended { groups, silent: silent.clone(), seen: now.revision() })
+            .change_groups(Change::Mended {
+                groups,
+                silent: silent.clone(),
+                seen: (now.revision(), uncoverings),
+            })
             .await
     }
 

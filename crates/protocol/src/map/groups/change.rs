@@ -35,8 +35,9 @@ pub enum Change {
     Tick(Tick),
     /// Makes the group of the indexes, unless there is one.
     MakeIndexes { random: u64 },
-    /// Notes that the pairs of some groups are whole without the `silent` servers, if the map is still the one `seen`.
-    Mended { groups: Vec<GroupId>, silent: BTreeSet<usize>, seen: Revision },
+    /// Notes that the pairs of some groups are whole without the `silent` servers, unless the map or
+    /// the count of uncoverings has changed since it was `seen`.
+    Mended { groups: Vec<GroupId>, silent: BTreeSet<usize>, seen: (Revision, u64) },
     /// Notes that a server may have copies again that nothing replaces.
     Uncover { server: usize },
 }
@@ -90,16 +91,23 @@ impl Groups {
                 let label = Label { name: INDEXES.into(), owner: String::new(), keep: KEEP_MAX };
                 self.find_or_make(label, random);
             }
-            Change::Mended { groups, silent, seen } if seen == map.revision() => {
+            Change::Mended { groups, silent, seen }
+                if seen == (map.revision(), self.uncoverings) =>
+            {
                 for group in groups {
-                    self.living.entry(group).and_modify(|it| it.exposure.mend(&silent));
+                    self.living
+                        .entry(group)
+                        .and_modify(|it| it.exposure.mend(&(&silent & &map.silent)));
                 }
             }
-            Change::Uncover { server } => {
-                self.living.values_mut().for_each(|it| _ = it.exposure.covered.remove(&server));
-            }
+            Change::Uncover { server } => self.uncover(server),
             Change::Enter { .. } | Change::Survey { .. } | Change::Mended { .. } => {}
         }
+    }
+
+    pub(super) fn uncover(&mut self, server: usize) {
+        self.uncoverings += 1;
+        self.living.values_mut().for_each(|it| _ = it.exposure.covered.remove(&server));
     }
 
     fn attend(

@@ -61,6 +61,8 @@ pub struct Groups {
     serial: u64,
     /// Counts the times that a group has got a longer keep time.
     relabelled: u64,
+    /// Counts the times that a server may have got copies which an earlier survey has missed.
+    pub(crate) uncoverings: u64,
 }
 
 /// A group that lives.

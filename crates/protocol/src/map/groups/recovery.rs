@@ -64,6 +64,13 @@ impl Groups {
                 group.exposure.retire(server);
             }
         }
+        for &server in before
+            .silent
+            .difference(&after.silent)
+            .filter(|_| !planted!("returned-server-stays-covered"))
+        {
+            self.uncover(server);
+        }
         let has_joined_a_rack = |at| after.rack(at).is_some_and(|it| Some(it) != before.rack(at));
         if after.members().any(has_joined_a_rack) {
             for Group { exposure, .. } in self.living.values_mut() {

@@ -81,6 +81,16 @@ play!(
     "5 servers, steady: a join 1h; a pair 0,2; down 0 20s; wait 25s; a pair 0,1; down 0,1 10s; a cannot list"
 );
 
+// Clients seal on a server that only the leader cannot reach, and that it has covered.
+play!("moves/pair-on-a-covered-server", "5 servers, steady: a join 1h; a pair 0,2; [let C 100s|let C 42s]; leader cut 0 $C; wait 40s; a pair [0,1|1,0|2,0,3,1];
+    [down 0,1 10s; a may list|risky; down 1 20s; wait 1s; wipe 0; abandon 1; a list]; wait 60s");
+
+// The last copy of a part is on a draining server. The loss of its next server must not pass for the first loss again.
+play!(
+    "moves/last-copy-drains",
+    "steady, [2 servers: let H 0|3 servers: let H 0,2; rack 0,2 east; wait 1s]; a join 1h; a pair 0,1; risky; drain 1; wipe 0; wait 10s; wipe $H; a list"
+);
+
 // A server comes back with the copies that were replaced, of which some have been freed.
 play!("moves/returning-server", "3 servers: a join 1h; a pair 0,1; a pair [0,1|1,0|0,2,1,0]; [down|freeze] 0 40s; whole 30s; a insists free; [wait 0s|leader killed 50s];
     200 times a may read 1 then b start now then b may read 1 then b exit then wait 200ms; wait 30s; a tidy");
@@ -109,6 +119,14 @@ play!("moves/leader-fails-in-a-repair", "3 servers, steady: a join 1h; a pair 0,
 play!("moves/leader-is-overtaken", "3 servers, steady: a join 1h; a seal 0,1; a pair 0,1; a seal 0; leader cut 0 1s; drain 0;
     & at point [#40] [300ms|6s] then leader deposed 0s then wait 6s; wait 3s; b read 0; a free; b read 2; await; remove 0; wait 20s; a tidy");
 
+// A deposed leader finds its successor's guest before any index has that, and sleeps before it frees anything.
+play!("moves/deposed-sweeper", "3 servers, steady: let N [#4]; a join 1h; a pair 1,2; a seal 2*30; a seal 0; leader cut 0 1h; wait 2s; drain 0;
+    & at verb leader 1 0 pause 2.4s free.claim; leader deposed 0s; wait 1ms; at verb leader 1 0 pause 2.4s settings.commit; down 2 600ms; wait 8s; await; a tidy");
+
+// A guest's server is lost while no other has room. The place where that part was first sealed proves nothing.
+play!("moves/lost-guest-without-room", "3 servers: a join 1h; a pair 0*9,1*9; drain 0; wait 20s; add 0; a:other join 1h; a:other seal 0*56;
+    abandon 2; wait 10s; a:other free; whole 60s");
+
 // The wardens lose their disks during a move, or after it.
 play!("moves/old-disks", "4 servers, steady: a join 1h; a seal 0,1; a pair 0,1; [wait 0s|wardens saved]; leader far 10ms; drain 0; [moving|moving; wait 0s~1s|remove 0];
     wardens [restored|restarted] 1s; wait 20s; a tidy; replace 1; a tidy");
@@ -133,7 +151,7 @@ play!(
 );
 
 // The leader sleeps between a READ and its WRITE, and its pages go to other parcels meanwhile.
-play!("moves/leader-sleeps-in-a-copy", "2 servers, no-keep-alive, steady: a join 1h; a seal 0*30; a seal 1; let N [#10]; leader far 100ms from 0; drain 0;
+play!("moves/leader-sleeps-in-a-copy", "2 servers, no-keep-alive, steady: a join 1h; a seal 0*6; a seal 1; let N [#10]; leader far 100ms from 0; drain 0;
     at verb leader 1 0 pause 0s move; wait 10ms~50ms; leader pause 20s; wait 8s; 18 times a seal 1*3; wait 15s; 20 times a read %");
 
 // A sealer or a freer dies, or sleeps through a whole move.

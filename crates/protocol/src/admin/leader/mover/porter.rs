@@ -121,16 +121,17 @@ impl Porter {
         let (Porter { conn, seat, stride }, mut done) = (self, 0);
         while done < count {
             let range = done..count.min(done + *stride);
-            let Some(bytes) =
-                seat.keep_during(conn, async { Ok(source(range.clone()).await) }).await?
-            else {
-                return Ok(None);
+            // Without the keep-alive, only renewals keep the WRITEs of a leader that has slept from other holders' pages.
+            let (read, renews) =
+                (source(range.clone()), !planted!("porter-writes-without-a-lease"));
+            let bytes = if renews {
+                seat.keep_during(conn, async { Ok(read.await) }).await?
+            } else {
+                read.await
             };
-            // Without the keep-alive, only this check keeps the WRITEs of a leader that has slept from other holders' pages.
-            while (seat.must_renew_first(conn)
-                || conn.now() >= seat.renewal_at(conn).min(seat.renewed_at() + WRITE_AGE_MAX))
-                && !planted!("porter-writes-without-a-lease")
-            {
+            let Some(bytes) = bytes else { return Ok(None) };
+            let due = |seat: &Seat| seat.renewal_at(conn).min(seat.renewed_at() + WRITE_AGE_MAX);
+            while renews && (seat.must_renew_first(conn) || conn.now() >= due(seat)) {
                 seat.renew(conn).await?;
             }
             let (mut work, began) = (WorkList::labelled("move.write"), conn.now());

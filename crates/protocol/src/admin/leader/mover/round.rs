@@ -190,17 +190,22 @@ impl Mover<'_> {
         &mut self,
         change: impl Fn(usize, Option<&Shelf>) -> Option<Shelf>,
     ) -> Result<BTreeSet<usize>, Deposed> {
-        let (leader, map) = (self.leader, &self.sight.map);
+        let map = &self.sight.map;
         let changes = map.numbers().map(|at| (at, change(at, map.shelves().get(&at))));
         let changes =
             Vec::from_iter(changes.filter(|(at, shelf)| shelf.as_ref() != map.shelves().get(at)));
         if changes.is_empty() {
             return Ok(BTreeSet::new());
         }
-        let order = Order {
-            nonce: leader.around.runtime.random(u64::MAX),
-            command: Command::Shelve { changes },
-        };
+        self.change_map(Command::Shelve { changes }).await
+    }
+
+    pub(super) async fn change_map(
+        &mut self,
+        command: Command,
+    ) -> Result<BTreeSet<usize>, Deposed> {
+        let leader = self.leader;
+        let order = Order { nonce: leader.around.runtime.random(u64::MAX), command };
         if let Err(why) = leader.leadership.commit(order).await? {
             leader.warn(None, format!("parcels cannot be moved: {why}"));
             return Ok(BTreeSet::new());

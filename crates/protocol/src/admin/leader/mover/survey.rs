@@ -168,8 +168,8 @@ pub(super) async fn survey(
     Ok(found)
 }
 
-/// A part leaves a server that drains, or that shares a rack with its twin. Otherwise it replaces a twin that
-/// is lost or silent. Only one of a pair moves at a time, so that the other says where it must not go.
+/// A part first replaces a twin that is lost or silent. Then it leaves a server that drains, or that shares a rack
+/// with its twin. Only one of a pair moves at a time, so that the other says where it must not go.
 fn job_for(
     (sight, indexes): (&Sight, &Indexes),
     group: GroupId,
@@ -196,7 +196,9 @@ fn job_for(
     let goes_first =
         (drains(from), name) > (drains(other), twin) || planted!("both-twins-move-at-once");
     Ok(match lacks_twin {
-        true if drains(from) => Some((own, Job { source, name })),
+        true if drains(from) && planted!("last-copy-is-drained") => {
+            Some((own, Job { source, name }))
+        }
         true => Some((
             Kind { replaces_source: false, replaced: other, kept: Some(from), ..own },
             Job { source, name: twin },

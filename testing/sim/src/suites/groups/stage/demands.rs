@@ -217,6 +217,11 @@ impl Stage {
         }
         self.is_restless.set(false);
         world.executor.sleep_until(healed).await;
+        // Leaders that keep changing format no server.
+        let is_blank = |at: usize| self.pool[at].node.header().is_err();
+        while wardens::map(world).members().any(is_blank) && world.now() < healed + ms(30_000) {
+            world.sleep(ms(1_000)).await;
+        }
         self.play("z start; wait 2s").await;
         for (name, group) in names {
             let is_kept = |(key, member): (

@@ -118,7 +118,11 @@ impl Runner {
         for (page, &word) in pages.chunks(len).flat_map(|copy| copy.iter().zip(&words)) {
             let route = &self.shipper.0[page.server()].route;
             let write = route.touch((page.lease(), page.index()), Some(word), self.deadline, true);
-            write.await.map_err(|_| Failure::TimedOut)?;
+            if write.await.is_err() {
+                let held = pages.iter().filter(|page| self.client().cache.holds(page.lease()));
+                self.client().give_back_anywhere(&Vec::from_iter(held.copied()));
+                return Err(Failure::TimedOut);
+            }
         }
         self.stage.prepared.borrow_mut().insert(self.key(), (pages, words, copies));
         Ok(())
