@@ -162,9 +162,12 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 473 | [A TCP node can take its memory up front](473-memory-up-front.md) | stands |
 | 474 | [The build keeps thin LTO and its codegen units](474-the-builds-settings-stay.md) | stands |
 | 480 | [A cold grab claims its own batch](480-a-cold-grab-claims-its-own-batch.md) | stands; the target of 12 us is missed |
+| 520 | [A table that grows](520-a-table-that-grows.md) | stands |
+| 521 | [A put in three round trips](521-a-put-in-three-round-trips.md) | stands |
 | 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |
 | 571 | [Where the lists beyond two a visit come from](571-the-lists-beyond-two-a-visit.md) | stands |
 | 572 | [A quiet node serves its crowd on one thread](572-a-quiet-node-works-on-one-thread.md) | stands |
+| 573 | [What the main job still misses, and why](573-what-the-main-job-still-misses.md) | open |
 | 530 | [An upgrade is a format around the parts](530-an-upgrade-is-a-format-around-the-parts.md) | stands |
 | 531 | [The wardens confirm an orderly stop](531-an-orderly-stop-is-confirmed.md) | stands |
 
@@ -204,6 +207,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 166 | [A warm grab touches few pages of memory](166-a-warm-grab-touches-five-pages.md) | stands; the target is missed through C |
 | 167 | [A scattered return is one cache miss, so it must be short](167-a-return-is-one-cache-miss.md) | stands; the aim is missed |
 | 236 | [A cold grab through C waits for its cache misses together](236-a-cold-grab-waits-for-its-misses-together.md) | stands; the aims are missed |
+| 600 | [The command in the wheel](600-the-command-in-the-wheel.md) | stands |
+| 601 | [An interrupt is an early deadline](601-an-interrupt-is-an-early-deadline.md) | stands |
+| 602 | [Many puts in one call, and no copy under the GIL](602-many-puts-and-no-copy-under-the-gil.md) | stands |
 | 87 | [Every Python object owns its value through one guarded handle](87-one-guarded-handle-for-python.md) | stands |
 | 88 | [Dask's driver keeps the references to a shuffle's parcels](88-the-dask-driver-keeps-the-references.md) | replaced by 320 |
 | 320 | [A plug-in under Dask's own shuffle replaces our join](320-a-plug-in-under-dasks-shuffle.md) | stands |
@@ -367,6 +373,8 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A repair hid lost parcels](bug-repair-hides-lost-parcels.md)
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
+- [A lapse lost parcels that had to stay](bug-lapses-lost-living-parcels.md)
+- [An earlier namespace vouched for an old copy](bug-old-namespace-vouched-for-a-copy.md)
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
 - [A restore brought back the parcels of an ended group](bug-restore-raised-an-ended-group.md)
 - [A restored server answered from its old state](bug-restored-server-answered.md)

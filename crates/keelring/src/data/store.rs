@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use keelring_protocol::client::cache::{Cache, Grab, Handle, Notices, Refusal};
-use keelring_protocol::client::store::{self, StoreError, StoreHost};
+use keelring_protocol::client::store::{self, Announce, StoreError, StoreHost};
 use keelring_protocol::client::transfer::JobError;
 use keelring_protocol::council::Unanswered;
 use keelring_protocol::{Instant, ServerId, ServerSet};
 use keelring_verbs::channel::Direction;
 
 use crate::data::transfer::{TransferPlan, attempt, attempt_in_parallel};
-use crate::os::clock;
 use crate::os::platform::{Os, block_on};
+use crate::os::{clock, waits};
 use crate::shared::Shared;
 use crate::{Busy, Error, PAGE_SIZE, Page, Result, StoreOptions, io};
 
@@ -32,7 +32,7 @@ pub(crate) struct BlockingStore<'a> {
 impl<'a> BlockingStore<'a> {
     /// A call that begins now. `first_server` has the first of the bytes that it continues.
     pub fn new(shared: &'a Shared, options: StoreOptions, first_server: Option<usize>) -> Self {
-        let inner = store::Store::new(shared, options, shared.io.deadline)
+        let inner = store::Store::new(shared, options, shared.io.deadline())
             .after(first_server.map(ServerId::new));
         BlockingStore { shared, inner }
     }
@@ -63,23 +63,23 @@ impl<'a> BlockingStore<'a> {
         self.inner.may_grab_apart(others)
     }
 
-    pub fn write(&mut self, bytes: &[u8]) -> Result<Vec<Page>> {
-        finish(self.shared, self.inner.write(bytes)).map(own)
-    }
-
     /// Writes so many copies of bytes that continue the `earlier` ones.
     pub fn write_copies(
         &mut self,
         bytes: &[u8],
         copies: u8,
         earlier: &[Vec<Page>; 2],
+        announce: Announce<'_>,
     ) -> Result<[Vec<Page>; 2]> {
         let [first, second] = earlier.each_ref().map(|copy| Some(copy.first()?.0.server()));
         match copies {
-            1 => Ok([self.write(bytes)?, Vec::new()]),
+            1 => {
+                Ok([own(finish(self.shared, self.inner.write_once(bytes, announce))?), Vec::new()])
+            }
             2 if !self.shared.cache.sites().has_two_racks() => Err(crate::Invalid::OneRack.into()),
             2 => {
-                let write = self.inner.write_twice(bytes, first.zip(second).map(Into::into));
+                let write =
+                    self.inner.write_twice(bytes, first.zip(second).map(Into::into), announce);
                 finish(self.shared, write).map(|copies| copies.map(own))
             }
             _ => Err(crate::Invalid::Copies.into()),
@@ -103,11 +103,14 @@ fn finish<T>(shared: &Shared, work: impl Future<Output = Attempt<T>>) -> Result<
 /// The user's error for a failure.
 pub(crate) fn explain(shared: &Shared, error: impl Into<StoreError<Error>>) -> Error {
     match error.into() {
+        StoreError::Final(error) => error,
+        // The notice of a lost lease is given only once.
+        StoreError::Refused(lost @ Refusal::LeaseLost(_)) => shared.explain(lost),
+        _ if waits::was_interrupted() => Busy::Interrupted.into(),
         StoreError::Refused(refusal) => shared.explain(refusal),
         StoreError::TimedOut => Busy::TimedOut.into(),
         StoreError::Wardens(Unanswered::Busy) => Busy::Undecided.into(),
         StoreError::Wardens(Unanswered::NoWarden) => Busy::NoWarden.into(),
-        StoreError::Final(error) => error,
     }
 }
 
@@ -157,12 +160,16 @@ impl StoreHost for &Shared {
         &self.cache
     }
 
+    fn is_interrupted(&self) -> bool {
+        waits::is_interrupted()
+    }
+
     fn random(&self, bound: usize) -> usize {
         fastrand::Rng::with_seed(clock::now().0).usize(..bound)
     }
 
     async fn sleep_until(&self, until: Instant) {
-        std::thread::sleep(until - clock::now());
+        std::thread::sleep(waits::slice(until - clock::now()));
     }
 
     async fn grab(&self, mut grab: Grab<'_, Os>) -> Result<Vec<Handle>, Refusal> {
@@ -196,7 +203,9 @@ impl StoreHost for &Shared {
             }
         }
         let mut plan = with_patience(plan, waits);
-        let is_shared = pages.len() > count && bytes.len() >= PARALLEL_LEN_MIN;
+        // Only the thread that moves the bytes can let go of them early.
+        let is_shared =
+            pages.len() > count && bytes.len() >= PARALLEL_LEN_MIN && !waits::is_watched();
         // SAFETY: `bytes` is borrowed for the call, and a write only reads it.
         unsafe {
             if is_shared { attempt_in_parallel(self, plan) } else { attempt(self, &mut plan) }

@@ -1,5 +1,8 @@
 //! A membership of a group.
 
+mod batch;
+mod unwanted;
+
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -101,7 +104,7 @@ pub(crate) fn join_group(client: &Client, name: &str, keep: Duration) -> Result<
         (ClientRef(client.shared_unchecked().clone()), NEXT_NUMBER.fetch_add(1, Relaxed));
     let group = Group(Arc::new(GroupInner { client, name: name.into(), number }));
     let (name, wanted) = (name.to_owned(), Arc::downgrade(&group.0));
-    let until = clock::now() + shared.io.deadline;
+    let until = clock::now() + shared.io.deadline();
     let join = || {
         shared.calls.run_until(until, async move |context| {
             let member = context.parcels.join(&name, keep, until).await?;
@@ -157,7 +160,9 @@ impl Group {
     pub fn put_with(&self, key: &[u8], bytes: &[u8], options: StoreOptions) -> Result<ParcelRef> {
         check_key(key)?;
         let mut store = BlockingStore::new(self.client().get()?, options, None);
-        let mut pages = store.write_copies(bytes, options.copies, &Default::default())?;
+        let (earlier, put) = Default::default();
+        let announce = |pages: &[_]| self.announce(&earlier, pages, &put);
+        let mut pages = store.write_copies(bytes, options.copies, &earlier, &announce)?;
         self.seal_until(key, &mut pages[..options.copies.into()], bytes.len() as u64, store.until())
     }
 
@@ -199,8 +204,32 @@ impl Group {
             key,
             std::slice::from_mut(pages),
             len,
-            clock::now() + self.client().get()?.io.deadline,
+            clock::now() + self.client().get()?.io.deadline(),
         )
+    }
+
+    /// Has the slots for a parcel claimed while its `last` pages are being written. They are kept until `put` is dropped.
+    pub(super) fn announce(&self, earlier: &[Vec<Page>; 2], last: &[Vec<Handle>], put: &Arc<()>) {
+        let runs = |(earlier, last): (&Vec<Page>, &Vec<Handle>)| {
+            let mut runs = Vec::new();
+            for page in earlier.iter().map(|page| &page.0).chain(last) {
+                match runs.iter_mut().find(|(server, _)| *server == page.server()) {
+                    Some((_, pages)) => *pages += 1,
+                    None => runs.push((page.server(), 1)),
+                }
+            }
+            runs
+        };
+        let copies = Vec::from_iter(earlier.iter().zip(last).map(runs));
+        let (Ok(shared), number, put) = (self.client().get(), self.0.number, Arc::downgrade(put))
+        else {
+            return;
+        };
+        shared.calls.post(async move |context| {
+            if let Some(member) = context.members.borrow().get(&number) {
+                context.parcels.announce(member, &copies, &put);
+            }
+        });
     }
 
     pub(super) fn seal_until(
@@ -225,8 +254,10 @@ impl Group {
             let copies = Vec::from_iter(copies.iter().map(Vec::as_slice));
             parcels.seal_copies(member, &key, (&copies, len), until).await
         };
-        let seal =
-            || self.call(until, Late::Finish, seal).map_err(|failure| explain(shared, failure));
+        let seal = || {
+            self.seal_unless_unwanted(until, |sealed| vec![*sealed], seal)
+                .map_err(|failure| explain(shared, failure))
+        };
         // The grab of a page came after the report of every earlier loss on that page's server.
         if len > 0 { seal() } else { reporting_loss(shared, seal) }
     }
@@ -283,7 +314,7 @@ impl Group {
     /// silent. In the second case the group has ended, and its pages there come back with the server.
     pub fn close(&self) -> Result<()> {
         let shared = self.client().get()?;
-        let until = clock::now() + shared.io.deadline;
+        let until = clock::now() + shared.io.deadline();
         let close = || {
             self.call(until, Late::Stop, async move |parcels, member| {
                 parcels.close(member, until).await
