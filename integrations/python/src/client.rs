@@ -260,6 +260,9 @@ impl Client {
 
     #[pyo3(signature = (*_exception))]
     fn __exit__(&self, py: Python<'_>, _exception: &Bound<'_, PyTuple>) -> PyResult<()> {
+        // A job that has survived the loss of a server must not fail at its end.
+        let unreachable = py.import("keelring.errors")?.getattr("UnreachableError")?;
         self.close(py)
+            .or_else(|error| error.is_instance(py, &unreachable).then_some(()).ok_or(error))
     }
 }
