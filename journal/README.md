@@ -164,6 +164,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 473 | [A TCP node can take its memory up front](473-memory-up-front.md) | stands |
 | 474 | [The build keeps thin LTO and its codegen units](474-the-builds-settings-stay.md) | stands |
 | 480 | [A cold grab claims its own batch](480-a-cold-grab-claims-its-own-batch.md) | stands; the target of 12 us is missed |
+| 510 | [The leader moves parts, in rounds](510-the-leader-moves-parts.md) | stands |
+| 511 | [Two whole copies, and no erasure codes](511-no-erasure-codes.md) | stands |
 | 520 | [A table that grows](520-a-table-that-grows.md) | stands |
 | 521 | [A put in three round trips](521-a-put-in-three-round-trips.md) | stands |
 | 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |

@@ -64,7 +64,9 @@ impl Connection {
     }
 
     fn check(&self, work: &WorkList) {
-        for &verb in work.verbs() {
+        // A leader's paced READs of whole pages may be cut anywhere.
+        let is_copy = self.ends.process.is_leader() && work.labels() == ["parcel.read"];
+        for &verb in work.verbs().iter().filter(|_| !is_copy) {
             if let Err(what) = self.ends.world.node.check(verb, work.labels() == ["format"]) {
                 self.ends
                     .world

@@ -151,7 +151,37 @@ impl Parcels {
                     .map(move |&at| (at, Part::new(nonce, len, links), Vec::new()))
             }));
         }
-        self.seal_roots(seal, level).await
+        let reference = self.seal_roots(seal, level).await?;
+        for root in reference.twin.iter().flat_map(|twin| [reference.server(), twin.server()]) {
+            self.expect_counted(root, &shares, until).await?;
+        }
+        Ok(reference)
+    }
+
+    /// The wardens may have searched for a server's pairs before ours existed. They tell the other servers first.
+    async fn expect_counted(
+        &self,
+        root: usize,
+        shares: &BTreeMap<usize, Share>,
+        until: Instant,
+    ) -> Result<(), Failure> {
+        let read = async |conn: &Rc<Connection>| self.sessions.newer_map(conn).await;
+        let newer = self.sessions.on_server(root, until - self.runtime.now(), read).await?;
+        for (&server, share) in shares.iter().filter(|_| !planted!("covered-server-gets-a-pair")) {
+            let (is_lost, is_silent) = {
+                let known = self.sessions.settings();
+                let map = newer.as_ref().unwrap_or(&known);
+                let is_replaced =
+                    map.latest_format_id(server).is_some_and(|id| id != share.format_id);
+                (is_replaced || !map.lists(server), map.silent.contains(&server))
+            };
+            if is_lost {
+                return Err(Failure::unreachable(server));
+            } else if is_silent {
+                self.groups.uncover(server, until).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn seal_roots(

@@ -20,8 +20,8 @@ use crate::client::parcels::{Failure, ParcelError, ParcelRef};
 use crate::client::transfer::Delay;
 use crate::connection::steps;
 use crate::layout::{GroupId, GroupState, Link, Shelves, SlotState, Spot};
-use crate::map::Request;
-use crate::map::groups::{Closed, GroupRecord, Records, Share};
+use crate::map::groups::{Change, Closed, GroupRecord, Records, Share};
+use crate::map::{Command, Order, Reply, Request};
 use crate::{Connection, Fault, Instant, ServerSet, planted};
 
 /// A parcel that a group has.
@@ -114,6 +114,12 @@ impl Groups {
             all.loss = all.loss.or(loss);
         }
         Ok(all)
+    }
+
+    /// Tells the wardens that a server has a copy which they have not replaced.
+    pub async fn uncover(&self, server: usize, until: Instant) -> Result<(), Failure> {
+        let order = Order { nonce: 0, command: Command::Groups(Change::Uncover { server }) };
+        self.ask::<Reply>(&Request::Commit(order.into()), until).await.map(drop)
     }
 
     /// Whether every root in these shares has a twin in another.
