@@ -62,7 +62,14 @@ play!(
 // A closed group's last server is removed before its share has gone. The close holds.
 play!(
     "groups/removal-after-half-a-close",
-    "2 servers: a join 1h; a seal 0; a seal 1; down 1 5s; a cannot close; wait 3s;
+    "2 servers, steady: a join 1h; a seal 0; a seal 1; down 1 5s; a cannot close; wait 3s;
+    [replace 1|abandon 1; add 1]; back 5s"
+);
+
+// The same while leaders fail. The close must outwait them, or it may never be committed.
+play!(
+    "groups/removal-after-a-patient-close",
+    "2 servers: a join 1h; a seal 0; a seal 1; down 1 25s; & a cannot within 20s close; wait 25s; living 0;
     [replace 1|abandon 1; add 1]; back 5s"
 );
 
