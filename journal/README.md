@@ -601,3 +601,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [homes-in-turn-with-325c1a76.md](runs/homes-in-turn-with-325c1a76.md) | Grabs of 3e9c2582 on 4 to 64 servers, in turn with 325c1a76 and Redis |
 | [review-of-the-restore-and-lease-changes.md](runs/review-of-the-restore-and-lease-changes.md) | A review of the changes to restores, leases, the map and Dask |
 | [attack-on-open-takes-positions-and-homes.md](runs/attack-on-open-takes-positions-and-homes.md) | An attack on open takes, the ledger of positions, homes and the event loop |
+| [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |
