@@ -15,6 +15,18 @@ These are three turns through C on 32 quiet cores, with `scripts/workloads NAME 
 | `wide` on 32 servers: missed, % | not run | 0.081, 0.087, 0.084 |
 | its lists a second; most reserved, % | | 17; 3.8, 3.7, 3.7 |
 
+ad9912eb is without that fault. **Only the third turn was quiet.** In the first two, the processors waited for their host for 59 and 34 s during 916cbd94's runs, and for 166 and 136 s during ad9912eb's.
+
+| | 916cbd94 | ad9912eb |
+|---|---|---|
+| `large`: missed, % | 1.3, 0.57, 0.52 | 1.6, 1.0, 0.23 |
+| `flat-out`: M pages/s | 56, 62, 70 | 53, 54, 77 |
+| its p99, us | 0.73, 0.67, 0.51 | 0.51, 0.51, 0.38 |
+| `tidewell`: missed, %; p99, us | not run | 0.046, 0.042, 0.031; 2.4, 2.3, 1.9 |
+| background's; servers' cores | | 3.6, 3.2, 2.5; 1.5, 1.3, 1.2 |
+
+So the gains in `large` and in `flat-out`'s rate rest on one turn.
+
 ## The background: 105 ns a page, against a limit of about 30
 
 This profile is of 96 clients on five cores, before these entries.
