@@ -51,6 +51,11 @@ When a round of moves begins its hold, every share of a group now gets at least 
 One of these plays put the leader 300 ms from a server, and its close never returned. From about 200 ms, a near watcher ended the half-second lease of the leader's borrowed seat before each commit, and did not free the parts itself.
 A freer that is fenced now tries once more with a client's lease.
 
+## A discarded guest passed for freed
+
+A repair discarded a damaged root that had moved, and the index dropped its entry. Clients then looked on its first server, which showed no damage. While the twin was silent, a read gave `Gone`, and a free succeeded without effect.
+An index now keeps its entries for a damaged share, and those for lost servers while a group with pairs is partly lost.
+
 ## A stray outlives its index
 
 This is open. Only the index says that a silent server's copies were replaced. If all its copies are lost while the leader changes, the wardens drop the shelf, and those strays count again, freed or not.

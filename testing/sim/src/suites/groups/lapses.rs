@@ -103,3 +103,7 @@ scene!("groups/stray-beside-a-lost-index", 0..2, |seed, traced| {
     );
     super::stage::run(&text, seed, traced)
 });
+
+// A repair discards a root that has moved. Its first server lacks it too, which proves no free of the silent twin.
+play!("groups/discarded-guest", "3 servers, steady: a join 1h; a pair 0,1; drain 0; wait 5s; add 0; a exit; let N [#8]; damage 2 root; repair 2;
+    [wait 0s|drain 2; remove 2]; wait 20s; down 1 10s; b start; b may read; b may within 3s free; wait 12s; b read; risky");
