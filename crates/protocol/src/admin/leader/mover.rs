@@ -264,8 +264,11 @@ impl Mover<'_> {
         .await?;
         // Only its entry shows that a guest was on a server that is lost.
         if began >= self.prune_at {
-            let keeps_lost = !self.groups(|it| it.exposure.is_exposed()).is_empty()
-                && !planted!("lost-guest-is-forgotten");
+            let may_lack_one = |it: &Group| {
+                it.exposure.is_exposed() || it.lost_on.is_some() && !it.exposure.pairs.is_empty()
+            };
+            let keeps_lost =
+                !self.groups(may_lack_one).is_empty() && !planted!("lost-guest-is-forgotten");
             self.indexes.prune(&self.sight, keeps_lost).await;
             self.prune_at = began + PRUNE_PAUSE * self.indexes.entries() as u32;
         }
