@@ -360,6 +360,7 @@ impl Drop for Crossing<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::connection::dying::Dying;
 
     #[test]
     fn a_clients_sessions_take_turns_only_once_their_link_has_crawled_twice() {
@@ -386,6 +387,25 @@ mod tests {
         let crawls = (2, Instant(0));
         link.allowance.set(Allowance { bytes: 38_937, crawls, is_cleared: true, tried: 0 });
         assert!(link.turns().is_none());
+    }
+
+    #[test]
+    fn a_link_that_has_just_been_wide_crawls_only_if_its_lists_stay_late() {
+        let clock = Rc::new(Dying::default());
+        let conn = clock.connect();
+        conn.link.shared.get_or_init(Rc::default);
+        let takes_turns_after = |bytes, millis| {
+            let mut work = WorkList::new();
+            work.read(0, bytes);
+            let crossing = Crossing::begin(&conn, &work);
+            clock.now.update(|now| now + Duration::from_millis(millis));
+            crossing.answered();
+            conn.link.turns().is_some()
+        };
+        assert!(!takes_turns_after(2 * CRAWL, 1));
+        // The first four end within `WIDE_MEMORY`.
+        let late = [(); 6].map(|()| takes_turns_after(2 * EMPTY, 450));
+        assert_eq!(late, [false, false, false, false, false, true]);
     }
 
     #[test]

@@ -214,90 +214,14 @@ impl Rest<'_> {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use keelring_verbs::{KeepAliveToken, ServerHello, Session};
 
     use super::*;
+    use crate::connection::dying::Dying;
     use crate::connection::steps;
-    use crate::layout::{Geometry, Header};
-    use crate::{Event, Runtime};
-
-    /// A session that fails its first work list and answers no later one, and a clock that stands still.
-    #[derive(Default)]
-    struct Dying {
-        has_posted: Cell<bool>,
-    }
-
-    impl Session for Dying {
-        fn server_hello(&self) -> ServerHello {
-            let (incarnation, doubted_stop, place, uptime, started_at, keep_alive) =
-                Default::default();
-            ServerHello {
-                region_len: u64::MAX,
-                incarnation,
-                doubted_stop,
-                place,
-                uptime,
-                started_at,
-                keep_alive,
-            }
-        }
-
-        fn post(&self, _: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {
-            match self.has_posted.replace(true) {
-                false => Box::pin(async { Err(InDoubt("it has died".into())) }),
-                true => Box::pin(std::future::pending()),
-            }
-        }
-
-        fn token(&self) -> KeepAliveToken {
-            KeepAliveToken::default()
-        }
-
-        fn ack(&self, _: KeepAliveToken) {}
-
-        fn end(&self) {}
-    }
-
-    impl Runtime for Dying {
-        fn now(&self) -> Instant {
-            Instant::default()
-        }
-
-        fn sleep_until(&self, _: Instant) -> Pending<'_, ()> {
-            Box::pin(std::future::pending())
-        }
-
-        fn yield_now(&self) -> Pending<'_, ()> {
-            Box::pin(async {})
-        }
-
-        fn random(&self, _: u64) -> u64 {
-            0
-        }
-
-        fn phase(&self) -> u64 {
-            0
-        }
-
-        fn report(&self, _: Event) {}
-    }
 
     #[test]
     fn the_outcome_of_a_piece_is_seen_without_waiting_for_later_replies() {
-        let (pool, pool_id, founding, server, format_id, revision) = Default::default();
-        let geometry = Geometry::new(1024);
-        let header = Header {
-            pool,
-            pool_id,
-            founding,
-            server,
-            format_id,
-            revision,
-            geometry,
-            earlier_formats: Default::default(),
-        };
-        let dying = Rc::new(Dying::default());
-        let conn = Connection::new(dying.clone(), dying, &header).unwrap();
+        let conn = Rc::new(Dying::default()).connect();
         let mut work = WorkList::labelled(steps::ADOPT_READ);
         work.read(0, 2 * WINDOW_FIRST);
         assert!(matches!(conn.post(work).now_or_never(), Some(Err(Fault::Unreachable(_)))));

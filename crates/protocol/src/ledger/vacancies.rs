@@ -40,3 +40,19 @@ impl Ledger {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::Geometry;
+
+    #[test]
+    fn no_vacancy_is_in_a_row_that_a_reader_refuses() {
+        let (layout, mut vacant) = (Layout::new(Geometry::new(1024), 0), Vec::new());
+        let mut ledger = Ledger::new();
+        ledger.place(&Vec::from_iter(0..1_000), &mut Vec::new());
+        ledger.vacancies(&layout, 1_000, &mut vacant);
+        let last = vacant.iter().map(|page| page.position() / ROW_LEN as u32).max();
+        assert_eq!(last, Some(rows_for(1024) - 1));
+    }
+}

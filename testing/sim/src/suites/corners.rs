@@ -1,5 +1,7 @@
 //! One short script for each rare path that random faults reach only with a lucky seed.
 
+mod late;
+
 use std::rc::Rc;
 
 use futures_util::future::join;

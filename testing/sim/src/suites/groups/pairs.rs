@@ -80,6 +80,13 @@ play!(
     & at verb a 0 0 pause 0s~2s free.claim; a free; b insists read; remove 0; b insists read; wait 6s; sealed 0"
 );
 
+// It sleeps through the whole move.
+play!(
+    "pairs/free-after-a-move",
+    "3 servers, no-keep-alive, steady: a join 1h; a seal 0; let N [#4]; wait 0s~1s;
+    & at verb a 0 0 pause [2s|3s] free.claim then drain 0; a free; await; b insists read; remove 0; b insists read; wait 6s; sealed 0"
+);
+
 async fn open(stage: &Rc<Stage>) -> Manifest {
     let reference = stage.oracle().parcels[0].reference.expect("it was sealed");
     Manifest::load(&stage.runner("b").shipper, reference).await.expect("it is whole")
