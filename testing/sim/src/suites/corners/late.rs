@@ -176,7 +176,7 @@ fn late_flush(seed: u64, traced: bool) -> Outcome {
         client.give_back_anywhere(&pages[..1]);
         client.flush().await;
         grab_all(&client).await;
-        pages[1..].iter().for_each(|&page| _ = client.cache.give_back(page));
+        pages[1..].iter().for_each(|&page| client.cache.give_back(page));
         client.flush().await;
     })
 }
