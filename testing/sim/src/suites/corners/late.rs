@@ -25,6 +25,7 @@ scene!("corners/late-after-an-outage", 0..8, late_after_an_outage);
 scene!("corners/forgotten-holder", 0..8, forgotten_holder, reaches["Poisoned"]);
 scene!("corners/seal-behind-a-close", 0..8, seal_behind_a_close);
 scene!("corners/late-flush", 0..8, late_flush);
+scene!("corners/late-resume", 0..8, late_resume);
 
 /// There is no keep-alive, so a session outlasts any pause.
 fn pool(seed: u64, wardens: usize, seats: u32) -> Scenario {
@@ -178,5 +179,20 @@ fn late_flush(seed: u64, traced: bool) -> Outcome {
         grab_all(&client).await;
         pages[1..].iter().for_each(|&page| client.cache.give_back(page));
         client.flush().await;
+    })
+}
+
+/// A holder comes back to a seat that is fenced, while its reclaimer sleeps.
+fn late_resume(seed: u64, traced: bool) -> Outcome {
+    ordeal(pool(seed, 0, 4), traced, async |world| {
+        let (reclaimer, holder) = (fleet::start_warden(world), start_holder(world).await);
+        inject(world, Kind::Reset, 0, &holder.process);
+        inject(world, Kind::Pause, 5_500, &holder.process);
+        posted(world, "adopt.fence").await;
+        inject(world, Kind::Pause, 3_000, &reclaimer);
+        world.sleep(ms(5_000)).await;
+        if holder.cache.counters().leases_lost.get() == 0 {
+            world.fail("double_hold", "a client has kept its lease on a fenced seat".into());
+        }
     })
 }
