@@ -10,6 +10,9 @@ use prometheus::{GaugeVec, IntCounter, Opts, Registry, TextEncoder};
 use crate::http;
 use crate::view::{ClientView, LiveView, PoolView, Usage};
 
+/// The most clients that get series of their own. A large fleet's would swamp Prometheus.
+const CLIENTS_MAX: usize = 1_000;
+
 /// Serves `/metrics` for as long as the process lives, and says where. A scrape reads the latest
 /// view, so it neither waits for a silent server nor adds to the servers' load.
 pub fn serve(address: SocketAddr, pool: &Pool, warden: Arc<Warden>) -> Result<String> {
@@ -82,8 +85,17 @@ fn render(view: &PoolView, warden: &Stats) -> String {
     servers("ledger_segments", "Room for ledgers.", |usage| usage.ledger_segments);
     servers("used_ledger_segments", "Room that ledgers take.", |usage| usage.ledger_segments_used);
 
+    let live = view.live_clients();
+    let counts = [("true", live as f64), ("false", (view.clients.len() - live) as f64)];
+    page.gauges(
+        "clients",
+        "Clients, by whether they renew all their leases.",
+        "live",
+        counts.into_iter(),
+    );
+    let clients = view.notable_clients(CLIENTS_MAX);
     let leases = |name: &str, help, figure: fn(&ClientView) -> f64| {
-        let samples = view.clients.iter().map(|client| (&client.name, figure(client)));
+        let samples = clients.iter().map(|client| (&client.name, figure(client)));
         page.gauges(&format!("lease_{name}"), help, "client", samples);
     };
     leases("pages", "Pages that a client answers for.", |client| client.pages as f64);

@@ -8,10 +8,13 @@ use keelring::admin::{self, WardenReport};
 
 use crate::flags::PoolFile;
 use crate::output::{grouped, say, table};
-use crate::view::{ClientView, GroupView, PoolView, ServerView, TeamView};
+use crate::view::{ClientView, GroupView, PoolView, ServerView, TeamView, Usage};
 
 /// For how long the wardens may hold the command up.
 const PATIENCE: Duration = Duration::from_millis(1_500);
+
+/// The most clients, and the most groups, that are listed without `--all`.
+const ROWS_MAX: usize = 20;
 
 #[derive(clap::Args)]
 #[command(
@@ -23,6 +26,9 @@ pub struct Args {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
+    /// List every client and group, and not only 20 that are large or in trouble
+    #[arg(long)]
+    all: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -41,7 +47,7 @@ pub fn run(args: Args) -> Result<()> {
     if args.json {
         say(serde_json::to_string(&view)?);
     } else {
-        print(&view);
+        print(&view, if args.all { usize::MAX } else { ROWS_MAX });
     }
     let (usable, all) = (view.usages().count(), view.servers.len());
     strangers.iter().for_each(|(_, problem)| eprintln!("{problem}"));
@@ -50,21 +56,44 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn print(view: &PoolView) {
+fn print(view: &PoolView, most: usize) {
     let header = ["SERVER", "ADDRESS", "STATE", "FREE", "HELD", "SET ASIDE", "SEATS"];
-    say(table(&header, 3, view.servers.iter().map(server_row)));
+    let sum = |figure: fn(&Usage) -> u64| grouped(view.usages().map(|it| figure(it.1)).sum());
+    let up = format!("{} answer", view.usages().count());
+    let total = vec![
+        "all".into(),
+        String::new(),
+        up,
+        sum(|it| it.free),
+        sum(|it| it.held),
+        sum(|it| it.set_aside),
+    ];
+    let total = (view.servers.len() > 4).then_some(total);
+    say(table(&header, 3, view.servers.iter().map(server_row).chain(total)));
     for ServerView { server, problem, .. } in &view.servers {
         problem.iter().for_each(|problem| say(format!("server {server}: {problem}")));
     }
     if !view.clients.is_empty() {
         let header = ["CLIENT", "LEASE", "PAGES", "SERVERS"];
-        say(format!("\n{}", table(&header, 2, view.clients.iter().map(client_row))));
+        let rows = view.notable_clients(most).into_iter().map(client_row);
+        say(format!("\n{}", table(&header, 2, rows)));
+        if view.clients.len() > most {
+            let [live, all] =
+                [view.live_clients(), view.clients.len()].map(|it| grouped(it as u64));
+            say(format!("{live} of {all} clients are live. `--all` lists them all."));
+        }
     } else if view.usages().count() > 0 {
         say("\nNo clients.");
     }
     if !view.groups.is_empty() {
         let header = ["GROUP", "OWNER", "KEPT FOR", "MEMBERS", "PAGES", "PARTS", "SERVERS"];
-        say(format!("\n{}", table(&header, 3, view.groups.iter().map(group_row))));
+        say(format!("\n{}", table(&header, 3, view.groups.iter().take(most).map(group_row))));
+        if view.groups.len() > most {
+            say(format!(
+                "There are {} groups. `--all` lists them all.",
+                grouped(view.groups.len() as u64)
+            ));
+        }
     }
     if !view.teams.is_empty() {
         let row = |it: &TeamView| vec![it.pattern.clone(), grouped(it.pages), grouped(it.limit)];

@@ -1,4 +1,6 @@
-//! `keelring top` shows the servers and the clients live.
+//! `keelring top` shows the servers, the clients and the groups live.
+
+mod lists;
 
 use std::collections::VecDeque;
 use std::io::IsTerminal;
@@ -11,21 +13,20 @@ use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
 use ratatui::layout::Constraint::{Fill, Length};
 use ratatui::layout::{Layout, Rect};
 use ratatui::style::{Color, Stylize};
-use ratatui::text::{Line, Span};
-use ratatui::widgets::{
-    Block, BorderType, Paragraph, RenderDirection, Row, Sparkline, Table, Wrap,
-};
+use ratatui::text::Line;
+use ratatui::widgets::{Paragraph, RenderDirection, Sparkline, Wrap};
 use ratatui::{DefaultTerminal, Frame};
 use signal_hook::iterator::Signals;
 
+use self::lists::{Order, panel, short};
 use crate::flags::PoolFile;
-use crate::output::grouped;
 use crate::signals::stop_signals;
-use crate::view::{ClientView, LeaseHealth, LiveView, PoolView, ServerView, Usage};
+use crate::view::{LiveView, PoolView, Usage};
 
 const REFRESH: Duration = Duration::from_millis(500);
 const HISTORY_MAX: usize = 500;
-const BAR_WIDTH: u64 = 10;
+const PROBLEM_LINES_MAX: usize = 4;
+const KEYS: &str = " sort by (p)ages, (r)ate, (n)ame · ↑↓ scroll · tab: next list · (q)uit ";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,24 +43,18 @@ pub fn run(args: Args) -> Result<()> {
     Ok(outcome?)
 }
 
-#[derive(Clone, Copy)]
-enum Order {
-    Pages,
-    Rate,
-    Name,
-}
-
 struct Screen {
     view: PoolView,
     /// Pages taken and given in a second, newest first.
     history: VecDeque<[u64; 2]>,
     order: Order,
+    /// Which list scrolls: the servers, the clients or the groups.
+    focus: usize,
     scroll: usize,
 }
 
 fn show(mut terminal: DefaultTerminal, live: &LiveView, mut stop: Signals) -> std::io::Result<()> {
-    let mut screen =
-        Screen { view: live.now(), history: [].into(), order: Order::Pages, scroll: 0 };
+    let mut screen = Screen::new(live.now());
     let mut refresh_at = Instant::now();
     while stop.pending().next().is_none() {
         if Instant::now() >= refresh_at {
@@ -76,6 +71,7 @@ fn show(mut terminal: DefaultTerminal, live: &LiveView, mut stop: Signals) -> st
                 KeyCode::Char('p') => screen.order = Order::Pages,
                 KeyCode::Char('r') => screen.order = Order::Rate,
                 KeyCode::Char('n') => screen.order = Order::Name,
+                KeyCode::Tab => (screen.focus, screen.scroll) = ((screen.focus + 1) % 3, 0),
                 KeyCode::Down => screen.scroll += 1,
                 KeyCode::Up => screen.scroll = screen.scroll.saturating_sub(1),
                 KeyCode::PageDown => screen.scroll += 20,
@@ -88,6 +84,10 @@ fn show(mut terminal: DefaultTerminal, live: &LiveView, mut stop: Signals) -> st
 }
 
 impl Screen {
+    fn new(view: PoolView) -> Screen {
+        Screen { view, history: [].into(), order: Order::Pages, focus: 1, scroll: 0 }
+    }
+
     fn update(&mut self, view: PoolView) {
         self.view = view;
         let taken = self.total(|usage| usage.taken_per_s as u64);
@@ -105,16 +105,32 @@ impl Screen {
         });
         let problems: Vec<_> = problems.collect();
         let width = usize::from(frame.area().width).max(1);
-        let problems_height = problems.iter().map(|line| line.width().div_ceil(width) as u16).sum();
-        let servers_height = self.view.servers.len() as u16 + 3;
-        let heights =
-            [Length(1), Length(5), Length(servers_height), Length(problems_height), Fill(1)];
-        let [title, rates, servers, notes, clients] = Layout::vertical(heights).areas(frame.area());
+        let lines: usize = problems.iter().map(|line| line.width().div_ceil(width)).sum();
+        let heights = [Length(1), Length(5), Fill(1), Length(lines.min(PROBLEM_LINES_MAX) as u16)];
+        let [title, rates, rest, notes] = Layout::vertical(heights).areas(frame.area());
         frame.render_widget(self.title(), title);
         self.draw_rates(frame, rates);
-        frame.render_widget(self.servers(), servers);
         frame.render_widget(Paragraph::new(problems).wrap(Wrap { trim: false }), notes);
-        frame.render_widget(self.clients(clients.height.saturating_sub(3).into()), clients);
+
+        lists::sort(&mut self.view, self.order);
+        let view = &self.view;
+        let lens = [view.servers.len(), view.clients.len(), view.groups.len()];
+        // The list that scrolls gets what the others leave.
+        let heights = [0, 1, 2].map(|list| match lens[list] {
+            _ if list == self.focus => Fill(1),
+            0 => Length(0),
+            len => Length((len + 3).min(usize::from(rest.height / 3).max(7 - 2 * list)) as u16),
+        });
+        for (list, area) in Layout::vertical(heights).areas::<3>(rest).into_iter().enumerate() {
+            let (room, has_focus) = (area.height.saturating_sub(3).into(), list == self.focus);
+            if has_focus {
+                self.scroll = self.scroll.min(lens[list].saturating_sub(room));
+            }
+            let first = if has_focus { self.scroll } else { 0 };
+            let shown = first..lens[list].min(first + room);
+            let list = [lists::servers, lists::clients, lists::groups][list](view, shown);
+            frame.render_widget(list.table(area.width, if has_focus { KEYS } else { "" }), area);
+        }
     }
 
     fn title(&self) -> Line<'_> {
@@ -145,89 +161,57 @@ impl Screen {
             frame.render_widget(graph.block(panel(title)), halves[way]);
         }
     }
-
-    fn servers(&self) -> Table<'_> {
-        let mut header = vec!["#".into(), "ADDRESS".into(), "IN USE".into()];
-        header.extend(["FREE", "HELD", "ASIDE", "TAKEN/s", "GIVEN/s"].map(right));
-        let widths = [Length(2), Fill(1), Length(15)].into_iter().chain([Length(8); 5]);
-        let rows = self.view.servers.iter().map(server_row);
-        Table::new(rows, widths).header(Row::new(header).bold()).block(panel("Servers".into()))
-    }
-
-    fn clients(&mut self, rows_max: usize) -> Table<'_> {
-        let clients = &mut self.view.clients;
-        let rate = |client: &ClientView| client.taken_per_s + client.given_per_s;
-        clients.sort_by(|a, b| match self.order {
-            Order::Pages => b.pages.cmp(&a.pages),
-            Order::Rate => rate(b).total_cmp(&rate(a)),
-            Order::Name => a.name.cmp(&b.name),
-        });
-        self.scroll = self.scroll.min(clients.len().saturating_sub(rows_max));
-        let live = clients.iter().filter(|client| client.lease == LeaseHealth::Live).count();
-        let keys = " sort by (p)ages, (r)ate, (n)ame · ↑↓ scroll · (q)uit ";
-        let panel = panel(format!("Clients: {live} of {} live", clients.len()));
-        let mut header = vec!["NAME".into(), "LEASE".into()];
-        header.extend(["SERVERS", "PAGES", "TAKEN/s", "GIVEN/s"].map(right));
-        let widths = [Fill(1), Length(15), Length(8), Length(17), Length(8), Length(8)];
-        Table::new(clients.iter().skip(self.scroll).take(rows_max).map(client_row), widths)
-            .header(Row::new(header).bold())
-            .block(panel.title_bottom(Line::from(keys).right_aligned()))
-    }
 }
 
-fn server_row(view: &ServerView) -> Row<'_> {
-    let mut cells = vec![Line::from(view.server.to_string()), view.address.as_str().into()];
-    match &view.usage {
-        Some(usage) => {
-            cells.push(bar(usage.pages - usage.free, usage.pages));
-            let pages = [usage.free, usage.held, usage.set_aside].map(|pages| pages as f64);
-            let figures = pages.into_iter().chain([usage.taken_per_s, usage.given_per_s]);
-            cells.extend(figures.map(short).map(right));
+#[cfg(test)]
+mod tests {
+    use ratatui::Terminal;
+    use ratatui::backend::TestBackend;
+
+    use super::*;
+    use crate::view::{ClientView, GroupView, LeaseHealth, ServerView};
+
+    #[test]
+    fn a_large_pool_fits_a_small_terminal_with_no_number_cut() {
+        let usage = Usage {
+            pages: 1 << 29,
+            free: 123_456_789,
+            taken_per_s: 12_345_678.0,
+            read_bytes_per_s: Some(23_400_000_000),
+            written_bytes_per_s: Some(999_999),
+            ..Usage::default()
+        };
+        let server = |server| ServerView {
+            server,
+            address: "10.100.100.100:17400".into(),
+            reachable: server != 1023,
+            problem: None,
+            usage: (server != 1023).then(|| usage.clone()),
+        };
+        let client = |number| ClientView {
+            name: format!("{number:064}"),
+            pages: 12_345_678_901,
+            lease: LeaseHealth::Live,
+            silent_s: 0.0,
+            taken_per_s: 0.0,
+            given_per_s: 45_600.0,
+            servers: vec![0],
+        };
+        let mut group = GroupView::default();
+        (group.name, group.pages) = ("query-17".into(), 9_876_543_210);
+        let (servers, clients) =
+            ((0..1024).map(server).collect(), (0..10_000).map(client).collect());
+        let view =
+            PoolView { pool: "p".into(), servers, clients, groups: vec![group], teams: Vec::new() };
+        let mut terminal = Terminal::new(TestBackend::new(80, 24)).unwrap();
+        terminal.draw(|frame| Screen::new(view).draw(frame)).unwrap();
+        let text = terminal.backend().to_string();
+        let of_servers =
+            ["1023 10.100.100.100:17400 unreachable", "123 M", "12.3 M", "23.4 GB", "1.00 MB"];
+        for whole in
+            of_servers.into_iter().chain(["12,345,678,901", "45.6 k", "query-17", "9,876,543,210"])
+        {
+            assert!(text.contains(whole), "{whole}\n{text}");
         }
-        None => cells.push(view.state().red().bold().into()),
-    }
-    Row::new(cells)
-}
-
-fn client_row(client: &ClientView) -> Row<'_> {
-    let color = match client.lease {
-        LeaseHealth::Live => Color::Green,
-        LeaseHealth::Resuming | LeaseHealth::Silent => Color::Yellow,
-        LeaseHealth::Evicted | LeaseHealth::Expired | LeaseHealth::Corrupt => Color::Red,
-    };
-    Row::new([
-        client.name.as_str().into(),
-        client.lease_text().fg(color).into(),
-        right(client.servers.len().to_string()),
-        right(grouped(client.pages)),
-        right(short(client.taken_per_s)),
-        right(short(client.given_per_s)),
-    ])
-}
-
-fn bar(used: u64, all: u64) -> Line<'static> {
-    let (filled, percent) = (used * BAR_WIDTH / all, used * 100 / all);
-    Line::from(vec![
-        "━".repeat(filled as usize).fg(if percent < 95 { Color::Green } else { Color::Yellow }),
-        "━".repeat((BAR_WIDTH - filled) as usize).dark_gray(),
-        format!("{percent:4}%").into(),
-    ])
-}
-
-fn panel(title: String) -> Block<'static> {
-    let block = Block::bordered().border_type(BorderType::Rounded).border_style(Color::DarkGray);
-    block.title(format!(" {title} ").reset().bold())
-}
-
-fn right<'a>(text: impl Into<Span<'a>>) -> Line<'a> {
-    Line::from(text.into()).right_aligned()
-}
-
-/// A figure in at most eight columns.
-fn short(figure: f64) -> String {
-    match figure {
-        ..1e4 => format!("{figure:.0}"),
-        1e4..1e6 => format!("{:.1} k", figure / 1e3),
-        _ => format!("{:.2} M", figure / 1e6),
     }
 }

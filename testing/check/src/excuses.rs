@@ -32,7 +32,8 @@ struct Excuse {
 
 impl Excuses {
     pub(crate) fn on(server: u32, history: &History, silences: &Silences) -> Self {
-        let faults = || history.faults.iter().filter(|fault| concerns(fault.kind, server));
+        let here = Vec::from_iter(history.faults.iter().filter(|it| concerns(it.kind, server)));
+        let faults = || here.iter().copied();
         let stoppages = faults().filter(|fault| stops_recovery(fault, history));
         let stoppages = Span::union(stoppages.map(|fault| fault.possible), 0.0);
         let recovery = |from, due| recovery(&stoppages, Span::new(from, due));
@@ -67,7 +68,10 @@ impl Excuses {
         let mut all: Vec<Excuse> = faults().map(excuse).collect();
 
         // Behind a cut link a client goes on returning pages, and one way it may go on claiming.
-        let long = silences.long_on(server);
+        let mut long = silences.long_on(server);
+        // All clients of a machine have the same silences.
+        long.sort_by(|a, b| a.from.total_cmp(&b.from).then(a.to.total_cmp(&b.to)));
+        long.dedup();
         let evictions: Vec<Span> =
             long.iter().map(|silence| recovery(silence.from, silence.to + RECLAIM)).collect();
         for (silence, &span) in long.iter().zip(&evictions) {

@@ -24,7 +24,8 @@ pub(crate) fn check(history: &History, verdict: &mut Verdict) {
     let mut faults = BTreeMap::<_, Vec<_>>::new();
     history.faults.iter().for_each(|it| faults.entry(it.kind.client()).or_default().push(it));
     let servers = history.traffic.iter().map(|it| it.returned.len() as u32).max().unwrap_or(0);
-    let fleet = Fleet { history, clients, faults, servers };
+    let crashes = history.faults.iter().filter(|it| matches!(it.kind, FaultKind::Crash(_)));
+    let fleet = Fleet { history, clients, faults, crashes: crashes.collect(), servers };
     for (&client, calls) in &fleet.clients {
         let mut is_found = false;
         for wait in calls.waits(ASKING_GAP) {
@@ -114,6 +115,7 @@ struct Fleet<'a> {
     clients: BTreeMap<ClientId, Calls<'a>>,
     /// The faults that struck one client, and those that struck all.
     faults: BTreeMap<Option<ClientId>, Vec<&'a Fault>>,
+    crashes: Vec<&'a Fault>,
     /// No page was returned to a server from this number on.
     servers: u32,
 }
@@ -145,8 +147,7 @@ impl Fleet<'_> {
             let clients = clients.filter(move |it| overlapping(of(it.1), around).next().is_some());
             clients.map(|(&id, _)| id)
         };
-        let faults = self.history.faults.iter().filter(|it| is_around(it)).map(|fault| fault.kind);
-        let crashed = faults.filter(|fault| matches!(fault, FaultKind::Crash(_)));
+        let crashed = self.crashes.iter().filter(|it| is_around(it)).map(|fault| fault.kind);
         let refused = with(|it| &it.refused).chain(crashed.filter_map(|fault| fault.client()));
         let mut asking = BTreeSet::from([client]);
         for other in refused {

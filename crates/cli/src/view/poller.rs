@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use keelring::admin::{self, Observer, SeatSnapshot, SeatState, ServerState, Snapshot};
-use keelring::{Error, Pool};
+use keelring::{Error, Pool, Transport};
 
 use super::{ClientView, LeaseHealth, ServerView, Usage};
 use crate::output::problem;
@@ -13,22 +13,28 @@ use crate::output::problem;
 /// The time between two snapshots. A running client renews its lease within that time.
 pub(super) const PERIOD: Duration = Duration::from_millis(700);
 
+/// A whole snapshot reads a byte for every 16 pages, so a server gets one a second only up to this size.
+const SURVEYED_PAGES_PER_S: f64 = 4e6;
+
 pub(super) struct Poller<'a> {
     pool: &'a Pool,
     server: usize,
     observer: Option<Observer>,
     last: Option<Look>,
+    /// When the last whole snapshot was made, and the newest snapshot.
+    surveyed: Option<(Instant, Snapshot)>,
 }
 
 struct Look {
     at: Instant,
+    transferred: [u64; 2],
     /// Each seat, and for how long it had been silent.
     seats: HashMap<u16, (SeatSnapshot, f64)>,
 }
 
 impl<'a> Poller<'a> {
     pub fn new(pool: &'a Pool, server: usize) -> Self {
-        Poller { pool, server, observer: None, last: None }
+        Poller { pool, server, observer: None, last: None, surveyed: None }
     }
 
     pub fn look_twice(&mut self) -> ServerView {
@@ -46,7 +52,19 @@ impl<'a> Poller<'a> {
             let node = admin::node_report(self.pool, server)?;
             let sparse_bytes = snapshot.geometry.region_len().saturating_sub(node.allocated);
             let file_system_free_bytes = node.available;
-            Ok(Usage { sparse_bytes, file_system_free_bytes, ..self.digest(snapshot, last) })
+            let [read_bytes_per_s, written_bytes_per_s] = [0, 1].map(|way| {
+                let last = last.as_ref().filter(|_| self.pool.transport == Transport::Tcp)?;
+                let bytes = node.transferred[way].saturating_sub(last.transferred[way]);
+                Some((bytes as f64 / last.at.elapsed().as_secs_f64()) as u64)
+            });
+            let usage = self.digest(snapshot, node.transferred, last);
+            Ok(Usage {
+                sparse_bytes,
+                file_system_free_bytes,
+                read_bytes_per_s,
+                written_bytes_per_s,
+                ..usage
+            })
         });
         ServerView {
             server,
@@ -61,10 +79,18 @@ impl<'a> Poller<'a> {
         let observer = self.observer.take();
         let mut observer =
             observer.map_or_else(|| Observer::connect(self.pool, self.server), Ok)?;
-        observer.snapshot().inspect(|_| self.observer = Some(observer))
+        let is_fresh = |(at, old): &(Instant, Snapshot)| {
+            at.elapsed().as_secs_f64() * SURVEYED_PAGES_PER_S < old.geometry.pages.into()
+        };
+        let (at, snapshot) = match self.surveyed.take().filter(is_fresh) {
+            Some((at, old)) => (at, observer.refresh(old)?),
+            None => (Instant::now(), observer.snapshot()?),
+        };
+        (self.observer, self.surveyed) = (Some(observer), Some((at, snapshot.clone())));
+        Ok(snapshot)
     }
 
-    fn digest(&mut self, snapshot: Snapshot, last: Option<Look>) -> Usage {
+    fn digest(&mut self, snapshot: Snapshot, transferred: [u64; 2], last: Option<Look>) -> Usage {
         let mut usage = Usage {
             draining: snapshot.state != ServerState::Active,
             pages: snapshot.geometry.pages.into(),
@@ -80,7 +106,7 @@ impl<'a> Poller<'a> {
             ledger_segments_used: snapshot.segments_used.into(),
             ..Usage::default()
         };
-        let mut look = Look { at: Instant::now(), seats: HashMap::new() };
+        let mut look = Look { at: Instant::now(), transferred, seats: HashMap::new() };
         for seat in snapshot.seats.into_iter().filter(|seat| seat.state != SeatState::Quarantined) {
             let client = self.client(&seat, last.as_ref());
             *if client.lease < LeaseHealth::Expired {

@@ -55,10 +55,13 @@ pub(crate) fn dial(pool: &Pool, index: usize) -> Server {
 /// Looks at a server again and again, over one session and with READs alone.
 #[derive(Debug)]
 pub struct Observer {
-    /// Each request is the channel for its answer. Dropping this sender ends the thread.
-    requests: Option<mpsc::Sender<mpsc::Sender<Result<Snapshot>>>>,
+    /// Dropping this sender ends the thread.
+    requests: Option<mpsc::Sender<Request>>,
     thread: Option<JoinHandle<()>>,
 }
+
+/// A snapshot to refresh, if any, and the channel for the answer.
+type Request = (Option<Snapshot>, mpsc::Sender<Result<Snapshot>>);
 
 impl Observer {
     /// Connects to a server.
@@ -82,9 +85,21 @@ impl Observer {
     ///
     /// Fails with the [errors of all these calls](crate::admin#errors). A later call may succeed.
     pub fn snapshot(&mut self) -> Result<Snapshot> {
+        self.ask(None)
+    }
+
+    /// A cheaper snapshot, which keeps the counts of slots, parts and segments of an `old` one.
+    ///
+    /// # Errors
+    ///
+    /// Those of [`snapshot`](Self::snapshot).
+    pub fn refresh(&mut self, old: Snapshot) -> Result<Snapshot> {
+        self.ask(Some(old))
+    }
+
+    fn ask(&mut self, old: Option<Snapshot>) -> Result<Snapshot> {
         let (answer, answered) = mpsc::channel();
-        self.requests.iter().for_each(|requests| _ = requests.send(answer.clone()));
-        drop(answer);
+        _ = self.requests.as_ref().map(|requests| requests.send((old, answer)).is_ok());
         answered.recv().unwrap_or(Err(Error::Closed))
     }
 }
@@ -101,22 +116,29 @@ fn observe(
     pool: &Pool,
     index: usize,
     started: &mpsc::Sender<Result<()>>,
-    requests: mpsc::Receiver<mpsc::Sender<Result<Snapshot>>>,
+    requests: mpsc::Receiver<Request>,
 ) -> Result<()> {
     let explain = |fault| pool.explain(index, fault);
     let runtime = OsRuntime::new()?;
     let server = runtime.block_on(async { dial(pool, index) });
     let mut conn = Some(runtime.block_on(server.open()).map_err(explain)?);
     _ = started.send(Ok(()));
-    for answer in requests {
-        _ = answer.send(runtime.block_on(snapshot(&server, &mut conn)).map_err(explain));
+    for (old, answer) in requests {
+        _ = answer.send(runtime.block_on(snapshot(&server, &mut conn, old)).map_err(explain));
     }
     Ok(())
 }
 
-async fn snapshot(server: &Server, conn: &mut Option<Connection>) -> Result<Snapshot, Fault> {
+async fn snapshot(
+    server: &Server,
+    conn: &mut Option<Connection>,
+    old: Option<Snapshot>,
+) -> Result<Snapshot, Fault> {
     if let Some(conn) = conn
-        && let Ok(snapshot) = protocol::snapshot(conn).await
+        && let Ok(snapshot) = match old {
+            Some(old) => protocol::refresh(conn, old).await,
+            None => protocol::snapshot(conn).await,
+        }
     {
         return Ok(snapshot);
     }

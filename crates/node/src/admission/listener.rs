@@ -234,6 +234,7 @@ impl Listener {
         NodeReport {
             allocated,
             available,
+            transferred: region.transferred(),
             has_old_key: keys.old.is_some(),
             shares_newest_key: asker.key == keys.newest,
             old_key_users: old_key_peers.len() as u64,

@@ -40,7 +40,18 @@ impl Table {
         // The kernel makes a huge page only of a range that has some small page already.
         (0..len(pool)).step_by(HUGE_PAGE).try_for_each(|at| file.write_all_at(&[0], at as u64))?;
         let table = Self::map(file, pool).context("cannot make the ownership table")?;
-        table.advise(MADV_COLLAPSE);
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        let (start, len) = (table.start.expose_provenance(), table.len);
+        let part = len.div_ceil(threads).next_multiple_of(HUGE_PAGE);
+        std::thread::scope(|scope| {
+            for at in (0..len).step_by(part) {
+                // SAFETY: the range is in our mapping, and the advice does not change its contents.
+                scope.spawn(move || unsafe {
+                    let first = ptr::with_exposed_provenance_mut(start + at);
+                    libc::madvise(first, part.min(len - at), MADV_COLLAPSE)
+                });
+            }
+        });
         table.advise(libc::MADV_POPULATE_WRITE);
         Ok(table)
     }
@@ -87,7 +98,7 @@ impl Table {
 
     /// A kernel that declines only makes the run slower.
     fn advise(&self, advice: i32) {
-        // SAFETY: the range is our mapping, and neither advice that we give changes its contents.
+        // SAFETY: the range is our mapping, and the advice that we give does not change its contents.
         unsafe { libc::madvise(self.start, self.len, advice) };
     }
 }

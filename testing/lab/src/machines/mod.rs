@@ -65,7 +65,10 @@ impl Share {
             == match role {
                 // Wardens that decide are part of the running pool, as its servers are.
                 Role::Warden(_) if workload.pool.has_deciding_wardens() => return false,
-                Role::Load(number) if self.spread => number % self.machines,
+                // Each round begins one machine further on, since the clients' sizes repeat every 16.
+                Role::Load(number) if self.spread => {
+                    (number + number / self.machines) % self.machines
+                }
                 Role::Load(number) => number * self.machines / workload.clients.count,
                 Role::Warden(number) => number % self.machines,
                 Role::Brief | Role::Hoard | Role::Probe | Role::Drain => 0,

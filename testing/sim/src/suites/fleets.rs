@@ -4,6 +4,7 @@
 mod cut_off;
 mod full_cores;
 mod overloads;
+mod vast;
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -128,7 +128,10 @@ struct Output {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    catch_interrupts()?;
+    // A merge has nothing to tidy up, and never looks for an interrupt.
+    if !matches!(args.many_machines, Some(ManyMachines::Merge { .. })) {
+        catch_interrupts()?;
+    }
     match args.many_machines {
         None => {
             let report = keelring_lab::run(

@@ -1,0 +1,68 @@
+//! What keeps a mass failure on a *vast* server from swamping the survivors.
+//!
+//! Nothing lists a dead client's segments or open takes, so its reclaimer READs every owner word and every slot
+//! word. On a vast server those are megabytes, and a failure can leave hundreds of seats there. So the reclaims
+//! are spread over time, and one READ serves many seats. See journal/560-a-storm-of-reclaims.md.
+
+use std::time::Duration;
+
+use crate::layout::{Layout, LeaseWord, SeatState};
+use crate::{Connection, planted};
+
+/// A server is vast from so many slots. By default, that is about 57 GiB.
+const VAST_SLOTS: u32 = 1 << 15;
+
+/// The bytes a second in which the owner words are read, when an eighth of a server's clients have died.
+const SCAN_BYTES_PER_S: f64 = 100e6;
+
+/// The longest that a client leaves an expired seat to others. Promise 2 has room for that.
+const SPREAD_MAX: Duration = Duration::from_secs(2);
+
+/// For how long a warden lets ended quarantines gather, which covers one spread of reclaims. A client waits thrice as long.
+const GATHERING: Duration = Duration::from_secs(4);
+
+/// With so many running clients in sight, a detector need not hurry.
+const COMPANY: usize = 8;
+
+pub(super) fn is_vast(layout: &Layout) -> bool {
+    layout.slots() >= VAST_SLOTS
+}
+
+/// Whether a detector that sees so many clients `running` can count on them to share the work.
+pub(super) fn has_company(conn: &Connection, running: impl Iterator) -> bool {
+    is_vast(&conn.layout) && running.count() >= COMPANY
+}
+
+/// How much longer than usual a client leaves an expired seat to a warden. All clients order the seats alike.
+pub(super) fn stagger(conn: &Connection, seat: u16) -> Duration {
+    if conn.own.seat.get().is_none()
+        || !is_vast(&conn.layout)
+        || planted!("reclaims-begin-all-at-once")
+    {
+        return Duration::ZERO;
+    }
+    let bytes = conn.peers.clients.get() as f64 * f64::from(conn.layout.segments);
+    let spread = Duration::from_secs_f64(bytes / SCAN_BYTES_PER_S).min(SPREAD_MAX);
+    spread.mul_f64(f64::from(seat.wrapping_mul(40_503)) / 65_536.0)
+}
+
+/// For how long some quarantine must have been over, before a detector ends all that are.
+pub(super) fn gathering(conn: &Connection) -> Duration {
+    match conn.own.seat.get() {
+        _ if !is_vast(&conn.layout) || planted!("quarantines-end-one-by-one") => Duration::ZERO,
+        None => GATHERING,
+        Some(_) => 3 * GATHERING,
+    }
+}
+
+/// Whether a reclaimer should search for open takes, given lease words from after it had emptied its seat.
+/// A search serves all earlier reclaims, so few are needed while many seats are yet to come. The last two always search.
+pub(super) fn is_turn_to_search(conn: &Connection, lease_words: &[LeaseWord]) -> bool {
+    let is_to_come = |word: &&LeaseWord| match word.state {
+        SeatState::Fenced => true,
+        SeatState::Reclaiming => word.log_tail != 0,
+        state => state.is_clients() && word.suspected,
+    };
+    let is_turn = conn.pick(1 + lease_words.iter().filter(is_to_come).count()) < 2;
+    (is_turn || planted!("every-reclaimer-searches")) && !planted!("no-reclaimer-searches")
+}
