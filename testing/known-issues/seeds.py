@@ -29,8 +29,8 @@ def far_caller_beside_one_rival():
 @expected_to_fail(r"stuck: Err\(\w+\), not Ok\(\(\)\), after 1s")
 def burst_on_another_server_is_missed() -> None:
     """In an exhausted pool of twelve servers, a client returns 512 pages and wants them back at once. A caller that
-    is 10 ms away, and has no seat on that server, must get one within a second."""
-    require_seed("homes/burst", 2000000000)
+    is 30 ms away, and has no seat on that server, must get one within a second."""
+    require_seed("homes/distant-burst", 2000000000)
 
 @expected_to_fail(r"late_return: 1 of the pages stayed away")
 def page_is_kept_for_a_caller_that_has_gone():
@@ -79,9 +79,3 @@ def far_caller_that_gives_first():
     """A thousand pages come back every 2 s, and a near client wants them all. A caller that is 300 ms away must
     get each page within 5 s. This seed runs the script `far_caller_that_gives_first`."""
     require_seed("turns", 2000000002)
-
-@expected_to_fail(r"late_reclaim: 1 shares and 1 pages")
-def failover_beside_a_dead_server_keeps_a_group():
-    """A member and one of three servers die, and the wardens' leader changes just as the member's lease runs out.
-    The group's pages must be back 5 s after its keep time."""
-    require_seed("groups/rejoin-beside-a-dead-server", 2000000000)

@@ -70,9 +70,15 @@ fn print(view: &PoolView, most: usize) {
     ];
     let total = (view.servers.len() > 4).then_some(total);
     say(table(&header, 3, view.servers.iter().map(server_row).chain(total)));
-    for ServerView { server, problem, .. } in &view.servers {
+    for ServerView { server, problem, usage, .. } in &view.servers {
         problem.iter().for_each(|problem| say(format!("server {server}: {problem}")));
+        for usage in usage.iter().filter(|usage| usage.is_table_nearly_full()) {
+            let (share, advice) =
+                (100 * usage.parcel_slots_used / usage.parcel_slots, Usage::TABLE_ADVICE);
+            say(format!("server {server}: its parcel table is {share}% full: {advice}"));
+        }
     }
+    view.moves().for_each(say);
     if !view.clients.is_empty() {
         let header = ["CLIENT", "LEASE", "PAGES", "SERVERS"];
         let rows = view.notable_clients(most).into_iter().map(client_row);

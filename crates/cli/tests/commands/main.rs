@@ -8,11 +8,13 @@ mod full_file_system;
 mod groups;
 mod intruders;
 mod memnode;
+mod moves;
 mod restarting;
 mod restored;
 mod restored_machines;
 mod setting_up;
 mod strays;
+mod upgrade;
 mod wardens;
 mod watching;
 

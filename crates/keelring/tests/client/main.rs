@@ -1,6 +1,7 @@
 //! The library's public calls, against real memory nodes.
 
 mod bad_link;
+mod copies;
 mod drains;
 mod heap;
 mod homes;
@@ -8,6 +9,7 @@ mod overload;
 mod parcel_deadlines;
 mod parcel_outages;
 mod parcels;
+mod small_parcels;
 mod stream;
 mod stream_copies;
 mod transfer_faults;

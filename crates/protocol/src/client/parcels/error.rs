@@ -33,10 +33,7 @@ pub enum ParcelError {
         server: usize,
     },
     /// Every slot of a server's parcel table is in use.
-    #[error(
-        "server {server} has no room for another parcel; free some, make larger ones, or format \
-         with more --parcel-slots"
-    )]
+    #[error("server {server} has no room for another parcel; free some, or make larger ones")]
     TableFull {
         /// The server's place in the pool file.
         server: usize,
@@ -76,6 +73,9 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// The wardens are moving parts, or have moved them since we looked. The call may soon succeed.
+    pub const MOVING: Failure = Failure::Refused(Refusal::Contention);
+
     pub(super) fn unreachable(server: usize) -> Failure {
         Failure::Refused(Refusal::Unreachable(ServerSet::only(server)))
     }
