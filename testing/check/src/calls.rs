@@ -6,6 +6,12 @@ use crate::terms::{HANG, OUTAGE};
 use crate::{Event, FaultKind, History, Lease, Seen, Span, Verdict, Violation};
 
 pub(crate) fn check(history: &History, verdict: &mut Verdict) {
+    let mut pauses = Pauses::new();
+    for fault in &history.faults {
+        if let FaultKind::Pause(_) | FaultKind::Freeze = fault.kind {
+            pauses.entry(fault.kind.client()).or_default().push(fault.possible);
+        }
+    }
     for &Event { client, span, seen } in &history.events {
         let at = span.to;
         match seen {
@@ -20,7 +26,7 @@ pub(crate) fn check(history: &History, verdict: &mut Verdict) {
                     format_args!("at {at:.3} s, to client {client}"),
                 );
             }
-            Seen::Overdue { by, queued } if by - paused_s(history, client, span) > HANG => {
+            Seen::Overdue { by, queued } if by - paused_s(&pauses, client, span) > HANG => {
                 let finding = format_args!(
                     "at {at:.3} s client {client} was {by:.3} s overdue, \
                      besides {queued:.3} s of waiting for a core"
@@ -58,11 +64,13 @@ pub(crate) fn check(history: &History, verdict: &mut Verdict) {
     }
 }
 
+/// When one client may have been paused, and when all may have been.
+type Pauses = HashMap<Option<u32>, Vec<Span>>;
+
 /// How much of `span` the client may have spent paused.
-fn paused_s(history: &History, client: u32, span: Span) -> f64 {
-    let kinds = [FaultKind::Pause(client), FaultKind::Freeze];
-    let pauses = history.faults.iter().filter(|fault| kinds.contains(&fault.kind));
-    let pauses = Span::union(pauses.map(|fault| fault.possible), 0.0);
+fn paused_s(pauses: &Pauses, client: u32, span: Span) -> f64 {
+    let pauses = [Some(client), None].into_iter().filter_map(|whose| pauses.get(&whose));
+    let pauses = Span::union(pauses.flatten().copied(), 0.0);
     pauses.iter().map(|pause| pause.intersection(span).seconds().max(0.0)).sum()
 }
 

@@ -27,7 +27,7 @@ pub use format::{Format, format_alone};
 pub use leader::{Leader, Surroundings};
 pub use operator::Operator;
 pub use repair::repair;
-pub use snapshot::{GroupSnapshot, SeatSnapshot, Snapshot, snapshot};
+pub use snapshot::{GroupSnapshot, SeatSnapshot, Snapshot, refresh, snapshot};
 pub use speed::{Speed, measure};
 #[cfg(feature = "upgrade")]
 pub use upgrade::Upgraded;

@@ -39,7 +39,7 @@ const SYNC_S: f64 = 1.0;
 /// For how long after the final count has begun the clients keep their pages, so that all machines can finish.
 const COUNT_S: f64 = 2.0;
 /// That time is longer by a second for so many pages of the pool.
-const COUNTED_PAGES_PER_S: f64 = 4e8;
+const COUNTED_PAGES_PER_S: f64 = 2e8;
 const START_AHEAD_S_MAX: f64 = 1800.0;
 
 /// One machine's part in a run.
@@ -152,7 +152,10 @@ fn count(fleet: &mut Fleet, still: Span, progress: &mut dyn FnMut(Progress)) -> 
         fleet.poll()?;
     }
     let sums = fleet.summarise_held(|pages| Sum::of(pages));
-    ensure!(fleet.clock.now() < still.to, "this machine counted too late; raise --count-after");
+    ensure!(
+        fleet.clock.now() < still.to,
+        "this machine was too slow for the final count; try a larger --count-after"
+    );
     fleet.clock.sleep_until(still.to + SYNC_S);
     Ok(sums)
 }

@@ -35,6 +35,10 @@ const TRAFFIC_MAX: f64 = 2_000.0;
 /// A home is slow if its round trip is this much longer than twice that of the fastest.
 const SLOW: Duration = Duration::from_millis(12);
 
+/// It is replaced once its round trip, times the time for which it has been slow, is so many square seconds. A busy
+/// network is often slow for a moment, and each page from another server pins a seat there.
+const SLOW_FOR: f64 = 0.15;
+
 pub(super) struct Choice {
     own_key: u64,
     job_key: Option<u64>,
@@ -71,9 +75,19 @@ impl Choice {
 
         let trips = hosts.homes().filter_map(|host| Some(host.seen?.round_trip));
         let slow = trips.min().map_or(Duration::MAX, |fastest| 2 * fastest + SLOW);
-        let is_stocked = |(_, host): &(&ServerId, &Host)| host.is_lender && host.has_reserve;
+        let now = appetite.now;
+        for host in hosts.0.values_mut() {
+            if let Some(seen) = host.seen {
+                host.slow_since = (seen.round_trip > slow).then(|| host.slow_since.unwrap_or(now));
+            }
+        }
+        let is_stocked =
+            |(_, host): &(&ServerId, &Host)| (host.is_lender || host.stands_in) && host.has_reserve;
         let stocked = Vec::from_iter(hosts.0.iter().filter(is_stocked).map(|(&server, _)| server));
-        hosts.0.values_mut().for_each(|host| (host.is_home, host.is_lender) = (false, false));
+        hosts
+            .0
+            .values_mut()
+            .for_each(|host| (host.is_home, host.is_lender, host.stands_in) = Default::default());
         let (mut homes, mut seats) = (0, 0);
         let for_job = if self.width == PAIR { PAIR } else { 0 };
         for (order, wanted) in [(&self.job_order, for_job), (&self.order, self.width.max(HOMES))] {
@@ -86,7 +100,10 @@ impl Choice {
                     continue;
                 }
                 // A home that does not count is kept all the same, so that its recovery is seen.
-                let is_slow = host.seen.is_some_and(|seen| seen.round_trip > slow);
+                let is_slow = host.seen.zip(host.slow_since).is_some_and(|(seen, since)| {
+                    seen.round_trip.as_secs_f64() * (now - since).as_secs_f64() > SLOW_FOR
+                        || planted!("slow-moment-replaces-a-home")
+                });
                 let counts = !host.is_down && !is_slow || planted!("lost-home-is-not-replaced");
                 host.is_lender = homes < self.width && !is_slow;
                 homes += usize::from(counts);
@@ -104,18 +121,32 @@ impl Choice {
         }
     }
 
-    /// Borrows elsewhere while lenders are late, and their sessions have yet to fail. If only some are, the
-    /// other homes will do. An idle client does nothing, since its haste would only add to an overload.
+    /// Borrows elsewhere while all lenders are late, and their sessions have yet to fail. The other homes
+    /// will do, if they answer. An idle client does nothing, since its haste would only add to an overload.
     fn stand_in(&self, hosts: &mut Hosts, now: Instant) {
         let is_late = |host: &Host| host.seen.is_none() && !host.is_pending(now);
         let late = hosts.homes().filter(|it| it.is_lender && !it.is_down && is_late(it)).count();
         let is_standby = |host: &&mut Host| host.is_home && !host.is_lender && host.seen.is_some();
-        hosts.0.values_mut().filter(is_standby).take(late).for_each(|host| host.invite(now));
+        if hosts.homes().filter(|it| it.is_lender).all(is_late)
+            || planted!("one-late-lender-is-replaced")
+        {
+            hosts
+                .0
+                .values_mut()
+                .filter(is_standby)
+                .take(late)
+                .for_each(|host| host.stands_in = true);
+        }
         if hosts.homes().all(is_late) {
             let is_other =
                 |at: &&ServerId| hosts.0.get(at).is_none_or(|it| !it.is_home && !it.is_down);
             let others = Vec::from_iter(self.order.iter().filter(is_other).take(HOMES));
-            others.into_iter().for_each(|&server| hosts.entry(server).invite(now));
+            for &server in others {
+                hosts.entry(server).stands_in = true;
+                if planted!("stand-in-outstays-its-need") {
+                    hosts.entry(server).invite(now);
+                }
+            }
         }
     }
 

@@ -38,6 +38,8 @@ pub(super) struct Host {
     pub seen: Option<Seen>,
     /// Since when that has not been so.
     pub troubled_since: Option<Instant>,
+    /// Since when it has been much slower than another home.
+    pub slow_since: Option<Instant>,
     /// Whether the server refuses us, or its session has failed.
     pub is_down: bool,
     pub has_reserve: bool,
@@ -49,6 +51,8 @@ pub(super) struct Host {
     pub is_home: bool,
     /// Whether it is a home that lends to us, and does not only stand by.
     pub is_lender: bool,
+    /// Whether it lends to us only for as long as all those are late.
+    pub stands_in: bool,
     /// Until when it lends to us for any other reason.
     pub guest_until: Instant,
     /// Until when a session is kept, and a seat, although nothing needs them.
@@ -57,7 +61,7 @@ pub(super) struct Host {
 
 impl Host {
     pub fn lends(&self, now: Instant) -> bool {
-        self.is_lender || now < self.guest_until
+        self.is_lender || self.stands_in || now < self.guest_until
     }
 
     /// Borrows from the server for a while.

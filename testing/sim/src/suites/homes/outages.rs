@@ -14,6 +14,7 @@ use crate::suites::links::require;
 use crate::world::World;
 
 scene!("homes/silence", 0..16, run_silence);
+scene!("homes/jitter", 0..18, run_jitter);
 scene!("homes/restart", 0..12, |seed, traced| run_restart(seed, traced, 24, 2));
 scene!("homes/restart-in-a-crowd", 0..24, |seed, traced| run_restart(2 * seed + 1, traced, 120, 1));
 
@@ -61,6 +62,43 @@ fn run_silence(seed: u64, traced: bool) -> Outcome {
         require(world, has_moved, format!("it borrows from {others:?}, with seats on {seats:?}"));
         work(&tenant, ms(8_000)).await;
         require(world, tenant.open() == homes, format!("it stays on {:?}", tenant.open()));
+    })
+}
+
+/// For a moment, the lenders are slow, one is silent, or all the client's links are held up. Its pages stay on two servers.
+fn run_jitter(seed: u64, traced: bool) -> Outcome {
+    World::run_pool(scenarios(seed), traced, async move |pool| {
+        let (world, tenant) = (&pool[0], Tenant::start(None, pool));
+        wardens::adopt(pool).await;
+        let hold_more = async |span: Duration| {
+            for _ in 0..span.as_millis() / 10 {
+                _ = tenant.grab(4, ms(5)).await;
+                world.sleep(ms(10)).await;
+            }
+        };
+        hold_more(ms(2_000) + world.rng.up_to(ms(500))).await;
+        let lenders = tenant.lenders();
+        for _ in 0..4 {
+            for (server, host) in pool.iter().enumerate() {
+                let (link, is_home) =
+                    (&tenant.facets[server].process, tenant.open().contains(&server));
+                match seed % 3 {
+                    0 if lenders.contains(&server) => slow_link(link, ms(30), ms(1_500)),
+                    1 if lenders.first() == Some(&server) => {
+                        host.node.away.begin(world.now(), ms(500))
+                    }
+                    2 => host.node.away.begin(world.now(), ms(if is_home { 500 } else { 520 })),
+                    _ => {}
+                }
+            }
+            hold_more(ms(3_100)).await;
+        }
+        let after = tenant.lenders();
+        require(
+            world,
+            after.len() <= 2,
+            format!("its pages have spread from {lenders:?} to {after:?}"),
+        );
     })
 }
 
