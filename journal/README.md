@@ -97,6 +97,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 65 | [A stream writes behind and reads ahead](65-a-stream-writes-behind-and-reads-ahead.md) | stands; a failure is no longer final, by 145 |
 | 540 | [Streams for C, an overflow, and an external sort beside Valkey](540-streams-for-c-and-an-external-sort.md) | stands |
 | 541 | [A stream keeps its own copies, and leaves a draining server](541-a-stream-keeps-its-own-copies.md) | stands |
+| 590 | [Appends keep off a server whose loss is untold](590-appends-keep-off-an-untold-loss.md) | stands |
 | 145 | [One store for parcels and streams: stored data waits, and new data goes elsewhere](145-one-store.md) | stands |
 | 146 | [Only an error that reaches the user clears the notice of a lost lease](146-who-clears-the-notice.md) | stands |
 | 147 | [A parcel on one server, and a wait for a full pool that may be zero](147-one-server-and-no-wait.md) | stands |
@@ -161,7 +162,13 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 473 | [A TCP node can take its memory up front](473-memory-up-front.md) | stands |
 | 474 | [The build keeps thin LTO and its codegen units](474-the-builds-settings-stay.md) | stands |
 | 480 | [A cold grab claims its own batch](480-a-cold-grab-claims-its-own-batch.md) | stands; the target of 12 us is missed |
+| 520 | [A table that grows](520-a-table-that-grows.md) | stands |
+| 521 | [A put in three round trips](521-a-put-in-three-round-trips.md) | stands |
+| 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |
+| 571 | [Where the lists beyond two a visit come from](571-the-lists-beyond-two-a-visit.md) | stands |
+| 572 | [A quiet node serves its crowd on one thread](572-a-quiet-node-works-on-one-thread.md) | stands |
 | 530 | [An upgrade is a format around the parts](530-an-upgrade-is-a-format-around-the-parts.md) | stands |
+| 531 | [The wardens confirm an orderly stop](531-an-orderly-stop-is-confirmed.md) | stands |
 
 ## Running a pool
 

@@ -9,6 +9,7 @@ mod groups;
 mod intruders;
 mod memnode;
 mod moves;
+mod orderly_stops;
 mod restarting;
 mod restored;
 mod restored_machines;

@@ -114,9 +114,9 @@ impl Map {
         Some(&*self.servers.get(&server)?.rack).filter(|rack| !rack.is_empty())
     }
 
-    /// Whether two servers may hold the two copies of a part. A server without a rack is alone in its own.
+    /// Whether two servers may hold the two copies of a part.
     pub fn are_apart(&self, one: usize, other: usize) -> bool {
-        one != other && self.rack(one).is_none_or(|rack| Some(rack) != self.rack(other))
+        crate::base::racks::are_apart(one, other, |server| self.rack(server))
     }
 
     /// How many pages a server's latest format has.
@@ -373,6 +373,12 @@ impl Map {
             let (address, added) = (address.clone(), Revision(added.contains(&server).into()));
             self.servers.insert(server, Entry { address, added, ..Entry::default() });
         }
+    }
+
+    /// Gives a new pool the teams of its file.
+    #[doc(hidden)]
+    pub fn found_teams(&mut self, teams: &BTreeMap<String, u64>) -> Result<(), String> {
+        teams.iter().try_for_each(|(pattern, &pages)| self.teams.set(pattern, Some(pages)))
     }
 
     /// Gives a new pool the limits of its file.
