@@ -30,6 +30,9 @@ const COLD_GRAB_TRIPS: u32 = 3;
 /// Ample for the renewals and transactions of several thousand clients.
 const ATOMICS_PER_S_MIN: f64 = 300_000.0;
 
+/// In a pool of more servers, only their warnings and failures are shown.
+const SERVERS_IN_FULL: usize = 8;
+
 #[derive(clap::Args)]
 #[command(after_help = "It fails if a check says FAIL. Run it on a client's machine, as its user.")]
 pub struct Args {
@@ -64,6 +67,14 @@ pub fn run(args: Args) -> Result<()> {
         }
         report
     }));
+    if view.servers.len() > SERVERS_IN_FULL {
+        reports[1..].iter_mut().for_each(Report::drop_good_findings);
+        let sound = reports.extract_if(1.., |report| !report.text.contains('\n')).count();
+        reports.push(Report::new(format!(
+            "{sound} of {} servers passed every check",
+            view.servers.len()
+        )));
+    }
     reports.push(whole_pool(&file, &configuration));
     reports.push(wardens::examine(&pool)?);
     reports.iter().for_each(|report| say(&report.text));
@@ -164,6 +175,11 @@ impl Report {
             true => format!("\n  ok    {finding}"),
             false => format!("\n  WARN  {finding}: {advice}"),
         };
+    }
+
+    fn drop_good_findings(&mut self) {
+        self.text =
+            Vec::from_iter(self.text.lines().filter(|it| !it.starts_with("  ok "))).join("\n");
     }
 
     fn fail(&mut self, why: String) {

@@ -8,8 +8,8 @@ use serde::Serialize;
 use crate::client::parcels::{Place, read_labels, read_places};
 use crate::connection::CHUNK;
 use crate::layout::{
-    ANNEX_LEN, ClientId, ClientInfo, Geometry, GroupId, GroupState, Label, OwnerTag, Part,
-    SeatState, ServerState, Slot, SlotState,
+    ANNEX_LEN, ClientId, ClientInfo, Geometry, GroupId, GroupState, Label, LeaseWord, OwnerTag,
+    Part, SeatState, ServerState, Slot, SlotState,
 };
 use crate::ring::SlotRef;
 use crate::{Connection, Fault};
@@ -98,32 +98,7 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
     let slots = conn.read_words("survey", layout.slot(0), conn.slots_in_use()).await?;
     let owners = conn.read_words("survey", layout.owner(0), layout.segments).await?;
     let lease_words = conn.read_lease_words("survey").await?;
-    let in_use = lease_words
-        .iter()
-        .rposition(|lease_word| lease_word.state != SeatState::Free)
-        .map_or(0, |i| i + 1);
-    let infos = conn.read_client_infos("survey", in_use).await?;
-
-    let mut seats = Vec::new();
-    for ((seat, lease_word), info) in (0..).zip(&lease_words).zip(infos) {
-        let ClientInfo { held, took, gave, name, id } = info;
-        let held = if lease_word.log_tail == 0 { 0 } else { held.min(geometry.pages.into()) };
-        let (state, generation, heartbeat) =
-            (lease_word.state, lease_word.generation, lease_word.heartbeat);
-        if state != SeatState::Free {
-            seats.push(SeatSnapshot {
-                seat,
-                state,
-                generation,
-                heartbeat,
-                name,
-                id,
-                held,
-                took,
-                gave,
-            });
-        }
-    }
+    let seats = seats(conn, &lease_words).await?;
 
     let lease_word = |owner_tag: &OwnerTag| lease_words.get(usize::from(owner_tag.seat));
     let closed = |owner_tag: &OwnerTag| {
@@ -161,6 +136,53 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
         seats,
         groups,
     })
+}
+
+/// Brings the pages of seats and live groups up to date. That reads no slot words, of which a large server has megabytes.
+pub async fn refresh(conn: &Connection, old: Snapshot) -> Result<Snapshot, Fault> {
+    conn.read_counters().await?;
+    let seats = seats(conn, &conn.read_lease_words("survey").await?).await?;
+    let mut groups = groups(conn, &[]).await?;
+    let before = BTreeMap::from_iter(old.groups.iter().map(|group| (group.id, group)));
+    for (before, group) in groups.iter_mut().filter_map(|it| Some((before.get(&it.id)?, it))) {
+        group.parts = before.parts;
+        group.pages = if group.state == GroupState::Ending { before.pages } else { group.pages };
+    }
+    let held = seats.iter().map(|seat| seat.held).sum();
+    let sealed = groups.iter().map(|group| group.pages).sum();
+    let free = u64::from(old.geometry.pages).saturating_sub(held).saturating_sub(sealed);
+    Ok(Snapshot { state: conn.settings_word().state(), free, held, sealed, seats, groups, ..old })
+}
+
+async fn seats(conn: &Connection, lease_words: &[LeaseWord]) -> Result<Vec<SeatSnapshot>, Fault> {
+    let geometry = conn.layout.geometry;
+    let in_use = lease_words
+        .iter()
+        .rposition(|lease_word| lease_word.state != SeatState::Free)
+        .map_or(0, |i| i + 1);
+    let infos = conn.read_client_infos("survey", in_use).await?;
+
+    let mut seats = Vec::new();
+    for ((seat, lease_word), info) in (0..).zip(lease_words).zip(infos) {
+        let ClientInfo { held, took, gave, name, id } = info;
+        let held = if lease_word.log_tail == 0 { 0 } else { held.min(geometry.pages.into()) };
+        let (state, generation, heartbeat) =
+            (lease_word.state, lease_word.generation, lease_word.heartbeat);
+        if state != SeatState::Free {
+            seats.push(SeatSnapshot {
+                seat,
+                state,
+                generation,
+                heartbeat,
+                name,
+                id,
+                held,
+                took,
+                gave,
+            });
+        }
+    }
+    Ok(seats)
 }
 
 /// The groups of a server whose parcel table has these slots in use.

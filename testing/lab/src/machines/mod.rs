@@ -123,7 +123,8 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
     let mut brief_starts = brief_starts.step_by(share.machines as usize).peekable();
     while fleet.busy().0 > 0 || !nemesis.is_done(clock.now()) {
         fleet.poll()?;
-        while brief_starts.next_if(|&at| at <= clock.now()).is_some() {
+        // On full cores a start can outlast the gap to the next, and agents that are not heard would block.
+        if brief_starts.next_if(|&at| at <= clock.now()).is_some() {
             fleet.spawn(Role::Brief)?;
         }
         nemesis.act(&mut fleet, None)?;

@@ -88,6 +88,9 @@ impl Choice {
             .0
             .values_mut()
             .for_each(|host| (host.is_home, host.is_lender, host.stands_in) = Default::default());
+        // A client that was cut off has been dialling every server, and must not take a seat on each that answers.
+        let was_cut_off = hosts.0.values().filter(|host| host.is_down).count() > SEATS_MAX
+            && !planted!("returning-client-joins-everywhere");
         let (mut homes, mut seats) = (0, 0);
         let for_job = if self.width == PAIR { PAIR } else { 0 };
         for (order, wanted) in [(&self.job_order, for_job), (&self.order, self.width.max(HOMES))] {
@@ -104,7 +107,8 @@ impl Choice {
                     seen.round_trip.as_secs_f64() * (now - since).as_secs_f64() > SLOW_FOR
                         || planted!("slow-moment-replaces-a-home")
                 });
-                let counts = !host.is_down && !is_slow || planted!("lost-home-is-not-replaced");
+                let is_up = !host.is_down || was_cut_off && host.is_returning;
+                let counts = is_up && !is_slow || planted!("lost-home-is-not-replaced");
                 host.is_lender = homes < self.width && !is_slow;
                 homes += usize::from(counts);
                 seats += usize::from(!host.is_down);
@@ -117,17 +121,19 @@ impl Choice {
             }
         }
         if !appetite.is_idle && !planted!("nobody-stands-in") {
-            self.stand_in(hosts, appetite.now);
+            self.stand_in(hosts, appetite);
         }
     }
 
-    /// Borrows elsewhere while all lenders are late, and their sessions have yet to fail. The other homes
+    /// Borrows elsewhere while lenders are late, and their sessions have yet to fail. The other homes
     /// will do, if they answer. An idle client does nothing, since its haste would only add to an overload.
-    fn stand_in(&self, hosts: &mut Hosts, now: Instant) {
+    fn stand_in(&self, hosts: &mut Hosts, Appetite { now, unserved_for, .. }: Appetite) {
         let is_late = |host: &Host| host.seen.is_none() && !host.is_pending(now);
         let late = hosts.homes().filter(|it| it.is_lender && !it.is_down && is_late(it)).count();
         let is_standby = |host: &&mut Host| host.is_home && !host.is_lender && host.seen.is_some();
-        if hosts.homes().filter(|it| it.is_lender).all(is_late)
+        // One lender that answers is enough, unless workers go without.
+        if unserved_for.is_some()
+            || hosts.homes().filter(|it| it.is_lender).all(is_late)
             || planted!("one-late-lender-is-replaced")
         {
             hosts

@@ -42,6 +42,8 @@ pub(super) struct Host {
     pub slow_since: Option<Instant>,
     /// Whether the server refuses us, or its session has failed.
     pub is_down: bool,
+    /// Whether it is down, but has a new session that has not failed.
+    pub is_returning: bool,
     pub has_reserve: bool,
     pub has_returns: bool,
     pub traffic: Option<Traffic>,

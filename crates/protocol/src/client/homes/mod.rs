@@ -224,6 +224,7 @@ impl Homes {
             });
             record.has_failed.update(|has| has && !answers);
             host.is_down = record.has_failed.get() || !lends;
+            host.is_returning = lends && record.has_failed.get() && record.has_reopened.get();
             let is_troubled = host.seen.is_none() && record.need.get() == Some(Need::Seat);
             host.troubled_since = is_troubled.then(|| host.troubled_since.unwrap_or(now));
             (host.has_reserve, host.has_returns) = (levels.reserved > 0, levels.outbox > 0);

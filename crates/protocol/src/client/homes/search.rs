@@ -270,9 +270,21 @@ impl Search {
 }
 
 /// Borrows from servers that can spare more than `share` of their pages, and half of what the richest can.
-/// Each client has its own order among those, so a fleet spreads over them.
+/// Each client has its own order among those, so a fleet spreads over them. Says whether to wait for the outcome.
 fn invite_richest(scope: &mut Scope, board: &Board, count: usize, share: f64) -> bool {
     let spare = |at| board.hint(at).spare_share();
+    // A sudden shortage reaches the board only at the warden's next look. Until then, it would lead us to every server.
+    let now = scope.appetite.now;
+    let belies = |(at, host): &(&ServerId, &Host)| {
+        host.lends(now)
+            && spare_share([*host].into_iter()).is_some_and(|it| 4.0 * it + PLENTY < spare(**at))
+    };
+    if scope.hosts.0.iter().filter(belies).count() > HOMES
+        && scope.appetite.unserved_for < Some(RENEWAL)
+        && !planted!("belied-board-is-followed")
+    {
+        return true;
+    }
     let richest = scope.others().map(spare).fold(0.0, f64::max);
     scope.invite(count, |at| spare(at) > share.max(richest / 2.0))
 }

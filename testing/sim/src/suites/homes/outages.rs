@@ -15,6 +15,7 @@ use crate::world::World;
 
 scene!("homes/silence", 0..16, run_silence);
 scene!("homes/jitter", 0..18, run_jitter);
+scene!("homes/return", 0..6, run_return);
 scene!("homes/restart", 0..12, |seed, traced| run_restart(seed, traced, 24, 2));
 scene!("homes/restart-in-a-crowd", 0..24, |seed, traced| run_restart(2 * seed + 1, traced, 120, 1));
 
@@ -99,6 +100,25 @@ fn run_jitter(seed: u64, traced: bool) -> Outcome {
             after.len() <= 2,
             format!("its pages have spread from {lenders:?} to {after:?}"),
         );
+    })
+}
+
+/// A hungry client reaches no server for long, and then all of them, slowly. It takes seats on only a few.
+fn run_return(seed: u64, traced: bool) -> Outcome {
+    World::run_pool([scenarios(seed), scenarios(seed)].concat(), traced, async move |pool| {
+        let (world, tenant) = (&pool[0], Tenant::start(None, pool));
+        wardens::adopt(pool).await;
+        work(&tenant, ms(1_000)).await;
+        pool.iter().for_each(|host| host.node.away.begin(world.now(), ms(15_000)));
+        tenant.facets.iter().for_each(|facet| slow_link(&facet.process, ms(100), ms(20_000)));
+        let (until, mut seats) = (world.now() + ms(20_000), BTreeSet::new());
+        while world.now() < until {
+            _ = tenant.grab(1, ms(5)).await;
+            seats.extend(tenant.seats());
+            world.sleep(ms(10)).await;
+        }
+        require(world, seats.len() <= SERVERS, format!("it has taken {} seats", seats.len()));
+        work(&tenant, ms(1_000)).await;
     })
 }
 
