@@ -207,7 +207,7 @@ mod tests {
         terminal.draw(|frame| Screen::new(view).draw(frame)).unwrap();
         let text = terminal.backend().to_string();
         let of_servers =
-            ["1023 10.100.100.100:17400 unreachable", "123 M", "12.3 M", "23.4 GB", "1.00 MB"];
+            ["1023 10.100.100.100:17400 ", "unreachable", "123 M", "12.3 M", "23.4 GB", "1.00 MB"];
         for whole in
             of_servers.into_iter().chain(["12,345,678,901", "45.6 k", "query-17", "9,876,543,210"])
         {

@@ -18,7 +18,7 @@ const SCAN_BYTES_PER_S: f64 = 100e6;
 /// The longest that a client leaves an expired seat to others. Promise 2 has room for that.
 const SPREAD_MAX: Duration = Duration::from_secs(2);
 
-/// For how long a warden lets ended quarantines gather, which covers one spread of reclaims. A client waits thrice as long.
+/// For how long a warden lets ended quarantines gather, which covers one spread of reclaims.
 const GATHERING: Duration = Duration::from_secs(4);
 
 /// With so many running clients in sight, a detector need not hurry.
@@ -46,12 +46,14 @@ pub(super) fn stagger(conn: &Connection, seat: u16) -> Duration {
     spread.mul_f64(f64::from(seat.wrapping_mul(40_503)) / 65_536.0)
 }
 
-/// For how long some quarantine must have been over, before a detector ends all that are.
-pub(super) fn gathering(conn: &Connection) -> Duration {
+/// For how long a seat's quarantine must have been over, before a detector ends all that are.
+pub(super) fn gathering(conn: &Connection, seat: u16) -> Duration {
     match conn.own.seat.get() {
         _ if !is_vast(&conn.layout) || planted!("quarantines-end-one-by-one") => Duration::ZERO,
         None => GATHERING,
-        Some(_) => 3 * GATHERING,
+        Some(_) if planted!("clients-outrun-a-restarted-warden") => 3 * GATHERING,
+        // A client ends only the few in its window. So it waits even for a warden that has just begun to count.
+        Some(_) => 3 * GATHERING + conn.layout.geometry.quarantine + 15 * stagger(conn, seat),
     }
 }
 

@@ -18,6 +18,7 @@ const DEAD: usize = CLIENTS / 8;
 fn run(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario::calm(seed, 1 << 20, 8, 8, 1_024);
     (scenario.checked, scenario.clients, scenario.latency) = (false, 0, ms(1));
+    scenario.geometry.quarantine = ms(20_000);
     World::run(scenario, traced, async |world| {
         let layout = &world.node.layout;
         let state = |seat| LeaseWord::from_word(world.node.word(layout.lease_word(seat))).state;
@@ -34,7 +35,7 @@ fn run(seed: u64, traced: bool) -> Outcome {
         };
 
         // Every other client holds nothing, as on a home that stands by.
-        fleet::start_warden(world);
+        let warden = fleet::start_warden(world);
         let mut clients = Vec::new();
         for policy in [Policy::default(), Policy::PLAIN].into_iter().cycle().take(CLIENTS) {
             clients.push(Client::start(world, policy));
@@ -56,9 +57,13 @@ fn run(seed: u64, traced: bool) -> Outcome {
         expect(all < 75 * owners + 20 * slots, format!("the reclaims move {all} bytes"));
         expect(peak < 25 * owners, format!("the reclaims move {peak} bytes in 0.1 s"));
 
-        let (all, _) = bytes_moved(world, 100).await;
+        // The warden restarts just before the quarantines end.
+        world.sleep(ms(15_000)).await;
+        warden.kill();
+        fleet::start_warden(world);
+        let (all, _) = bytes_moved(world, 270).await;
         expect(seats_in(SeatState::Quarantined) == 0, "the quarantines do not end".into());
-        expect(all < 8 * (owners + slots), format!("ending the quarantines moves {all} bytes"));
+        expect(all < 16 * (owners + slots), format!("ending the quarantines moves {all} bytes"));
     })
 }
 
