@@ -98,6 +98,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 540 | [Streams for C, an overflow, and an external sort beside Valkey](540-streams-for-c-and-an-external-sort.md) | stands |
 | 541 | [A stream keeps its own copies, and leaves a draining server](541-a-stream-keeps-its-own-copies.md) | stands |
 | 590 | [Appends keep off a server whose loss is untold](590-appends-keep-off-an-untold-loss.md) | stands |
+| 591 | [A node says goodbye, and a client chooses its lease](591-a-goodbye-and-a-chosen-lease.md) | stands |
+| 592 | [Polling does not bring reads up to plain sockets](592-polling-does-not-close-the-gap.md) | stands |
 | 145 | [One store for parcels and streams: stored data waits, and new data goes elsewhere](145-one-store.md) | stands |
 | 146 | [Only an error that reaches the user clears the notice of a lost lease](146-who-clears-the-notice.md) | stands |
 | 147 | [A parcel on one server, and a wait for a full pool that may be zero](147-one-server-and-no-wait.md) | stands |
@@ -195,6 +197,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 421 | [Wardens write a board of spare pages, and clients date it by asking](421-the-board-of-spare-pages.md) | stands |
 | 550 | [The full check waits for its wardens, and a flood of returns is gathered in turns](550-the-full-check-and-a-flood-of-returns.md) | stands |
 | 552 | [The proxy keeps its batch until a newcomer waits](552-the-proxy-waits-for-a-newcomer.md) | stands |
+| 603 | [Probes, pods and a dashboard](603-probes-pods-and-a-dashboard.md) | stands |
 | 460 | [A ledger of positions](460-a-ledger-of-positions.md) | stands |
 | 461 | [A return carries its index](461-a-return-carries-its-index.md) | stands; C returns are still slow |
 
