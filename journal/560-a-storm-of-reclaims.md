@@ -46,6 +46,6 @@ With real processes, `fan-in` has one server of 512 GiB and 1,280 clients at 3.1
 ## What it costs
 
 Without a warden, a lone crash on a crowded server is made good up to 2 s later. Quarantines last 4 s longer, or up to 72 s without a warden. A client that finds no seat ends them as a warden does.
-A reclaimer counts suspected clients among the seats to come. If those all revive, an open take can wait for a sweep or for the end of the quarantine, as it does on a narrow link.
+An open take can wait for as long as other reclaims overlap without a break, unless a hungry client's sweep finds it first. The table's first version also left the search to mere suspects, who may revive. Searching whenever no other reclaimer was at work moved 174 MB. So a reclaimer now waits 0.15 s, and searches unless a suspect has been fenced by then. All runs on real machines came before that change.
 
 On real machines, the two seconds of the reclaims still raise the background threads from about 45 cores to over 70.

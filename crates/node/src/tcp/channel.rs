@@ -156,6 +156,7 @@ impl ChannelSocket {
             return;
         }
         region.note_change();
+        region.count_transfer(true, head.extents().map(|(_, len)| len).sum());
         for (address, len) in head.extents() {
             self.vectors.push(region.as_ptr().wrapping_add(address as usize), len);
         }
@@ -193,6 +194,7 @@ impl ChannelSocket {
         self.begin_reply(Ok(self.len));
         let (region, head) = (&machine.region, parsed(&self.head));
         region.expect_current();
+        region.count_transfer(false, head.extents().map(|(_, len)| len).sum());
         if reads_words(&head) {
             // The kernel's copy might tear a word, so those are loaded when the reply is due.
             self.reply.resize(REPLY_LEN + self.len, 0);

@@ -37,6 +37,7 @@ mod resume;
 mod room;
 mod seat;
 mod serials;
+mod thrift;
 mod transaction;
 mod word;
 

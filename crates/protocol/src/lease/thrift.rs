@@ -6,8 +6,10 @@
 
 use std::time::Duration;
 
+use crate::base::timing::TICK;
+use crate::connection::steps;
 use crate::layout::{Layout, LeaseWord, SeatState};
-use crate::{Connection, planted};
+use crate::{Connection, Fault, planted};
 
 /// A server is vast from so many slots. By default, that is about 57 GiB.
 const VAST_SLOTS: u32 = 1 << 15;
@@ -57,14 +59,26 @@ pub(super) fn gathering(conn: &Connection, seat: u16) -> Duration {
     }
 }
 
-/// Whether a reclaimer should search for open takes, given lease words from after it had emptied its seat.
-/// A search serves all earlier reclaims, so few are needed while many seats are yet to come. The last two always search.
-pub(super) fn is_turn_to_search(conn: &Connection, lease_words: &[LeaseWord]) -> bool {
-    let is_to_come = |word: &&LeaseWord| match word.state {
-        SeatState::Fenced => true,
-        SeatState::Reclaiming => word.log_tail != 0,
-        state => state.is_clients() && word.suspected,
+/// Whether a reclaimer that has emptied its seat should search for open takes. A search serves all earlier reclaims,
+/// so few are needed while many seats are yet to come. It is left out only if a later reclaim has really begun.
+pub(super) async fn is_turn_to_search(conn: &Connection) -> Result<bool, Fault> {
+    let is_at_work = |word: &&LeaseWord| {
+        word.state == SeatState::Fenced || word.state == SeatState::Reclaiming && word.log_tail != 0
     };
-    let is_turn = conn.pick(1 + lease_words.iter().filter(is_to_come).count()) < 2;
-    (is_turn || planted!("every-reclaimer-searches")) && !planted!("no-reclaimer-searches")
+    let is_suspect = |word: &&LeaseWord| word.state.is_clients() && word.suspected;
+    let words = conn.read_lease_words(steps::ADOPT_READ).await?;
+    let (at_work, suspects) =
+        (words.iter().filter(is_at_work).count(), words.iter().filter(is_suspect).count());
+    let mut is_turn = conn.pick(1 + at_work + suspects) < 2;
+    if !is_turn && at_work == 0 {
+        // Suspects may revive, or have long leases.
+        conn.sleep(TICK).await;
+        let later = conn.read_lease_words(steps::ADOPT_READ).await?;
+        let reclaimed = [SeatState::Fenced, SeatState::Reclaiming];
+        is_turn = !words
+            .iter()
+            .zip(later)
+            .any(|(old, new)| is_suspect(&old) && reclaimed.contains(&new.state));
+    }
+    Ok((is_turn || planted!("every-reclaimer-searches")) && !planted!("no-reclaimer-searches"))
 }

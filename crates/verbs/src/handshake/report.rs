@@ -14,6 +14,8 @@ pub struct NodeReport {
     pub allocated: u64,
     /// How many more bytes the region's file system can provide.
     pub available: u64,
+    /// The bytes of pages that were read, and written, since the node began. On RDMA it sees none.
+    pub transferred: [u64; 2],
     /// Whether the region's file was deleted, so that a crash of the node would lose its pages.
     pub is_deleted: bool,
     /// Whether the node accepts an old key beside its newest.
@@ -68,6 +70,7 @@ impl NodeReport {
         let peers = &self.old_key_peers[..self.old_key_peers.len().min(Self::PEERS_MAX)];
         let mut bytes =
             [self.allocated, self.available, self.old_key_users].map(u64::to_le_bytes).concat();
+        bytes.extend(self.transferred.map(u64::to_le_bytes).concat());
         bytes.extend([self.restore_guard as u8, self.is_deleted.into()]);
         bytes.extend([self.has_old_key.into(), self.shares_newest_key.into(), peers.len() as u8]);
         for peer in peers {
@@ -87,6 +90,7 @@ impl NodeReport {
             allocated: stream.read_u64_le().await?,
             available: stream.read_u64_le().await?,
             old_key_users: stream.read_u64_le().await?,
+            transferred: [stream.read_u64_le().await?, stream.read_u64_le().await?],
             restore_guard: RestoreGuard::decode(stream.read_u8().await?)?,
             is_deleted: stream.read_u8().await? != 0,
             has_old_key: stream.read_u8().await? != 0,
