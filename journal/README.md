@@ -164,6 +164,8 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 473 | [A TCP node can take its memory up front](473-memory-up-front.md) | stands |
 | 474 | [The build keeps thin LTO and its codegen units](474-the-builds-settings-stay.md) | stands |
 | 480 | [A cold grab claims its own batch](480-a-cold-grab-claims-its-own-batch.md) | stands; the target of 12 us is missed |
+| 510 | [The leader moves parts, in rounds](510-the-leader-moves-parts.md) | stands |
+| 511 | [Two whole copies, and no erasure codes](511-no-erasure-codes.md) | stands |
 | 520 | [A table that grows](520-a-table-that-grows.md) | stands |
 | 521 | [A put in three round trips](521-a-put-in-three-round-trips.md) | stands |
 | 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |
@@ -599,3 +601,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [homes-in-turn-with-325c1a76.md](runs/homes-in-turn-with-325c1a76.md) | Grabs of 3e9c2582 on 4 to 64 servers, in turn with 325c1a76 and Redis |
 | [review-of-the-restore-and-lease-changes.md](runs/review-of-the-restore-and-lease-changes.md) | A review of the changes to restores, leases, the map and Dask |
 | [attack-on-open-takes-positions-and-homes.md](runs/attack-on-open-takes-positions-and-homes.md) | An attack on open takes, the ledger of positions, homes and the event loop |
+| [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |

@@ -1,5 +1,7 @@
 //! Holds the record against the promises.
 
+mod copies;
+
 use std::collections::{BTreeMap, HashMap};
 
 use crate::record::{Answer, Call, Event, LIMIT, NEVER, Note, PAGES, Record, SECOND, Time, What};
@@ -57,11 +59,13 @@ pub fn report(record: &Record) -> bool {
         cases.iter().take(5).for_each(|case| println!("    {case}"));
     }
     record.failures.iter().for_each(|failure| println!("FAILURE {failure}"));
-    forgeries_are_caught(record) && verdict.violations.is_empty() && record.failures.is_empty()
+    let missed = if record.copies { copies::forgeries_missed } else { forgeries_missed }(record);
+    println!("forgeries missed: {missed:?}");
+    missed.is_empty() && verdict.violations.is_empty() && record.failures.is_empty()
 }
 
 /// Falsifies the record, to show that the checks which need reasoning can fail.
-fn forgeries_are_caught(record: &Record) -> bool {
+fn forgeries_missed(record: &Record) -> Vec<&'static str> {
     let mut forged = record.clone();
     forged.events.retain(|event| event.call != Call::WillFree);
     for event in forged.events.iter_mut().filter(|event| event.call == Call::Free) {
@@ -82,8 +86,7 @@ fn forgeries_are_caught(record: &Record) -> bool {
     let mut names = vec!["double_hold", "untold", "evicted", "guessed", "parcel_gone", "unlisted"];
     names.extend(["read_after_free", "over_limit", "lent_while_draining", "outlived_eviction"]);
     names.retain(|name| !found.contains_key(name));
-    println!("forgeries missed: {names:?}");
-    names.is_empty()
+    names
 }
 
 fn earliest(time: &mut Option<Time>, other: Time) {
@@ -144,9 +147,22 @@ impl<'a> Judge<'a> {
         life.will_free.is_some_and(|time| time <= to)
             || self.notes(seal.asked, to).any(|note| match note.what {
                 What::GroupLeft(group) => group == life.group,
-                What::MemoryLost(server) => seal.servers == 0 || seal.servers & 1 << server != 0,
+                What::MemoryLost(_) if seal.value == 2 => false,
+                What::MemoryLost(server) => self.may_lie_on(seal, note.from) & 1 << server != 0,
                 _ => false,
             })
+    }
+
+    /// The servers that can have a part of a parcel at this time.
+    fn may_lie_on(&self, seal: &Event, at: Time) -> u16 {
+        let first = if seal.servers == 0 { u16::MAX } else { seal.servers };
+        self.notes(seal.asked, at).fold(first, |servers, note| match note.what {
+            What::Emptied(server) if servers & 1 << server != 0 => {
+                let has_left = seal.answered < note.to && note.to < at;
+                !(u16::from(has_left) << server)
+            }
+            _ => servers,
+        })
     }
 
     /// Whether a call was made under a setting that its client had had the time to read.
@@ -165,6 +181,9 @@ impl<'a> Judge<'a> {
         self.holds(&mut verdict);
         self.parcels(&mut verdict);
         self.settings(&mut verdict);
+        if self.record.copies {
+            self.copies(&mut verdict);
+        }
         verdict
     }
 
@@ -176,7 +195,7 @@ impl<'a> Judge<'a> {
         for event in self.record.events.iter().filter(|event| event.call != Call::Page) {
             let case = || self.show(event);
             verdict.check("surprise", event.answer != Answer::Surprise, case);
-            let is_read = matches!(event.call, Call::Read | Call::ReadParcel);
+            let is_read = matches!(event.call, Call::Read | Call::ReadParcel | Call::ReadStream);
             if is_read {
                 verdict.check("corrupt", event.answer != Answer::WrongBytes, case);
             }
@@ -229,9 +248,15 @@ impl<'a> Judge<'a> {
             {
                 continue;
             }
-            verdict.check("untold", life.used.max(life.read) < at, case);
+            // A parcel gives up a page in a drain of that page's server. Its reads are still judged.
+            let drain = What::Emptied((first.value / PAGES) as usize);
+            let may_have_moved = life
+                .seal
+                .is_some_and(|s| s.asked < at && self.notes(s.asked, at).any(|n| n.what == drain));
+            let needed = if may_have_moved { life.used } else { life.used.max(life.read) };
+            verdict.check("untold", needed < at, case);
             let is_free = match &life.seal {
-                Some(seal) if self.may_be_gone(life, seal, at) => true,
+                Some(seal) if may_have_moved || self.may_be_gone(life, seal, at) => true,
                 Some(seal) if seal.answered < at => false,
                 _ => {
                     life.left.unwrap_or(NEVER) < at
@@ -290,5 +315,51 @@ impl<'a> Judge<'a> {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A page of server 1 is sealed at 10 s, and perhaps lent again at 30 s. The parcel is read at 50 s.
+    fn violations(notes: &[(What, Time, Time)], is_lent: bool, read: Answer) -> Vec<&'static str> {
+        let event = |call, object, second: Time, value| {
+            let at = second * SECOND;
+            Event { answered: at, value, servers: 2, ..Event::new(0, call, object, at) }
+        };
+        let mut events = vec![
+            event(Call::Page, 1, 9, PAGES),
+            event(Call::WillSeal, 1, 10, 1),
+            event(Call::Seal, 1, 10, 0),
+            Event { answer: read, ..event(Call::ReadParcel, 1, 50, 1) },
+        ];
+        events.extend(is_lent.then(|| event(Call::Page, 2, 30, PAGES)));
+        let note = |&(what, from, to)| Note { what, from: from * SECOND, to: to * SECOND };
+        let notes = notes.iter().map(note).collect();
+        let record = Record { copies: false, began: 0, events, notes, failures: vec![] };
+        Judge::new(&record).judge().violations.into_keys().collect()
+    }
+
+    #[test]
+    fn only_a_drain_of_its_server_in_between_frees_the_page_of_a_living_parcel() {
+        let after =
+            |server, from, to| violations(&[(What::Emptied(server), from, to)], true, Answer::Ok);
+        assert!(after(1, 20, 25).is_empty());
+        for (server, from, to) in [(0, 20, 25), (1, 2, 8), (1, 31, 35)] {
+            assert_eq!(after(server, from, to), ["double_hold", "untold"]);
+        }
+    }
+
+    #[test]
+    fn a_moved_parcel_may_be_lost_only_with_a_server_that_can_have_it() {
+        let after = |drained, lost| {
+            let notes = [(What::Emptied(drained), 20, 25), (What::MemoryLost(lost), 40, 41)];
+            violations(&notes, false, Answer::Gone)
+        };
+        assert!(after(1, 2).is_empty() && after(0, 1).is_empty());
+        assert_eq!(after(1, 1), ["parcel_gone"]);
+        assert_eq!(after(0, 2), ["parcel_gone"]);
+        assert_eq!(violations(&[(What::Emptied(1), 20, 25)], false, Answer::Gone), ["parcel_gone"]);
     }
 }
