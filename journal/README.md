@@ -168,6 +168,9 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 511 | [Two whole copies, and no erasure codes](511-no-erasure-codes.md) | stands |
 | 520 | [A table that grows](520-a-table-that-grows.md) | stands |
 | 521 | [A put in three round trips](521-a-put-in-three-round-trips.md) | stands |
+| 560 | [A storm of reclaims](560-a-storm-of-reclaims.md) | stands |
+| 561 | [A client stays at home through jitter](561-a-client-stays-at-home.md) | stands |
+| 562 | [Counting and watching four billion pages](562-counting-and-watching-a-large-pool.md) | stands |
 | 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |
 | 571 | [Where the lists beyond two a visit come from](571-the-lists-beyond-two-a-visit.md) | stands |
 | 572 | [A quiet node serves its crowd on one thread](572-a-quiet-node-works-on-one-thread.md) | stands |
@@ -525,6 +528,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [first-client-performance.md](runs/first-client-performance.md) | Redis, many machines, recovery and plots, before the cache was rewritten |
 | [main-job-after.md](runs/main-job-after.md) | Uneven traffic, after the cache was rewritten |
 | [main-job-before.md](runs/main-job-before.md) | Uneven traffic, before the cache was rewritten |
+| [large-pool.md](runs/large-pool.md) | 10,240 clients and 32 servers on 67 machines, while an eighth falls silent |
 | [many-machines.md](runs/many-machines.md) | Real networks and real partitions |
 | [review-of-changed-tests.md](runs/review-of-changed-tests.md) | The same review for the tests and checkers that changed after f0d1979 |
 | [window-on-32-machines.md](runs/window-on-32-machines.md) | Every run of the new refill policy on real machines |
