@@ -39,7 +39,7 @@ const SYNC_S: f64 = 1.0;
 /// For how long after the final count has begun the clients keep their pages, so that all machines can finish.
 const COUNT_S: f64 = 2.0;
 /// That time is longer by a second for so many pages of the pool.
-const COUNTED_PAGES_PER_S: f64 = 4e8;
+const COUNTED_PAGES_PER_S: f64 = 2e8;
 const START_AHEAD_S_MAX: f64 = 1800.0;
 
 /// One machine's part in a run.
@@ -65,7 +65,10 @@ impl Share {
             == match role {
                 // Wardens that decide are part of the running pool, as its servers are.
                 Role::Warden(_) if workload.pool.has_deciding_wardens() => return false,
-                Role::Load(number) if self.spread => number % self.machines,
+                // Each round begins one machine further on, since the clients' sizes repeat every 16.
+                Role::Load(number) if self.spread => {
+                    (number + number / self.machines) % self.machines
+                }
                 Role::Load(number) => number * self.machines / workload.clients.count,
                 Role::Warden(number) => number % self.machines,
                 Role::Brief | Role::Hoard | Role::Probe | Role::Drain => 0,
@@ -120,7 +123,8 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
     let mut brief_starts = brief_starts.step_by(share.machines as usize).peekable();
     while fleet.busy().0 > 0 || !nemesis.is_done(clock.now()) {
         fleet.poll()?;
-        while brief_starts.next_if(|&at| at <= clock.now()).is_some() {
+        // On full cores a start can outlast the gap to the next, and agents that are not heard would block.
+        if brief_starts.next_if(|&at| at <= clock.now()).is_some() {
             fleet.spawn(Role::Brief)?;
         }
         nemesis.act(&mut fleet, None)?;
@@ -149,7 +153,10 @@ fn count(fleet: &mut Fleet, still: Span, progress: &mut dyn FnMut(Progress)) -> 
         fleet.poll()?;
     }
     let sums = fleet.summarise_held(|pages| Sum::of(pages));
-    ensure!(fleet.clock.now() < still.to, "this machine counted too late; raise --count-after");
+    ensure!(
+        fleet.clock.now() < still.to,
+        "this machine was too slow for the final count; try a larger --count-after"
+    );
     fleet.clock.sleep_until(still.to + SYNC_S);
     Ok(sums)
 }
