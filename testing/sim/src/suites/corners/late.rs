@@ -20,9 +20,9 @@ use crate::world::injection::{Injection, Kind};
 
 scene!("corners/late-reply", 0..8, late_reply);
 scene!("corners/late-write", 0..8, late_write);
-scene!("corners/late-cleaner", 0..8, late_cleaner, reaches["QuarantineEnded"]);
+scene!("corners/late-cleaner", 0..8, late_cleaner, reaches["SeatCleaned"]);
 scene!("corners/late-after-an-outage", 0..8, late_after_an_outage);
-scene!("corners/forgotten-holder", 0..8, forgotten_holder, reaches["Poisoned"]);
+scene!("corners/forgotten-holder", 0..8, forgotten_holder, reaches["Condemned"]);
 scene!("corners/seal-behind-a-close", 0..8, seal_behind_a_close);
 scene!("corners/late-flush", 0..8, late_flush);
 scene!("corners/late-resume", 0..8, late_resume);
