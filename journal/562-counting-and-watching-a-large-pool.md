@@ -17,7 +17,7 @@ The machines still share nothing but a start time. One that counts too late says
 ## What the lab got wrong at this size
 
 - **`--spread` dealt the clients out by their number modulo the machines.** Odd clients are the large ones, so some machines had 1.5 times the mean, and one ran out of memory.
-- **The checker scanned all faults for each silence and each slow grab.** A merge had not ended after 17 minutes. With indexes it takes one to three.
+- **The checker scanned all faults for each silence and each slow grab.** A merge had not ended after 17 minutes. With indexes it takes 20 to 90 s.
 - **A share started every brief client that was due before it listened again.** On full cores it heard nothing for 33 s. Two clients blocked on their reports, and were convicted as `starved`.
 
 A machine's record of 320 clients and 75 s takes about 5 MB, after thinning.

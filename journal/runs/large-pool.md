@@ -9,3 +9,91 @@ So one machine can show a slice at true rates, or all clients at a low rate, but
 
 A slice of 320 clients at 3.2 M pages/s took 2.3 cores, so the clients need about 75 cores, and [their tunnels](many-machines.md) about 40 more. Each server needs a machine, since a tunnel has one thread.
 The smallest cluster that leaves any slack is thus 32 servers of 3 cores, 24 machines of 8 cores for the clients, and three wardens of 2 cores: 294 cores.
+
+## The answer
+
+**The fleet holds its rate, but no run met the targets for misses and refusals, and every run had a client that lost a lease without an excuse.** No page was held twice or corrupted, and the three final counts found none lost.
+
+In runs 3 to 5 the fleet grabbed 100 M pages/s. During the silence the survivors grabbed 82 to 91 M, as their share of the skewed load moved. The fleet was back at 100 M about 15 s after the return.
+
+## The set-up
+
+**The fabric is emulated:** the verbs run over TCP, through tunnels that use the virtual machines' own cores. The hosts are shared, and their processors differ. The least round trip was 2 ms.
+
+The pool had 32 servers of 512 GiB in eight racks, aged and 82% held. The regions are sparse, since only the sampled pages are written. Each client is a process of 8 workers, which grab 256 pages each time that they wake, through Rust.
+Run 1 had 24 machines for clients. That was too little memory, so the others had 32, and 358 cores in all. From run 3, the clients could not raise their priority.
+
+    keelring format --server $N --force --pages 134217728 --shuffle 1
+    keelring-lab bench share workloads/large-pool.toml --seconds 65 --spread --count-after 22 \
+        --machine $M --machines 32 --start-at $START --record $M.gz
+
+About 14 s into a run, one rack and four machines of clients lost all their packets for 20 s. At about 50 s, all three wardens lost their power for 5 s. Run 2 had 25 s of silence, in 75 s.
+
+## The runs
+
+Run 1, of e028692d, fell in [a storm of reclaims](../560-a-storm-of-reclaims.md) before its load began. The other builds had uncommitted changes, so only their differences are given.
+
+| Run | What was new |
+|---|---|
+| 2 | The reclaims are spread. |
+| 3 | [Clients stay at home](../561-a-client-stays-at-home.md) through jitter. |
+| 4 | Returning clients take few seats, and [light clients make fewer round trips](../571-the-lists-beyond-two-a-visit.md). |
+| 5 | The same build and machines, with seed 2, and a tenth as many pages written. |
+| 6 | Clients leave the quarantines to restarted wardens. This is close to c2afce60, on slower machines. |
+
+The shares of calls are those of the survivors, in percent.
+
+| | Target | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Pages written and read back, one in | | 10,000 | 10,000 | 10,000 | 100,000 | 10,000 |
+| Such a round trip under load: median; p99, ms | | 8.9; 226 | 3.8; 67 | 2.8; 126 | 4.5; 101 | 8.9; 210 |
+| Grabbed; returned to the ring, M pages/s over the whole run | | 90; 83 | 94; 87 | 93; 88 | 95; 87 | 85; 74 |
+| Missed | 0.1 | **0.84** | **0.15** | **0.70** | **0.50** | **0.80** |
+| In the worst second | 1 | **9.3** | **1.9** | **1.7** | **5.2** | **4.0** |
+| By the worst client with 1,000 grabs | 1 | **95** | **21** | **100** | **63** | **72** |
+| A grab's p99, us | 12 | 1.7 | 1.8 | 1.2 | 1.2 | 1.3 |
+| Grabs over 1 ms | 0.1 | 0.003 | 0.001 | 0.003 | 0.002 | 0.002 |
+| Returns over 1 ms, with a whole run's as one call | 0.1 | **0.26** | 0.06 | 0.05 | 0.09 | 0.09 |
+| Grabs over 50 ms late | 1 | **6.4** | 0.87 | **1.4** | **1.3** | **4.4** |
+| Refused | 0.01 | **0.017** | **0.034** | **0.36** | **0.20** | **0.14** |
+| Returns through the ring | 90 | 92 | 95 | 96 | 94 | **89** |
+| The pool in reserves | 4 | 2.9 | 2.8 | 2.7 | 2.8 | 2.8 |
+| A client's connections, with the dials of those cut off | 16 | **21** | **16.7** | 15.8 | 9.7 | **18** |
+| Its round trips a second | | 41 | 25 | 21 | 24 | 32 |
+| The busiest server, over the mean | 2 | 1.2 | 1.2 | 1.2 | 1.3 | 1.2 |
+| Clients that had used the lost rack | 50 | **53** | 34 | 26 | 28 | 38 |
+| A brief client's `connect`: median; longest, s | 2 | 0.24; **2.6** | 0.11; 1.2 | 0.07; **3.1** | 0.15; 1.8 | 0.25; 1.8 |
+| Its `close` | 1 | 0.17; **4.4** | 0.06; **1.5** | 0.04; **3.9** | 0.08; **1.5** | 0.19; **3.6** |
+| The longest `connect` when the whole fleet starts, s | 0.5 | **0.7** | **1.1** | **1.6** | **0.9** | **4.8** |
+| Background cores | | 71 | 44 | 40 | 47 | 54 |
+| `lost`, among all 4,294,967,296 pages | 0 | not judged | 0 | 0 | 0 | not judged |
+| `evicted` | 0 | **9** | **23** | **4** | **1** | **1** |
+| `starved` | 0 | 0 | **2** | 0 | 0 | 0 |
+| From the wardens' restart to their next decision, s | | 1.9 | 2.1 | 1.5 | 2.2 | 3.4 |
+
+In every run, a limit that was set just before the power cut was still there. A warden used 0.17 cores in run 4, and 0.6 in its busiest second. The default of 4,096 seats was enough: the seven servers that we looked at in run 3 used under 1,900.
+
+## Where the misses were
+
+- **Most were on a few machines.** The median machine missed 0.04% in runs 4 and 5. An allocator that does nothing missed 0.008% on run 3's machines, in 20 s without faults.
+- **Run 3:** mostly the few busiest clients. Their threads fell a second behind as the rack fell silent, probably while they waited for its pages.
+- **Run 4:** one machine missed 19%. Its host took 3.5 of its 8 cores, and its round trip was 92 ms. The other 27 missed 0.053%, and 0.19% in their worst second, with 0.010% refused and 0.31% late. We chose that subset afterwards, so it is no result.
+- **Run 5:** the worst seconds came when clients ended the quarantines in place of the restarted wardens. The background threads went from 45 cores to 72. Run 6 has no such rise.
+- **Run 6:** three machines were far too slow for their clients, even while those were idle. One could not fill, so only 97% of the load was offered and 78% held. Another missed 93% and never finished, so the report counts it as killed and **leaves its misses out**. Such machines lose leases again and again, and the reclaims cost the others.
+
+## The violations
+
+- The evictions that the reports name were on overloaded machines: those that had just returned in runs 2 and 3, and among those that missed most in runs 4 to 6.
+  We traced run 3's, where handshakes between that machine and that server took up to 3 s. The others are not traced. They count as violations.
+- Run 3's `starved` was [the lab's own fault](../562-counting-and-watching-a-large-pool.md).
+
+## What these runs do not show
+
+- `late_return` and `late_reclaim` were not judged. Slow handshakes count as cuts, and some page had an excuse at all times.
+- The returning clients lost their pages and refilled slowly, so the pool was only 71 to 75% held in the last 25 s of runs 3 to 5.
+- One or two brief clients on each machine could not close when the rack fell silent. Those count as crashed, so their grabs are left out.
+- No run had parcels, a drain or a removal. Spark was not timed.
+
+## The cost
+
+Five clusters took 270 core-hours. About 60 of those were wasted, while we waited for a merge that did not end.
