@@ -1,5 +1,9 @@
 //! Checks a history of joins, seals, reads, lists, frees and closes against promise 6. Names are used again
 //! after a close, and no group expires. Only the order of calls in time tells two groups of one name apart.
+//!
+//! Wardens that have forgotten a close may let its group go on, for a member that never heard of the close.
+//! What was sealed before stays gone. What that member seals afterwards lasts until the group is closed again,
+//! and no later job's list may call that its own without reporting a loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,23 +53,59 @@ struct Facts {
     frees: BTreeMap<u64, [f64; 2]>,
     /// When each close began, and when each had succeeded.
     closes: [Vec<(Member, f64)>; 2],
+    /// The members whose lists had each parcel.
+    listers: BTreeMap<u64, Vec<Member>>,
     wipes: Vec<(usize, f64, f64)>,
     forgotten_at: Vec<f64>,
+}
+
+/// Whether `one` is in the group of `other`, or in a later one of that name.
+fn is_as_late(one: Member, other: Member) -> bool {
+    one == other || one.0 == other.0 && one.1 > other.2
 }
 
 impl Facts {
     /// By when a close of this member's group, or of a later one, had succeeded.
     fn closed_at(&self, member: Member) -> f64 {
-        let is_as_late =
-            |it: &&(Member, f64)| it.0 == member || it.0.0 == member.0 && it.0.1 > member.2;
-        self.closes[1].iter().filter(is_as_late).map(|it| it.1).fold(f64::INFINITY, f64::min)
+        let closes = self.closes[1].iter().filter(|it| is_as_late(it.0, member));
+        closes.map(|it| it.1).fold(f64::INFINITY, f64::min)
     }
 
     /// Whether a group that had this name at `from` may have been closed by `to`.
     fn may_be_closed(&self, name: u8, from: f64, to: f64) -> bool {
-        self.closes[0]
-            .iter()
-            .any(|&(by, at)| by.0 == name && at <= to && self.closed_at(by) >= from)
+        let closes_again = |by: Member, at: f64| {
+            let own = self.closes[1].iter().filter(|it| it.0 == by && it.1 >= at);
+            let done = own.map(|it| it.1).reduce(f64::min);
+            self.is_revived(by, done.unwrap_or(at).min(to)) && done.is_none_or(|it| it >= from)
+        };
+        self.closes[0].iter().any(|&(by, at)| {
+            by.0 == name && at <= to && (self.closed_at(by) >= from || closes_again(by, at))
+        })
+    }
+
+    /// Whether this member's group was closed, and the wardens had gone back to old disks since, by `now`.
+    fn is_revived(&self, member: Member, now: f64) -> bool {
+        self.forgotten_at.iter().any(|&at| at < now && self.closed_at(member) < at)
+    }
+
+    /// Whether a parcel was sealed into a revived group that had been closed before this member joined.
+    fn is_an_earlier_jobs(&self, number: u64, member: Member) -> bool {
+        self.parcels.get(&number).is_some_and(|it| {
+            self.is_revived(it.by, it.sealed_at) && self.closed_at(it.by) < member.1
+        })
+    }
+
+    /// By when a close had succeeded that took this parcel. The order of joins says nothing about
+    /// a revived group, so its members are known by having sealed or listed the parcel.
+    fn ended_at(&self, number: u64, parcel: &Parcel) -> f64 {
+        if !self.is_revived(parcel.by, parcel.sealed_at) {
+            return self.closed_at(parcel.by);
+        }
+        let has_listed = |by| self.listers.get(&number).is_some_and(|all| all.contains(&by));
+        let takes_it = |&&(by, at): &&(Member, f64)| {
+            (by == parcel.by || has_listed(by)) && self.is_revived(parcel.by, at)
+        };
+        self.closes[1].iter().filter(takes_it).map(|it| it.1).fold(f64::INFINITY, f64::min)
     }
 
     fn may_be_taken(&self, number: u64, until: f64) -> bool {
@@ -74,9 +114,33 @@ impl Facts {
         free.is_some_and(|it| it[0] <= until) || self.wipes.iter().any(is_wiped)
     }
 
-    fn must_be_gone(&self, number: u64, since: f64) -> bool {
+    /// Whether this member's group has given its name up, but is still being emptied: a close is under way,
+    /// and only members that joined since that began have succeeded with theirs.
+    fn is_closing(&self, member: Member, now: f64) -> bool {
+        let done = || self.closes[1].iter().filter(|it| it.1 < now && is_as_late(it.0, member));
+        let is_under_way = |&(by, at): &(Member, f64)| {
+            by.0 == member.0
+                && done().all(|it| it.0 != member && it.0.2 > at)
+                && self.closes[1].iter().any(|it| it.0 == by && it.1 >= now)
+                && self.closed_at(by) >= member.1
+        };
+        done().next().is_some() && self.closes[0].iter().any(is_under_way)
+    }
+
+    fn is_freed(&self, number: u64, since: f64) -> bool {
         self.frees.get(&number).is_some_and(|it| it[1] < since)
-            || self.parcels.get(&number).is_some_and(|it| self.closed_at(it.by) < since)
+    }
+
+    /// A read asks no warden, so it may succeed for longer than a list.
+    fn may_be_read(&self, number: u64, since: f64) -> bool {
+        let is_closing = |it: &Parcel| self.is_closing(it.by, since);
+        !self.must_be_gone(number, since)
+            || !self.is_freed(number, since) && self.parcels.get(&number).is_some_and(is_closing)
+    }
+
+    fn must_be_gone(&self, number: u64, since: f64) -> bool {
+        self.is_freed(number, since)
+            || self.parcels.get(&number).is_some_and(|it| self.ended_at(number, it) < since)
     }
 
     fn complaint(&self, Call(began, ended, what): &Call) -> Option<String> {
@@ -94,7 +158,7 @@ impl Facts {
                 "a closed group is used".into()
             }
             What::Read { is_exact: Some(false), .. } => "a read gives other bytes".into(),
-            What::Read { parcel, is_exact: Some(true) } if self.must_be_gone(parcel, *began) => {
+            What::Read { parcel, is_exact: Some(true) } if !self.may_be_read(parcel, *began) => {
                 "a parcel has risen".into()
             }
             What::Read { parcel, is_exact: None }
@@ -108,7 +172,10 @@ impl Facts {
                 "a group has ended".into()
             }
             What::Listed { by, ref parcels, is_whole } => {
-                let is_foreign = |it: &u64| self.parcels.get(it).is_some_and(|it| it.by.0 != by.0);
+                let is_foreign = |it: &u64| {
+                    self.parcels.get(it).is_some_and(|it| it.by.0 != by.0)
+                        || is_whole && self.is_an_earlier_jobs(*it, by)
+                };
                 let ours =
                     self.parcels.iter().filter(|it| it.1.by.0 == by.0 && it.1.sealed_at < *began);
                 let mut lacking = ours.filter(|it| !parcels.contains(it.0));
@@ -151,6 +218,9 @@ pub fn judge(history: &[Call]) -> Vec<String> {
             }
             What::Close { by, is_done } => {
                 facts.closes[usize::from(is_done)].push((by, if is_done { ended } else { began }))
+            }
+            What::Listed { by, ref parcels, .. } => {
+                parcels.iter().for_each(|&it| facts.listers.entry(it).or_default().push(by))
             }
             What::Wiped { server } => facts.wipes.push((server, began, ended)),
             What::Forgotten => facts.forgotten_at.extend([began, ended]),
@@ -199,6 +269,47 @@ mod tests {
             ),
             0
         );
+    }
+
+    #[test]
+    fn a_seal_after_a_forgotten_close_lasts_until_the_next_close() {
+        let sealed = Sealed { by: FIRST, parcel: 2, server: 0 };
+        let read = |parcel| Read { parcel, is_exact: Some(true) };
+        let after = |events: &[&[What]]| {
+            complaints(&[&CLOSE[..], &[Forgotten, sealed.clone()], &events.concat()].concat())
+        };
+        let close = [false, true].map(|is_done| Close { by: LATER, is_done });
+        assert_eq!(after(&[&[read(2), list(FIRST, &[2], false), list(LATER, &[2], false)]]), 0);
+        assert_eq!(after(&[&CLOSE, &[Ended { by: LATER }]]), 0);
+
+        assert_eq!(after(&[&[Ended { by: LATER }]]), 1);
+        assert_eq!(after(&[&[read(1)]]), 1);
+        assert_eq!(after(&[&[list(LATER, &[1, 2], false)]]), 1);
+        assert_eq!(after(&[&[list(LATER, &[2], true)]]), 1);
+        assert_eq!(after(&[&CLOSE, &[read(2)]]), 1);
+        assert_eq!(after(&[&[list(LATER, &[2], false)], &close, &[read(2)]]), 1);
+        assert_eq!(complaints(&[&CLOSE[..], &[sealed.clone(), Forgotten, read(2)]].concat()), 2);
+    }
+
+    #[test]
+    fn a_later_groups_close_may_overtake_an_earlier_ones() {
+        let later = Member(0, 2.1, 2.2);
+        let count = |later, first_done, what| {
+            let history = [
+                Call(1.0, 1.1, Sealed { by: FIRST, parcel: 1, server: 0 }),
+                Call(2.0, 2.0, Close { by: FIRST, is_done: false }),
+                Call(2.0, first_done, Close { by: FIRST, is_done: true }),
+                Call(3.0, 3.0, Close { by: later, is_done: false }),
+                Call(3.0, 3.1, Close { by: later, is_done: true }),
+                Call(4.0, 4.1, what),
+            ];
+            judge(&history).len()
+        };
+        let read = Read { parcel: 1, is_exact: Some(true) };
+        assert_eq!(count(later, 5.0, read.clone()), 0);
+        assert_eq!(count(later, 3.5, read.clone()), 1);
+        assert_eq!(count(Member(0, 1.5, 1.6), 5.0, read), 1);
+        assert_eq!(count(later, 5.0, list(Member(0, 3.2, 3.3), &[1], true)), 1);
     }
 
     #[test]
