@@ -153,7 +153,9 @@ impl Parcels {
         }
         let reference = self.seal_roots(seal, level).await?;
         for root in reference.twin.iter().flat_map(|twin| [reference.server(), twin.server()]) {
-            self.expect_counted(root, &shares, until).await?;
+            if !planted!("one-copy-is-confirmed-as-two") {
+                self.expect_counted(root, &shares, until).await?;
+            }
         }
         Ok(reference)
     }

@@ -87,6 +87,13 @@ play!(
     & at verb a 0 0 pause [2s|3s] free.claim then drain 0; a free; await; b insists read; remove 0; b insists read; wait 6s; sealed 0"
 );
 
+// Both drains are committed before either begins, so one round finds both twins.
+play!(
+    "pairs/simultaneous-drains",
+    "5 servers, steady: rack 2,3 east; wait 1s; a join 1h; a seal 4*20; 3 times a pair 0,1; leader cut 0,1 3s; & drain 0; & drain 1;
+    wait 100ms; [leader killed 1s|wait 0s]; let N [#4]; await; remove 0,1; whole 0s; a list"
+);
+
 async fn open(stage: &Rc<Stage>) -> Manifest {
     let reference = stage.oracle().parcels[0].reference.expect("it was sealed");
     Manifest::load(&stage.runner("b").shipper, reference).await.expect("it is whole")
