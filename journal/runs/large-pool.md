@@ -97,3 +97,8 @@ In every run, a limit that was set just before the power cut was still there. A 
 ## The cost
 
 Five clusters took 270 core-hours. About 60 of those were wasted, while we waited for a merge that did not end.
+
+## On one machine
+
+One of 32 small servers was drained, removed and added again, under 80 clients and 3 M pages/s on five busy cores. In 45 s, 0.10% of the grabs were missed, as before the drain, and 0.11% in the worst second. Four of 56 M were refused, and nothing was violated.
+`whole-fleet`, which has all 10,240 clients on one machine, has not been run.
