@@ -190,7 +190,12 @@ def executors() -> None:
             old = app.executors()
             app.scala.killAndReplaceExecutor(old[0])
             eventually(lambda: set(app.executors()) - set(old), "a new executor runs")
-            ends = shuffle.run_with(lambda: time.sleep(1), "reduce")
+            # The old executor is held, or it could do every task before the new one takes any.
+            log = Path(app.events.name)
+            ends = shuffle.run_with(
+                lambda: eventually(lambda: "FetchFailed" in log.read_text(), "a fetch fails"),
+                "reduce",
+            )
             assert "FetchFailed" in map(failure, ends)
             assert finished_maps(ends) == EVERY_MAP, finished_maps(ends)
             # A stage that joins shuffles on several servers must not spend an attempt on each.
