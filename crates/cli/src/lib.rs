@@ -23,6 +23,7 @@ mod output;
 mod parallel;
 mod program;
 mod reference;
+mod scratch;
 mod server;
 mod shape;
 mod signals;
@@ -74,6 +75,8 @@ pub enum Command {
     Server(server::Args),
     /// Change the pool's key while it runs
     Key(key::Args),
+    /// Mount a directory whose files live in the pool, until Ctrl-C
+    Scratch(scratch::Args),
     /// Turn a pool of format 7 into this release's format, and keep its parcels
     Upgrade(upgrade::Args),
     /// Print a script with which a shell completes this command
@@ -101,6 +104,7 @@ impl Command {
             Command::Group(args) => group::run(args),
             Command::Server(args) => server::run(args),
             Command::Key(args) => key::run(args),
+            Command::Scratch(args) => scratch::run(args),
             Command::Upgrade(args) => upgrade::run(args),
             Command::Completions(args) => reference::completions(args),
             Command::Manual(args) => reference::manual(args),

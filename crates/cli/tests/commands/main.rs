@@ -13,6 +13,7 @@ mod orderly_stops;
 mod restarting;
 mod restored;
 mod restored_machines;
+mod scratch;
 mod setting_up;
 mod strays;
 mod upgrade;

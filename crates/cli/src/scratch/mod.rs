@@ -1,0 +1,95 @@
+//! `keelring scratch` mounts a directory whose files live in the pool.
+//!
+//! The directory is ext4, on a loop device, on one FUSE file, whose blocks are pages.
+
+mod blocks;
+mod image;
+mod mounts;
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytesize::ByteSize;
+use keelring::{Client, Options, PAGE_SIZE};
+use signal_hook::consts::SIGHUP;
+use signal_hook::iterator::Signals;
+
+use self::blocks::Blocks;
+use self::mounts::MountPoint;
+use crate::flags::PoolFile;
+use crate::output::say;
+use crate::signals::stop_signals;
+
+const SIZE_MIN: ByteSize = ByteSize::mib(8);
+/// Without extents, ext4 numbers its blocks with 32 bits.
+const SIZE_MAX: ByteSize = ByteSize::tib(8);
+
+#[derive(clap::Args)]
+#[command(after_help = "It needs root. The files are lost when the command ends.")]
+pub struct Args {
+    #[command(flatten)]
+    pool: PoolFile,
+    /// An empty directory, which keeps its owner and permissions
+    directory: PathBuf,
+    /// The size of the file system, such as 64GiB. Only written blocks take pages
+    /// [default: nine tenths of the pool's free pages]
+    #[arg(long, value_name = "BYTES")]
+    size: Option<ByteSize>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let is_possible = |size| (SIZE_MIN..=SIZE_MAX).contains(&size);
+    ensure!(args.size.is_none_or(is_possible), "--size must be from {SIZE_MIN} to {SIZE_MAX}");
+    let pool = args.pool.load()?;
+    let fuse = mounts::open_fuse()?;
+    // The last process of a mount namespace unmounts before its files close. If it were killed, ext4
+    // would wait for its own dead server. While this file is open, the namespace outlasts `fuse`.
+    let _namespace = File::open("/proc/self/ns/mnt").context("cannot read /proc")?;
+    // When we need memory, the kernel must not wait for a writeback that only we can finish.
+    if let Err(error) = rustix::process::configure_io_flusher_behavior(true) {
+        eprintln!("warning: without CAP_SYS_RESOURCE, a lack of memory may stall us: {error}");
+    }
+    let mut point = MountPoint::claim(&args.directory)?;
+
+    // One failed transfer costs every file, so it is worth waiting for a silent server.
+    let client = Client::connect(&pool, Options::default().with_patient_transfers(true))?;
+    let size = match args.size {
+        Some(size) => size,
+        None => ByteSize(client.space()?.free / 10 * 9 * PAGE_SIZE as u64).min(SIZE_MAX),
+    };
+    ensure!(is_possible(size), "the pool has too few free pages; see `keelring status`");
+    let blocks = Arc::new(Blocks::new(client, size.0));
+
+    let signals = stop_signals()?;
+    signals.add_signal(SIGHUP)?;
+    point.mount_fuse(&fuse)?;
+    let served = image::serve(blocks.clone(), fuse).and_then(|()| {
+        let root = point.mount_ext4(&image::name())?;
+        let path = args.directory.display();
+        say(format!("{path} holds up to {size} in the pool. Ctrl-C discards its files."));
+        watch(&blocks, root, signals)
+    });
+    let served = blocks.failure().map_or(served, |why| Err(anyhow!("the files were lost: {why}")));
+    let unmounted = point.unmount();
+    blocks.close();
+    served.and(unmounted)
+}
+
+/// Waits to be stopped. A failed directory stays mounted, or programs would go on in the one beneath.
+fn watch(blocks: &Blocks, root: &File, mut signals: Signals) -> Result<()> {
+    sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot notify systemd")?;
+    while signals.pending().next().is_none() {
+        if let Some(why) = blocks.failure() {
+            let shut = mounts::shut_down(root);
+            blocks.close();
+            log::error!("the files are lost, and give I/O errors until a restart: {why}");
+            signals.forever().next();
+            return shut;
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    mounts::shut_down(root)
+}

@@ -1,0 +1,165 @@
+//! The two mounts on the directory: FUSE, and over it the ext4 that lives in FUSE's image.
+//!
+//! Whatever may wait for the image runs as another program. A thread of ours that waited would outlast
+//! a kill, and keep open the FUSE device whose closing is what ends the wait.
+
+use std::ffi::OsStr;
+use std::fs::{self, File, Metadata, TryLockError};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::mount::MsFlags;
+
+const NEEDS: &str = "a scratch directory needs root, FUSE and loop devices; \
+    use sudo, or a privileged container";
+const FUSE_TYPE: &str = "fuse.keelring-scratch";
+const TURN_WAIT_MAX: Duration = Duration::from_secs(60);
+
+/// There is no journal, since nothing outlives a crash. There are no extents, because an extent whose
+/// writeback has failed stays marked as unwritten, and ext4 may then read it as zeros without asking us.
+const FEATURES: &str = "none,dir_index,dir_nlink,ext_attr,extra_isize,filetype,flex_bg,huge_file,\
+    large_file,metadata_csum,sparse_super";
+/// A delayed allocation that failed could leave a hole, which also reads as zeros. The loop device
+/// detaches itself with the mount.
+const OPTIONS: &str = "loop,nodelalloc,discard,noinit_itable,errors=continue,noatime,nosuid,nodev";
+
+/// Opens the FUSE device, if loop devices can be had too.
+pub fn open_fuse() -> Result<File> {
+    let open = |path| {
+        let device = File::options().read(true).write(true).open(path);
+        device.with_context(|| format!("{NEEDS}: cannot open {path}"))
+    };
+    open("/dev/loop-control")?;
+    open("/dev/fuse")
+}
+
+pub struct MountPoint {
+    path: PathBuf,
+    /// The directory beneath the mounts.
+    beneath: Metadata,
+    /// Locked while we mount and unmount, which keeps other starts away.
+    turn: File,
+    /// The root of the ext4, whose lock says that it is being served.
+    root: Option<File>,
+}
+
+impl MountPoint {
+    /// Checks the directory, and removes the mounts that a killed command has left on it.
+    pub fn claim(directory: &Path) -> Result<MountPoint> {
+        let name = directory.display();
+        let unusable = || format!("cannot use {name} as a directory");
+        let path = PathBuf::from_iter(directory).canonicalize().with_context(unusable)?;
+        let parent = path.parent().with_context(unusable)?;
+        let turn = File::open(parent).with_context(unusable)?;
+        take_turn(&turn)?;
+        if !our_mounts(&path)?.is_empty() {
+            let is_served = File::open(&path).is_ok_and(|root| is_taken(&root));
+            ensure!(!is_served, "another `keelring scratch` serves {name}; stop that first");
+            unmount(&path)?;
+        }
+        let is_empty = fs::read_dir(&path).with_context(unusable)?.next().is_none();
+        ensure!(is_empty, "{name} is not empty, and a mount would hide its files");
+        Ok(MountPoint { beneath: path.metadata()?, path, turn, root: None })
+    }
+
+    pub fn mount_fuse(&self, fuse: &File) -> Result<()> {
+        let (user, group) =
+            (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw());
+        let options =
+            format!("fd={},rootmode=40000,user_id={user},group_id={group}", fuse.as_raw_fd());
+        let flags = MsFlags::MS_NOSUID | MsFlags::MS_NODEV;
+        nix::mount::mount(Some("keelring"), &self.path, Some(FUSE_TYPE), flags, Some(&*options))
+            .with_context(|| format!("{NEEDS}: cannot mount FUSE"))
+    }
+
+    /// Formats the image, mounts it, and gives its root.
+    pub fn mount_ext4(&mut self, image: &str) -> Result<&File> {
+        let (path, image) = (&self.path, &self.path.join(image));
+        let (user, group) = (self.beneath.uid(), self.beneath.gid());
+        let format = format!(
+            "mkfs.ext4 -q -F -b 4096 -I 256 -i 65536 -m 0 -O {FEATURES} \
+             -E lazy_itable_init=1,nodiscard,root_owner={user}:{group}"
+        );
+        call(&format, &[image])?;
+        call(&format!("mount -t ext4 -o {OPTIONS}"), &[image, path]).context(NEEDS)?;
+        let [_, device] = &our_mounts(path)?[..] else { bail!("the new mount has gone") };
+        call("losetup --direct-io=on", &[device])?;
+        call("rmdir", &[path.join("lost+found")])?;
+        call(&format!("chmod {:o}", self.beneath.mode() & 0o7777), &[path])?;
+        let root = File::open(path)?;
+        root.try_lock().context("cannot lock the new mount")?;
+        _ = self.turn.unlock();
+        Ok(self.root.insert(root))
+    }
+
+    pub fn unmount(self) -> Result<()> {
+        take_turn(&self.turn)?;
+        drop(self.root);
+        unmount(&self.path)
+    }
+}
+
+/// Makes ext4 fail every further call, and write nothing back. It does not wait for the image.
+pub fn shut_down(root: &File) -> Result<()> {
+    const SHUTDOWN: rustix::ioctl::Opcode = rustix::ioctl::opcode::read::<u32>(b'X', 125);
+    const WITHOUT_FLUSH: u32 = 2;
+    // SAFETY: `EXT4_IOC_SHUTDOWN` only reads one `u32` through its pointer.
+    unsafe { rustix::ioctl::ioctl(root, rustix::ioctl::Setter::<SHUTDOWN, _>::new(WITHOUT_FLUSH)) }
+        .context("cannot shut the file system down")
+}
+
+fn take_turn(parent: &File) -> Result<()> {
+    let began = Instant::now();
+    while is_taken(parent) {
+        ensure!(began.elapsed() < TURN_WAIT_MAX, "a process keeps the directory's parent locked");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}
+
+/// Takes the file's lock, unless another process has it.
+fn is_taken(file: &File) -> bool {
+    matches!(file.try_lock(), Err(TryLockError::WouldBlock))
+}
+
+/// A file that is still open keeps its loop device until it is closed.
+fn unmount(path: &Path) -> Result<()> {
+    let line = "umount --lazy --no-canonicalize --internal-only";
+    our_mounts(path)?.iter().try_for_each(|_| call(line, &[path]))
+}
+
+/// The sources of our FUSE mount on `path` and of the ext4 over it, as far as those exist.
+fn our_mounts(path: &Path) -> Result<Vec<String>> {
+    let escape = |text: String, it: char| text.replace(it, &format!("\\{:03o}", it as u8));
+    let wanted = ['\\', ' ', '\t', '\n'].into_iter().fold(path.display().to_string(), escape);
+    let table = fs::read("/proc/self/mounts")?;
+    let table = String::from_utf8_lossy(&table);
+    let on_path = table.lines().filter_map(|line| match Vec::from_iter(line.split(' '))[..] {
+        [source, target, kind, ..] if target == wanted => Some((source, kind)),
+        _ => None,
+    });
+    let stack: Vec<_> = on_path.skip_while(|&(_, kind)| kind != FUSE_TYPE).collect();
+    let is_ours = match stack[..] {
+        [] | [_] => true,
+        [_, (source, "ext4")] => source.starts_with("/dev/loop"),
+        _ => false,
+    };
+    ensure!(is_ours, "something else is mounted over {}; unmount that first", path.display());
+    Ok(stack.into_iter().map(|(source, _)| source.into()).collect())
+}
+
+/// Runs a command line, with `paths` as its last arguments.
+fn call(line: &str, paths: &[impl AsRef<OsStr>]) -> Result<()> {
+    let mut words = line.split(' ');
+    let program = words.next().unwrap_or_default();
+    let output = Command::new(program).args(words).args(paths).output();
+    let output = output
+        .with_context(|| format!("cannot run {program}; install e2fsprogs and util-linux"))?;
+    let said = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{program} failed: {}", said.trim());
+    Ok(())
+}
