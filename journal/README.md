@@ -221,6 +221,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 600 | [The command in the wheel](600-the-command-in-the-wheel.md) | stands |
 | 601 | [An interrupt is an early deadline](601-an-interrupt-is-an-early-deadline.md) | stands |
 | 602 | [Many puts in one call, and no copy under the GIL](602-many-puts-and-no-copy-under-the-gil.md) | stands |
+| 610 | [A scratch directory](610-a-scratch-directory.md) | stands |
 | 87 | [Every Python object owns its value through one guarded handle](87-one-guarded-handle-for-python.md) | stands |
 | 88 | [Dask's driver keeps the references to a shuffle's parcels](88-the-dask-driver-keeps-the-references.md) | replaced by 320 |
 | 320 | [A plug-in under Dask's own shuffle replaces our join](320-a-plug-in-under-dasks-shuffle.md) | stands |
