@@ -203,6 +203,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 550 | [The full check waits for its wardens, and a flood of returns is gathered in turns](550-the-full-check-and-a-flood-of-returns.md) | stands |
 | 552 | [The proxy keeps its batch until a newcomer waits](552-the-proxy-waits-for-a-newcomer.md) | stands |
 | 603 | [Probes, pods and a dashboard](603-probes-pods-and-a-dashboard.md) | stands |
+| 610 | [Planted bugs that needed luck](610-planted-bugs-that-needed-luck.md) | stands |
 | 460 | [A ledger of positions](460-a-ledger-of-positions.md) | stands |
 | 461 | [A return carries its index](461-a-return-carries-its-index.md) | stands; C returns are still slow |
 
@@ -220,6 +221,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 600 | [The command in the wheel](600-the-command-in-the-wheel.md) | stands |
 | 601 | [An interrupt is an early deadline](601-an-interrupt-is-an-early-deadline.md) | stands |
 | 602 | [Many puts in one call, and no copy under the GIL](602-many-puts-and-no-copy-under-the-gil.md) | stands |
+| 610 | [A scratch directory](610-a-scratch-directory.md) | stands |
 | 87 | [Every Python object owns its value through one guarded handle](87-one-guarded-handle-for-python.md) | stands |
 | 88 | [Dask's driver keeps the references to a shuffle's parcels](88-the-dask-driver-keeps-the-references.md) | replaced by 320 |
 | 320 | [A plug-in under Dask's own shuffle replaces our join](320-a-plug-in-under-dasks-shuffle.md) | stands |
@@ -606,3 +608,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [review-of-the-restore-and-lease-changes.md](runs/review-of-the-restore-and-lease-changes.md) | A review of the changes to restores, leases, the map and Dask |
 | [attack-on-open-takes-positions-and-homes.md](runs/attack-on-open-takes-positions-and-homes.md) | An attack on open takes, the ledger of positions, homes and the event loop |
 | [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |
+| [history-check-of-copies.md](runs/history-check-of-copies.md) | A check by history of two copies, drains and repairs |
