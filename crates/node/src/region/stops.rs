@@ -20,15 +20,23 @@ const DOUBTED: usize = 42;
 
 /// One start of a node on a region.
 pub(super) struct Run {
-    /// It is never zero.
-    pub(super) incarnation: u64,
+    /// The latest one. It is never zero.
+    incarnation: AtomicU64,
     receipt: PathBuf,
 }
 
 impl Run {
     pub(super) fn new(region: &Path) -> Run {
-        let incarnation = u64::from_le_bytes(keelring_verbs::random()).max(1);
-        Run { incarnation, receipt: region.with_added_extension("stop") }
+        let run = Run { incarnation: 0.into(), receipt: region.with_added_extension("stop") };
+        run.next_incarnation();
+        run
+    }
+
+    /// A node that reopens its device has been away, and so needs a new incarnation too.
+    pub(super) fn next_incarnation(&self) -> u64 {
+        let next = u64::from_le_bytes(keelring_verbs::random()).max(1);
+        self.incarnation.store(next, SeqCst);
+        next
     }
 
     /// Whether the last run was stopped in good order, and the files show no later one.
@@ -62,7 +70,7 @@ impl Run {
     pub(super) fn end(&self, label: &[AtomicU64]) -> io::Result<()> {
         File::options().write(true).create_new(true).mode(0o600).open(&self.receipt)?;
         label[RECEIPT].store(self.receipt()?, SeqCst);
-        label[STOPPED].store(self.incarnation, SeqCst);
+        label[STOPPED].store(self.incarnation.load(SeqCst), SeqCst);
         Ok(())
     }
 
