@@ -42,11 +42,13 @@ This reviews the changes to fault tests and checkers from 916cbd94 to c6a35865, 
 We found none that loses data or gives wrong bytes.
 
 1. **A cut join can pin a seat for an hour.** Until its joiner sets the holder word, a seat has [its last holder's term](../591-a-goodbye-and-a-chosen-lease.md). An eviction skips such seats.
-   The seat has no pages, but it blocks a removal and a repair, and the leader takes its last holder for present. `Observation::allowed` should ignore the term of a word that `may_be_new`.
+   The seat has no pages, but it blocks a removal and a repair, and the leader takes its last holder for present.
+   **This is fixed:** under a joiner's first lease word, a term counts only if the holder word has that generation. `leases/cut-join` tries every place of a join.
+   Our first idea, to ignore every term under such a word, would have fenced a client that stops just after it connects. An empty seat that has been resumed still looks new for one heartbeat in 32,768.
 2. **Suspected clients put off the search for open takes.** On a vast server, a reclaimer counts each as a reclaim to come. A stopped client with a long lease stays suspected for up to an hour.
    Beside nine of those, four lone crashes in five get no search. Their open takes wait for a sweep or for the quarantine's end, which can break promise 2. Only fenced seats should count.
 3. **The Python manual promises too much of an interrupt.** A call looks for signals every 100 ms. One that ends sooner succeeds, and Python raises before the result is stored.
-   So an interrupted put can leave a parcel, and a `write` that raises can have written. To repeat it doubles the bytes. The manual should say so.
+   So an interrupted put can leave a parcel, and a `write` that raises can have written. To repeat it doubles the bytes. The manual now says so.
 
 `Unfilled::bytes_mut` makes a slice of uninitialised bytes, which Rust's library does not allow. We saw nothing read them.
 

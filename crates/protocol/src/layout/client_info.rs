@@ -4,7 +4,7 @@
 //! It relies on the seat's [`HolderWord`], which only a CAS changes.
 
 use super::codec::put_name;
-use super::{ByteReader, NAME_LEN_MAX, Term};
+use super::{ByteReader, LeaseWord, NAME_LEN_MAX, Term};
 
 /// Names one client process for as long as it runs. It is drawn at random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -38,9 +38,13 @@ impl HolderWord {
         HolderWord(self.0 & !0xf000 | u64::from(term.0) << 12)
     }
 
-    /// The lease that the client has chosen.
-    pub fn term(self) -> Term {
-        Term((self.0 >> 12 & 0xf) as u8)
+    /// The lease of a seat that has this word and `lease`. A joiner that has yet to set this word has the pool's.
+    pub fn term(self, lease: LeaseWord) -> Term {
+        let is_inherited = lease.may_be_new()
+            && ((self.0 as u16 ^ lease.generation) & 0xfff != 0
+                || crate::planted!("term-begins-with-a-renewal"))
+            && !crate::planted!("joiner-inherits-a-term");
+        if is_inherited { Term::default() } else { Term((self.0 >> 12 & 0xf) as u8) }
     }
 
     /// As much of the client's id as the word has.

@@ -22,8 +22,7 @@ impl Seat {
         Seat::join_for(conn, name, id, Term::default()).await
     }
 
-    /// The same, with a lease of the client's choice. A crash before the holder word is set leaves the empty
-    /// seat under its last holder's term.
+    /// The same, with a lease of the client's choice. That lease counts once the holder word is set.
     pub async fn join_for(
         conn: &Connection,
         name: &str,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use keelring_protocol::Policy;
 use keelring_protocol::client::transfer::JobError;
-use keelring_protocol::layout::Term;
+use keelring_protocol::layout::{ClientId, HolderWord, LeaseWord, Term};
 use keelring_verbs::channel::Direction;
 
 use super::links::{AMPLE, Holder, require};
@@ -18,11 +18,13 @@ use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
 use crate::run::lifecycle;
 use crate::world::World;
-use crate::world::injection::Kind;
+use crate::world::failpoints::Failpoint;
+use crate::world::injection::{Injection, Kind};
 
 scene!("links/goodbye", 0..12, goodbye);
 scene!("links/no-comeback", 0..12, no_comeback);
 scene!("leases/breakpoint", 0..16, breakpoint);
+scene!("leases/cut-join", 0..16, cut_join);
 
 fn with_holder(
     seed: u64,
@@ -118,5 +120,29 @@ fn breakpoint(seed: u64, traced: bool) -> Outcome {
         }
         holder.strike(Kind::Crash, Duration::ZERO);
         world.sleep(term.lease() + ms(6_000)).await;
+    })
+}
+
+/// A client dies at any place of its join, on a seat whose last holder had a long lease. The seat outlasts the
+/// pool's lease exactly if the joiner has asked for that.
+fn cut_join(seed: u64, traced: bool) -> Outcome {
+    let calm = Scenario::calm(seed, 512, 4, 2, 16);
+    World::run(Scenario { term: Term::MAX, checked: false, ..calm }, traced, async move |world| {
+        let (node, layout) = (&world.node, &world.node.layout);
+        let old = HolderWord::new(ClientId(7), LeaseWord::FORMATTED.generation - 1);
+        let old = old.with_term(Term::MAX).0;
+        (0..16).for_each(|seat| node.set_word(layout.holder(seat), old));
+        start_warden(world);
+        let crash = Injection { kind: Kind::Crash, span: Duration::ZERO };
+        let joiner = Client::start(world, Policy::PLAIN).process.clone();
+        let failpoint = Failpoint::at_step("join", seed as usize % 16, crash);
+        world.failpoints.spring(failpoint.only_for(&joiner)).await;
+        world.sleep(layout.geometry.lease + ms(5_000)).await;
+        for seat in 0..16 {
+            let state = LeaseWord::from_word(node.word(layout.lease_word(seat))).state;
+            let has_joined = node.word(layout.holder(seat)) != old;
+            let finding = format!("seat {seat} is {state:?}; its holder is new: {has_joined}");
+            require(world, state.is_leased() == has_joined, finding);
+        }
     })
 }
