@@ -104,7 +104,7 @@ impl SeatWindow {
             }
             observation.holder = holder.or(observation.holder);
             if let Some((holder, sequence, tally)) = details {
-                (observation.distance, observation.term) = (sequence.distance(), holder.term());
+                (observation.distance, observation.term) = (sequence.distance(), holder.term(word));
                 let current = TallyWord::of(conn.layout.format_id, word, sequence, holder);
                 observation.inherit_tally(tally, current);
             }
