@@ -93,7 +93,9 @@ impl Running {
     }
 
     fn add_thread(&mut self, name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
-        thread::Builder::new().name(name.into()).spawn(body).map(|thread| self.threads.push(thread))
+        // An unoptimised build copies the leader's large futures on the stack.
+        let builder = thread::Builder::new().name(name.into()).stack_size(16 << 20);
+        builder.spawn(body).map(|thread| self.threads.push(thread))
     }
 }
 
