@@ -37,6 +37,13 @@ That works only for bugs that lie beside their code. We twice took an edit's cou
 
 A low count does no harm where the seeds enumerate the places of a fault, as in `storms/errand-steps`: some seed always has the place.
 
+## Three that later changes hid
+
+- **`one-copy-is-confirmed-as-two`.** A seal now also asks both roots' servers for the map, and that fails if one is lost. So the rule has two guards, and the bug turns both off.
+  No test shows any longer that the first guard, in `pair_on`, is needed by itself.
+- **`both-twins-move-at-once`.** `drain 0,1` waits for the first drain's command before it gives the second, and by then the first twins had moved. `pairs/simultaneous-drains` gives both at once, and catches it on 7 of 8 seeds.
+- **`late-attendance-counts`.** In `groups/late-leave`, a repeated join now followed the late departure and undid it. A unit test has the rule.
+
 ## Wrong guesses
 
 - An outage of 100 s seemed the surest way to catch `outage-counts`. It caught nothing, since a detector forgets what it saw a minute ago. One of 10 s does.
