@@ -23,7 +23,7 @@ def prepare(command: str) -> None:
         mount -t tmpfs none /var/lib; mkdir {SCRATCH}; cd {SCRATCH}; mkdir bin upper work
         mount -t overlay -o lowerdir=/etc,upperdir=upper,workdir=work none /etc
         rm -f /etc/machine-id /etc/hosts; echo 127.0.0.1 localhost > /etc/hosts
-        ip link set lo up; ip link add pods up type bridge; ip address add 10.77.0.1/24 dev pods
+        ip link set lo up; ip link add pods up type bridge; ip address add 192.0.2.1/24 dev pods
     """)
     shutil.copy(command, SCRATCH / "bin/keelring")
     os.environ["PATH"] = f"{SCRATCH}/bin:/usr/sbin:/usr/bin:/sbin:/bin"
@@ -32,7 +32,7 @@ def prepare(command: str) -> None:
 class Pod:
     def __init__(self, stateful_set: dict[str, Any], index: int, number: int) -> None:
         self.name = f"{stateful_set['metadata']['name']}-{index}"
-        self.ip = f"10.77.0.{number}"
+        self.ip = f"192.0.2.{number}"
         self.spec = stateful_set["spec"]["template"]["spec"]
         [self.container] = self.spec["containers"]
         with open("/etc/hosts", "a") as hosts:
