@@ -129,14 +129,14 @@ scene!("groups/spoiled-label", 0..2, |seed, traced| {
 
 // A member sleeps through its group's close, which the wardens then forget. What it seals afterwards can be
 // read until the next close, and what was sealed before stays gone. No echo of the close arrives after 4 s.
-play!("groups/sleeper-outlasts-a-close", "2 servers, steady: a join 1h; a seal 0; b join 1h; wardens saved; b close; wait 4s;
+play!("groups/sleeper-outlasts-a-close", "2 servers, steady: a join 1h; a seal 0; b join 1h; wardens saved; a alone 6s; b close; wait 4s;
     b join 1h; b seal 0; wardens restored 1s; wait 5s; a seal 1; b close; c read 0; c read; sealed 1; a close; c read; sealed 0");
 
 // A known issue: after a confirmed close, the name leads to an earlier group that has parcels. That group's
 // close was forgotten, or the group itself was, or its close was never confirmed.
 scene!("groups/name-goes-back", 0..0, |seed, traced| {
     let steps = [
-        "a seal 0; b join 1h; wardens saved; b close; wait 4s; b join 1h; b seal 0; wardens restored 1s; wait 5s; a may seal 1; b close",
+        "a seal 0; b join 1h; wardens saved; a alone 6s; b close; wait 4s; b join 1h; b seal 0; wardens restored 1s; wait 5s; a may seal 1; b close",
         "a close; wait 4s; wardens saved; a join 1h; a seal 1; a exit; down 1 12s; wardens restored 1s; wait 6s; lapsing; b join 1h; b seal 0; wait 12s; b close",
         "a seal 1; down 1 12s; a cannot close; b join 1h; b seal 0; b close; wardens restored 1s; wait 15s",
     ];
