@@ -386,6 +386,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
 - [A lapse lost parcels that had to stay](bug-lapses-lost-living-parcels.md)
+- [A name goes back to an earlier group](bug-name-goes-back.md)
 - [An earlier namespace vouched for an old copy](bug-old-namespace-vouched-for-a-copy.md)
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
 - [A restore brought back the parcels of an ended group](bug-restore-raised-an-ended-group.md)

@@ -107,10 +107,25 @@ pub fn run(program: &Path, plan: &Plan) -> Result<Report> {
         };
         *report.calls.entry(kind).or_default() += 1;
     }
+    history.sort_by(|a, b| a.0.total_cmp(&b.0));
     report.violations = judge(&history);
     let is_whole = drained.violations == Default::default();
     report.violations.extend((!is_whole).then(|| format!("{:?}", drained.violations)));
+    if !report.violations.is_empty() {
+        match keep(&history) {
+            Ok(path) => eprintln!("The history is in {}.", path.display()),
+            Err(error) => eprintln!("The history could not be kept: {error}"),
+        }
+    }
     Ok(report)
+}
+
+/// Writes a history to a file that outlasts the run, with one call to a line.
+fn keep(history: &[Call]) -> Result<PathBuf> {
+    let path = std::env::temp_dir().join(format!("keelring-jobs-{:x}.jsonl", fastrand::u64(..)));
+    let lines = history.iter().map(serde_json::to_string).collect::<Result<Vec<_>, _>>()?;
+    writeln!(File::create_new(&path)?, "{}", lines.join("\n"))?;
+    Ok(path)
 }
 
 /// Every kind once, and then again and again until the time is up.
