@@ -420,6 +420,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A watcher that was paused or distant stopped watching](bug-slow-scans-passed-for-a-busy-link.md)
 - [A wipe split a founding in two](bug-wipe-splits-a-founding.md)
 - [A wiped server voted for a new group](bug-wiped-server-voted-for-a-new-group.md)
+- [A stand-in was dialled without a pause](bug-stand-in-dialled-without-a-pause.md)
 - [A warden missed the replacement of its last server](bug-warden-missed-a-replacement.md)
 - [A worker's death failed Dask jobs whose persisted input was repeatable](bug-dask-refused-repeatable-inputs.md)
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)

@@ -144,13 +144,20 @@ impl Choice {
                 .for_each(|host| host.stands_in = true);
         }
         if hosts.homes().all(is_late) {
-            let is_other =
-                |at: &&ServerId| hosts.0.get(at).is_none_or(|it| !it.is_home && !it.is_down);
-            let others = Vec::from_iter(self.order.iter().filter(is_other).take(HOMES));
-            for &server in others {
-                hosts.entry(server).stands_in = true;
+            let mut lacking = HOMES;
+            for &server in &self.order {
+                let host = hosts.entry(server);
+                // One that is down is kept. Its failure would end with its driver, and it would be dialled again at once.
+                if host.is_home || host.is_down && planted!("failed-stand-in-is-forgotten") {
+                    continue;
+                }
+                host.stands_in = true;
                 if planted!("stand-in-outstays-its-need") {
-                    hosts.entry(server).invite(now);
+                    host.invite(now);
+                }
+                lacking -= usize::from(!host.is_down);
+                if lacking == 0 {
+                    break;
                 }
             }
         }

@@ -9,12 +9,13 @@ use crate::actors::wardens;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::checker::RETURN;
-use crate::run::faults::slow_link;
+use crate::run::faults::{restart_blank, slow_link};
 use crate::suites::links::require;
 use crate::world::World;
 
 scene!("homes/silence", 0..16, run_silence);
 scene!("homes/jitter", 0..18, run_jitter);
+scene!("homes/blank-stand-ins", 0..4, run_blank_stand_ins);
 scene!("homes/return", 0..6, run_return);
 scene!("homes/restart", 0..12, |seed, traced| run_restart(seed, traced, 24, 2));
 scene!("homes/restart-in-a-crowd", 0..24, |seed, traced| run_restart(2 * seed + 1, traced, 120, 1));
@@ -100,6 +101,30 @@ fn run_jitter(seed: u64, traced: bool) -> Outcome {
             after.len() <= 2,
             format!("its pages have spread from {lenders:?} to {after:?}"),
         );
+    })
+}
+
+/// All homes are late, and the servers that could stand in refuse at once. The client pauses between its dials.
+fn run_blank_stand_ins(seed: u64, traced: bool) -> Outcome {
+    World::run_pool(scenarios(seed), traced, async move |pool| {
+        let (world, tenant) = (&pool[0], Tenant::start(None, pool));
+        wardens::adopt(pool).await;
+        work(&tenant, ms(2_000) + world.rng.up_to(ms(500))).await;
+        let (homes, others): (Vec<_>, Vec<_>) =
+            pool.iter().partition(|it| tenant.open().contains(&it.index));
+        homes.iter().for_each(|home| home.node.away.begin(world.now(), ms(900)));
+        others.iter().for_each(|other| restart_blank(other, ms(0)));
+        let dials = || {
+            others.iter().map(|it| it.node.dials.get() as f64).sum::<f64>() / others.len() as f64
+        };
+        let (before, until) = (dials(), world.now() + ms(900));
+        while world.now() < until {
+            _ = tenant.grab(1, ms(5)).await;
+            world.sleep(ms(5)).await;
+            let each = dials() - before;
+            require(world, each <= 30.0, format!("it has dialled each server {each:.0} times"));
+        }
+        require(world, dials() > before, "nobody was asked to stand in".into());
     })
 }
 
