@@ -1,7 +1,7 @@
 # A second reading of the tests for copies, and of the chosen lease
 
 This reviews the changes to fault tests and checkers from 916cbd94 to c6a35865, and two later ones. The reviewer wrote none of them.
-**Nothing was built or run,** so each finding is an argument from the code, as it was then.
+Each finding is an argument from the code, as it was then. Only the remedies were run.
 
 ## As strict
 
@@ -19,6 +19,8 @@ This reviews the changes to fault tests and checkers from 916cbd94 to c6a35865, 
 | The plays repeat a call that meets a move. | The deadline is the same. |
 | Dask's held scan secedes. | The scheduler still counts it as processing, so the fault comes at the same point. |
 | The history checker indexes faults, pauses and successes. | The verdicts are the same. |
+| Spark's old executor is held until a fetch fails. | The assertions are the same, and the fault must now really happen. |
+| The outsider gets a run for promise 7. | The older run keeps its faults, seeds and verdicts. |
 
 ## Weaker
 
@@ -36,6 +38,15 @@ This reviews the changes to fault tests and checkers from 916cbd94 to c6a35865, 
 | `full-size` is removed. | The seed that had failed ran six times without the symptom. But nobody has traced its cause, and the script's second run, of seed 1, is not reported. | Keep both runs as a check that must pass. |
 | The manifest's test allows two round trips. | Every read of many parcels could take two. | Demand one, before the word is changed. |
 | The lab thins the records of 4,000 clients or more. | A lease's successes are sampled every 4 s, with its last. So `guessed` can miss a short lapse. | Keep every success during a declared fault. |
+
+## What was restored
+
+The remedies for `PartlyLost`, `corruptible`, `Node::check`, the manifest's test and `hasty_reads.py` are in. The restored script had not been run when we wrote this.
+A wipe or a restore now clears `rests`. The plays' ending fails after 25 s, since a leader leaves a blank server alone for four leases. The other five rows stand.
+
+The remedy that we first proposed for `PartlyLost` would have changed nothing, since `lapsed_at` keeps rising once it is set. The checker now follows each group's own attendance.
+
+`handovers` had stopped reaching `SealedTooLate` in half of its seeds, because the seal's claim now wins its race with the close. We kept the race and the limit, and appended a sealer that comes after a close.
 
 ## Bugs
 

@@ -64,10 +64,9 @@ impl Connection {
     }
 
     fn check(&self, work: &WorkList) {
-        // A leader's paced READs of whole pages may be cut anywhere.
-        let is_copy = self.ends.process.is_leader() && work.labels() == ["parcel.read"];
-        for &verb in work.verbs().iter().filter(|_| !is_copy) {
-            if let Err(what) = self.ends.world.node.check(verb, work.labels() == ["format"]) {
+        let (formatting, is_leader) = (work.labels() == ["format"], self.ends.process.is_leader());
+        for &verb in work.verbs() {
+            if let Err(what) = self.ends.world.node.check(verb, formatting, is_leader) {
                 self.ends
                     .world
                     .fail("bad_verb", format!("{verb:?} of {} {what}", self.ends.process));

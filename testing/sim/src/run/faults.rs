@@ -177,12 +177,14 @@ pub(crate) fn crash_loop(world: &Rc<World>, up: Duration, down: Duration, span: 
 pub(crate) fn restart_blank(world: &World, downtime: Duration) {
     world.node.restart(world.now(), downtime);
     world.node.memory.borrow_mut().fill(0);
+    world.node.rests.take();
     world.checker(|checker| checker.replaced(world.now(), false));
 }
 
-/// Puts an older copy in the place of the node's memory.
+/// Puts an older copy in the place of the node's memory. A copy has only the start of each page.
 pub(crate) fn restore(world: &World, copy: Vec<u8>) {
     world.node.memory.replace(copy);
+    world.node.rests.take();
     world.node.changed.set(true);
     world.checker(|checker| checker.replaced(world.now(), true));
     world.checker(|checker| checker.stepped(&world.env, None));

@@ -101,8 +101,32 @@ fn run_crash_point(place: usize, injection: Injection, keep_alive: bool, traced:
             stage.count_fault(SPRUNG);
         });
         script(pool).await;
+        seal_after_a_close(pool).await;
         lifecycle::conclude_pool(pool).await;
     })
+}
+
+/// A sealer has not heard that its group is closed. In the script's race, the sealer's claim comes first.
+async fn seal_after_a_close(pool: &[Rc<World>]) {
+    let (world, began) = (&pool[0], pool[0].now());
+    let job = world.parcels.borrow_mut().new_job(world, world.scenario.geometry.lease);
+    for is_closer in [true, false] {
+        let shipper = Shipper(Client::start_on(pool, Policy::PLAIN));
+        let (process, world) = (shipper.0[0].process.clone(), world.clone());
+        process.spawn(async move {
+            let at = |millis| world.executor.sleep_until(began + ms(millis));
+            at(100).await;
+            let Some(group) = shipper.join(job).await else { return };
+            if is_closer {
+                at(400).await;
+                return shipper.close(&group).await;
+            }
+            _ = shipper.seal(&group, 18).await;
+            at(500).await;
+            _ = shipper.seal(&group, 0).await;
+        });
+    }
+    world.sleep(ms(600)).await;
 }
 
 /// It goes by the clock, so that it goes on whoever is struck.

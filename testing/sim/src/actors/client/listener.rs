@@ -59,6 +59,7 @@ impl PageListener for Servers {
     fn sealing(&self, server: ServerId, page: HeldPage) {
         let Some(client) = self.get(server.get()).filter(|it| !it.is_closing()) else { return };
         client.world().parcels.borrow_mut().becomes_body(server.get(), page.index());
+        client.checker(|checker, _| checker.becomes_body(page.index()));
         client.checker(|checker, this| checker.offered(this, page.index()));
     }
 

@@ -175,10 +175,15 @@ fn many_parcels_share_their_round_trips_and_fail_one_by_one() {
 
     let manifests = load(ServerSet::default()).unwrap().unwrap().split_off(2);
     assert_eq!(servers.round_trips.take(), 2);
-    servers.store(references[4].root.link, layout().slot(references[4].root.link.slot), &[0; 8]);
     let mut buffers = [[1; 4]; 28];
     let reads = manifests.iter().flatten().zip(&mut buffers);
     let mut reads: Vec<_> = reads.map(|(at, into)| (at, 9, &mut into[..])).collect();
+    let intact = Manifest::read_all(&servers, &mut reads, ServerSet::only(3)).now_or_never();
+    assert_eq!(intact.unwrap().unwrap().iter().flatten().count(), 27);
+    assert_eq!(servers.round_trips.take(), 1);
+
+    reads.iter_mut().for_each(|read| read.2.fill(1));
+    servers.store(references[4].root.link, layout().slot(references[4].root.link.slot), &[0; 8]);
     let outcomes =
         Manifest::read_all(&servers, &mut reads, ServerSet::only(3)).now_or_never().unwrap();
     // The parcel whose word has changed may only have moved, so it is opened again.

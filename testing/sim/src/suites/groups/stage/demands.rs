@@ -18,6 +18,9 @@ use crate::world::World;
 /// Pages must be back this long after their group's end.
 const RECLAIM: Duration = ms(5_000);
 
+/// A leader leaves a blank server alone for four leases. It may then have to outwait a dead formatter's session.
+const FORMAT: Duration = ms(25_000);
+
 /// A member may have renewed its lease this long before it stopped.
 const RENEWAL: Duration = ms(500);
 
@@ -218,8 +221,12 @@ impl Stage {
         self.is_restless.set(false);
         world.executor.sleep_until(healed).await;
         // Leaders that keep changing format no server.
+        let due = world.now() + FORMAT;
         let is_blank = |at: usize| self.pool[at].node.header().is_err();
-        while wardens::map(world).members().any(is_blank) && world.now() < healed + ms(30_000) {
+        while wardens::map(world).members().any(is_blank) {
+            if world.now() > due {
+                world.fail("stuck", "a steady leader formats no blank server".into());
+            }
             world.sleep(ms(1_000)).await;
         }
         self.play("z start; wait 2s").await;
