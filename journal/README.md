@@ -386,6 +386,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
 - [A lapse lost parcels that had to stay](bug-lapses-lost-living-parcels.md)
+- [A name goes back to an earlier group](bug-name-goes-back.md)
 - [An earlier namespace vouched for an old copy](bug-old-namespace-vouched-for-a-copy.md)
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
 - [A restore brought back the parcels of an ended group](bug-restore-raised-an-ended-group.md)
@@ -420,6 +421,7 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A watcher that was paused or distant stopped watching](bug-slow-scans-passed-for-a-busy-link.md)
 - [A wipe split a founding in two](bug-wipe-splits-a-founding.md)
 - [A wiped server voted for a new group](bug-wiped-server-voted-for-a-new-group.md)
+- [A stand-in was dialled without a pause](bug-stand-in-dialled-without-a-pause.md)
 - [A warden missed the replacement of its last server](bug-warden-missed-a-replacement.md)
 - [A worker's death failed Dask jobs whose persisted input was repeatable](bug-dask-refused-repeatable-inputs.md)
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
