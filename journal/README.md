@@ -203,7 +203,7 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 550 | [The full check waits for its wardens, and a flood of returns is gathered in turns](550-the-full-check-and-a-flood-of-returns.md) | stands |
 | 552 | [The proxy keeps its batch until a newcomer waits](552-the-proxy-waits-for-a-newcomer.md) | stands |
 | 603 | [Probes, pods and a dashboard](603-probes-pods-and-a-dashboard.md) | stands |
-| 610 | [Planted bugs that needed luck](610-planted-bugs-that-needed-luck.md) | stands |
+| 620 | [Planted bugs that needed luck](620-planted-bugs-that-needed-luck.md) | stands |
 | 460 | [A ledger of positions](460-a-ledger-of-positions.md) | stands |
 | 461 | [A return carries its index](461-a-return-carries-its-index.md) | stands; C returns are still slow |
 
