@@ -41,7 +41,7 @@ Each finding is an argument from the code, as it was then. Only the remedies wer
 
 ## What was restored
 
-The remedies for `PartlyLost`, `corruptible`, `Node::check`, the manifest's test and `hasty_reads.py` are in. The restored script had not been run when we wrote this.
+The remedies for `PartlyLost`, `corruptible`, `Node::check`, the manifest's test and `hasty_reads.py` are in. The restored script then failed in its first run, with its old symptom. So that fix covers only a part of the bug, and the known issue and its test are back.
 A wipe or a restore now clears `rests`. The plays' ending fails after 25 s, since a leader leaves a blank server alone for four leases. The other five rows stand.
 
 The remedy that we first proposed for `PartlyLost` would have changed nothing, since `lapsed_at` keeps rising once it is set. The checker now follows each group's own attendance.
