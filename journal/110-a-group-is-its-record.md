@@ -1,6 +1,6 @@
 # A group is its record
 
-**Status:** adopted, in `layout/group_record.rs` and `parcels/{groups,survey}.rs`.
+**Status:** the groups' entries on the servers are gone, and [the wardens decide](400-the-wardens-decide-about-groups.md). This was adopted, in `layout/group_record.rs` and `parcels/{groups,survey}.rs`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Thousands of groups
 
-**Status:** adopted, in `parcels/{directory,watcher,ending,member}.rs`.
+**Status:** the groups' entries on the servers are gone, and [the wardens decide](400-the-wardens-decide-about-groups.md). This was adopted, in `parcels/{directory,watcher,ending,member}.rs`.
 
 ## The problem
 

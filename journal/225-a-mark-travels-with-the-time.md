@@ -1,6 +1,6 @@
 # A mark travels with the time, and an operator erases what the settings forget
 
-**Status:** adopted, in `parcels/{member,ahead,removals}.rs`. Two findings are under [Open](#open), and [226](226-late-marks.md) takes them up.
+**Status:** the groups' entries on the servers are gone, and [the wardens decide](400-the-wardens-decide-about-groups.md). This was adopted, in `parcels/{member,ahead,removals}.rs`. Two findings are under [Open](#open), and [226](226-late-marks.md) takes them up.
 
 [The attack on groups](200-an-attack-on-groups-and-operations.md) left two holes open on paper. Scripts in the suite `groups` (seeds 260 to 283) now reach both.
 

@@ -1,6 +1,6 @@
 # Late marks, and three rules of the checker
 
-**Status:** adopted, in `parcels/{ahead,groups,member}.rs` and the simulator's `checker/parcels.rs`. One conflict is [open](#open).
+**Status:** the groups' entries on the servers are gone, and [the wardens decide](400-the-wardens-decide-about-groups.md). This was adopted, in `parcels/{ahead,groups,member}.rs` and the simulator's `checker/parcels.rs`. One conflict is [open](#open).
 
 After [225](225-a-mark-travels-with-the-time.md), about one fresh seed of `parcels` in 15,000 failed over a group. Those failures had three names, and I expected three causes. There were eight.
 Seeds shift with every change of timing, so the seeds 292 to 339 of `groups` now script the first, third and fourth defect, and the unwatched mark.

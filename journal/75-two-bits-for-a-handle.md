@@ -1,6 +1,6 @@
 # Two bits for a handle
 
-**Status:** adopted, in `crates/ffi/src/table/`. It replaces [the first table](22-c-handles-in-blocks.md).
+**Status:** replaced by [330](330-a-handle-carries-its-position.md). It was adopted, in `crates/ffi/src/table/`. It replaces [the first table](22-c-handles-in-blocks.md).
 
 ## The problem
 

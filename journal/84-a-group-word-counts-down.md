@@ -1,6 +1,6 @@
 # A group's word counts down
 
-**Status:** adopted in 3d616f6, in `crates/protocol/src/client/parcels`.
+**Status:** the groups' entries on the servers are gone, and [the wardens decide](400-the-wardens-decide-about-groups.md). This was adopted in 3d616f6, in `crates/protocol/src/client/parcels`.
 
 ## The problem
 

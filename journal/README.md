@@ -3,15 +3,37 @@
 The README and [`docs/`](../docs) say what is true now. This journal says why. Each numbered file records one decision: its
 status, the problem, the options with their numbers, commits and commands, the choice, and what we guessed wrong.
 
-If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-one-word-is-lease-commit-and-fence.md) for the protocol, and
-[17](17-lists-of-ids-not-owner-words.md) and [20](20-compare-with-the-best-redis.md) for its strongest rivals.
+## Start here
 
+These entries explain today's design, in the order in which to read them.
+
+| No. | Decision | What it explains |
+|---|---|---|
+| 01 | [A claim names its claimer, and a ticket is only a hint](01-a-claim-names-its-claimer.md) | Why nobody waits for a client that has stalled in the ring. |
+| 02 | [One word is the lease, the commit point and the fence](02-one-word-is-lease-commit-and-fence.md) | How one CAS decides who has a dead client's pages. |
+| 03 | [The memory node ends the sessions of silent clients](03-the-node-ends-silent-sessions.md) | Why the servers need a little processor time after all. |
+| 460 | [A ledger of positions](460-a-ledger-of-positions.md) | How a client logs its pages without ever looking one up. |
+| 175 | [A client keeps its window full](175-one-window.md) | How many pages a client keeps at hand. |
+| 450 | [A visit of two round trips](450-a-visit-of-two-round-trips.md) | Why a refill costs so few round trips. |
+| 420 | [A client has a few homes, which it chooses freely](420-homes.md) | Why a client's cost does not grow with the pool. |
+| 83 | [Parcels are more slots](83-parcels-are-more-slots.md) | How data outlives its writer, by the same steps as a return. |
+| 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | Why the list of servers needs Raft, and what else we tried. |
+| 400 | [The wardens decide about groups](400-the-wardens-decide-about-groups.md) | Who ends a job's group, and why six rules among the clients were a wrong guess. |
+| 500 | [Parts keep their names, and a shelf says where they went](500-parts-keep-their-names.md) | How a parcel has two copies, and moves under one reference. |
+| 310 | [Ask the hypervisor, and no other server, whether a machine was restored](310-ask-the-hypervisor.md) | How a restored server is kept out, and why witnesses were a wrong guess. |
+| 11 | [Simulate the shipped code, and check it after every step](11-simulate-the-shipped-code.md) | How all of that is tested. |
+
+The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) and [20](20-compare-with-the-best-redis.md).
+
+## How to read the rest
+
+- **Gone** marks an entry whose mechanism is no longer in the code. Such an entry stays for its numbers and its lesson. So do [the bugs of those mechanisms](#bugs-of-mechanisms-that-are-gone).
 - Decisions 01 to 33 led to commit `f0d1979`, and the later decisions build on that commit. The numbers have gaps.
 - An option that is marked "on paper" or "not built" was only reasoned about, and never run.
 - A figure belongs to the commit that is named beside it. [Performance](../docs/performance.md) has the present figures.
 - A command is given as it was run at that commit. `keelring bench` and `keelring sim` have since become `keelring-lab bench` and `keelring-lab sim`.
   [Decision 39](39-vocabulary-and-layout.md) translates the other old names, and [the glossary](../docs/architecture.md#glossary) defines the present ones.
-- The baseline, a plain ring with one page in each slot, is commit `f77fd30`.
+- The baseline, a plain ring with one page in each slot, is commit `f77fd30`. [The old changelog](changes-up-to-325c1a76.md) goes up to `325c1a76`.
 
 ## The ring and the ledger
 
@@ -19,24 +41,27 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 |---|---|---|
 | 01 | [A claim names its claimer, and a ticket is only a hint](01-a-claim-names-its-claimer.md) | stands |
 | 02 | [One word is the lease, the commit point and the fence](02-one-word-is-lease-commit-and-fence.md) | stands; repacked by 50 |
-| 05 | [A ledger with no compaction pause](05-a-ledger-with-no-compaction-pause.md) | its set of ids is replaced by 460 |
+| 05 | [A ledger with no compaction pause](05-a-ledger-with-no-compaction-pause.md) | its set of ids is **gone**; see 460 |
 | 06 | [Whoever needs pages sweeps, and "empty" needs proof](06-whoever-needs-pages-sweeps.md) | stands |
 | 07 | [The seat itself is quarantined](07-the-seat-itself-is-quarantined.md) | stands |
 | 12 | [Batches and a reserve, in place of the plain ring](12-batches-and-a-reserve.md) | stands |
-| 15 | [A taker that is just behind its giver tries again](15-a-taker-waits-briefly-for-its-giver.md) | partly superseded by 41 |
+| 15 | [A taker that is just behind its giver tries again](15-a-taker-waits-briefly-for-its-giver.md) | its caps are **gone**; see 175 |
 | 16 | [Draw tickets by FAA, and by CAS only in a shallow lane](16-draw-tickets-by-faa.md) | stands |
 | 17 | [Lists of ids with a ledger, in place of owner words](17-lists-of-ids-not-owner-words.md) | stands |
-| 19 | [Batches of 1,024 ids, eight lanes, and a long linger](19-the-default-geometry.md) | partly superseded by 41 |
+| 19 | [Batches of 1,024 ids, eight lanes, and a long linger](19-the-default-geometry.md) | its batches and lanes stand, and its reserve is **gone**; see 175 |
 | 165 | [What the background thread pays for each page and each round trip](165-what-the-background-thread-pays-for.md) | stands; the aim is missed |
 | 450 | [A visit of two round trips](450-a-visit-of-two-round-trips.md) | stands; the aim is missed |
 | 451 | [Workers get their pages at the claim](451-workers-get-pages-at-the-claim.md) | stands |
+| 231 | [A merge is one commit](231-a-merge-is-one-commit.md) | stands |
+| 460 | [A ledger of positions](460-a-ledger-of-positions.md) | stands |
+| 461 | [A return carries its index](461-a-return-carries-its-index.md) | stands; C returns are still slow |
 
 ## Leases, failure detection and recovery
 
 | No. | Decision | Status |
 |---|---|---|
 | 03 | [The memory node ends the sessions of silent clients](03-the-node-ends-silent-sessions.md) | stands; retimed by 53 |
-| 04 | [Clients watch their neighbours' lease words](04-clients-watch-their-neighbours.md) | largely superseded by 51 and 52 |
+| 04 | [Clients watch their neighbours' lease words](04-clients-watch-their-neighbours.md) | mostly **gone**; see 51 and 52 |
 | 26 | [A warden has a thread for each server](26-a-warden-thread-for-each-server.md) | stands |
 | 32 | [The heartbeat tells the time](32-the-heartbeat-tells-the-time.md) | stands |
 | 50 | [A sequence number tells a stale client from a rollback](50-a-sequence-number-tells-stale-from-rolled-back.md) | stands |
@@ -51,22 +76,25 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 102 | [A client whose commits keep breaking pauses, and does not stop](102-broken-commits-pause-a-client.md) | stands |
 | 103 | [What the sixteen failing seeds were](103-the-sixteen-seeds.md) | stands |
 | 104 | [The simulator preempts a worker inside a grab](104-preempt-a-worker-inside-a-grab.md) | stands |
+| 230 | [A node that admits nobody ends its sessions](230-a-node-that-admits-nobody-ends-its-sessions.md) | stands |
+| 340 | [A guess extends no channel, and on RDMA it is the replies that wait](340-a-guess-extends-no-channel.md) | stands |
+| 342 | [A wait behind another session's bytes is not distance](342-a-queue-is-not-distance.md) | stands |
 
 ## The client's cache and its refill policy
 
 | No. | Decision | Status |
 |---|---|---|
-| 08 | [No thread waits for a worker](08-no-thread-waits-for-a-worker.md) | partly superseded by 40 and 63 |
-| 13 | [Refuse early in a shortage](13-refuse-early-in-a-shortage.md) | partly superseded by 41 |
-| 14 | [Refill at each renewal, to save wake-ups](14-refill-at-each-renewal.md) | partly superseded by 41 |
+| 08 | [No thread waits for a worker](08-no-thread-waits-for-a-worker.md) | its queues are **gone**; see 40 and 63 |
+| 13 | [Refuse early in a shortage](13-refuse-early-in-a-shortage.md) | the idea stands, and its rule is **gone**; see 175 |
+| 14 | [Refill at each renewal, to save wake-ups](14-refill-at-each-renewal.md) | the idea stands, and its period is **gone**; see 441 |
 | 18 | [Every return goes through the ring, unless the user asks for reuse](18-returns-go-through-the-ring.md) | amended by 48 |
-| 27 | [One planner decides for all of a client's servers](27-one-planner-for-all-servers.md) | partly superseded by 41 |
-| 28 | [A large fleet takes turns at a dry ring](28-a-large-fleet-takes-turns.md) | largely superseded by 41 and 43 |
-| 29 | [Keep scarce pages where they will be used](29-keep-pages-where-they-will-be-used.md) | largely superseded by 41 |
-| 30 | [Each block of memory is freed by the thread that made it](30-each-side-frees-its-own-memory.md) | superseded by 40 and 76 |
-| 31 | [Fewer, larger transactions for a wide fleet](31-fewer-larger-transactions.md) | partly superseded by 41 |
+| 27 | [One planner decides for all of a client's servers](27-one-planner-for-all-servers.md) | the idea stands, and its rules are **gone**; see 175 |
+| 28 | [A large fleet takes turns at a dry ring](28-a-large-fleet-takes-turns.md) | mostly **gone**; see 43 and 176 |
+| 29 | [Keep scarce pages where they will be used](29-keep-pages-where-they-will-be-used.md) | mostly **gone**; see 175 |
+| 30 | [Each block of memory is freed by the thread that made it](30-each-side-frees-its-own-memory.md) | **gone**; see 40 and 76 |
+| 31 | [Fewer, larger transactions for a wide fleet](31-fewer-larger-transactions.md) | its linger stands, and its planner is **gone**; see 175 |
 | 40 | [One cache, with no state in the workers](40-one-cache-with-no-state-in-the-workers.md) | stands |
-| 41 | [One budget for the reserves](41-one-budget-for-the-reserves.md) | superseded by 175 |
+| 41 | [One budget for the reserves](41-one-budget-for-the-reserves.md) | **gone**; see 175 |
 | 42 | [The background thread outranks the workers](42-the-background-thread-outranks-the-workers.md) | stands |
 | 43 | [A dry ring is visited at a fixed rate](43-a-dry-ring-is-visited-at-a-fixed-rate.md) | amended by 176 |
 | 44 | [A server that is late with a reply is suspect](44-a-late-server-is-suspect.md) | stands |
@@ -74,18 +102,41 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 46 | [Every tuning number has a test that fails without it](46-every-number-has-a-test.md) | stands |
 | 47 | [Check the cache with loom, with rivals, and with planted bugs](47-checking-the-cache.md) | stands |
 | 48 | [A client that the ring cannot keep up with reuses its own returns](48-a-nearly-full-pool-on-a-full-machine.md) | amended by 175 and 176 |
-| 49 | [A client draws at most four tickets ahead](49-tickets-drawn-ahead-hid-the-free-pages.md) | superseded by 175 |
-| 90 | [A refill stays owed until a server can be asked](90-a-slow-server-is-still-asked-for-pages.md) | superseded by 175 |
-| 91 | [Bulk returns take turns, and a surge doubles the refill](91-bulk-returns-take-turns.md) | superseded by 175 |
-| 92 | [A waiting transfer wakes ten times a second](92-a-waiting-transfer-wakes-seldom.md) | stands |
+| 49 | [A client draws at most four tickets ahead](49-tickets-drawn-ahead-hid-the-free-pages.md) | **gone**; see 175 |
+| 90 | [A refill stays owed until a server can be asked](90-a-slow-server-is-still-asked-for-pages.md) | **gone**; see 175 |
+| 91 | [Bulk returns take turns, and a surge doubles the refill](91-bulk-returns-take-turns.md) | **gone**; see 175 |
 | 175 | [A client keeps its window full](175-one-window.md) | stands |
-| 235 | [A busy client visits its servers in rotation](235-a-busy-client-visits-its-servers-in-rotation.md) | replaced by 441 |
+| 235 | [A busy client visits its servers in rotation](235-a-busy-client-visits-its-servers-in-rotation.md) | **gone**; see 441 |
 | 440 | [Full cores passed for a narrow link, and a silent server kept the turn](440-full-cores-passed-for-a-narrow-link.md) | stands |
 | 441 | [A steady client trades its pages at its tick](441-a-client-trades-at-its-tick.md) | stands; `wide` still tips over |
 | 176 | [Hungry clients take turns on a wait list](176-hungry-clients-take-turns.md) | stands |
 | 207 | [An attack on the refill policy](207-an-attack-on-the-refill-policy.md) | two defects are open |
 | 76 | [Heap headroom for the background thread](76-heap-headroom-for-the-background-thread.md) | stands |
 | 179 | [Every rule of the policy has a test that fails without it](179-every-rule-has-a-test.md) | stands |
+| 210 | [A distant waiter gets its turn](210-a-distant-waiter-gets-its-turn.md) | stands |
+| 211 | [A timer starts the refill](211-a-timer-starts-the-refill.md) | stands |
+| 214 | [A shortage that flickers, and a crowd that sweeps](214-a-shortage-that-flickers.md) | stands |
+| 248 | [Idle clients leave the last batches alone](248-idle-clients-leave-the-last-batches.md) | stands |
+| 263 | [A second attack on the refill policy](263-a-second-attack-on-the-refill-policy.md) | one fixed, one open |
+| 330 | [A handle carries its position](330-a-handle-carries-its-position.md) | stands; batches and C returns got slower |
+| 350 | [A page that others wait for stays in a reserve for 90 ms](350-a-short-stay-in-each-reserve.md) | stands |
+| 351 | [An overloaded fleet does less, and not more](351-an-overloaded-fleet-sheds-work.md) | stands |
+| 480 | [A cold grab claims its own batch](480-a-cold-grab-claims-its-own-batch.md) | stands; the target of 12 us is missed |
+| 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |
+| 571 | [Where the lists beyond two a visit come from](571-the-lists-beyond-two-a-visit.md) | stands |
+| 573 | [What the main job still misses, and why](573-what-the-main-job-still-misses.md) | open |
+
+## Large pools
+
+| No. | Decision | Status |
+|---|---|---|
+| 300 | [Wide server numbers](300-wide-server-numbers.md) | stands |
+| 420 | [A client has a few homes, which it chooses freely](420-homes.md) | stands |
+| 421 | [Wardens write a board of spare pages, and clients date it by asking](421-the-board-of-spare-pages.md) | stands |
+| 552 | [The proxy keeps its batch until a newcomer waits](552-the-proxy-waits-for-a-newcomer.md) | stands |
+| 560 | [A storm of reclaims](560-a-storm-of-reclaims.md) | stands |
+| 561 | [A client stays at home through jitter](561-a-client-stays-at-home.md) | stands |
+| 562 | [Counting and watching four billion pages](562-counting-and-watching-a-large-pool.md) | stands |
 
 ## Reading and writing pages
 
@@ -103,38 +154,42 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 145 | [One store for parcels and streams: stored data waits, and new data goes elsewhere](145-one-store.md) | stands |
 | 146 | [Only an error that reaches the user clears the notice of a lost lease](146-who-clears-the-notice.md) | stands |
 | 147 | [A parcel on one server, and a wait for a full pool that may be zero](147-one-server-and-no-wait.md) | stands |
-| 148 | [DataFusion and Dask carry on without the pool](148-engines-without-the-pool.md) | stands |
 | 149 | [A store takes a dry ring for a full server, and waits for no proof](149-a-dry-ring-is-a-full-server.md) | stands |
-| 190 | [Spark keeps its own writers and reader, and the driver decides what is lost](190-spark-keeps-its-writers.md) | replaced by 430 for SQL |
-| 191 | [A Spark task does not wait to hear that the pool is full](191-a-task-does-not-wait-for-a-full-pool.md) | its deadline is replaced by 240 |
-| 192 | [Spark beside its own shuffle](192-spark-beside-its-own-shuffle.md) | several targets are missed |
-| 240 | [An attack on the adapters for Spark, Dask and DataFusion](240-an-attack-on-the-engines.md) | five defects are fixed |
-| 241 | [A Spark task waits for its upload, and that is most of the gap](241-a-task-waits-for-its-upload.md) | the target is missed |
 | 203 | [An independent attack on transfers, the store, leases and RDMA](203-second-look-at-transfers.md) | stands |
 | 260 | [An attack on the cache, the timers and transfers](260-an-attack-on-the-cache-and-transfers.md) | three fixed |
-| 206 | [What the simulator found once the new refill policy had shifted its schedules](206-what-the-new-schedules-found.md) | stands |
-| 230 | [A node that admits nobody ends its sessions](230-a-node-that-admits-nobody-ends-its-sessions.md) | stands |
-| 231 | [A merge is one commit](231-a-merge-is-one-commit.md) | stands |
-| 232 | [A script for each late fix, and stray claims under a new client](232-a-script-for-each-late-fix.md) | stands |
 | 130 | [One word for the free channels, and no destructor on an I/O thread](130-one-word-for-the-free-channels.md) | stands |
 | 131 | [No deadline destroys shared progress, and a full link is not a dead one](131-no-deadline-destroys-shared-progress.md) | stands |
 | 132 | [Probe before calling a server silent](132-probe-before-calling-a-server-silent.md) | stands |
 | 133 | [A node serves small transfers on threads of their own](133-small-transfers-get-their-own-threads.md) | stands |
 | 134 | [Reads of 256 KiB still miss their goal](134-reads-of-256-kib.md) | open |
+| 92 | [A waiting transfer wakes ten times a second](92-a-waiting-transfer-wakes-seldom.md) | stands |
+| 331 | [Unwritten bytes read as zeros](331-unwritten-bytes-read-as-zeros.md) | stands |
+| 341 | [All of a client's transfers share one window of bytes](341-one-window-for-all-transfers.md) | stands |
 
 ## Sharing pages between clients
 
 | No. | Decision | Status |
 |---|---|---|
 | 83 | [Parcels are more slots](83-parcels-are-more-slots.md) | stands |
-| 84 | [A group's word counts down](84-a-group-word-counts-down.md) | stands |
+| 84 | [A group's word counts down](84-a-group-word-counts-down.md) | **gone**; see 400 |
 | 85 | [The second look travels behind the pages](85-the-second-look-travels-behind-the-pages.md) | stands |
-| 110 | [A group is its record](110-a-group-is-its-record.md) | stands |
-| 111 | [Thousands of groups](111-thousands-of-groups.md) | stands |
+| 110 | [A group is its record](110-a-group-is-its-record.md) | **gone**; see 400 |
+| 111 | [Thousands of groups](111-thousands-of-groups.md) | **gone**, except for its window of parts; see 400 |
 | 112 | [Many parcels in one call](112-many-parcels-in-one-call.md) | stands |
 | 113 | [A warden frees the parts of a seal that was cut off](113-a-warden-frees-orphans.md) | stands |
 | 114 | [A seal is an ordinary give](114-a-seal-is-an-ordinary-give.md) | stands |
-| 86 | [What the simulator found in parcels](86-what-the-simulator-found-in-parcels.md) | stands |
+| 86 | [What the simulator found in parcels](86-what-the-simulator-found-in-parcels.md) | its groups' entries are **gone**; see 400 |
+| 225 | [A mark travels with the time, and an operator erases what the settings forget](225-a-mark-travels-with-the-time.md) | **gone**; see 400 |
+| 226 | [Late marks, and three rules of the checker](226-late-marks.md) | **gone**; see 400 |
+| 227 | [A running client frees the parts of its failed seal](227-a-client-frees-its-failed-seal.md) | stands |
+| 400 | [The wardens decide about groups](400-the-wardens-decide-about-groups.md) | stands |
+| 500 | [Parts keep their names, and a shelf says where they went](500-parts-keep-their-names.md) | stands |
+| 501 | [Hedged reads, and what two copies cost](501-hedged-reads-and-the-cost-of-two-copies.md) | stands |
+| 510 | [The leader moves parts, in rounds](510-the-leader-moves-parts.md) | stands |
+| 511 | [Two whole copies, and no erasure codes](511-no-erasure-codes.md) | stands |
+| 520 | [A table that grows](520-a-table-that-grows.md) | stands |
+| 521 | [A put in three round trips](521-a-put-in-three-round-trips.md) | stands |
+| 551 | [Each share has its own keep time](551-each-share-has-its-own-keep-time.md) | stands |
 
 ## The memory node and RDMA
 
@@ -147,9 +202,6 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 57 | [Strangers at the ports](57-strangers-at-the-ports.md) | stands |
 | 68 | [A stand-in for the NIC, in which the requester executes its own verbs](68-a-stand-in-for-the-nic.md) | stands |
 | 69 | [Driver calls leave the threads that answer pings and renew leases](69-driver-calls-leave-the-threads-that-keep-time.md) | stands |
-| 340 | [A guess extends no channel, and on RDMA it is the replies that wait](340-a-guess-extends-no-channel.md) | stands |
-| 341 | [All of a client's transfers share one window of bytes](341-one-window-for-all-transfers.md) | stands |
-| 342 | [A wait behind another session's bytes is not distance](342-a-queue-is-not-distance.md) | stands |
 | 70 | [A NIC's reset is an error, not an abort](70-a-reset-is-an-error-not-an-abort.md) | stands |
 | 71 | [The cold grab is measured in real time, and the control queue polls before it sleeps](71-the-cold-grab-is-measured.md) | stands |
 | 72 | [A region on huge pages](72-a-region-on-huge-pages.md) | stands |
@@ -163,68 +215,62 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 472 | [On RDMA, the keep-alive runs on verbs](472-the-keep-alive-runs-on-verbs.md) | stands |
 | 473 | [A TCP node can take its memory up front](473-memory-up-front.md) | stands |
 | 474 | [The build keeps thin LTO and its codegen units](474-the-builds-settings-stay.md) | stands |
-| 480 | [A cold grab claims its own batch](480-a-cold-grab-claims-its-own-batch.md) | stands; the target of 12 us is missed |
-| 510 | [The leader moves parts, in rounds](510-the-leader-moves-parts.md) | stands |
-| 511 | [Two whole copies, and no erasure codes](511-no-erasure-codes.md) | stands |
-| 520 | [A table that grows](520-a-table-that-grows.md) | stands |
-| 521 | [A put in three round trips](521-a-put-in-three-round-trips.md) | stands |
-| 560 | [A storm of reclaims](560-a-storm-of-reclaims.md) | stands |
-| 561 | [A client stays at home through jitter](561-a-client-stays-at-home.md) | stands |
-| 562 | [Counting and watching four billion pages](562-counting-and-watching-a-large-pool.md) | stands |
-| 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |
-| 571 | [Where the lists beyond two a visit come from](571-the-lists-beyond-two-a-visit.md) | stands |
 | 572 | [A quiet node serves its crowd on one thread](572-a-quiet-node-works-on-one-thread.md) | stands |
-| 573 | [What the main job still misses, and why](573-what-the-main-job-still-misses.md) | open |
-| 530 | [An upgrade is a format around the parts](530-an-upgrade-is-a-format-around-the-parts.md) | stands |
-| 531 | [The wardens confirm an orderly stop](531-an-orderly-stop-is-confirmed.md) | stands |
+| 213 | [Soft-RoCE never resends a fenced verb](213-soft-roce-never-resends-a-fenced-verb.md) | stands |
 
 ## Running a pool
 
 | No. | Decision | Status |
 |---|---|---|
-| 58 | [The pool's settings are copies that merge](58-settings-that-merge.md) | replaced by 380 |
-| 59 | [Evicting a client, and removing a server](59-evicting-and-removing.md) | stands |
+| 58 | [The pool's settings are copies that merge](58-settings-that-merge.md) | **gone**; see 380 |
+| 59 | [Evicting a client, and removing a server](59-evicting-and-removing.md) | stands; its merged settings are **gone**; see 380 |
 | 60 | [The key changes in two steps, and no session breaks](60-changing-the-key.md) | stands |
 | 61 | [A Debian package, made with debhelper](61-the-debian-package.md) | stands |
 | 96 | [A restarted node catches up before it gives out a new seat](96-a-restarted-node-catches-up.md) | changed by 380 |
-| 120 | [A format claims its region, and the settings are the only list of servers](120-a-format-claims-its-region.md) | stands |
+| 120 | [A format claims its region, and the settings are the only list of servers](120-a-format-claims-its-region.md) | the claim stands, and the merged settings are **gone**; see 380 |
 | 121 | [A rebooted server comes back by itself](121-servers-come-back-by-themselves.md) | changed by 380 |
 | 122 | [The units are tested in a guest, and a local pool fits its machine](122-units-that-are-booted-and-a-pool-that-fits.md) | stands |
 | 370 | [The wardens decide, with `openraft` and `redb`](370-wardens-decide-with-raft.md) | stands |
 | 371 | [Every start of a warden is a new member, with an empty log](371-every-start-is-a-new-member.md) | stands |
 | 372 | [Wardens enrol themselves, through a roll on each server](372-wardens-enrol-through-the-servers.md) | stands |
 | 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | stands |
-| 400 | [The wardens decide about groups](400-the-wardens-decide-about-groups.md) | stands |
 | 401 | [One limit for a team](401-one-limit-for-a-team.md) | stands |
-| 500 | [Parts keep their names, and a shelf says where they went](500-parts-keep-their-names.md) | stands |
-| 501 | [Hedged reads, and what two copies cost](501-hedged-reads-and-the-cost-of-two-copies.md) | stands |
-| 420 | [A client has a few homes, which it chooses freely](420-homes.md) | stands |
-| 421 | [Wardens write a board of spare pages, and clients date it by asking](421-the-board-of-spare-pages.md) | stands |
-| 550 | [The full check waits for its wardens, and a flood of returns is gathered in turns](550-the-full-check-and-a-flood-of-returns.md) | stands |
-| 552 | [The proxy keeps its batch until a newcomer waits](552-the-proxy-waits-for-a-newcomer.md) | stands |
 | 603 | [Probes, pods and a dashboard](603-probes-pods-and-a-dashboard.md) | stands |
-| 620 | [Planted bugs that needed luck](620-planted-bugs-that-needed-luck.md) | stands |
-| 460 | [A ledger of positions](460-a-ledger-of-positions.md) | stands |
-| 461 | [A return carries its index](461-a-return-carries-its-index.md) | stands; C returns are still slow |
+| 530 | [An upgrade is a format around the parts](530-an-upgrade-is-a-format-around-the-parts.md) | stands |
+| 531 | [The wardens confirm an orderly stop](531-an-orderly-stop-is-confirmed.md) | stands |
 
 ## C and Python
 
 | No. | Decision | Status |
 |---|---|---|
-| 22 | [C handles are recorded in blocks that a thread takes whole](22-c-handles-in-blocks.md) | superseded by 75 |
+| 22 | [C handles are recorded in blocks that a thread takes whole](22-c-handles-in-blocks.md) | **gone**; see 330 |
 | 73 | [A forked child is refused](73-a-forked-child-is-refused.md) | stands |
 | 74 | [Warm calls through C touch no fresh memory](74-warm-calls-touch-no-fresh-memory.md) | stands |
-| 75 | [Two bits for a handle](75-two-bits-for-a-handle.md) | superseded by 330 |
+| 75 | [Two bits for a handle](75-two-bits-for-a-handle.md) | **gone**; see 330 |
 | 166 | [A warm grab touches few pages of memory](166-a-warm-grab-touches-five-pages.md) | stands; the target is missed through C |
 | 167 | [A scattered return is one cache miss, so it must be short](167-a-return-is-one-cache-miss.md) | stands; the aim is missed |
 | 236 | [A cold grab through C waits for its cache misses together](236-a-cold-grab-waits-for-its-misses-together.md) | stands; the aims are missed |
 | 600 | [The command in the wheel](600-the-command-in-the-wheel.md) | stands |
 | 601 | [An interrupt is an early deadline](601-an-interrupt-is-an-early-deadline.md) | stands |
 | 602 | [Many puts in one call, and no copy under the GIL](602-many-puts-and-no-copy-under-the-gil.md) | stands |
-| 610 | [A scratch directory](610-a-scratch-directory.md) | stands |
 | 87 | [Every Python object owns its value through one guarded handle](87-one-guarded-handle-for-python.md) | stands |
-| 88 | [Dask's driver keeps the references to a shuffle's parcels](88-the-dask-driver-keeps-the-references.md) | replaced by 320 |
+| 332 | [A closed parcel writer can be sealed](332-a-closed-writer-can-be-sealed.md) | stands |
+
+## Engines
+
+| No. | Decision | Status |
+|---|---|---|
+| 88 | [Dask's driver keeps the references to a shuffle's parcels](88-the-dask-driver-keeps-the-references.md) | **gone**; see 320 |
+| 148 | [DataFusion and Dask carry on without the pool](148-engines-without-the-pool.md) | stands for DataFusion; Dask's part is **gone**; see 320 |
+| 190 | [Spark keeps its own writers and reader, and the driver decides what is lost](190-spark-keeps-its-writers.md) | replaced by 430 for SQL |
+| 191 | [A Spark task does not wait to hear that the pool is full](191-a-task-does-not-wait-for-a-full-pool.md) | its deadline is replaced by 240 |
+| 192 | [Spark beside its own shuffle](192-spark-beside-its-own-shuffle.md) | several targets are missed |
+| 240 | [An attack on the adapters for Spark, Dask and DataFusion](240-an-attack-on-the-engines.md) | five defects are fixed |
+| 241 | [A Spark task waits for its upload, and that is most of the gap](241-a-task-waits-for-its-upload.md) | the target is missed |
 | 320 | [A plug-in under Dask's own shuffle replaces our join](320-a-plug-in-under-dasks-shuffle.md) | stands |
+| 430 | [SQL's rows go straight to the pool, and Spark's own writer is the way back](430-sql-rows-go-straight-to-the-pool.md) | stands |
+| 431 | [Spark's times with the plug-in's own writer and reader](431-spark-with-its-own-writer.md) | met on one machine |
+| 610 | [A scratch directory](610-a-scratch-directory.md) | stands |
 
 ## Testing
 
@@ -242,16 +288,22 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 155 | [Check for starvation, at the size of the real fleet](155-check-for-starvation.md) | stands |
 | 156 | [The confirmed return is checked strictly again](156-the-confirmed-return-is-checked-strictly.md) | stands |
 | 157 | [One launcher and one relay, and a test against circles between folders](157-one-launcher-and-one-relay.md) | stands |
-| 158 | [Build first, then give each timed step cores of its own](158-the-tests-take-about-ten-minutes.md) | replaced by 360 |
+| 158 | [Build first, then give each timed step cores of its own](158-the-tests-take-about-ten-minutes.md) | **gone**; see 360 |
 | 360 | [Each check starts when its own build ends](360-each-check-starts-when-its-build-ends.md) | stands |
 | 361 | [Planted bugs run from the ordinary build, at a pinned seed](361-one-build-for-the-planted-bugs.md) | stands |
-| 200 | [An attack on groups, parcels and operations](200-an-attack-on-groups-and-operations.md) | seven fixed, and two more by 225; the rest is listed as open |
+| 200 | [An attack on groups, parcels and operations](200-an-attack-on-groups-and-operations.md) | its groups' entries and merged settings are **gone**; see 380 and 400 |
 | 261 | [An attack on the bindings](261-an-attack-on-the-bindings.md) | one fixed |
-| 262 | [A second attack on groups and operations](262-a-second-attack-on-groups.md) | three defects are fixed |
-| 263 | [A second attack on the refill policy](263-a-second-attack-on-the-refill-policy.md) | one fixed, one open |
-| 225 | [A mark travels with the time, and an operator erases what the settings forget](225-a-mark-travels-with-the-time.md) | stands; 226 answers its open findings |
-| 226 | [Late marks, and three rules of the checker](226-late-marks.md) | stands; one conflict is open |
-| 227 | [A running client frees the parts of its failed seal](227-a-client-frees-its-failed-seal.md) | stands |
+| 262 | [A second attack on groups and operations](262-a-second-attack-on-groups.md) | its groups' entries and merged settings are **gone**; see 380 and 400 |
+| 206 | [What the simulator found once the new refill policy had shifted its schedules](206-what-the-new-schedules-found.md) | its groups' entries are **gone**; see 400 |
+| 212 | [A planted bug that never ended](212-a-planted-bug-that-never-ended.md) | stands |
+| 232 | [A script for each late fix, and stray claims under a new client](232-a-script-for-each-late-fix.md) | stands |
+| 247 | [The outsider must not wait for a core](247-the-outsider-must-not-wait-for-a-core.md) | stands |
+| 252 | [Fault runs with few excuses](252-runs-with-few-excuses.md) | stands |
+| 253 | [A campaign of seeds, and one script for the release](253-a-campaign-of-seeds-and-one-release-script.md) | stands |
+| 254 | [What two million seeds found in returns, lossy links and crowds](254-what-two-million-seeds-found.md) | stands |
+| 410 | [Plays replay the groups' faults](410-plays-replay-the-groups-faults.md) | stands |
+| 550 | [The full check waits for its wardens, and a flood of returns is gathered in turns](550-the-full-check-and-a-flood-of-returns.md) | stands |
+| 620 | [Planted bugs that needed luck](620-planted-bugs-that-needed-luck.md) | stands |
 
 ## Benchmarks
 
@@ -262,124 +314,57 @@ If you read only a few, read [01](01-a-claim-names-its-claimer.md) and [02](02-o
 | 97 | [Tidewell's fleet on many machines, and the 640 machines that we could not get](97-640-machines.md) | partly done |
 | 98 | [Memory rises to its high-water marks](98-memory-rises-to-its-high-water-marks.md) | stands |
 
-## Names and layout
+## Names, layout and documents
 
 | No. | Decision | Status |
 |---|---|---|
 | 39 | [Use the field's own words, and keep test code out of the product](39-vocabulary-and-layout.md) | stands |
-| 210 | [A distant waiter gets its turn](210-a-distant-waiter-gets-its-turn.md) | stands |
-| 211 | [A timer starts the refill](211-a-timer-starts-the-refill.md) | stands |
-| 212 | [A planted bug that never ended](212-a-planted-bug-that-never-ended.md) | stands |
-| 213 | [Soft-RoCE never resends a fenced verb](213-soft-roce-never-resends-a-fenced-verb.md) | stands |
-| 214 | [A shortage that flickers, and a crowd that sweeps](214-a-shortage-that-flickers.md) | stands |
 | 220 | [Folders, typed ids, and what would not shrink](220-folders-ids-and-names.md) | stands |
 | 245 | [The documents' examples are run, and their charts are drawn from logs](245-documents-that-are-checked.md) | stands |
 | 246 | [A newcomer reads the documents](246-a-newcomer-reads-the-documents.md) | stands |
-| 247 | [The outsider must not wait for a core](247-the-outsider-must-not-wait-for-a-core.md) | stands |
-| 248 | [Idle clients leave the last batches alone](248-idle-clients-leave-the-last-batches.md) | stands |
-| 252 | [Fault runs with few excuses](252-runs-with-few-excuses.md) | stands |
-| 253 | [A campaign of seeds, and one script for the release](253-a-campaign-of-seeds-and-one-release-script.md) | stands |
-| 254 | [What two million seeds found in returns, lossy links and crowds](254-what-two-million-seeds-found.md) | stands |
-| 300 | [Wide server numbers](300-wide-server-numbers.md) | stands |
 | 301 | [One file for each feature of a session](301-one-file-for-each-feature-of-a-session.md) | stands |
-| 330 | [A handle carries its position](330-a-handle-carries-its-position.md) | stands; batches and C returns got slower |
-| 331 | [Unwritten bytes read as zeros](331-unwritten-bytes-read-as-zeros.md) | stands |
-| 332 | [A closed parcel writer can be sealed](332-a-closed-writer-can-be-sealed.md) | stands |
-| 350 | [A page that others wait for stays in a reserve for 90 ms](350-a-short-stay-in-each-reserve.md) | stands |
-| 351 | [An overloaded fleet does less, and not more](351-an-overloaded-fleet-sheds-work.md) | stands |
-| 410 | [Plays replay the groups' faults](410-plays-replay-the-groups-faults.md) | stands |
-| 551 | [Each share has its own keep time](551-each-share-has-its-own-keep-time.md) | stands |
-| 430 | [SQL's rows go straight to the pool, and Spark's own writer is the way back](430-sql-rows-go-straight-to-the-pool.md) | stands |
-| 431 | [Spark's times with the plug-in's own writer and reader](431-spark-with-its-own-writer.md) | met on one machine |
 
 ## Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-The bugs that are still open, in whole or in part, are the README's [known issues](../README.md#known-issues).
+The bugs that are still open, in whole or in part, are the [known issues](../docs/known-issues.md).
 
 - [`audit --repair` could wait for ever in silence](bug-repair-waits-for-ever.md)
 - [`evict` said that the pages were back although a server did not answer](bug-evict-beside-a-silent-server.md)
-- [`group end` also ended the job's next group](bug-group-end-struck-the-next-run.md)
 - [`keelring up` wrote its key into another user's file](bug-planted-pool-file.md)
-- [`limit` believed a node that had missed a change](bug-limit-believed-a-stale-node.md)
-- [`limit --restore` undid a limit that was set beside it](bug-restore-undid-a-limit.md)
-- [`server confirm` lent a region that was replaced](bug-confirm-lent-a-replaced-region.md)
 - [A batch of reads took two deadlines](bug-batch-took-two-deadlines.md)
-- [A brief pause of a server could end a group within its keep time](bug-brief-pause-ended-a-group.md)
 - [A broken session left a group's count too low](bug-broken-session-miscounts-a-group.md)
 - [A C++ page that was destroyed during a submitted transfer was never returned](bug-cpp-page-destroyed-in-a-transfer.md)
-- [A change in place crossed a Dask join inside a tuple, list or dictionary](bug-dask-change-in-place-in-a-container.md)
-- [A change in place on one side of a Dask join reached the other side](bug-dask-change-in-place.md)
-- [A change that only one server had stored was confirmed](bug-one-copy-was-confirmed.md)
-- [A check gave up on a witness that it had not dialled](bug-check-outran-the-backoff.md)
 - [A client kept a page for a store that it had refused](bug-refused-store-kept-a-page.md)
 - [A client's first scan cost its lease](bug-first-scan-cost-a-lease.md)
-- [A close abandoned a healthy server in the middle of its release](bug-close-abandoned-an-unchecked-server.md)
-- [A close missed a new entry](bug-close-misses-a-new-entry.md)
-- [A close succeeded, but left an earlier run's group to the next join](bug-close-left-an-earlier-run.md)
-- [A close waits for a member that died in mid-seal](bug-close-waits-for-a-dead-sealer.md)
 - [A command removed the successor of its server](bug-command-struck-the-next-machine.md)
 - [A confirmed return threw a refill back](bug-flush-threw-a-refill-back.md)
 - [A crowd kept its stopped waiters on the list](bug-crowd-kept-its-stopped-waiters.md)
 - [A crowd read the whole ring as it ran dry](bug-crowd-read-the-whole-ring.md)
 - [A damaged parcel was called gone](bug-damaged-open-parcel-was-gone.md)
-- [A Dask join saw two runs of a source that both sides share](bug-dask-join-ran-a-shared-source-twice.md)
-- [A Dask outer join with a column of categories raised](bug-dask-unknown-categories.md)
-- [A Dask shuffle lost and repeated rows beside another job on the same random input](bug-dask-took-another-jobs-results.md)
-- [A distant creator lost claim after claim](bug-distant-creator-loses.md)
-- [A distant removal lost its own sessions](bug-removal-lost-its-sessions.md)
 - [A distant searcher freed nothing](bug-distant-searcher-freed-nothing.md)
 - [A distant warden gave a large ledger back late](bug-distant-warden-reclaims-late.md)
-- [A distant witness passed for a silent one](bug-distant-witness-passed-for-silent.md)
 - [A failed seal in Python said to try again, although its bytes were gone](bug-python-seal-says-to-try-again.md)
 - [A forked child hung on a handle whose client was closing](bug-handle-in-a-forked-child-hangs.md)
 - [A format founded the pool beside a healthy server](bug-founding-beside-a-healthy-server.md)
 - [A full tmpfs stopped grabs, returns and reads](bug-full-tmpfs-stops-the-allocator.md)
 - [A grab waited for a far server although a near one had pages](bug-grab-waited-for-the-far-server.md)
 - [A group did not end while every seat was held](bug-group-ends-without-a-seat.md)
-- [A group ended late behind an unwatched mark](bug-late-behind-an-unwatched-mark.md)
-- [Many groups that expired together did not end under a narrow watcher](bug-many-groups-expire-on-a-narrow-link.md)
 - [A client's transfers on many channels starved its renewals](bug-many-channels-starved-renewals.md)
-- [A member's own pauses made it renew too few groups at a time](bug-own-pauses-shortened-the-turns.md)
-- [A group ends late while another server is silent](bug-end-waits-for-a-silent-server.md)
-- [A group's identity](bug-group-identity.md)
-- [A group's renewal waited behind paced lookups](bug-renewal-behind-paced-lookups.md)
-- [A join took over an old entry, and did not renew it](bug-inherited-entry-was-not-renewed.md)
-- [A keep time ran out on a node that refused every join](bug-keep-time-ran-before-the-catch-up.md)
 - [A key was retired while a client that needed it was away](bug-key-retired-while-a-client-was-away.md)
-- [A killed Dask worker lost and repeated rows of an input that was mixed at random](bug-dask-mixed-two-runs-of-its-input.md)
-- [A killed removal struck after the drain had been called off](bug-undrain-beside-a-hidden-removal.md)
-- [A late close ended the next run](bug-late-close-ends-the-next-run.md)
-- [A late WRITE of a name hid a group](bug-late-name-hid-a-group.md)
-- [A limit that failed could beat a later one](bug-failed-limit-beats-a-later-one.md)
-- [A list ended a live group](bug-list-ends-a-live-group.md)
 - [A long lease cannot be timed to within 5 s](bug-drift-of-a-long-lease.md)
 - [A long queue at the node cost its last clients their leases](bug-slow-admission-evicts.md)
-- [A longer keep time was lost](bug-longer-keep-time-is-lost.md)
-- [A lost entry hid a silent one](bug-lost-entry-hid-a-silent-one.md)
-- [A mark inherited the date of an old mark](bug-mark-inherited-an-old-date.md)
-- [A mark was lost with its server](bug-mark-lost-with-its-server.md)
-- [A missing label rounded the large ids in a Dask join of two indexes](bug-dask-missing-label-rounded-an-index.md)
 - [A mistaken command shut all clients out of a node behind a tunnel](bug-direct-client-renames-a-node.md)
-- [A mixed persisted Dask input passed once the scheduler's log had forgotten the death](bug-dask-mix-outlived-the-log.md)
 - [A narrow link to several servers cost a first lease](bug-narrow-link-to-several-servers.md)
-- [A new group counted on a closed group's entry](bug-new-group-took-a-closed-groups-entry.md)
-- [A new group seemed to have ended](bug-new-group-has-ended.md)
 - [A node served a region that others could read](bug-region-that-others-could-read.md)
 - [A node that kept restarting evicted a distant client](bug-restarts-evict-a-distant-client.md)
 - [A node that knew its number admitted a handshake for any address](bug-number-admits-any-address.md)
 - [A node with stuck threads evicted idle clients](bug-stuck-listener-evicts-clients.md)
 - [A paced read ignored its first pieces until its last was answered](bug-paced-pieces-left-unpolled.md)
 - [A paused client looked like a caller that asks seldom](bug-pause-looked-like-a-seldom-caller.md)
-- [A persisted Dask input lost and repeated rows after a worker's death](bug-dask-persisted-input-of-two-runs.md)
 - [A power cut undid a change of the pool file](bug-pool-file-lost-in-a-power-cut.md)
 - [A quoted key, terminal escapes, and a lock that anybody could hold](bug-three-small-leaks.md)
-- [A reboot split a job into two groups](bug-reboot-splits-a-job.md)
 - [A recount missed two moves that cancel out](bug-recount-missed-two-moves.md)
-- [A removal discarded a mark, or the proof of a loss](bug-removal-forgets-what-it-knew.md)
-- [A removal hid lost parcels](bug-removal-hides-lost-parcels.md)
-- [A removal took the last entry of a group that had lost parcels](bug-removal-took-the-last-entry.md)
-- [A removal took the only witness of a loss](bug-removal-took-the-only-witness.md)
 - [A removed node that was only paused said that its successor's parcels were gone](bug-paused-node-denied-its-successors-parcels.md)
 - [A renewal hid the pages of a take](bug-renewal-hid-a-take.md)
 - [A repair hid lost parcels](bug-repair-hides-lost-parcels.md)
@@ -389,18 +374,13 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A name goes back to an earlier group](bug-name-goes-back.md)
 - [An earlier namespace vouched for an old copy](bug-old-namespace-vouched-for-a-copy.md)
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
-- [A restore brought back the parcels of an ended group](bug-restore-raised-an-ended-group.md)
-- [A restored server answered from its old state](bug-restored-server-answered.md)
+- [A restored server answered from its old state](bug-restored-server-answered.md); its witnesses are **gone**
 - [A link that has become longer slows transfers](bug-longer-link-slows-transfers.md)
 - [A retired key opened a session, and kept a channel](bug-retired-key-opened-a-session.md)
 - [A retired key's session lived on under another client's name](bug-borrowed-keyring-name.md)
-- [A return ahead of the check wiped out the evidence of a restore](bug-early-return-wiped-the-evidence.md)
-- [A seal took a close for a loss](bug-seal-took-a-close-for-a-loss.md)
 - [A searcher could free a live part whose stamp had come round](bug-searcher-trusts-an-old-stamp.md)
 - [A searcher waited for a free seat, or rested for too long](bug-searchers-waited.md)
-- [A session survived a restore](bug-session-survived-a-restore.md)
-- [A slow server ended groups](bug-slow-server-ends-groups.md)
-- [A slow witness delays a return or a reclaim](bug-slow-witness-delays-a-return.md)
+- [A session survived a restore](bug-session-survived-a-restore.md); its witnesses are **gone**
 - [A slower server with all the free pages was not kept in reserve](bug-slower-server-not-in-reserve.md)
 - [A Spark driver whose group had ended did not join again](bug-spark-driver-does-not-rejoin.md)
 - [A stranger got a session by passing on a client's handshake](bug-relayed-handshake.md)
@@ -408,54 +388,31 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [A stranger played a stopped server](bug-stranger-played-a-server.md)
 - [A stray region spoke for its server](bug-stray-region-spoke-for-its-server.md)
 - [A stray unfinished format ended leases, and a slow clock spoiled a format](bug-stray-format-ended-leases.md)
-- [A test of the Dask adapter could wait for ever for its only worker](bug-dask-test-lost-its-only-worker.md)
-- [A test of the Dask adapter sometimes waited for the loss of a lease that did not exist](bug-dask-test-had-no-lease-to-lose.md)
-- [A tombstone went before anybody had heard of it](bug-tombstone-went-untold.md)
 - [A single returned page stayed away for about four seconds](bug-single-return-kept-for-seconds.md)
 - [A returned page stayed away for 2.3 s in a long shortage](bug-late-return-in-a-long-shortage.md)
 - [A train of pauses cost a client its lease or its group](bug-trains-of-pauses.md)
 - [On simulated RDMA, a pause just before a renewal ends an idle client's session](bug-train-just-before-a-renewal.md)
 - [Wardens went on governing a founding that was gone](bug-wardens-governed-a-dead-founding.md)
-- [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
-- [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
 - [A watcher that was paused or distant stopped watching](bug-slow-scans-passed-for-a-busy-link.md)
 - [A wipe split a founding in two](bug-wipe-splits-a-founding.md)
-- [A wiped server voted for a new group](bug-wiped-server-voted-for-a-new-group.md)
 - [A stand-in was dialled without a pause](bug-stand-in-dialled-without-a-pause.md)
 - [A warden missed the replacement of its last server](bug-warden-missed-a-replacement.md)
-- [A worker's death failed Dask jobs whose persisted input was repeatable](bug-dask-refused-repeatable-inputs.md)
 - [A write to a page that had memory got `NoSpace`](bug-no-space-for-a-written-page.md)
-- [After Dask's fallback, a killed worker lost and repeated rows with a random key](bug-dask-fallback-mixed-two-runs.md)
 - [An addition gave a healthy server's number away](bug-addition-took-a-healthy-servers-number.md)
-- [An earlier limit beat a later one](bug-earlier-limit-beat-a-later-one.md)
 - [An empty put failed during a node's restart](bug-empty-put-in-a-restart.md)
-- [An empty survivor left no tombstone](bug-empty-survivor-left-no-tombstone.md)
-- [An entry that was a little behind ended early](bug-entry-a-little-behind.md)
 - [An evicted client was told to try again](bug-evicted-client-joins.md)
 - [An idle client kept the last page](bug-idle-client-keeps-the-last-page.md)
 - [Below 1 Mbit/s, a client's own work cost its lease](bug-very-narrow-links.md)
 - [Brief watchers did not reclaim a distant client](bug-brief-watchers-and-a-distant-holder.md)
 - [Callers starved that asked seldom, or from far away](bug-seldom-and-distant-callers-starve.md)
 - [Calls on parcels overran their deadline by up to a second](bug-parcel-calls-overrun-their-deadline.md)
-- [Closed groups filled the table](bug-closed-groups-filled-the-table.md)
-- [Closing clients aged a distant member's group to its end](bug-closing-clients-aged-a-live-group.md)
-- [Commands believed a server that had missed a change](bug-commands-believed-a-stale-server.md)
 - [Connections from port 0 took a node down](bug-connections-from-port-zero.md)
 - [Copies of a client's first message kept a node busy](bug-replayed-hello-stalls-a-node.md)
 - [Crashes of busy clients used up the ledger space](bug-crashes-fill-the-ledger-space.md)
-- [Dask calls in several threads turned objects into text](bug-dask-threads-turned-objects-into-text.md)
-- [Dask joins of unlike categories raised errors that pandas does not](bug-dask-join-of-unlike-categories.md)
-- [Dask joins of unlike categories raised the errors of pandas, and some rounded ids](bug-dask-categories-that-pandas-cannot-join.md)
-- [Dask joins of unlike keys changed labels, and confused large ids](bug-dask-join-changed-its-keys.md)
-- [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
-- [Dask's fallback lost an input that was made of futures](bug-dask-fallback-lost-its-futures.md)
-- [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
 - [First messages from before a restart kept clients out of a busy node](bug-old-first-messages-fill-a-node.md)
 - [Flushes starved a waiting grab](bug-flushes-starve-a-waiting-grab.md)
 - [Grabs were refused beside the backlog of a slow server](bug-backlog-of-a-slow-server.md)
-- [Groups that were joined in an outage expired](bug-groups-joined-in-an-outage.md)
 - [Idle clients kept a part of each flood of pages](bug-idle-clients-kept-a-flood.md)
-- [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
 - [Many calls at once cost their client its lease](bug-calls-hold-renewals-back.md)
 - [Many deaths in a row make pages late](bug-many-deaths-in-a-row.md)
 - [Many small parcels came back late](bug-small-parcels-came-back-late.md)
@@ -463,11 +420,9 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [On a full btrfs, written pages read as zeros](bug-full-btrfs-reads-as-zeros.md)
 - [On a narrow link, a reclaim cost its reclaimer's lease](bug-reclaims-on-a-narrow-link.md)
 - [On a narrow link, a searcher starved the client's calls](bug-searcher-starved-the-calls.md)
-- [One cut link split a job](bug-cut-link-splits-a-job.md)
 - [An early executor killed a starting Spark application](bug-spark-early-executor.md)
 - [Two builds had different layouts under one version, and a warden wrote into pages](bug-two-layouts-under-one-version.md)
 - [One damaged output aborted a Spark job](bug-spark-damaged-output.md)
-- [One missing key rounded the large ids of a Dask join](bug-dask-missing-category-rounded-ids.md)
 - [One panic of the application's logger cost a client its pages, and nobody told it](bug-logger-panic-ends-a-driver.md)
 - [One read failed a whole batch](bug-one-read-failed-a-batch.md)
 - [One server vouched alone, although it had missed a change](bug-one-server-vouched-alone.md)
@@ -475,42 +430,143 @@ The bugs that are still open, in whole or in part, are the README's [known issue
 - [Pages that were returned singly came one by one](bug-single-returns-come-one-by-one.md)
 - [Parts outlived the server of their root](bug-parts-outlive-their-root.md)
 - [Python's `read_parcels` aborted the interpreter when memory was short](bug-python-aborts-without-memory.md)
-- [Orderly changes of the servers lost a group](bug-orderly-changes-lost-a-group.md)
 - [Recovery took 30 s when many reclaimers died once](bug-reclaims-wait-behind-resting-ones.md)
 - [Removals left the pool file wrong](bug-removals-left-the-pool-file-wrong.md)
-- [Repeated outages ended the group of a distant member](bug-outages-ended-a-distant-members-group.md)
 - [Returns waited behind takes and frees](bug-returns-behind-other-pages.md)
 - [Rewriting the pool file dropped its access list, and could record an older limit](bug-pool-file-rewritten-wrongly.md)
 - [Running programs took another pool's key](bug-key-of-a-namesake-pool.md)
-- [Seals went into a closed group](bug-seals-into-a-closed-group.md)
 - [Servers that had heard half of a command vouched for a region that was given up](bug-half-a-command-was-enough-to-vouch.md)
 - [Six faults that were seen once, or only read](bug-six-doubts.md)
-- [Six wrong answers from the Dask adapter](bug-dask-six-wrong-answers.md)
 - [Spark aborted a wide join after all four servers were lost](bug-spark-wide-join-after-pool-loss.md)
 - [Spark's plug-in removed outputs while the scheduler might be adding them up](bug-spark-removed-outputs-beside-the-scheduler.md)
 - [Strangers made a nearly full node end its sessions](bug-strangers-filled-a-busy-node.md)
 - [The checkers excused more than the promises do](bug-checks-that-excused-too-much.md)
-- [The commands believed a restored server](bug-commands-believed-a-restored-server.md)
-- [The date of a mark could end a group too early](bug-dated-marks-ended-groups.md)
-- [The latest Dask fixes broke three kinds of join](bug-dask-fixes-broke-three-joins.md)
 - [The list of surviving parcels named lost parcels](bug-surviving-list-named-lost-parcels.md)
-- [The operators' clocks ordered drains](bug-clocks-ordered-drains.md)
 - [The pages of a dead sealer or freer stayed until the group ended](bug-dead-sealers-and-freers.md)
 - [The second of two killed formats lent at once](bug-second-killed-format-lent-untold.md)
 - [The simulator took a client's word that it had poisoned a server](bug-poisoning-was-not-checked.md)
 - [The versions of the format and the wire did not rise](bug-versions-did-not-rise.md)
 - [The wait list counted a waiter that never was](bug-waiter-that-never-was.md)
-- [Thousands of groups expired under a running member](bug-many-groups-expired-under-a-member.md)
-- [Three kinds of Dask join broke with the fix of a join's index](bug-dask-key-level-and-its-namesake-column.md)
-- [Three more ways in which Dask's inputs were mixed](bug-dask-three-more-mixes.md)
-- [Two additions gave two machines one number](bug-two-machines-got-one-number.md)
 - [Two commands destroyed a server that they knew by another address](bug-member-under-another-address.md)
 - [Two commands that were killed could not be run again](bug-killed-commands-needed-a-warden.md)
-- [Two removals at once erased a group's loss](bug-two-removals-erased-a-loss.md)
 - [Waiters that had stopped held returned pages back](bug-stopped-waiters-hold-pages.md)
 - [Watchers that lived for 1.5 s reclaimed nothing](bug-short-lived-watchers-reclaim-nothing.md)
 - [With `--batch 4096`, a commit could exceed a work list](bug-largest-batches-break-the-session.md)
 - [Without the keep-alive, some RDMA transfers needed the node's process](bug-rdma-transfers-need-the-node.md)
+
+## Bugs of mechanisms that are gone
+
+Each list shows how many repairs one wrong design needed.
+
+### The witnesses
+
+Servers once vouched for each other's age. [Decision 310](310-ask-the-hypervisor.md) deleted that.
+
+- [A check gave up on a witness that it had not dialled](bug-check-outran-the-backoff.md)
+- [A close abandoned a healthy server in the middle of its release](bug-close-abandoned-an-unchecked-server.md)
+- [A distant witness passed for a silent one](bug-distant-witness-passed-for-silent.md)
+- [A restore brought back the parcels of an ended group](bug-restore-raised-an-ended-group.md)
+- [A return ahead of the check wiped out the evidence of a restore](bug-early-return-wiped-the-evidence.md)
+- [A slow witness delays a return or a reclaim](bug-slow-witness-delays-a-return.md)
+- [The commands believed a restored server](bug-commands-believed-a-restored-server.md)
+
+### The groups' entries and their six rules
+
+A group once had an entry on each server, which its members renewed. [Decision 400](400-the-wardens-decide-about-groups.md) deleted those.
+
+- [A brief pause of a server could end a group within its keep time](bug-brief-pause-ended-a-group.md)
+- [A close missed a new entry](bug-close-misses-a-new-entry.md)
+- [A close succeeded, but left an earlier run's group to the next join](bug-close-left-an-earlier-run.md)
+- [A close waits for a member that died in mid-seal](bug-close-waits-for-a-dead-sealer.md)
+- [A distant creator lost claim after claim](bug-distant-creator-loses.md)
+- [A distant removal lost its own sessions](bug-removal-lost-its-sessions.md)
+- [A group ended late behind an unwatched mark](bug-late-behind-an-unwatched-mark.md)
+- [A group ends late while another server is silent](bug-end-waits-for-a-silent-server.md)
+- [A group's identity](bug-group-identity.md)
+- [A group's renewal waited behind paced lookups](bug-renewal-behind-paced-lookups.md)
+- [A join took over an old entry, and did not renew it](bug-inherited-entry-was-not-renewed.md)
+- [A keep time ran out on a node that refused every join](bug-keep-time-ran-before-the-catch-up.md)
+- [A late WRITE of a name hid a group](bug-late-name-hid-a-group.md)
+- [A late close ended the next run](bug-late-close-ends-the-next-run.md)
+- [A list ended a live group](bug-list-ends-a-live-group.md)
+- [A longer keep time was lost](bug-longer-keep-time-is-lost.md)
+- [A lost entry hid a silent one](bug-lost-entry-hid-a-silent-one.md)
+- [A mark inherited the date of an old mark](bug-mark-inherited-an-old-date.md)
+- [A mark was lost with its server](bug-mark-lost-with-its-server.md)
+- [A member's own pauses made it renew too few groups at a time](bug-own-pauses-shortened-the-turns.md)
+- [A new group counted on a closed group's entry](bug-new-group-took-a-closed-groups-entry.md)
+- [A new group seemed to have ended](bug-new-group-has-ended.md)
+- [A reboot split a job into two groups](bug-reboot-splits-a-job.md)
+- [A removal discarded a mark, or the proof of a loss](bug-removal-forgets-what-it-knew.md)
+- [A removal hid lost parcels](bug-removal-hides-lost-parcels.md)
+- [A removal took the last entry of a group that had lost parcels](bug-removal-took-the-last-entry.md)
+- [A removal took the only witness of a loss](bug-removal-took-the-only-witness.md)
+- [A seal took a close for a loss](bug-seal-took-a-close-for-a-loss.md)
+- [A slow server ended groups](bug-slow-server-ends-groups.md)
+- [A tombstone went before anybody had heard of it](bug-tombstone-went-untold.md)
+- [A watcher ended an entry beside a silent server that it had never heard of](bug-mark-on-an-unknown-server.md)
+- [A watcher overlooked the mark on an entry that replaced a lost one](bug-mark-on-an-unnamed-entry.md)
+- [A wiped server voted for a new group](bug-wiped-server-voted-for-a-new-group.md)
+- [An empty survivor left no tombstone](bug-empty-survivor-left-no-tombstone.md)
+- [An entry that was a little behind ended early](bug-entry-a-little-behind.md)
+- [Closed groups filled the table](bug-closed-groups-filled-the-table.md)
+- [Closing clients aged a distant member's group to its end](bug-closing-clients-aged-a-live-group.md)
+- [Entries that another member had added expired under a running member](bug-unnamed-entries-expired.md)
+- [Groups that were joined in an outage expired](bug-groups-joined-in-an-outage.md)
+- [Many groups that expired together did not end under a narrow watcher](bug-many-groups-expire-on-a-narrow-link.md)
+- [One cut link split a job](bug-cut-link-splits-a-job.md)
+- [Orderly changes of the servers lost a group](bug-orderly-changes-lost-a-group.md)
+- [Repeated outages ended the group of a distant member](bug-outages-ended-a-distant-members-group.md)
+- [Seals went into a closed group](bug-seals-into-a-closed-group.md)
+- [The date of a mark could end a group too early](bug-dated-marks-ended-groups.md)
+- [Thousands of groups expired under a running member](bug-many-groups-expired-under-a-member.md)
+- [Two removals at once erased a group's loss](bug-two-removals-erased-a-loss.md)
+- [`group end` also ended the job's next group](bug-group-end-struck-the-next-run.md)
+
+### The settings that merged
+
+Each server's copy of the settings could once be changed by itself. [Decision 380](380-the-wardens-decide-the-map.md) deleted that.
+
+- [A change that only one server had stored was confirmed](bug-one-copy-was-confirmed.md)
+- [A killed removal struck after the drain had been called off](bug-undrain-beside-a-hidden-removal.md)
+- [A limit that failed could beat a later one](bug-failed-limit-beats-a-later-one.md)
+- [An earlier limit beat a later one](bug-earlier-limit-beat-a-later-one.md)
+- [Commands believed a server that had missed a change](bug-commands-believed-a-stale-server.md)
+- [The operators' clocks ordered drains](bug-clocks-ordered-drains.md)
+- [Two additions gave two machines one number](bug-two-machines-got-one-number.md)
+- [`limit --restore` undid a limit that was set beside it](bug-restore-undid-a-limit.md)
+- [`limit` believed a node that had missed a change](bug-limit-believed-a-stale-node.md)
+- [`server confirm` lent a region that was replaced](bug-confirm-lent-a-replaced-region.md)
+
+### Our own join for Dask
+
+The adapter once planned joins and shuffles itself. [Decision 320](320-a-plug-in-under-dasks-shuffle.md) deleted that.
+
+- [A Dask join saw two runs of a source that both sides share](bug-dask-join-ran-a-shared-source-twice.md)
+- [A Dask outer join with a column of categories raised](bug-dask-unknown-categories.md)
+- [A Dask shuffle lost and repeated rows beside another job on the same random input](bug-dask-took-another-jobs-results.md)
+- [A change in place crossed a Dask join inside a tuple, list or dictionary](bug-dask-change-in-place-in-a-container.md)
+- [A change in place on one side of a Dask join reached the other side](bug-dask-change-in-place.md)
+- [A killed Dask worker lost and repeated rows of an input that was mixed at random](bug-dask-mixed-two-runs-of-its-input.md)
+- [A missing label rounded the large ids in a Dask join of two indexes](bug-dask-missing-label-rounded-an-index.md)
+- [A mixed persisted Dask input passed once the scheduler's log had forgotten the death](bug-dask-mix-outlived-the-log.md)
+- [A persisted Dask input lost and repeated rows after a worker's death](bug-dask-persisted-input-of-two-runs.md)
+- [A test of the Dask adapter could wait for ever for its only worker](bug-dask-test-lost-its-only-worker.md)
+- [A test of the Dask adapter sometimes waited for the loss of a lease that did not exist](bug-dask-test-had-no-lease-to-lose.md)
+- [A worker's death failed Dask jobs whose persisted input was repeatable](bug-dask-refused-repeatable-inputs.md)
+- [After Dask's fallback, a killed worker lost and repeated rows with a random key](bug-dask-fallback-mixed-two-runs.md)
+- [Dask calls in several threads turned objects into text](bug-dask-threads-turned-objects-into-text.md)
+- [Dask joins of unlike categories raised errors that pandas does not](bug-dask-join-of-unlike-categories.md)
+- [Dask joins of unlike categories raised the errors of pandas, and some rounded ids](bug-dask-categories-that-pandas-cannot-join.md)
+- [Dask joins of unlike keys changed labels, and confused large ids](bug-dask-join-changed-its-keys.md)
+- [Dask's fallback left the pool full of useless rows](bug-dask-fallback-keeps-its-rows.md)
+- [Dask's fallback lost an input that was made of futures](bug-dask-fallback-lost-its-futures.md)
+- [Later steps gave wrong rows after a Dask join of a column with an index](bug-dask-index-of-a-join.md)
+- [One missing key rounded the large ids of a Dask join](bug-dask-missing-category-rounded-ids.md)
+- [Six wrong answers from the Dask adapter](bug-dask-six-wrong-answers.md)
+- [The latest Dask fixes broke three kinds of join](bug-dask-fixes-broke-three-joins.md)
+- [Three kinds of Dask join broke with the fix of a join's index](bug-dask-key-level-and-its-namesake-column.md)
+- [Three more ways in which Dask's inputs were mixed](bug-dask-three-more-mixes.md)
 
 ## Run logs
 
@@ -609,6 +665,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [forty-seconds-beside-redis.md](runs/forty-seconds-beside-redis.md) | The peak of c9f59cb8 in turn with 325c1a76 and Redis, and eight workloads of dd192ca6 |
 | [homes-in-turn-with-325c1a76.md](runs/homes-in-turn-with-325c1a76.md) | Grabs of 3e9c2582 on 4 to 64 servers, in turn with 325c1a76 and Redis |
 | [review-of-the-restore-and-lease-changes.md](runs/review-of-the-restore-and-lease-changes.md) | A review of the changes to restores, leases, the map and Dask |
+| [review-of-the-wardens-and-unwritten-bytes.md](runs/review-of-the-wardens-and-unwritten-bytes.md) | A review of the wardens, and of unwritten bytes |
 | [attack-on-open-takes-positions-and-homes.md](runs/attack-on-open-takes-positions-and-homes.md) | An attack on open takes, the ledger of positions, homes and the event loop |
 | [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |
 | [history-check-of-copies.md](runs/history-check-of-copies.md) | A check by history of two copies, drains and repairs |

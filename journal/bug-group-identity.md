@@ -2,7 +2,7 @@
 
 **Who found it.** The review of commit 5e5ad6e, which listed the bugs that were known then.
 
-**Status:** adopted, in `client/parcels`. [The guide](../docs/parcels.md#a-groups-life) has the six rules. Two limits are [left](#what-is-left).
+**Status:** gone. [The six rules](#the-six-rules-were-a-wrong-guess) were a wrong guess, and [the wardens now decide](400-the-wardens-decide-about-groups.md). Two limits were [left](#what-is-left) at the time.
 
 ## How it showed
 
@@ -50,3 +50,18 @@ The checker is stricter in two ways. It excuses `GroupEnded` only if every serve
 A group that survives only as an empty entry leaves a tombstone [only if that server has heard of the loss](bug-empty-survivor-left-no-tombstone.md).
 
 A member that is cut off from one server for a whole keep time, while watchers reach that server, still loses its parcels there. Its lists say so.
+
+## The six rules were a wrong guess
+
+These were the rules at `325c1a76`. A group had an entry on each server, and each entry's record named the others.
+
+1. **A join fixes the identity.** A member never chooses a group again, and a call judges only the record that it has looked up on every server.
+2. **A missing entry is lost,** and says nothing about the others. A group ends only by a close, or when no server has an entry.
+3. **A close is written** into each entry's word, and whoever sees it finishes it. The entry then stays as a **tombstone**, with its name and record, unless the closer has reached every entry.
+4. **A new group needs a majority of the servers.** Any two majorities share a server, so the creator meets an earlier group. They must share one more for each server that may have lost such a group, or was added while such a group was missing on another.
+5. **A longer keep time needs every entry.** The record then says that this time is confirmed.
+6. **A loss is noted in the record before its evidence goes.** `server remove` and `audit --repair` do that, and a removal also copies the leaving entry's record, time and close to the group's other entries, or to a new one if those are lost. So does a member that meets another group of its name. An entry that expires with parcels, or knows of a loss, leaves a tombstone, so that a member which reaches the server later still meets it.
+
+We guessed that clients could agree about a group without anybody deciding, if they only refused whenever they were unsure. But the rules were a consensus protocol whose voters lose their memory at each reboot, and whose membership changes.
+Each fix kept one more piece of evidence alive, and the next review found a way to lose that piece too. By `325c1a76`, [48 bugs](380-the-wardens-decide-the-map.md#the-problem) had come from groups.
+The sign that we missed is in rules 4 and 6: once a design needs majorities, and records that outlive their servers, it needs a replicated log on disks.
