@@ -6,8 +6,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, Wake, Waker};
+use std::task::{Context, Poll, RawWaker, RawWakerVTable, Waker};
 use std::time::Duration;
 
 use keelring_verbs::Pending;
@@ -58,18 +57,18 @@ struct Task {
     waker: Waker,
 }
 
-type Ready = Arc<Mutex<VecDeque<usize>>>;
+thread_local! {
+    /// The tasks that have been woken. A thread runs one executor at a time.
+    static READY: RefCell<VecDeque<usize>> = const { RefCell::new(VecDeque::new()) };
+}
 
-struct Ticket(usize, Ready);
-
-impl Wake for Ticket {
-    fn wake(self: Arc<Self>) {
-        self.wake_by_ref();
+/// A waker is only its task's number. With an `Arc`, atomic instructions took an eighth of a run.
+fn raw_waker(task: *const ()) -> RawWaker {
+    fn wake(task: *const ()) {
+        READY.with_borrow_mut(|ready| ready.push_back(task.addr()));
     }
-
-    fn wake_by_ref(self: &Arc<Self>) {
-        self.1.lock().expect("one thread").push_back(self.0);
-    }
+    static TABLE: RawWakerVTable = RawWakerVTable::new(raw_waker, wake, wake, |_| {});
+    RawWaker::new(task, &TABLE)
 }
 
 /// Things in numbered places, which are reused.
@@ -107,7 +106,6 @@ pub struct Executor {
     /// How often the clock has been read since the last step began.
     readings: Cell<u32>,
     tasks: RefCell<Slab<Task>>,
-    ready: Ready,
     /// Nanoseconds, and a place in `sleepers`.
     timers: RefCell<BinaryHeap<Reverse<(u64, usize)>>>,
     sleepers: RefCell<Slab<Waker>>,
@@ -131,8 +129,13 @@ impl Executor {
     }
 
     fn spawn_boxed(&self, life: &Rc<Life>, future: Pin<Box<dyn Future<Output = ()>>>) {
+        if self.tasks.borrow().places.is_empty() {
+            // This is the first task, so these belonged to an earlier executor.
+            READY.take();
+        }
         self.tasks.borrow_mut().insert(|index| {
-            let waker = Waker::from(Arc::new(Ticket(index, self.ready.clone())));
+            // SAFETY: The waker's functions never follow its pointer, and share nothing between threads.
+            let waker = unsafe { Waker::from_raw(raw_waker(std::ptr::without_provenance(index))) };
             waker.wake_by_ref();
             Task { future: Some(future), life: life.clone(), waker }
         });
@@ -170,8 +173,7 @@ impl Executor {
     /// Polls one task, or moves the clock. Says whether there was anything to do.
     pub fn step(&self) -> bool {
         self.readings.set(0);
-        let ready = self.ready.lock().expect("one thread").pop_front();
-        if let Some(index) = ready {
+        if let Some(index) = READY.with_borrow_mut(VecDeque::pop_front) {
             self.poll(index);
             return true;
         }

@@ -20,7 +20,7 @@ scene!("storms/broken-visits", 0..100, run_broken_visits, reaches["TakeCarriedOv
 scene!("storms/no-ledger-space", 0..60, run_without_space, reaches["ClaimsLeftOpen"]);
 
 /// The same server, with so many batches that claims stay open.
-fn deepen(scenario: Scenario, rng: &Rng) -> Scenario {
+pub(super) fn deepen(scenario: Scenario, rng: &Rng) -> Scenario {
     let batch = rng.pick(&[1, 2, 4]);
     let pages = rng.pick(&[60, 120]) * batch;
     let geometry = Geometry { pages, batch, lanes: 1, ..scenario.geometry };

@@ -24,7 +24,7 @@ scene!("homes/storms-with-a-board", 0..150, run_storm_with_a_board);
 scene!("homes/operations", 0..100, run_operations, reaches ["seat_evicted", "server_removed"]);
 
 /// Five to ten unequal servers. Each has seats for all the clients, and calls for one or two of them.
-fn scenarios(seed: u64, rng: &Rng) -> Vec<Scenario> {
+pub(super) fn scenarios(seed: u64, rng: &Rng) -> Vec<Scenario> {
     let fleet = storms::scenario(seed, rng);
     let (held_max, clients) = (rng.pick(&[fleet.held_max, 16, 200]), rng.within(1..=2));
     let server = |_| {
@@ -57,7 +57,7 @@ fn run_operations(seed: u64, traced: bool) -> Outcome {
 }
 
 /// Wardens write the board. They are paused now and then, and the storm strikes them too.
-async fn keep_board(pool: &[Rc<World>], length: std::time::Duration) {
+pub(super) async fn keep_board(pool: &[Rc<World>], length: std::time::Duration) {
     let (world, mut warden) = (&pool[0], fleet::start_pool_warden(pool));
     while world.now() < length {
         world.sleep(world.rng.up_to(ms(4_000))).await;

@@ -5,6 +5,7 @@ mod scene;
 
 mod additions;
 mod annexes;
+mod blends;
 mod coincidences;
 mod congestion;
 mod corners;
