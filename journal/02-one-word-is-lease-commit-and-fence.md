@@ -1,6 +1,6 @@
 # One word is the lease, the commit point and the fence
 
-**Status:** adopted, in `f213575`. The idea is unchanged, but the fields have been packed again since (decision [50](50-a-sequence-number-tells-stale-from-rolled-back.md)). [The protocol](../docs/protocol.md#the-words)
+**Status:** adopted, in `f213575`. The idea is unchanged, but the fields have been packed again since (decision [50](50-a-sequence-number-tells-stale-from-rolled-back.md)). [`words.rs`](../crates/protocol/src/layout/words.rs)
 has the present bits. This entry was written after the fact, from the code and its tests.
 
 ## The problem

@@ -11,7 +11,7 @@ Two formats of one node interleaved their WRITEs, and lost pages. The simulator 
 |---|---|
 | Claim the word by CAS, look for clients, and undo the claim if there are any | Clients refuse a claimed region. A format that is refused, or killed before it undoes its claim, would take a healthy server out of use. |
 | Claim with a plain lock, which a repeated command breaks | The first formatter may only be frozen. Its WRITEs would land in a region that lends. |
-| **A review that hinders nobody, and then a claim that is a lease** | Chosen. [The protocol](../docs/protocol.md#format) has the steps. |
+| **A review that hinders nobody, and then a claim that is a lease** | Chosen. [`format.rs`](../crates/protocol/src/admin/format.rs) has the steps. |
 
 The claim needs no new timer. The keep-alive already ends a session that stops acknowledging, and a formatter acknowledges only when its CAS on the claim has won.
 The price is time: a format of a region that is not blank waits for a lease, and so does a formatter that takes over from a dead one.

@@ -30,3 +30,18 @@ We removed repetitions, measurements, and details that only somebody who changes
 The glossary keeps only the 27 terms that several pages use. The tables of flags, keys and errors remain.
 
 The p99 without a log is gone. The times of Dask moved to [decision 88](88-the-dask-driver-keeps-the-references.md#on-several-machines).
+
+## The second cut
+
+By 24c1a698 the README and `docs/` were back at 39,400 words. Each new mechanism had brought a page that repeated its module's own account, and the copies had drifted apart.
+One page still said that a warden only reclaims, and another that C has no streams. We had guessed that one cut would last, but nothing said where a detail belongs.
+
+| Kind of text | Where it now belongs |
+|---|---|
+| What a user does, sees, or may rely on | `docs/` |
+| The argument for safety | `docs/protocol.md` |
+| A mechanism's steps and thresholds | The top of its module, to which the manual links |
+| The keys of workloads and reports | `testing/lab/README.md` |
+| A remedy that an error's message names | Only that message |
+
+That left about 23,000 words. The page of promises kept its limits, since the checkers are written from it. `git show 24c1a698:docs/protocol.md` has the bits of each word, and a race traced verb by verb.

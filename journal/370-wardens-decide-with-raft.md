@@ -42,4 +42,6 @@ The two columns are not a fair race. The prototype checked no key, read no rolls
 | The leader's core at 100 commits a second | 10% | 13.3%, 13.7%, 13.9% |
 | At 1,000 | 41% | 47.5%, 56.8%, 51.4% |
 
-The slowest commit took 26 ms at 100 a second, and 153 ms at 1,000. The target is 100 joins a second on under one core, so nothing was tuned.
+A commit's p99 was 7 to 10 ms at 100 a second, and 57 to 60 ms at 1,000. The slowest commit took 26 ms at 100 a second, and 153 ms at 1,000. The target is 100 joins a second on under one core, so nothing was tuned.
+
+    cargo test -p keelring-warden --test processes speed -- --ignored --nocapture --test-threads 1

@@ -1,7 +1,7 @@
 # What the checkers excuse
 
 **Status:** adopted, in `testing/check`, the recorder of `testing/lab`, and `testing/outsider`. The two
-checkers still share no code. [docs/workloads.md](../docs/workloads.md#what-is-excused) has the rules.
+checkers still share no code. [testing/lab/README.md](../testing/lab/README.md#what-is-excused) has the rules.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Tidewell's fleet on many machines, and the 640 machines that we could not get
 
-**Status:** partly done. The run on 640 machines could not be started, so the 640 clients ran on 160 machines. The targets were met, except with a slow server. The commands are in [workloads.md](../docs/workloads.md#on-many-machines).
+**Status:** partly done. The run on 640 machines could not be started, so the 640 clients ran on 160 machines. The targets were met, except with a slow server. The commands are in [the lab's reference](../testing/lab/README.md#on-many-machines).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **How it showed.** An independent reviewer restarted a node that had been removed by force, or started a node on its earlier region, while the other servers were paused. A new client's free succeeded, although the parcel was still there. A join gave a group that had been closed.
 
-**Cause.** Only a new seat waited for the node to [catch up](../docs/map.md#a-restarted-node-catches-up). Joins, lists and the lookups of a free need no seat, and used any session.
+**Cause.** Only a new seat waited for the node to [catch up](../docs/wardens.md#a-restarted-node-catches-up). Joins, lists and the lookups of a free need no seat, and used any session.
 
 **Fix.** All calls on groups and parcels take such a node for silent, unless the client resumes a seat there.
 

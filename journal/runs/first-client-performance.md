@@ -9,7 +9,7 @@ The load is open-loop on an aged pool, with leases, ledgers and the ownership ch
 defaults. Every call is timed. A **miss** is a grab that was refused, took over 12 us for each 64 pages, or
 was dropped because its thread ran a second late. Waking a thread costs far more than a grab, so threads grab
 in runs of 256 pages, and when thousands share one machine they run at nice 19.
-[workloads.md](../../docs/workloads.md) has the details.
+[the lab's reference](../../testing/lab/README.md) has the details.
 
 ## Tidewell's peak
 

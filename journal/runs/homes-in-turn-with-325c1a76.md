@@ -11,7 +11,7 @@ Each cell lists its runs in order. **The first turn was disturbed:** the machine
     scripts/workloads flat-out --via c --seconds 5
 
 Ownership was checked, and no run had a violation. The pools were not drained afterwards, so lost pages would not have shown.
-The runs are shorter than the 40 s that [the manual](../../docs/workloads.md#the-report) asks for when two allocators' cores are compared.
+The runs are shorter than the 40 s that [the manual](../../testing/lab/README.md#the-report) asks for when two allocators' cores are compared.
 
 ## In turn
 

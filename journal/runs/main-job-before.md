@@ -1,7 +1,7 @@
 # The main job under uneven traffic, before the client's cache was rewritten
 
 These runs are the "before" of the main job. [The decision](../80-a-benchmark-that-sees-uneven-traffic.md) explains the
-benchmark, and [the guide](../../docs/workloads.md#many-runs-at-once) explains the columns.
+benchmark, and [the guide](../../testing/lab/README.md#many-runs-at-once) explains the columns.
 
 Each line is **one run** on an otherwise idle virtual machine with 32 AMD EPYC cores, over loopback TCP, without the
 final drain. The runs were spread over several such machines. Near the point at which the cores run out, results vary

@@ -1,6 +1,6 @@
 # The main job, final runs
 
-The lines are those of `scripts/workloads`, which [workloads.md](../../docs/workloads.md) explains. Most runs had `--set warm_up_s=2 --seconds 4`. Each machine had 32 virtual cores.
+The lines are those of `scripts/workloads`, which [the lab's reference](../../testing/lab/README.md) explains. Most runs had `--set warm_up_s=2 --seconds 4`. Each machine had 32 virtual cores.
 A line `-- waited N s` begins a group of runs, and says for how long the virtual processors together waited for their host during that group. Two groups waited for over 600 s, and their runs collapsed.
 
 ## In turn with the first client

@@ -10,7 +10,7 @@ Processors can differ by a factor of two between machines, and speeds vary betwe
 
 Every run is `workloads/tidewell.toml` (640 x 48, the full pool, 82% held) unless it says otherwise,
 on servers newly formatted with `--pages 67108864 --shuffle 1`, and with the `share`, `drain` and
-`merge` commands of [workloads.md](../../docs/workloads.md#on-many-machines). Rates are in millions of
+`merge` commands of [the lab's reference](../../testing/lab/README.md#on-many-machines). Rates are in millions of
 pages a second. Cores are from `/proc/stat`, and round trips are the kernel's estimate for the
 clients' own connections in mid-run. The merge allowed for 5 to 11 ms of error between clocks.
 

@@ -30,6 +30,6 @@ An independent reviewer attacked [these fixes](../bug-group-identity.md), by rea
 
 ## What is left
 
-A run that misses one server while it makes its group gets `PartlyLost` if an earlier run's parcels expired there, even days before. A restart of one node for a second is enough. [The guide](../../docs/parcels.md#a-groups-life) says so, and no data is lost.
+A run that misses one server while it makes its group gets `PartlyLost` if an earlier run's parcels expired there, even days before. A restart of one node for a second is enough. [The guide](../../docs/parcels.md#how-it-works) says so, and no data is lost.
 
 Of 10,000 random runs, two were flagged, and neither lost a parcel. In one, both servers of a pool were replaced within two seconds, before a member of an empty group had reached either new one. That member got `GroupEnded`. In the other, a list was empty 16 s after the last member had left a group with a keep time of 4 s.

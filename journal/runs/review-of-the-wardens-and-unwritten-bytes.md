@@ -12,7 +12,7 @@ Those pools had one to three servers, one to three wardens, and no clients.
 | 3. A pool is founded anew and adopted. Its warden is then replaced by one whose directory is from the earlier founding. | That warden kept its own map, and showed the dead pool's limits. It formatted a blank server into the dead founding, which split the pool. |
 | 4. A read is cut short, as when another server fails, while none of its lists is outstanding. | The job was dropped without clearing its buffer, which kept the last holder's bytes. It is cleared now. The scene `zeros/cut-read` fails without that. |
 
-The first three have one cause. The wardens preferred their own memory to a founding that the servers were really using. They now [follow that founding](../../docs/map.md#adoption), and the three runs end in a healthy pool.
+The first three have one cause. The wardens preferred their own memory to a founding that the servers were really using. They now [follow that founding](../../crates/protocol/src/map/mod.rs), and the three runs end in a healthy pool.
 The first draft of that fix gave up when one server was silent, so the third run was also repeated with a server down. One case is left as a stated limit: a moved region is still refused if its formatter's clock was behind, or its node has no stamp.
 
 ## Found by reading only

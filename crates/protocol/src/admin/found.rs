@@ -7,6 +7,15 @@
 //! Servers are formatted side by side, so their founders must agree on that id. Each of them puts it
 //! into the *founding word* of every node, so the agreement outlasts the loss of any node's memory.
 //! A node's word is cleared once that node has the map, so that the next founding draws another id.
+//!
+//! | Who meets another founding | What it does |
+//! |---|---|
+//! | A client | It refuses the region while it has a seat anywhere, or a session with a server that has caught up. Otherwise it forgets its map, and follows. A server of its pool file that the map has never heard of counts as a silent member, until it answers that it is blank, removed or of the same founding. If the file has an added server, and the founding has had only other machines under that number, the client lists and closes no group, and calls no parcel of that number gone. |
+//! | A warden | It forgets its map and follows, once no server has shown its own founding for 2 s. |
+//! | A command | It believes a founding that has a lending server which has caught up, or else the founding of most servers. Among equals, it believes the one that has heard of more of the servers that answer. |
+//!
+//! A region ends a lease at once only on proof. Its header must name the seat's own format, a later format of the
+//! same founding, or another founding on the same machine and path. Any other region gets four leases.
 
 use futures_util::future::{join_all, try_join_all};
 use keelring_verbs::{Session, WorkList};

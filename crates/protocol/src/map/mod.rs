@@ -6,6 +6,20 @@
 //!
 //! A pool that has never had a warden has a *fixed* map, of revision zero. That has the servers and
 //! the limits of the pool file, and nothing in it changes but the servers' formats.
+//!
+//! # Adoption
+//!
+//! The first leader *adopts* the newest map that the servers have. It asks them again after each cold start, since
+//! the wardens' disks may have gone back, and answers no command until it has. Half of the servers must answer, or
+//! all if any has a newer map than the wardens. A server for which the warden's pool file has `""` is not awaited.
+//! The revision then jumps past all that earlier wardens can have given out.
+//!
+//! If every server is blank, nobody can find the wardens, and a format founds a pool with a fixed map. The wardens
+//! *take over* each new region that lies in the same file as the server's last. They add the servers that they
+//! lack, and publish their own map. Clients keep their leases. A region on another path may be a mistake. It is
+//! taken over only if its format is the later one by the operators' clocks, and its node has a stamp. Otherwise it
+//! needs `keelring format --force`. If other wardens have adopted the new pool, wardens that start on the old disks
+//! adopt it too.
 
 mod codec;
 mod command;

@@ -162,7 +162,7 @@ mod tests {
         }
     }
 
-    /// These are the figures of docs/rdma.md.
+    /// The bound on pinned memory in docs/rdma.md rests on these.
     #[test]
     fn the_rings_of_one_server_are_bounded() {
         let total = |classes: &[(Class, usize)]| {

@@ -1,4 +1,4 @@
-//! The figures of `docs/wardens.md`.
+//! The figures of `journal/370-wardens-decide-with-raft.md`.
 //!
 //!     cargo test -p keelring-warden --test processes speed -- --ignored --nocapture --test-threads 1
 

@@ -7,7 +7,7 @@
 //! | in [use](super::servers::Use) by a call | a session or a seat | |
 //! | none of these | a seat for as long as it holds a page there, and then nothing | |
 //!
-//! In a pool of up to [`HOMES`] servers, every server is a home that lends. `docs/homes.md` has the reasons.
+//! In a pool of up to [`HOMES`] servers, every server is a home that lends. `journal/420-homes.md` has the reasons.
 
 mod choice;
 mod crowd;

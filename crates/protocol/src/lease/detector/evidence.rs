@@ -7,6 +7,18 @@
 //!
 //! Time in a working session always counts for something, unless the holder has said that it is too
 //! far away to come back within so short a session, or a client gets in that has waited as long.
+//!
+//! | Situation | How the time counts |
+//! |---|---|
+//! | The server answers promptly. | In full. |
+//! | The detector has no session. | Not at all, so an outage of any length costs nobody a lease. |
+//! | The detector was itself paused. | For less than a second. |
+//! | The server is slow. | A lease lasts for at least 24 of the detector's round trips. |
+//! | Sessions last under 1 s, the node says that it is overloaded, or clients are still coming back from an outage. | 16 s count as 1 s, so recovery is slow but certain. |
+//! | A client gets in that has waited for about as long as the holder has been silent. | What was counted while clients were kept out is taken back. So a slow queue of any length costs no lease. |
+//! | A session has not yet lasted for ten of the round trips that the holder has published. | Only once it has. A holder publishes a round trip of 20 ms or more. |
+//! | A TCP node's listener has been stuck for 10 s. | Not at all. The node ends all sessions. |
+//! | The node has lacked files or queue pairs for 10 s. | Not at all. The node ends all sessions, and the clients that were kept out reconnect first. |
 
 use std::time::Duration;
 
