@@ -1,4 +1,4 @@
-//! What a run measured, and what it proves. docs/workloads.md describes every key.
+//! What a run measured, and what it proves. testing/lab/README.md describes every key.
 
 pub mod plot;
 mod spread;

@@ -1,4 +1,4 @@
-//! Workload files. docs/workloads.md describes every key.
+//! Workload files. testing/lab/README.md describes every key.
 
 mod faults;
 mod include;
