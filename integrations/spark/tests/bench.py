@@ -17,6 +17,7 @@ import statistics
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -97,6 +98,8 @@ def run(app: Application, args: argparse.Namespace) -> Iterator[Result]:
         places = [at for each in set(app.shuffles()) - known for at in app.servers(each)]
         return name, seconds, answer, f"{note}; {places.count(None)} outputs in files"
 
+    sql = app.spark.sql
+
     def large() -> Any:
         return shuffle(app, "large", args.size)
 
@@ -106,9 +109,11 @@ def run(app: Application, args: argparse.Namespace) -> Iterator[Result]:
         if case == "tpch":
             tpch.open_tables(app.spark, args.tables)
             for is_timed in False, True:
-                for number, query in enumerate(tpch.queries(args.built), 1):
-                    result = timed(f"q{number}", lambda: app.spark.sql(query).collect())
-                    yield from [result] * is_timed
+                for number in args.queries:
+                    query = list(tpch.queries(args.built))[number - 1]
+                    name, seconds, rows, note = timed(f"q{number}", lambda: sql(query).collect())
+                    # Rows that tie may come in either order.
+                    yield from [(name, seconds, Counter(rows), note)] * is_timed
                     drop_shuffles(0)
             continue
         shuffle(app, case if case in SHAPES else "large", args.size / 4)
@@ -141,6 +146,8 @@ def parse() -> argparse.Namespace:
     add("--cases", nargs="+", choices=CASES, default=list(SHAPES), help="(default: the first five)")
     add("--size", type=float, default=1, help="a factor for the shuffles' bytes (default 1)")
     add("--scale", type=float, default=2, help="of TPC-H, only with local executors (default 2)")
+    numbers = range(1, 23)
+    add("--queries", nargs="+", type=int, choices=numbers, default=numbers, help="of TPC-H")
     add("--master", help="a Spark master (default: executors on this machine)")
     add("--executors", type=int, default=2, help="how many there are (default 2)")
     add("--cores", type=int, default=2, help="of each local executor (default 2)")

@@ -14,7 +14,7 @@ use keelring::{Client, Error, PAGE_SIZE, Page, ReadRange, WriteRange};
 const STRIPE_LEN: usize = 1 << 20;
 /// For how long a full pool may hold a write up.
 const GRAB_WAIT_MAX: Duration = Duration::from_secs(10);
-/// For how long a silent server may hold a transfer up.
+/// For how long a silent server may hold a grab or a transfer up.
 const TRANSFER_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// The pages of a stripe's blocks. It is empty if no block has a page.
@@ -121,9 +121,10 @@ impl Blocks {
 
 /// Grabs a page for a write that began then. It outlasts a brief shortage.
 fn grab(client: &Client, began: Instant) -> Result<Page> {
+    let patience = |error: &Error| if error.is_full() { GRAB_WAIT_MAX } else { TRANSFER_WAIT_MAX };
     loop {
         match client.grab_within(Duration::from_secs(1)) {
-            Err(Error::Empty | Error::Busy(_)) if began.elapsed() < GRAB_WAIT_MAX => {
+            Err(error @ (Error::Empty | Error::Busy(_))) if began.elapsed() < patience(&error) => {
                 std::thread::sleep(Duration::from_millis(20));
             }
             result => return result.context("cannot get a page"),

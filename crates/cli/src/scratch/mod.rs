@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
+use keelring::admin::Team;
 use keelring::{Client, Options, PAGE_SIZE};
 use signal_hook::consts::SIGHUP;
 use signal_hook::iterator::Signals;
@@ -35,7 +36,7 @@ pub struct Args {
     /// An empty directory, which keeps its owner and permissions
     directory: PathBuf,
     /// The size of the file system, such as 64GiB. Only written blocks take pages
-    /// [default: nine tenths of the pool's free pages]
+    /// [default: nine tenths of the pool's free pages, or of a limit that is lower]
     #[arg(long, value_name = "BYTES")]
     size: Option<ByteSize>,
 }
@@ -52,22 +53,26 @@ pub fn run(args: Args) -> Result<()> {
     if let Err(error) = rustix::process::configure_io_flusher_behavior(true) {
         eprintln!("warning: without CAP_SYS_RESOURCE, a lack of memory may stall us: {error}");
     }
-    let mut point = MountPoint::claim(&args.directory)?;
+    let mut point = MountPoint::claim(&args.directory, image::name())?;
 
     // One failed transfer costs every file, so it is worth waiting for a silent server.
-    let client = Client::connect(&pool, Options::default().with_patient_transfers(true))?;
+    let options = Options::default().with_patient_transfers(true);
+    let client = Client::connect(&pool, options.clone())?;
     let size = match args.size {
         Some(size) => size,
-        None => ByteSize(client.space()?.free / 10 * 9 * PAGE_SIZE as u64).min(SIZE_MAX),
+        None => default_size(&args.pool, &client, &options.name)?,
     };
-    ensure!(is_possible(size), "the pool has too few free pages; see `keelring status`");
+    ensure!(
+        is_possible(size),
+        "too few pages are free; see `keelring status` and `keelring limit`"
+    );
     let blocks = Arc::new(Blocks::new(client, size.0));
 
     let signals = stop_signals()?;
     signals.add_signal(SIGHUP)?;
     point.mount_fuse(&fuse)?;
     let served = image::serve(blocks.clone(), fuse).and_then(|()| {
-        let root = point.mount_ext4(&image::name())?;
+        let root = point.mount_ext4()?;
         let path = args.directory.display();
         say(format!("{path} holds up to {size} in the pool. Ctrl-C discards its files."));
         watch(&blocks, root, signals)
@@ -76,6 +81,15 @@ pub fn run(args: Args) -> Result<()> {
     let unmounted = point.unmount();
     blocks.close();
     served.and(unmounted)
+}
+
+/// A file system that fills up keeps its files, and one that is refused a page loses them.
+fn default_size(pool: &PoolFile, client: &Client, name: &str) -> Result<ByteSize> {
+    let settings = pool.configuration()?.settings;
+    let teams = settings.teams().filter(|(pattern, _)| Team::has(pattern, name));
+    let rooms = teams.map(|(_, team)| team.limit.saturating_sub(team.used));
+    let pages = rooms.chain(settings.limit_of(name)).fold(client.space()?.free, u64::min);
+    Ok(ByteSize(pages / 10 * 9 * PAGE_SIZE as u64).min(SIZE_MAX))
 }
 
 /// Waits to be stopped. A failed directory stays mounted, or programs would go on in the one beneath.

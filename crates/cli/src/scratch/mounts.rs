@@ -4,7 +4,7 @@
 //! a kill, and keep open the FUSE device whose closing is what ends the wait.
 
 use std::ffi::OsStr;
-use std::fs::{self, File, Metadata, TryLockError};
+use std::fs::{self, File, Metadata};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::mount::MsFlags;
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::process::{FlockType, fcntl_getlk};
 
 const NEEDS: &str = "a scratch directory needs root, FUSE and loop devices; \
     use sudo, or a privileged container";
@@ -39,6 +41,8 @@ pub fn open_fuse() -> Result<File> {
 
 pub struct MountPoint {
     path: PathBuf,
+    /// The image's name. It is the FUSE mount's source too, which tells our mounts from a later start's.
+    image: String,
     /// The directory beneath the mounts.
     beneath: Metadata,
     /// Locked while we mount and unmount, which keeps other starts away.
@@ -49,7 +53,7 @@ pub struct MountPoint {
 
 impl MountPoint {
     /// Checks the directory, and removes the mounts that a killed command has left on it.
-    pub fn claim(directory: &Path) -> Result<MountPoint> {
+    pub fn claim(directory: &Path, image: String) -> Result<MountPoint> {
         let name = directory.display();
         let unusable = || format!("cannot use {name} as a directory");
         let path = PathBuf::from_iter(directory).canonicalize().with_context(unusable)?;
@@ -63,7 +67,7 @@ impl MountPoint {
         }
         let is_empty = fs::read_dir(&path).with_context(unusable)?.next().is_none();
         ensure!(is_empty, "{name} is not empty, and a mount would hide its files");
-        Ok(MountPoint { beneath: path.metadata()?, path, turn, root: None })
+        Ok(MountPoint { beneath: path.metadata()?, path, image, turn, root: None })
     }
 
     pub fn mount_fuse(&self, fuse: &File) -> Result<()> {
@@ -72,13 +76,13 @@ impl MountPoint {
         let options =
             format!("fd={},rootmode=40000,user_id={user},group_id={group}", fuse.as_raw_fd());
         let flags = MsFlags::MS_NOSUID | MsFlags::MS_NODEV;
-        nix::mount::mount(Some("keelring"), &self.path, Some(FUSE_TYPE), flags, Some(&*options))
+        nix::mount::mount(Some(&*self.image), &self.path, Some(FUSE_TYPE), flags, Some(&*options))
             .with_context(|| format!("{NEEDS}: cannot mount FUSE"))
     }
 
     /// Formats the image, mounts it, and gives its root.
-    pub fn mount_ext4(&mut self, image: &str) -> Result<&File> {
-        let (path, image) = (&self.path, &self.path.join(image));
+    pub fn mount_ext4(&mut self) -> Result<&File> {
+        let (path, image) = (&self.path, &self.path.join(&self.image));
         let (user, group) = (self.beneath.uid(), self.beneath.gid());
         let format = format!(
             "mkfs.ext4 -q -F -b 4096 -I 256 -i 65536 -m 0 -O {FEATURES} \
@@ -91,15 +95,21 @@ impl MountPoint {
         call("rmdir", &[path.join("lost+found")])?;
         call(&format!("chmod {:o}", self.beneath.mode() & 0o7777), &[path])?;
         let root = File::open(path)?;
-        root.try_lock().context("cannot lock the new mount")?;
-        _ = self.turn.unlock();
+        ensure!(!is_taken(&root), "cannot lock the new mount");
+        unlock(&self.turn);
         Ok(self.root.insert(root))
     }
 
+    /// Removes our mounts, which somebody may have removed already, or moved by renaming a parent.
     pub fn unmount(self) -> Result<()> {
         take_turn(&self.turn)?;
-        drop(self.root);
-        unmount(&self.path)
+        let place = |root: File| fs::read_link(format!("/proc/self/fd/{}", root.as_raw_fd())).ok();
+        for path in self.root.and_then(place).into_iter().chain([self.path]) {
+            if our_mounts(&path)?.first() == Some(&self.image) {
+                unmount(&path)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -121,9 +131,16 @@ fn take_turn(parent: &File) -> Result<()> {
     Ok(())
 }
 
-/// Takes the file's lock, unless another process has it.
-fn is_taken(file: &File) -> bool {
-    matches!(file.try_lock(), Err(TryLockError::WouldBlock))
+/// Takes a directory's lock, unless another process has it. Programs `flock` directories, so this is a
+/// record lock. On a directory that can only be shared, and whoever then sees another holder lets go.
+fn is_taken(directory: &File) -> bool {
+    _ = fcntl_lock(directory, FlockOperation::NonBlockingLockShared);
+    let other = fcntl_getlk(directory, &FlockType::WriteLock.into()).ok().flatten();
+    other.inspect(|_| unlock(directory)).is_some()
+}
+
+fn unlock(directory: &File) {
+    _ = fcntl_lock(directory, FlockOperation::NonBlockingUnlock);
 }
 
 /// A file that is still open keeps its loop device until it is closed.

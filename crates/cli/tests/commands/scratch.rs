@@ -8,13 +8,16 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use keelring_harness::Process;
 use keelring_lab::Cluster;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::fixture::{KEELRING, PAGES, command, eventually, fails, governed, json, spec, start};
+use crate::fixture::{
+    KEELRING, PAGES, command, eventually, fails, governed, json, spec, start, succeeds,
+};
 
 const MIB: usize = 1 << 20;
 const ALL_PAGES: u64 = 2 * PAGES as u64;
@@ -166,16 +169,94 @@ fn files_live_in_the_pool_until_they_are_deleted() {
     });
 }
 
+fn fill_a_directory_of_the_default_size(site: Site) {
+    let line = format!("scratch {}/", site.directory.display());
+    let (scratch, _) = start(command(&site.cluster.pool_file(), &line));
+    let (kept, large) = (site.store("kept", &rows(0, MIB)), site.create("large"));
+    let refusal = large.write_all_at(&rows(1, 40 * MIB), 0).unwrap_err();
+    assert_eq!(refusal.kind(), io::ErrorKind::StorageFull);
+    evict(&large).unwrap();
+    assert_eq!(unreadable(&kept, &rows(0, MIB)), 0);
+    assert_eq!(site.stop(scratch), Some(0));
+}
+
 #[test]
 fn a_directory_of_the_default_size_fills_up_before_the_pool_and_keeps_its_files() {
+    with_mounts(fill_a_directory_of_the_default_size);
+}
+
+#[test]
+fn the_default_size_is_within_the_clients_limit() {
     with_mounts(|site| {
-        let line = format!("scratch {}/", site.directory.display());
-        let (scratch, _) = start(command(&site.cluster.pool_file(), &line));
-        let (kept, large) = (site.store("kept", &rows(0, MIB)), site.create("large"));
-        let refusal = large.write_all_at(&rows(1, 40 * MIB), 0).unwrap_err();
-        assert_eq!(refusal.kind(), io::ErrorKind::StorageFull);
-        evict(&large).unwrap();
-        assert_eq!(unreadable(&kept, &rows(0, MIB)), 0);
+        succeeds(&site.cluster.pool_file(), "limit 16MiB");
+        fill_a_directory_of_the_default_size(site);
+    });
+}
+
+#[test]
+fn the_default_size_is_within_the_teams_limit() {
+    with_mounts(|site| {
+        succeeds(&site.cluster.pool_file(), "limit 16MiB --client keelring* --together");
+        fill_a_directory_of_the_default_size(site);
+    });
+}
+
+#[test]
+fn a_write_waits_longer_for_silent_servers_than_for_a_full_pool() {
+    with_mounts(|mut site| {
+        let (scratch, bytes) = (site.start(), rows(0, 16 * MIB));
+        let file = site.create("run");
+        file.write_all_at(&bytes, 0).unwrap();
+        (0..2).for_each(|server| site.cluster.kill(server));
+        // By then the client hands out none of its reserves.
+        std::thread::sleep(Duration::from_secs(3));
+        std::thread::scope(|threads| {
+            threads.spawn(|| evict(&file).unwrap());
+            std::thread::sleep(Duration::from_secs(14));
+            (0..2).for_each(|server| site.cluster.restart(server).unwrap());
+        });
+        assert_eq!(unreadable(&file, &bytes), 0);
+        assert_eq!(site.stop(scratch), Some(0));
+    });
+}
+
+#[test]
+fn a_stop_leaves_the_mounts_of_a_later_start_alone() {
+    with_mounts(|site| {
+        let mut earlier = site.start();
+        while site.mounts() > 0 {
+            assert!(
+                Command::new("umount").arg("-l").arg(&site.directory).status().unwrap().success()
+            );
+        }
+        let later = site.start();
+        site.store("run", b"rows");
+        kill_process(Pid::from_child(earlier.child()), Signal::TERM).unwrap();
+        eventually(|| earlier.exited());
+        assert_eq!(fs::read(site.directory.join("run")).unwrap(), b"rows");
+        assert_eq!(site.stop(later), Some(0));
+    });
+}
+
+#[test]
+fn a_stop_unmounts_a_directory_whose_parent_was_renamed() {
+    with_mounts(|mut site| {
+        let [old, new] = ["old", "new"].map(|name| site.directory.join(name));
+        site.directory = old.join("spill");
+        fs::create_dir_all(&site.directory).unwrap();
+        let scratch = site.start();
+        fs::rename(old, &new).unwrap();
+        site.directory = new.join("spill");
+        assert_eq!(site.stop(scratch), Some(0));
+    });
+}
+
+#[test]
+fn programs_may_lock_the_directory_and_its_parent() {
+    with_mounts(|site| {
+        let scratch = site.start();
+        let locked = [".", ".."].map(|name| File::open(site.directory.join(name)).unwrap());
+        locked.iter().for_each(|file| file.try_lock().unwrap());
         assert_eq!(site.stop(scratch), Some(0));
     });
 }
