@@ -6,11 +6,11 @@ The check was repeated at **ea7a432**, after the last fixes. It found two faults
     scripts/outsider small
     scripts/outsider small --acts storm,storm --seed 4
     scripts/outsider small --acts brief --plant
-    target/release/keelring-outsider-changes --seed 1      # three minutes; the script above builds it
+    target/release/keelring-outsider changes --seed 1      # three minutes; the script above builds it
 
 ## What was checked
 
-[The first checker](independent-check.md) judges promises 1 to 5. The new program, `keelring-outsider-changes`, judges these:
+[The first checker](independent-check.md) judges promises 1 to 5. The new program, `keelring-outsider changes`, judges these:
 
 - A read gives the bytes that were last written, by every form of transfer, also after a write that timed out.
 - A parcel gives exactly its sealed bytes or an error. It outlives its writer, and cannot be read once it is freed.

@@ -55,8 +55,8 @@ QUICK = [
     Job("unit/examples", "cargo test --quiet --profile ci --workspace --locked --doc", 60, TIMED, 4),
     Job("faults", '"$TESTS/$PART"', 300, TIMED, 4, parts=r'ls "$TESTS" | grep "^lab\."'),
     Job("outsider", '"$TESTS/$PART"', 100, TIMED, 4, parts=r'ls "$TESTS" | grep "^outsider\."'),
-    Job("outsider/changes", '"$TARGET/ci/keelring-outsider-changes"', 200, TIMED, 4),
-    Job("outsider/copies", '"$TARGET/ci/keelring-outsider-changes" --copies', 160, TIMED, 2),
+    Job("outsider/changes", '"$TARGET/ci/keelring-outsider" changes', 200, TIMED, 4),
+    Job("outsider/copies", '"$TARGET/ci/keelring-outsider" changes --copies', 160, TIMED, 2),
     Job(
         "confirmed-returns",
         """

@@ -42,10 +42,12 @@
 #![warn(missing_debug_implementations, clippy::missing_errors_doc)]
 
 pub mod admin;
+mod calls;
 mod client;
 mod data;
 mod error;
 mod io;
+mod keeper;
 mod options;
 mod os;
 mod page;

@@ -6,11 +6,10 @@ use std::mem::ManuallyDrop;
 use keelring_protocol::HeldPage;
 use keelring_protocol::client::cache::{Handle, Platform, Pushed, ReturnSet};
 
-use crate::data::transfer::run;
 use crate::os::platform::thread_hint;
 use crate::os::{fork, registry};
 use crate::shared::Shared;
-use crate::{Error, LeaseId, ReadRange, Result, WriteRange};
+use crate::{Error, LeaseId, Result};
 
 /// Says whether the pages of a lease can be used. An error counts as being told of a loss.
 ///
@@ -73,48 +72,6 @@ impl Page {
     /// [`Client::next_drain`](crate::Client::next_drain).
     pub fn is_draining(&self) -> bool {
         client_of(self.lease()).is_ok_and(|it| it.cache.sites().is_draining(self.0.server()))
-    }
-
-    /// Fills `into` from the page, starting at `offset`.
-    ///
-    /// # Errors
-    ///
-    /// The same as for [`Client::read_ranges`](crate::Client::read_ranges), with
-    /// [`Options::transfer_deadline`](crate::Options::transfer_deadline) as the deadline.
-    pub fn read(&self, offset: usize, into: &mut [u8]) -> Result<()> {
-        let shared = client_of(self.lease())?;
-        let plan =
-            ReadRange::plan(&mut [ReadRange::new(self, offset, into)], shared.io.deadline())?;
-        // SAFETY: `into` is borrowed for the call.
-        unsafe { run(&shared, plan) }
-    }
-
-    /// Copies `from` into the page, starting at `offset`.
-    ///
-    /// # Errors
-    ///
-    /// The same as for [`Client::write_ranges`](crate::Client::write_ranges), with
-    /// [`Options::transfer_deadline`](crate::Options::transfer_deadline) as the deadline.
-    ///
-    /// # Examples
-    ///
-    /// ```
-    /// # let (_running, pool, pool_file) = include!(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/doc/pool.rs"));
-    /// # let options = keelring::Options::default().with_deadline(std::time::Duration::from_secs(30));
-    /// # let client = keelring::Client::connect(&pool, options)?;
-    /// let mut page = client.grab()?;
-    /// page.write(100, b"rows")?;
-    ///
-    /// let mut rows = [0; 4];
-    /// page.read(100, &mut rows)?;
-    /// assert_eq!(&rows, b"rows");
-    /// # Ok::<(), keelring::Error>(())
-    /// ```
-    pub fn write(&mut self, offset: usize, from: &[u8]) -> Result<()> {
-        let shared = client_of(self.lease())?;
-        let plan = WriteRange::plan(&[WriteRange::new(self, offset, from)], shared.io.deadline())?;
-        // SAFETY: `from` is borrowed for the call.
-        unsafe { run(&shared, plan) }
     }
 
     /// Gives the page up without returning it.

@@ -11,12 +11,12 @@ use keelring_protocol::client::SMALL_POOL;
 use keelring_protocol::client::cache::{Cache, Refusal};
 use keelring_protocol::{Fault, Instant, ServerId, ServerSet, ServerTable, Unusable};
 
+use crate::calls::Calls;
 use crate::io::Io;
 use crate::os::platform::{self, Os};
 use crate::os::registry::ClientNumber;
 use crate::os::sync::EventFd;
 use crate::os::{clock, fork};
-use crate::runtime::calls::Calls;
 use crate::stats::ServerCounters;
 use crate::{Busy, Error, Invalid, LeaseId, Options, Pool, Result, ServerStats, Stats};
 

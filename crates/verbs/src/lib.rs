@@ -52,7 +52,8 @@ mod work_list;
 pub use handshake::{
     dial::{Dialed, Dialer, patiently},
     kept_socket::KeptSocket,
-    key::{Key, Keyring, KeyringId, Keys},
+    key::{Key, Keys},
+    keyring::{Keyring, KeyringId},
     random,
     report::{NodeReport, RestoreGuard},
 };

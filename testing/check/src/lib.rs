@@ -12,18 +12,22 @@ mod calls;
 mod excuses;
 mod history;
 mod holds;
+mod ids;
 pub mod jobs;
 mod leases;
 mod owners;
 pub mod parcels;
 mod silences;
+mod span;
 mod starvation;
 mod timeliness;
 mod traffic;
 mod verdict;
 
-pub use history::{ClientId, Event, Fault, FaultKind, History, Lease, PageId, Seen, Span};
+pub use history::{Event, Fault, FaultKind, History, Lease, Seen};
+pub use ids::{ClientId, PageId};
 pub use owners::{Before, Holder, Owners};
+pub use span::Span;
 pub use traffic::Traffic;
 pub use verdict::{Excused, Verdict, Violation};
 

@@ -6,6 +6,7 @@
 #[cfg_attr(feature = "c", path = "through_c/mod.rs")]
 #[cfg_attr(not(feature = "c"), path = "through_rust.rs")]
 mod api;
+mod changes;
 mod client;
 mod director;
 mod fleet;
@@ -27,7 +28,10 @@ use clap::Parser;
 
 /// Checks Keelring's promises from the outside. It runs the `keelring` binary that lies beside it.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
 struct Arguments {
+    #[command(subcommand)]
+    other: Option<OtherCheck>,
     /// How large a pool and fleet to run
     #[arg(default_value = "small")]
     size: shape::Size,
@@ -54,8 +58,18 @@ struct Arguments {
     pool: Option<PathBuf>,
 }
 
+#[derive(clap::Subcommand)]
+enum OtherCheck {
+    /// Check parcels, transfers and an operator's changes instead, in about three minutes
+    Changes(changes::Arguments),
+}
+
 fn main() -> Result<ExitCode> {
-    let Arguments { size, acts, seed, plant, machines, me, client, pool } = Arguments::parse();
+    let Arguments { other, size, acts, seed, plant, machines, me, client, pool } =
+        Arguments::parse();
+    if let Some(OtherCheck::Changes(arguments)) = other {
+        return changes::run(arguments);
+    }
     if let (Some(id), Some(pool)) = (client, pool) {
         process::Rank::Ordinary.take();
         client::run(size.shape(), pool.parent().context("no run's directory")?, &pool, id)?;

@@ -71,7 +71,6 @@ impl Drop for Process {
 /// A thread's claim to a core. What stands for the network, or for the hand that strikes a fault,
 /// must not wait for the processes under test, whose background threads run at nice -20.
 #[derive(Clone, Copy)]
-#[allow(dead_code, reason = "each checker uses only some of these")]
 pub enum Rank {
     Ordinary,
     /// Before all ordinary threads.

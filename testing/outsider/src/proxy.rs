@@ -47,7 +47,6 @@ impl Proxy {
     }
 
     /// When it forwarded nothing, although nobody had cut it.
-    #[allow(dead_code, reason = "only the first checker asks")]
     pub fn stalls(&self) -> impl Iterator<Item = Range<i64>> {
         self.stalls.lock().unwrap().try_iter().collect::<Vec<_>>().into_iter()
     }

@@ -9,7 +9,6 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::shape::{SERVERS, Shape};
-use crate::witness::Sighting;
 
 /// Nanoseconds on the monotonic clock, which all processes of a machine share.
 pub type Time = i64;
@@ -169,6 +168,15 @@ pub struct Record {
     /// Processes that ended though nobody ended them.
     pub deaths: Vec<String>,
     pub evidence: Evidence,
+}
+
+/// What the worker of an overdue grab was doing at one moment.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sighting {
+    pub client: u16,
+    pub asked: Time,
+    pub core: usize,
+    pub doing: String,
 }
 
 /// What helps to explain a violation.

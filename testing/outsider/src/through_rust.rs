@@ -1,5 +1,4 @@
 //! The calls under test, as the Rust API has them. The feature `c` puts `through_c` in its place.
-#![allow(dead_code, unused_imports, reason = "each checker calls only some of this")]
 
 use std::path::Path;
 

@@ -16,7 +16,7 @@ use std::{io, thread};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::process::Rank;
-use crate::record::{MS, Span, Time, now};
+use crate::record::{MS, Sighting, Span, Time, now};
 
 const MOST_CLIENTS: usize = 2048;
 
@@ -70,15 +70,6 @@ impl Meter {
         };
         Usage { ran: next(), queued: next(), sleeps: usage.ru_nvcsw, faults: usage.ru_minflt }
     }
-}
-
-/// What the worker of an overdue grab was doing at one moment.
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
-pub struct Sighting {
-    pub client: u16,
-    pub asked: Time,
-    pub core: usize,
-    pub doing: String,
 }
 
 pub fn watch_grabs(posts: &'static [Post], threads: usize) -> mpsc::Receiver<Sighting> {

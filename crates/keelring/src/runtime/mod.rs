@@ -1,7 +1,6 @@
 //! The background thread: a driver for each server, and the refiller that plans for them all. Each
 //! is a task of its own, so a silent server holds up no other.
 
-pub mod calls;
 pub mod council;
 mod event_loop;
 mod headroom;
@@ -34,7 +33,7 @@ pub(crate) use keys::reload as reload_keys;
 use listener::{RefillHook, ServerListener};
 pub use priority::outrank_workers;
 
-use self::calls::Context;
+use crate::calls::Context;
 use crate::os::clock;
 use crate::shared::Shared;
 use crate::stats::ServerCounters;

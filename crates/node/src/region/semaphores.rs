@@ -6,15 +6,10 @@
 use std::io;
 use std::sync::{Mutex, PoisonError};
 
-use super::kernel_count::checked;
+use super::system_v::checked;
 
 /// A semaphore holds a byte. The first eight are the file's name, and the others are the count.
 type Values = [libc::c_ushort; 16];
-
-/// Whether a segment ends with the last process that has attached it.
-pub(super) fn are_segments_removed() -> bool {
-    std::fs::read("/proc/sys/kernel/shm_rmid_forced").is_ok_and(|it| it.starts_with(b"1"))
-}
 
 pub(super) struct Semaphores {
     id: i32,

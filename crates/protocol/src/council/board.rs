@@ -6,20 +6,8 @@ use std::rc::Rc;
 use futures_util::lock::Mutex;
 use keelring_verbs::{Pending, Replies, WorkList};
 
-use super::roll;
+use super::roll::{self, Board};
 use crate::{Connection, Fault, Server};
-
-/// The [`roll::LEN`] bytes that one server keeps for the wardens. Offsets count from their start.
-pub trait Board {
-    /// READs all of the bytes.
-    fn read(&self) -> Pending<'_, Result<Vec<u8>, Fault>>;
-
-    /// A CAS, in the session of the last READ. Says whether it won.
-    fn cas(&self, offset: usize, expect: u64, swap: u64) -> Pending<'_, Result<bool, Fault>>;
-
-    /// A WRITE, in the session of the last READ.
-    fn write(&self, offset: usize, bytes: Vec<u8>) -> Pending<'_, Result<(), Fault>>;
-}
 
 /// The board of a real server.
 pub struct ServerBoard {

@@ -16,9 +16,10 @@ use keelring_verbs::{ConnectError, Pending};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use board::{Board, ServerBoard};
+pub use board::ServerBoard;
 pub use caller::{Caller, Unanswered};
 pub use removal::{NotRemoved, remove};
+pub use roll::Board;
 
 use crate::Runtime;
 

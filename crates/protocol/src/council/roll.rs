@@ -15,9 +15,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures_util::future::join_all;
+use keelring_verbs::Pending;
 use serde::{Deserialize, Serialize};
 
-use super::{Board, Reach};
+use super::Reach;
 use crate::layout::Layout;
 use crate::{Fault, Unusable};
 
@@ -35,6 +36,18 @@ const BODIES: usize = 8 + 8 * PLACES;
 /// The length of a roll. All zeros are an empty one.
 pub const LEN: usize = BODIES + BODY_LEN * PLACES;
 const _: () = assert!(LEN == Layout::ROLL_LEN);
+
+/// The [`LEN`] bytes that one server keeps for the wardens. Offsets count from their start.
+pub trait Board {
+    /// READs all of the bytes.
+    fn read(&self) -> Pending<'_, Result<Vec<u8>, Fault>>;
+
+    /// A CAS, in the session of the last READ. Says whether it won.
+    fn cas(&self, offset: usize, expect: u64, swap: u64) -> Pending<'_, Result<bool, Fault>>;
+
+    /// A WRITE, in the session of the last READ.
+    fn write(&self, offset: usize, bytes: Vec<u8>) -> Pending<'_, Result<(), Fault>>;
+}
 
 /// Names a warden. One that has lost its disk keeps its address, and one that has moved keeps its id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,9 +1,7 @@
 //! The secrets that admit a client to a pool's memory nodes.
 
 use std::fmt;
-use std::sync::{Arc, PoisonError, RwLock};
 
-use super::{MarkSecret, digest};
 use crate::random;
 
 /// A pool's key. Whoever has it is trusted with all of the pool's memory.
@@ -46,62 +44,5 @@ impl Keys {
     /// The keys, newest first.
     pub fn iter(&self) -> impl Iterator<Item = &Key> {
         std::iter::once(&self.newest).chain(&self.old)
-    }
-}
-
-/// The keys of one process, which can be replaced while it runs. Clones share them.
-#[derive(Clone, Debug)]
-pub struct Keyring {
-    id: KeyringId,
-    /// Never leaves the process.
-    secret: Key,
-    /// The keys, and the key that their newest has replaced, even if that one is no longer among them.
-    keys: Arc<RwLock<(Keys, Option<Key>)>>,
-}
-
-/// Names a [`Keyring`] to a node. Anybody can claim a name, so it only helps the node to find the
-/// connections whose [marks](super::Mark) are worth checking.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct KeyringId(pub(crate) u128);
-
-impl Keyring {
-    /// The keyring's name, which is random.
-    pub fn id(&self) -> KeyringId {
-        self.id
-    }
-
-    /// The keys as they are now.
-    pub fn keys(&self) -> Keys {
-        self.keys.read().unwrap_or_else(PoisonError::into_inner).0.clone()
-    }
-
-    pub(super) fn keys_and_former(&self) -> (Keys, Option<Key>) {
-        self.keys.read().unwrap_or_else(PoisonError::into_inner).clone()
-    }
-
-    pub(super) fn mark_secret(&self, key: &Key) -> MarkSecret {
-        MarkSecret(digest(&self.secret, b"secret", &key.0, &[]))
-    }
-
-    /// Makes every later handshake use these keys.
-    pub fn replace(&self, keys: Keys) {
-        let mut held = self.keys.write().unwrap_or_else(PoisonError::into_inner);
-        let earlier = [keys.old.clone(), Some(held.0.newest.clone()), held.1.take()];
-        let former = earlier.into_iter().flatten().find(|key| *key != keys.newest);
-        *held = (keys, former);
-    }
-}
-
-impl From<Keys> for Keyring {
-    fn from(keys: Keys) -> Self {
-        let former = keys.old.clone().filter(|old| *old != keys.newest);
-        let (id, secret) = (KeyringId(u128::from_le_bytes(random())), Key::generate());
-        Self { id, secret, keys: Arc::new(RwLock::new((keys, former))) }
-    }
-}
-
-impl From<Key> for Keyring {
-    fn from(key: Key) -> Self {
-        Keys { newest: key, old: None }.into()
     }
 }

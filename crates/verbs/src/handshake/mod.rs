@@ -30,6 +30,7 @@
 pub(crate) mod dial;
 pub(crate) mod kept_socket;
 pub(crate) mod key;
+pub(crate) mod keyring;
 mod mark;
 pub(crate) mod report;
 mod signer;

@@ -1,5 +1,5 @@
 //! No two folders of a crate depend on each other, directly or through the files beside them.
-//! Nor do the files of one folder, except those in `circles.txt`. A module and its own child may.
+//! Nor do the files of one folder. A module and its own child may.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -22,12 +22,7 @@ fn no_folders_depend_on_each_other_in_a_circle() {
 }
 
 #[test]
-fn only_the_listed_files_depend_on_each_other_in_a_circle() {
-    let list = include_str!("circles.txt").lines().filter(|line| !line.starts_with('#'));
-    let listed: BTreeSet<_> = list
-        .filter_map(|line| line.split_once(' '))
-        .flat_map(|(folder, files)| files.split(' ').map(move |file| format!("{folder}{file}")))
-        .collect();
+fn no_files_depend_on_each_other_in_a_circle() {
     let mut found = BTreeMap::new();
     for directory in crate::crates() {
         let (name, mut modules) = (directory.file_name().unwrap().display(), Modules::new());
@@ -36,9 +31,7 @@ fn only_the_listed_files_depend_on_each_other_in_a_circle() {
             found.insert(format!("{name}/{file}"), way);
         }
     }
-    let freed: Vec<_> = listed.iter().filter(|file| found.remove(*file).is_none()).collect();
     assert!(found.is_empty(), "these files lie on a circle: {found:#?}");
-    assert!(freed.is_empty(), "take these out of circles.txt, as they are free now: {freed:#?}");
 }
 
 #[test]

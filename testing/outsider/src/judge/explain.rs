@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::record::{Event, Kind, MS, PROBE, Record, SECOND, Span, Time, seconds};
-use crate::witness::Sighting;
+use crate::record::{Event, Kind, MS, PROBE, Record, SECOND, Sighting, Span, Time, seconds};
 
 fn within(
     spans: &[(usize, Span)],

@@ -3,7 +3,6 @@
 //! With the feature `c`, this module takes the place of the crate `keelring`, so that the same
 //! workers and judges check the installed `libkeelring.so`. It only translates: it never retries,
 //! and it never hides a failure. Errors, lease numbers and references are the crate's plain values.
-#![allow(dead_code, unused_imports, reason = "each checker calls only some of this")]
 #![allow(
     clippy::undocumented_unsafe_blocks,
     reason = "each block calls C with live pointers and their lengths, as the header asks"
@@ -13,7 +12,7 @@ mod parcels;
 mod status;
 mod streams;
 mod transfers;
-#[allow(non_camel_case_types, clippy::all)]
+#[allow(dead_code, non_camel_case_types, clippy::all)]
 mod sys {
     include!(concat!(env!("OUT_DIR"), "/keelring.rs"));
 }

@@ -8,7 +8,10 @@ use keelring::{Result, StoreOptions};
 use super::sys::*;
 use super::{Client, answer, store_options};
 
-pub struct Stream(*mut keelring_stream, Arc<Client>);
+pub struct Stream(
+    *mut keelring_stream,
+    #[expect(dead_code, reason = "it keeps the client open")] Arc<Client>,
+);
 
 unsafe impl Send for Stream {}
 unsafe impl Sync for Stream {}

@@ -8,8 +8,8 @@ use keelring_protocol::base::timing::QUARANTINE;
 use keelring_protocol::layout::{LeaseWord, Slot};
 use keelring_protocol::{Policy, ServerId};
 
-use super::leases::{inject, start_holder};
 use super::ordeals::{grab_all, ordeal};
+use super::staging::{inject, start_holder};
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::{fleet, operator};

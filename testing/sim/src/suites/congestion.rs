@@ -8,8 +8,8 @@ use keelring_protocol::client::parcels::{Member, ParcelRef};
 use keelring_protocol::layout::{Geometry, PAGE_SIZE};
 use keelring_protocol::{Policy, Runtime, ServerId};
 
-use super::leases::{inject, start_holder};
 use super::links::require;
+use super::staging::{inject, start_holder};
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::fleet;

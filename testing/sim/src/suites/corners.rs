@@ -9,10 +9,10 @@ use keelring_protocol::admin::{self, Operator};
 use keelring_protocol::{Branch, Policy};
 
 use super::coincidences::{has_filling_slot, start_idler, stray_claim};
-use super::leases::{inject, start_holder};
 use super::operations::{add, set_limit, switch_off};
 use super::ordeals::{grab_all, ordeal};
-use super::turns::{BEFORE_OVERDUE, ask, move_list_on, skip_every_batch};
+use super::staging::{ask, inject, skip_every_batch, start_holder};
+use super::turns::{BEFORE_OVERDUE, move_list_on};
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::operator;

@@ -8,9 +8,9 @@ use keelring_protocol::Policy;
 use keelring_protocol::admin::format_alone;
 use keelring_protocol::layout::{Geometry, Header, SeatState};
 
-use super::leases::{count_seats, inject, start_holder};
 use super::recoveries::kill_holders_and_reclaimers;
 use super::shortages::among_busy_clients;
+use super::staging::{count_seats, inject, start_holder};
 use super::{parcels, stores, storms};
 use crate::Outcome;
 use crate::actors::client::Client;

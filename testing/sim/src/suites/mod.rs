@@ -38,6 +38,7 @@ mod removals;
 mod restores;
 mod shortages;
 mod slow_scans;
+mod staging;
 mod steady;
 mod stores;
 mod storms;

@@ -10,8 +10,8 @@ use keelring_protocol::client::cache::Handle;
 use keelring_protocol::layout::{Geometry, SeatState};
 
 use super::congestion::{kill_holders, require_recovery};
-use super::leases::{count_seats, inject};
 use super::links::require;
+use super::staging::{count_seats, inject};
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::fleet;

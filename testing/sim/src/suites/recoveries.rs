@@ -8,8 +8,8 @@ use keelring_protocol::Policy;
 use keelring_protocol::base::timing::{LEASE, QUARANTINE};
 use keelring_protocol::layout::{Geometry, LeaseWord, SeatState};
 
-use super::leases::{count_seats, inject, start_holder};
 use super::links::require;
+use super::staging::{count_seats, inject, start_holder};
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::fleet;

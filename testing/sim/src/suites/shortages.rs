@@ -12,7 +12,7 @@ use keelring_protocol::{Instant, Policy, Runtime};
 
 use super::operations::set_limit;
 use super::ordeals::{grab_all, ordeal};
-use super::turns::{ask, skip_every_batch};
+use super::staging::{ask, skip_every_batch};
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::shipper::Shipper;

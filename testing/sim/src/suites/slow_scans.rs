@@ -5,9 +5,9 @@ use std::rc::Rc;
 use keelring_protocol::Policy;
 use keelring_protocol::layout::SeatState;
 
-use super::leases::{count_seats, inject, start_holder};
 use super::links::require;
 use super::ordeals::grab_all;
+use super::staging::{count_seats, inject, start_holder};
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::fleet;

@@ -10,7 +10,7 @@ use futures_util::future::{Either, select};
 use keelring_protocol::Policy;
 use keelring_protocol::layout::Geometry;
 
-use super::leases::inject;
+use super::staging::inject;
 use super::{parcels, storms};
 use crate::Outcome;
 use crate::actors::client::Client;

@@ -13,6 +13,7 @@ use keelring_protocol::{Policy, ServerId};
 
 use super::ordeals::{grab_all, ordeal};
 use super::shortages;
+use super::staging::{ask, skip_every_batch};
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::base::executor::ms;
@@ -95,17 +96,6 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         }
         4 => ordeal(pool(1_024, 4), traced, reused_page),
         _ => ordeal(pool(64, 8), traced, expired_finding),
-    }
-}
-
-/// Keeps asking for one page, which must come within `limit`.
-pub(super) async fn ask(client: &Client, limit: Duration) {
-    let (world, until) = (client.world(), client.world().now() + limit);
-    while client.grab(1, ms(5)).await.is_err() {
-        if world.now() > until {
-            return world.fail("starved", format!("{} got no page in {limit:?}", client.process));
-        }
-        world.sleep(ms(5)).await;
     }
 }
 
@@ -204,13 +194,6 @@ async fn expired_finding(world: &Rc<World>) {
             world.fail("late_return", format!("{refusal:?}, although the ring has batches"));
         }
         world.sleep(ms(1_000)).await;
-    }
-}
-
-pub(super) fn skip_every_batch(world: &World) {
-    let node = &world.node;
-    for lane in 0..world.scenario.geometry.lanes {
-        node.set_word(node.layout.head(lane), node.word(node.layout.tail(lane)));
     }
 }
 

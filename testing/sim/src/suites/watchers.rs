@@ -9,8 +9,8 @@ use keelring_protocol::base::timing::QUARANTINE;
 use keelring_protocol::client::parcels::Member;
 use keelring_protocol::layout::{LeaseWord, SeatState};
 
-use super::leases::{inject, start_holder, start_seated_holder};
 use super::links::require;
+use super::staging::{inject, start_holder, start_seated_holder};
 use crate::Outcome;
 use crate::actors::client::Client;
 use crate::actors::fleet;

@@ -20,11 +20,11 @@ use keelring_protocol::map::groups::INDEXES;
 use keelring_verbs::channel::Direction;
 
 use super::channels::{ChannelReader, patiently};
-use super::{ClientRef, ParcelWriter, reporting_loss};
+use super::{ClientRef, reporting_loss};
+use crate::calls::Context;
 use crate::data::store::{Attempt, BlockingStore, explain};
 use crate::data::transfer::{TransferPlan, run};
 use crate::os::clock;
-use crate::runtime::calls::Context;
 use crate::shared::Shared;
 use crate::{
     Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelError, ParcelRef, Result, ServerSet,
@@ -164,16 +164,6 @@ impl Group {
         let announce = |pages: &[_]| self.announce(&earlier, pages, &put);
         let mut pages = store.write_copies(bytes, options.copies, &earlier, &announce)?;
         self.seal_until(key, &mut pages[..options.copies.into()], bytes.len() as u64, store.until())
-    }
-
-    /// Begins a parcel whose bytes come bit by bit.
-    pub fn writer(&self) -> ParcelWriter {
-        self.writer_with(StoreOptions::default())
-    }
-
-    /// The same as [`writer`](Self::writer), with a choice of how to get pages.
-    pub fn writer_with(&self, options: StoreOptions) -> ParcelWriter {
-        ParcelWriter::new(self.clone(), options)
     }
 
     /// Whether the pages of a lease belong to this group's client, as far as that client knows. Only

@@ -1,11 +1,12 @@
 //! Groups and parcels: handing pages to other clients.
 //!
 //! Writing and reading are transfers like any others, made by the calling thread. Joining, sealing,
-//! freeing, listing and closing are [calls](crate::runtime::calls::Calls) to the background thread.
+//! freeing, listing and closing are [calls](crate::calls::Calls) to the background thread.
 
 mod channels;
 mod group;
 mod many;
+mod methods;
 mod parcel;
 mod writer;
 
@@ -14,11 +15,8 @@ use std::sync::Arc;
 use keelring_protocol::client::cache::Refusal;
 
 pub use group::Group;
-pub(crate) use group::join_group;
 pub use many::ParcelRead;
-pub(crate) use many::{open_parcels, read_parcels};
 pub use parcel::Parcel;
-pub(crate) use parcel::{free_parcels, open_parcel, read_parcel};
 pub use writer::ParcelWriter;
 
 use crate::os::fork;

@@ -37,11 +37,20 @@ pub struct ParcelWriter {
     buffer: Vec<u8>,
 }
 
-impl ParcelWriter {
-    pub(super) fn new(group: Group, options: StoreOptions) -> ParcelWriter {
-        ParcelWriter { group, options, pages: Default::default(), buffer: Vec::new() }
+/// Parcels whose bytes come bit by bit.
+impl Group {
+    /// Begins a parcel whose bytes come bit by bit.
+    pub fn writer(&self) -> ParcelWriter {
+        self.writer_with(StoreOptions::default())
     }
 
+    /// The same as [`writer`](Self::writer), with a choice of how to get pages.
+    pub fn writer_with(&self, options: StoreOptions) -> ParcelWriter {
+        ParcelWriter { group: self.clone(), options, pages: Default::default(), buffer: Vec::new() }
+    }
+}
+
+impl ParcelWriter {
     /// Appends bytes. A long run of them goes to the pool straight from the caller's memory.
     ///
     /// # Errors

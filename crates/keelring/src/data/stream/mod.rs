@@ -33,7 +33,6 @@ mod body;
 mod chunk;
 mod contents;
 mod fetch;
-mod keeper;
 mod overflow;
 mod reader;
 mod target;
@@ -44,13 +43,13 @@ use std::{fmt, io};
 
 use body::Body;
 use contents::Contents;
-pub(crate) use keeper::Keeper;
 pub use overflow::Overflow;
 pub use reader::Reader;
 
+use crate::keeper::{Keeper, Tended};
 use crate::os::lock::lock;
 use crate::os::{fork, waits};
-use crate::{Client, Error, PAGE_SIZE, Result, StoreOptions};
+use crate::{Client, Error, PAGE_SIZE, Result, ServerSet, StoreOptions};
 
 /// The most bytes in one chunk. A stream that is being written keeps up to three chunks in local
 /// memory, and so does each reader. All the streams of a process may keep 32 more between them.
@@ -99,7 +98,7 @@ impl Stream {
         let mut contents = self.contents()?;
         if !self.body.is_adopted.load(Relaxed) {
             self.body.target.check()?;
-            self.keeper.adopt(&self.body)?;
+            self.keeper.adopt(&self.body.target.shared, Arc::<Body>::downgrade(&self.body))?;
             self.body.is_adopted.store(true, Relaxed);
         }
         contents.append(bytes)?;
@@ -158,6 +157,12 @@ impl Stream {
             true => waits::poll(|| self.body.contents.try_lock().ok()),
             false => Ok(lock(&self.body.contents)),
         }
+    }
+}
+
+impl Tended for Body {
+    fn tend(self: Arc<Self>, failed: ServerSet) -> bool {
+        Body::tend(&self, failed)
     }
 }
 

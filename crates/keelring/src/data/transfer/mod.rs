@@ -6,12 +6,13 @@
 
 mod blocking;
 mod buffer;
+mod methods;
 mod parallel;
 mod plan;
 mod range;
 mod submitted;
 
-pub(crate) use blocking::{attempt, run, whole_pages};
+pub(crate) use blocking::{attempt, run};
 pub use buffer::{Buffer, RegisteredMemory};
 pub(crate) use parallel::attempt_in_parallel;
 pub(crate) use plan::TransferPlan;

@@ -4,7 +4,6 @@
 //! at once, and each server's session frees that server's parts when it can. If the client stops first,
 //! those parts are [orphans](super::orphans).
 
-use std::cell::RefCell;
 use std::convert::Infallible;
 use std::rc::Rc;
 
@@ -12,34 +11,20 @@ use futures_util::future::try_join;
 use keelring_verbs::WorkList;
 
 use super::calls::Call;
+use super::leftovers::{Doubt, Leftovers};
 use super::lookup::{Goal, Lookup};
 use super::remote::{Sought, Source, Wanted};
-use super::request::PartRequest;
 use super::sessions::{READS_MAX, SILENCE_MAX};
 use super::trees::Felling;
 use super::{Failure, ParcelRef, Parcels};
-use crate::base::notify::Notify;
 use crate::base::timing::TICK;
-use crate::client::servers::{Need, Use};
+use crate::client::servers::Need;
 use crate::connection::steps;
 use crate::council::within;
 use crate::layout::{Head, Link, Pair, Part, Spot, short_format};
 use crate::map::Map;
 use crate::ring::{SlotRef, closed_claims};
 use crate::{Connection, Fault, Instant, ServerSet, planted};
-
-/// A step that has failed for its caller.
-pub(super) enum Doubt {
-    /// The seal of one part, whose commit may win or may have won.
-    Seal {
-        request: Rc<PartRequest>,
-        head: Head,
-        /// For the first root, the parcel's other parts. They stay if it exists, since the parcel is then whole.
-        below: Option<Vec<Sought>>,
-    },
-    /// The pairing of a whole parcel.
-    Pairing(ParcelRef),
-}
 
 /// A part that this client has sealed.
 pub(super) fn sought(head: &Head, link: Link) -> Sought {
@@ -49,16 +34,6 @@ pub(super) fn sought(head: &Head, link: Link) -> Sought {
         (head.nonce, head.len),
         Source::Own,
     )
-}
-
-/// What failed seals have left on one server. An item stays until its work is done, whenever a session ends.
-#[derive(Default)]
-pub(super) struct Leftovers {
-    doubts: RefCell<Vec<Rc<Doubt>>>,
-    parts: RefCell<Vec<Sought>>,
-    /// Keeps our seat there while there is any item.
-    seat: RefCell<Option<Use>>,
-    work: Notify,
 }
 
 impl Parcels {

@@ -18,10 +18,11 @@ use futures_util::{StreamExt, stream};
 
 use super::calls::WINDOW;
 use super::groups::Member;
+use super::leftovers::Doubt;
 use super::moves::parts_per_commit;
 use super::remote::Sought;
 use super::request::{PartMove, PartRequest, Placed};
-use super::rollback::{Doubt, sought};
+use super::rollback::sought;
 use super::{Failure, ParcelError, ParcelRef, Parcels};
 use crate::base::timing::RECONNECT;
 use crate::client::cache::{Handle, Refusal};

@@ -3,7 +3,7 @@
 use keelring_verbs::channel::{Direction, Extent};
 
 use super::path::DataPath;
-use super::unwritten::Piece;
+use super::piece::Piece;
 use crate::{Instant, LeaseId};
 
 /// The bytes that one transfer moves to or from one server.

@@ -20,6 +20,7 @@ mod host;
 mod job;
 mod link_window;
 mod path;
+mod piece;
 mod pipeline;
 mod pool;
 mod slots;
@@ -32,10 +33,10 @@ pub use host::{TransferHost, Wire};
 pub use job::{Job, JobError};
 pub use path::DataPath;
 pub(crate) use path::Liveness;
+pub use piece::Piece;
 pub use pipeline::{Awaited, Pipeline};
 pub use pool::ChannelPool;
 pub use slots::{Choice, Slots, WaitQueue};
-pub use unwritten::Piece;
 
 /// The model-checking tests compile `slots` against another version of this.
 mod sync {

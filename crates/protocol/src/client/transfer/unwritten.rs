@@ -1,6 +1,6 @@
 //! Why the unwritten bytes of a page read as zeros, although nobody clears a page between holders.
 //!
-//! A held page's [cell](Cells) has its *written length*, which is zero at the grab. Below that length,
+//! A held page's [cell](PageCell) has its *written length*, which is zero at the grab. Below that length,
 //! the server has only this holder's bytes and zeros. Beyond it, the server may have anything.
 //!
 //! 1. A read notes the written length before it is posted. It goes to the server like any other. When it
@@ -17,77 +17,14 @@
 
 use std::ops::Range;
 
-use keelring_verbs::channel::{Direction, Extent};
+use keelring_verbs::channel::Direction;
 
 use super::host::TransferHost;
 use super::job::Job;
-use crate::client::cache::{Cache, Cells, Claim, Handle, PageCell, Platform};
+use super::piece::{Piece, extent};
+use crate::client::cache::{Claim, PageCell};
 use crate::layout::PAGE_SIZE;
 use crate::planted;
-
-/// Bytes of a page that the client holds, and the local memory for them.
-#[derive(Clone, Copy, Debug)]
-pub struct Piece {
-    page: Handle,
-    extent: Extent,
-}
-
-impl Piece {
-    /// The `len` bytes at `offset`, unless they overrun the page.
-    #[inline]
-    pub fn new(page: Handle, offset: usize, local: *mut u8, len: usize) -> Option<Piece> {
-        let end = offset.checked_add(len).filter(|&end| end <= PAGE_SIZE)?;
-        Some(Piece { page, extent: extent(page, offset..end, local) })
-    }
-
-    /// What must be written before the first `len` bytes of these pages are sealed. Each piece has no
-    /// bytes of its own, and lies where its page's share of the parcel ends.
-    pub fn before_seal<P: Platform + ?Sized>(
-        cache: &Cache<P>,
-        pages: impl Iterator<Item = Handle>,
-        len: u64,
-    ) -> impl Iterator<Item = Piece> {
-        pages.zip((0..len).step_by(PAGE_SIZE)).filter_map(move |(page, at)| {
-            let end = (len - at).min(PAGE_SIZE as u64) as usize;
-            let is_short = cache.cells(page.server()).written(page) < end;
-            let piece = Piece { page, extent: extent(page, end..end, std::ptr::null_mut()) };
-            (is_short && !planted!("seal-keeps-old-bytes")).then_some(piece)
-        })
-    }
-
-    /// The page.
-    #[inline]
-    pub fn page(&self) -> Handle {
-        self.page
-    }
-
-    /// The piece as a job's extent.
-    #[inline]
-    pub fn extent(&self) -> Extent {
-        self.extent
-    }
-
-    /// Whether a write of this piece alone would pad its page.
-    pub fn leaves_gap(&self, cells: &Cells) -> bool {
-        cells.written(self.page) < self.bytes().start
-    }
-
-    #[inline]
-    fn bytes(&self) -> Range<usize> {
-        let start = (self.extent.address - address(self.page)) as usize;
-        start..start + self.extent.len
-    }
-}
-
-#[inline]
-fn extent(page: Handle, bytes: Range<usize>, local: *mut u8) -> Extent {
-    Extent { address: address(page) + bytes.start as u64, local, len: bytes.len() }
-}
-
-#[inline]
-fn address(page: Handle) -> u64 {
-    u64::from(page.index()) * PAGE_SIZE as u64
-}
 
 /// What a job that has begun must do about unwritten bytes when it ends. Keep it until the channel has
 /// let go of the job's lists. Dropping it ends its claims, as after a failure.

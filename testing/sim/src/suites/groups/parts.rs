@@ -14,7 +14,7 @@ use crate::actors::operator::until_done;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::run::lifecycle;
-use crate::suites::leases::count_seats;
+use crate::suites::staging::count_seats;
 use crate::world::World;
 use keelring_protocol::Policy;
 

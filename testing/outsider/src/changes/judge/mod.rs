@@ -4,7 +4,9 @@ mod copies;
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::record::{Answer, Call, Event, LIMIT, NEVER, Note, PAGES, Record, SECOND, Time, What};
+use crate::changes::record::{
+    Answer, Call, Event, LIMIT, NEVER, Note, PAGES, Record, SECOND, Time, What,
+};
 
 /// How long a client may take to obey a setting.
 const OBEYS: Time = 3 * SECOND / 2;

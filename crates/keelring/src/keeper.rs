@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use keelring_protocol::{Instant, ServerId};
 
-use super::body::Body;
 use crate::os::clock;
 use crate::os::lock::lock;
 use crate::shared::Shared;
@@ -18,23 +17,28 @@ const PERIOD: Duration = Duration::from_millis(500);
 /// The copies on a server are replaced after this much silence, which outlasts a node's restart.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
+/// A stream, as its keeper sees it.
+pub(crate) trait Tended: Send + Sync {
+    /// Replaces the copies that are lost, or are on a draining or `failed` server. Says whether that is done.
+    fn tend(self: Arc<Self>, failed: ServerSet) -> bool;
+}
+
 /// A client's streams.
 #[derive(Default)]
 pub(crate) struct Keeper(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    streams: Vec<Weak<Body>>,
+    streams: Vec<Weak<dyn Tended>>,
     is_running: bool,
 }
 
 impl Keeper {
     /// Tends a stream from now on.
-    pub(super) fn adopt(self: &Arc<Self>, stream: &Arc<Body>) -> Result<()> {
+    pub fn adopt(self: &Arc<Self>, shared: &Arc<Shared>, stream: Weak<dyn Tended>) -> Result<()> {
         let mut state = lock(&self.0);
         if !state.is_running {
-            let (shared, seen) =
-                (Arc::downgrade(&stream.target.shared), news(&stream.target.shared));
+            let (shared, seen) = (Arc::downgrade(shared), news(shared));
             let keeper = self.clone();
             let builder = std::thread::Builder::new().name("keelring-keeper".into());
             builder
@@ -42,7 +46,7 @@ impl Keeper {
                 .map_err(Error::io("start the thread of streams"))?;
             state.is_running = true;
         }
-        state.streams.push(Arc::downgrade(stream));
+        state.streams.push(stream);
         Ok(())
     }
 
@@ -78,7 +82,8 @@ fn run(keeper: &Keeper, shared: &Weak<Shared>, mut tended: Option<News>) {
         let news = Some(news(&shared));
         if news != tended || !failed.is_empty() || used().any(|at| cache.sites().is_draining(at)) {
             let streams = lock(&keeper.0).streams.clone();
-            let unfinished = streams.iter().filter_map(Weak::upgrade).filter(|it| !it.tend(failed));
+            let outcomes = streams.iter().filter_map(Weak::upgrade).map(|it| it.tend(failed));
+            let unfinished = outcomes.filter(|is_done| !is_done);
             // A loss is counted just before its lease ends, so fresh news needs a second round.
             tended = if unfinished.count() == 0 && news == before { news } else { None };
         }

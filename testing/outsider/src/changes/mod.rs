@@ -4,27 +4,20 @@
 //! limits, evicts, adds, drains, removes and changes the key. The record is then judged. It runs the
 //! `keelring` binary that lies beside it. See journal/runs/independent-check-of-the-client.md.
 
-#[cfg_attr(feature = "c", path = "../../through_c/mod.rs")]
-#[cfg_attr(not(feature = "c"), path = "../../through_rust.rs")]
-mod api;
 mod client;
 mod director;
 mod judge;
-#[path = "../../process.rs"]
-mod process;
-#[path = "../../proxy.rs"]
-mod proxy;
 mod record;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
 
-/// Checks parcels, transfers and an operator's changes from the outside, in about three minutes.
-#[derive(Parser)]
-struct Arguments {
+use crate::api;
+
+#[derive(clap::Args)]
+pub struct Arguments {
     /// Picks the faults and their victims
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -38,8 +31,7 @@ struct Arguments {
     pool: Option<PathBuf>,
 }
 
-fn main() -> Result<ExitCode> {
-    let Arguments { seed, copies, client, pool } = Arguments::parse();
+pub fn run(Arguments { seed, copies, client, pool }: Arguments) -> Result<ExitCode> {
     if let (Some(id), Some(pool)) = (client, pool) {
         client::run(&pool, id, copies)?;
         return Ok(ExitCode::SUCCESS);

@@ -17,10 +17,12 @@ use keelring::{Error, ParcelError, Pool};
 use rustix::process::Signal;
 
 use crate::api::{Client, Group, Listed};
-use crate::client::{self, Worker};
+use crate::changes::client::{self, Worker};
+use crate::changes::record::{
+    Call, Event, NEVER, Note, PAGES, Record, SECOND, SERVERS, Time, What, now,
+};
 use crate::process::{Process, address};
 use crate::proxy::{Cut, Proxy};
-use crate::record::{Call, Event, NEVER, Note, PAGES, Record, SECOND, SERVERS, Time, What, now};
 
 const CLIENTS: usize = 12;
 /// The clients in the first places reach the first four servers through proxies.
@@ -221,7 +223,7 @@ impl World {
         let id = self.started.fetch_add(1, SeqCst);
         let pool = self.path(if place < PROXIED { "proxied.toml" } else { "pool.toml" });
         let mut command = Command::new(env::current_exe()?);
-        command.args(["--client", &id.to_string(), "--pool"]).arg(pool);
+        command.args(["changes", "--client", &id.to_string(), "--pool"]).arg(pool);
         command.args(self.copies.then_some("--copies"));
         Ok((id, Process::spawn(&mut command)?))
     }
@@ -333,7 +335,7 @@ impl World {
     }
 
     fn operate(&self, own: &Client) -> Result<()> {
-        self.interrupted(&format!("limit {} --client even-*", crate::record::LIMIT))?;
+        self.interrupted(&format!("limit {} --client even-*", crate::changes::record::LIMIT))?;
         let from = now();
         self.evict(false)?;
         self.evict(true)?;

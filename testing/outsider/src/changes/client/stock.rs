@@ -10,7 +10,7 @@ use keelring::{PAGE_SIZE, ParcelRef, StoreOptions};
 
 use super::{Worker, contents, join};
 use crate::api::{Client, Group, Stream};
-use crate::record::{Answer, Call, Event, PAGES, SERVERS, now};
+use crate::changes::record::{Answer, Call, Event, PAGES, SERVERS, now};
 
 const SMALL: usize = 16 << 10;
 const STREAM_LEN: usize = 2 << 20;

@@ -12,9 +12,9 @@ use anyhow::{Result, ensure};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pidfd_open};
 
 use super::{DIRECTOR, World, wait};
-use crate::client::stock::Stock;
+use crate::changes::client::stock::Stock;
+use crate::changes::record::{Call, Event, REPAIR, Record, SECOND, Time, What, now};
 use crate::process::Process;
-use crate::record::{Call, Event, REPAIR, Record, SECOND, Time, What, now};
 
 const CLIENTS: usize = 4;
 const RACKS: [&[usize]; 4] = [&[0, 1], &[2], &[3], &[4]];
@@ -23,7 +23,7 @@ pub fn play(directory: &Path, seed: u64) -> Result<Record> {
     let world = World::start(directory, seed, CLIENTS, true)?;
     let wardens = (0..3).map(|number| warden(world, number)).collect::<Result<_>>()?;
     declare_racks(world)?;
-    let client = crate::client::connect(&world.path("pool.toml"), DIRECTOR)?.into();
+    let client = crate::changes::client::connect(&world.path("pool.toml"), DIRECTOR)?.into();
     let stock = Stock::fill(&client, directory, DIRECTOR)?;
     let mut script = Script { world, wardens, stock: &stock };
     thread::scope(|scope| {
@@ -121,7 +121,8 @@ impl Script<'_> {
         self.wardens.clear();
         let from = now();
         wait(1.0);
-        self.stock.read_as(&crate::client::connect(&self.world.path("pool.toml"), DIRECTOR)?)?;
+        self.stock
+            .read_as(&crate::changes::client::connect(&self.world.path("pool.toml"), DIRECTOR)?)?;
         self.world.note(What::NoWardens, from, now());
         self.wardens = (0..3).map(|number| warden(self.world, number)).collect::<Result<_>>()?;
         self.world.check_parcels(self.stock.client, false).map(drop)
@@ -155,7 +156,7 @@ impl Script<'_> {
         world.note(What::NodeKilled(server), from, now());
         *world.nodes[server].lock().unwrap() = Some(world.node(server)?);
         ensure!(sees_the_loss, "an inspection passed before any repair could have begun");
-        self.stock.read_as(&crate::client::connect(&world.path("pool.toml"), DIRECTOR)?)
+        self.stock.read_as(&crate::changes::client::connect(&world.path("pool.toml"), DIRECTOR)?)
     }
 
     /// All moved bytes pass through the leader. So a warden that suddenly sends a MiB is in the

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::{Judge, Verdict, earliest};
-use crate::record::{Answer, Call, Event, REPAIR, Record, SECOND, What};
+use crate::changes::record::{Answer, Call, Event, REPAIR, Record, SECOND, What};
 
 impl Judge<'_> {
     pub(super) fn copies(&self, verdict: &mut Verdict) {

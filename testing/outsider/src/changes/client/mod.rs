@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use keelring::{Options, PAGE_SIZE, ParcelRef, StoreOptions};
 
 use crate::api::{self, Client, Group, Page, ReadRange, WriteRange};
-use crate::record::{Answer, Call, Event, PAGES, Time, now};
+use crate::changes::record::{Answer, Call, Event, PAGES, Time, now};
 
 const RUNS_HELD: usize = 16;
 /// The board is a file through which clients pass references. Its first places change seldom.
