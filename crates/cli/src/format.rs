@@ -23,6 +23,8 @@ pub struct Args {
     force: bool,
     #[command(flatten)]
     shape: Shape,
+    // A benchmark then sees an aged pool. It is off by default, because it doubles the format's time.
+    // See journal/80-a-benchmark-that-sees-uneven-traffic.md.
     /// Shuffle the page ids, as long use would. Benchmarks need this; nothing else gains from it
     #[arg(long, value_name = "SEED")]
     shuffle: Option<u64>,

@@ -1,6 +1,6 @@
 //! Checking what C passes. Whether a pointer that is not null is valid, only the caller knows.
 
-use std::ffi::{CStr, c_char};
+use std::ffi::{CStr, c_char, c_void};
 use std::ptr::NonNull;
 
 use crate::status::Status::KEELRING_INVALID;
@@ -95,4 +95,28 @@ unsafe fn bytes_of<T: Versioned>(pointer: *const T, name: &str) -> Result<NonNul
         return Err(KEELRING_INVALID.because(why));
     }
     array(pointer.cast(), size, name)
+}
+
+/// # Safety
+///
+/// `pointer` is null, or valid for `'a`.
+pub(crate) unsafe fn borrow<'a, T>(pointer: *const T, name: &str) -> Result<&'a T> {
+    // SAFETY: the caller's promise.
+    Ok(unsafe { not_null(pointer, name)?.as_ref() })
+}
+
+/// # Safety
+///
+/// `first` is null, or valid for `len` bytes and for `'a`.
+pub(crate) unsafe fn bytes<'a>(first: *const c_void, len: usize, name: &str) -> Result<&'a [u8]> {
+    // SAFETY: the caller's promise.
+    Ok(unsafe { array(first.cast::<u8>(), len, name)?.as_ref() })
+}
+
+/// # Safety
+///
+/// `pointer` is null, or came from `Box::into_raw` and is not used again.
+pub(crate) unsafe fn release<T>(pointer: *mut T, name: &str) -> Result<T> {
+    // SAFETY: the caller's promise.
+    Ok(*unsafe { Box::from_raw(not_null(pointer, name)?.as_ptr()) })
 }

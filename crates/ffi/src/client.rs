@@ -58,9 +58,13 @@ pub struct Options {
     /// For how long this client may be silent, as at a breakpoint, before it loses its pages and leaves
     /// its groups; or zero, for the pool's lease. It is rounded up, to an hour at most. After a crash, the
     /// client's pages stay out of use for as long.
+    // That is why zero is the default. Choose more for a process that may be stopped, as under a debugger.
+    // See journal/591-a-goodbye-and-a-chosen-lease.md.
     pub lease_us: u64,
     /// Nonzero makes reads and writes of pages wait for a silent server until their deadlines. Otherwise
     /// they wait only for a node that was stopped in good order, so that a lost rack blocks no worker.
+    // A job then outlasts a node's crash. Turn it on if the job could only fail without its pages.
+    // See journal/591-a-goodbye-and-a-chosen-lease.md.
     pub patient_transfers: u64,
 }
 

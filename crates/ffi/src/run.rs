@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use keelring::{PAGE_SIZE, Page};
 
-use crate::parcels::{borrow, bytes, release};
+use crate::Client;
+use crate::args::{self, borrow, bytes, release};
 use crate::status::{Status, call};
-use crate::{Client, args};
 
 /// Pages that are addressed as one run of bytes. Its pages have no handles.
 pub struct Run(keelring::Run);

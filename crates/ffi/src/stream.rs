@@ -6,9 +6,10 @@ use std::os::unix::ffi::OsStrExt;
 
 use keelring::stream::{self, Overflow};
 
-use crate::parcels::{StoreOptions, borrow, bytes, release};
+use crate::Client;
+use crate::args::{self, borrow, bytes, release};
+use crate::parcels::StoreOptions;
 use crate::status::{Failure, Result, Status, call};
-use crate::{Client, args};
 
 /// A temporary file in the pool, which can only be appended to. It gathers small appends, writes behind
 /// and checksums its bytes. Once the client has closed, calls that need the pool fail with KEELRING_CLOSED.

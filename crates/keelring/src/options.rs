@@ -34,6 +34,10 @@ pub struct Options {
     /// The job that this client works for. The clients of a small job keep their pages on the same two
     /// servers, so that few failures hit the job. By default it is `$KEELRING_JOB`. Without one, the client
     /// is a job of its own.
+    ///
+    /// A lost rack then hits 25% of the small jobs, and not 49% or more. There is none by default, because a
+    /// guess such as the program's name would join unrelated clients. Name the job whenever it has several
+    /// processes. See `journal/420-homes.md`.
     pub job: Option<String>,
     /// How long [`Client::grab`](crate::Client::grab) may take. By default, 5 ms.
     pub deadline: Duration,
@@ -50,6 +54,9 @@ pub struct Options {
     /// For how long this client may be silent, as at a breakpoint, before it loses its pages and leaves its groups.
     /// By default, and at the least, it is the pool's lease. It is rounded up to 5, 10, 15, 20, 30, 45, 60 or 90 s,
     /// or to 2, 3, 5, 10, 15, 30 or 60 minutes. After a crash, the client's pages stay out of use for as long.
+    ///
+    /// That is why a longer lease is not the default. Choose one for a process that may be stopped, as under a
+    /// debugger. See `journal/591-a-goodbye-and-a-chosen-lease.md`.
     pub lease: Duration,
     /// How many threads may transfer to one server at once, from 1 to 24. Each needs a channel, and
     /// small and large transfers each have this many. A channel is opened only when all the others

@@ -69,7 +69,8 @@ pub struct Config {
     /// virtual machine serves remote and relayed peers only if it has a VMClock, and only over TCP.
     ///
     /// It is no gain in speed, so nothing was measured. It is off unless `KEELRING_NEVER_RESTORED` is `1`,
-    /// because a restore would then give pages two holders. See `journal/310-ask-the-hypervisor.md`.
+    /// because a restore would then give pages two holders. Turn it on in a virtual machine that is never
+    /// restored, if that has no VMClock or uses RDMA. See `journal/310-ask-the-hypervisor.md`.
     pub never_restored: bool,
     /// Clients must prove one of these keys. A session ends when its key is taken off the ring.
     pub keyring: Keyring,

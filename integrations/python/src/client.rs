@@ -52,6 +52,10 @@ impl Client {
 
 #[pymethods]
 impl Client {
+    // A longer `lease` outlasts a breakpoint, and `patient_transfers` a node's crash. Both are off by default,
+    // since a crashed client's pages then stay out of use, and a lost rack blocks workers. Turn the first on
+    // under a debugger, and the second if the job could only fail without its pages.
+    // See journal/591-a-goodbye-and-a-chosen-lease.md.
     #[new]
     #[pyo3(signature = (pool_file, *, name = None, timeout = 30.0, lease = 0.0, patient_transfers = false))]
     fn new(
@@ -75,6 +79,8 @@ impl Client {
     }
 
     /// Starts a temporary file that lives in the pool.
+    // `overflow` lets the file outgrow a full pool. It is off by default, since only the caller knows of a disk
+    // with room. Give one if the job must not fail for that. See journal/540-streams-for-c-and-an-external-sort.md.
     #[pyo3(signature = (*, full_wait = 1.5, one_server = false, copies = 1, overflow = None))]
     fn stream<'py>(
         &self,

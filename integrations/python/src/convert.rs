@@ -20,6 +20,8 @@ pub fn store_options(full_wait: f64, one_server: bool) -> PyResult<keelring::Sto
     // `one_server` is off by default, since that server can be full while others have room. Turn it on
     // so that the loss of another server spares the bytes, a gain that was not measured.
     // `StoreOptions::one_server` and journal/147-one-server-and-no-wait.md say more.
+    // The callers add `copies`. Two survive the loss of a rack, but take twice the memory and the writes.
+    // Choose two for data that is costly to make again. See journal/500-parts-keep-their-names.md.
     let options = keelring::StoreOptions::default().with_one_server(one_server);
     Ok(options.with_full_wait(seconds("full_wait", full_wait)?))
 }

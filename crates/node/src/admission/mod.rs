@@ -1,6 +1,7 @@
 //! Lets in only the peers that prove the pool's key, for either transport.
 
 pub mod credentials;
+mod handshakes;
 pub mod listener;
 pub mod naming;
 mod owners;

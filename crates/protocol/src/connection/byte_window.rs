@@ -35,7 +35,7 @@ pub(crate) struct ByteWindow {
 
 /// Where some posted bytes end, and what had been delivered by then.
 #[derive(Clone, Copy)]
-pub(crate) struct Mark {
+pub(crate) struct Receipt {
     end: u64,
     delivered: u64,
 }
@@ -64,28 +64,28 @@ impl ByteWindow {
     }
 
     /// Counts as many of the `wanted` bytes as have room below `limit`, if any do.
-    pub fn add_below(&self, limit: usize, wanted: usize, now: Instant) -> Option<(usize, Mark)> {
+    pub fn add_below(&self, limit: usize, wanted: usize, now: Instant) -> Option<(usize, Receipt)> {
         let mut len = 0;
         let add = |posted| {
             len = wanted.min(self.room_after(posted, limit));
             (len > 0).then_some(posted + len as u64)
         };
         let start = self.posted.fetch_update(Relaxed, Relaxed, add).ok()?;
-        Some((len, self.mark(start + len as u64, now)))
+        Some((len, self.receipt(start + len as u64, now)))
     }
 
     /// Counts bytes, whether or not they have room.
-    pub fn add(&self, len: usize, now: Instant) -> Mark {
-        self.mark(self.posted.fetch_add(len as u64, Relaxed) + len as u64, now)
+    pub fn add(&self, len: usize, now: Instant) -> Receipt {
+        self.receipt(self.posted.fetch_add(len as u64, Relaxed) + len as u64, now)
     }
 
-    fn mark(&self, end: u64, now: Instant) -> Mark {
+    fn receipt(&self, end: u64, now: Instant) -> Receipt {
         self.posted_at.store(now.0, Relaxed);
-        Mark { end, delivered: self.delivered.load(Relaxed) }
+        Receipt { end, delivered: self.delivered.load(Relaxed) }
     }
 
-    pub fn answered(&self, mark: Mark) {
-        self.crossed.fetch_max(mark.end, Relaxed);
+    pub fn answered(&self, receipt: Receipt) {
+        self.crossed.fetch_max(receipt.end, Relaxed);
     }
 
     /// Hears that something uncounted was answered, which was posted at this time.
@@ -97,8 +97,9 @@ impl ByteWindow {
     }
 
     /// Hears that a list of so many bytes has completed, and that it could have taken `slack` times as long.
-    pub fn learn(&self, mark: Mark, len: usize, slack: f64, now: Instant) {
-        let delivered = self.delivered.fetch_add(len as u64, Relaxed) + len as u64 - mark.delivered;
+    pub fn learn(&self, receipt: Receipt, len: usize, slack: f64, now: Instant) {
+        let delivered =
+            self.delivered.fetch_add(len as u64, Relaxed) + len as u64 - receipt.delivered;
         let (fitting, limit) =
             ((delivered as f64 * slack.min(GROWTH_MAX)) as usize, self.limit(now));
         if slack < 1.0 {

@@ -85,11 +85,6 @@ impl CaughtUpWord {
     pub fn is_for(self, incarnation: u64) -> bool {
         self != Self::NEVER && (self.0 ^ incarnation).is_multiple_of(1 << Self::START_BITS)
     }
-
-    /// The node's uptime by which it had caught up, and had its present format.
-    pub fn uptime(self) -> Duration {
-        Duration::from_secs(self.0 >> Self::START_BITS)
-    }
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@
 //! Whatever is not on that path, such as dialling, uses Tokio through [`with_tokio`].
 //! See `journal/471-a-small-event-loop.md`.
 
-mod guest;
+mod bridge;
 mod sockets;
 mod tasks;
 #[cfg(test)]
@@ -22,8 +22,8 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use guest::Guest;
-pub use guest::with_tokio;
+use bridge::Bridge;
+pub use bridge::with_tokio;
 use sockets::Poller;
 pub use sockets::Watched;
 use tasks::Tasks;
@@ -45,7 +45,7 @@ pub struct EventLoop(Rc<Core>);
 struct Core {
     tasks: Tasks,
     timers: Timers,
-    guest: Guest,
+    bridge: Bridge,
     poller: Poller,
     /// Whether a task has asked that sockets and timers get their turn.
     has_yielded: Cell<bool>,
@@ -59,10 +59,10 @@ impl EventLoop {
     ///
     /// The process is out of files.
     pub fn new() -> io::Result<EventLoop> {
-        let (tasks, guest) = (Tasks::new()?, Guest::new()?);
+        let (tasks, bridge) = (Tasks::new()?, Bridge::new()?);
         let poller = Poller::new(tasks.bell())?;
         let (timers, has_yielded, asleep_ns) = Default::default();
-        Ok(EventLoop(Rc::new(Core { tasks, timers, guest, poller, has_yielded, asleep_ns })))
+        Ok(EventLoop(Rc::new(Core { tasks, timers, bridge, poller, has_yielded, asleep_ns })))
     }
 
     /// Runs `future` and the loop's tasks, until the future has ended.
@@ -89,7 +89,7 @@ impl Drop for EventLoop {
     fn drop(&mut self) {
         let _entered = Entered::new(&self.0);
         self.0.tasks.clear();
-        self.0.guest.clear();
+        self.0.bridge.clear();
     }
 }
 
@@ -106,7 +106,7 @@ impl Core {
         let left = self.timers.first().saturating_sub(began);
         self.tasks.doze(|is_idle| {
             let limit = Duration::from_nanos(if is_idle { left } else { 0 });
-            self.poller.collect(self.guest.take_turn(&self.poller, limit));
+            self.poller.collect(self.bridge.take_turn(&self.poller, limit));
         });
         let ended = now();
         self.asleep_ns.update(|asleep| asleep + (ended - began));

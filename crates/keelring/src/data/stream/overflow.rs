@@ -13,6 +13,10 @@ use crate::{Error, Result};
 type Opened = (Box<dyn Write + Send>, Arc<File>);
 
 /// Where a stream keeps the bytes that the pool cannot take. No file is made until there are some.
+///
+/// An append then succeeds beside a full or silent pool. A stream has none by default, since only its owner
+/// knows of a disk with room. Give it one if slow is better than failed.
+/// See `journal/540-streams-for-c-and-an-external-sort.md`.
 pub struct Overflow {
     open: Box<dyn FnMut() -> io::Result<Opened> + Send>,
     opened: Option<Opened>,

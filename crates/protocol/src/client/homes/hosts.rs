@@ -9,7 +9,7 @@ use crate::{Instant, ServerId};
 /// A server that is opening, or is suspect, is waited for this long before another stands in.
 pub(super) const LATE_MAX: Duration = Duration::from_millis(100);
 
-/// A guest lends for this long after the last reason for it. That spans two ticks.
+/// A stopgap lends for this long after the last reason for it. That spans two ticks.
 const VISIT: Duration = Duration::from_secs(1);
 
 /// What the session with a server that answers shows.
@@ -56,19 +56,19 @@ pub(super) struct Host {
     /// Whether it lends to us only for as long as all those are late.
     pub stands_in: bool,
     /// Until when it lends to us for any other reason.
-    pub guest_until: Instant,
+    pub stopgap_until: Instant,
     /// Until when a session is kept, and a seat, although nothing needs them.
     pub lingers_until: [Instant; 2],
 }
 
 impl Host {
     pub fn lends(&self, now: Instant) -> bool {
-        self.is_lender || self.stands_in || now < self.guest_until
+        self.is_lender || self.stands_in || now < self.stopgap_until
     }
 
     /// Borrows from the server for a while.
     pub fn invite(&mut self, now: Instant) {
-        self.guest_until = now + VISIT;
+        self.stopgap_until = now + VISIT;
     }
 
     /// Whether the server does not answer yet, but is still waited for.

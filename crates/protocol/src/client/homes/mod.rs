@@ -3,7 +3,7 @@
 //! | a server is | the client has there | module |
 //! |---|---|---|
 //! | a *home* | a seat. It borrows, or the home stands by. | `ranking`, `choice`, `crowd` |
-//! | a *guest* | a seat, and borrows while its homes are low, dry or late | `search` |
+//! | a *stopgap* | a seat, and borrows while its homes are low, dry or late | `search` |
 //! | in [use](super::servers::Use) by a call | a session or a seat | |
 //! | none of these | a seat for as long as it holds a page there, and then nothing | |
 //!
@@ -274,7 +274,7 @@ impl Homes {
                 () if !is_listed => None,
                 () if host.is_home || host.lends(now) || is_used(Need::Seat) => Some(Need::Seat),
                 // A seat outlasts its use by a visit, in case that use comes again.
-                () if record.has_seat.get() && now < host.guest_until + LINGER / 2 => {
+                () if record.has_seat.get() && now < host.stopgap_until + LINGER / 2 => {
                     Some(Need::Seat)
                 }
                 () => is_called.then_some(Need::Session),

@@ -91,8 +91,8 @@ impl Scope<'_> {
     /// Goes on borrowing from those servers that are still of use.
     fn keep(&mut self, is_of_use: impl Fn(ServerId, &Host) -> bool) {
         let now = self.appetite.now;
-        let guests = self.hosts.0.iter_mut().filter(|(_, host)| now < host.guest_until);
-        guests.filter(|(at, host)| is_of_use(**at, host)).for_each(|(_, host)| host.invite(now));
+        let stopgaps = self.hosts.0.iter_mut().filter(|(_, host)| now < host.stopgap_until);
+        stopgaps.filter(|(at, host)| is_of_use(**at, host)).for_each(|(_, host)| host.invite(now));
     }
 
     fn is_pending(&self) -> bool {
@@ -109,11 +109,11 @@ impl Search {
         let is_starved = |&span: &Duration| !levels.is_empty() && (are_dry || span >= FRUITLESS);
         let starved_for = unserved_for.filter(is_starved);
 
-        // A guest is of use while it is richer than low homes, or has pages that a grab is gathering.
+        // A stopgap is of use while it is richer than low homes, or has pages that a grab is gathering.
         let at_home = spare_share(scope.hosts.homes().filter(|it| it.is_lender)).unwrap_or(0.0);
         let is_richer = |host: &Host| spare_share([host].into_iter()) > Some(at_home);
         scope.keep(|_, host| match unserved_for {
-            _ if planted!("guests-stay-for-ever") => true,
+            _ if planted!("stopgaps-stay-for-ever") => true,
             Some(_) if host.has_reserve => true,
             _ => at_home < 1.5 * LOW && !is_idle && (is_richer(host) || host.has_reserve),
         });

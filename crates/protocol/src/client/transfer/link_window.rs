@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::base::timing::{QUEUE_DELAY_MAX, TRANSFER_LOOK};
-use crate::connection::{ByteWindow, Mark};
+use crate::connection::{ByteWindow, Receipt};
 use crate::layout::PAGE_SIZE;
 use crate::{Instant, planted};
 
@@ -41,8 +41,8 @@ pub(super) struct LinkWindow {
 #[derive(Clone, Copy)]
 pub(super) struct Room {
     pub len: usize,
-    in_session: Mark,
-    in_client: Mark,
+    in_session: Receipt,
+    in_client: Receipt,
 }
 
 impl LinkWindow {

@@ -5,6 +5,7 @@
 //! has borrowed, because no lock covers more than one slot.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -13,13 +14,14 @@ use std::time::Duration;
 use keelring_verbs::Silence;
 use keelring_verbs::channel::{Class, Direction};
 
-use super::host::TransferHost;
+use super::host::{TransferHost, Wire};
 use super::link_window::Room;
 use super::path::{DataPath, Permit};
 use super::slots::{Choice, Slots};
 use super::window::SendWindow;
-use crate::Instant;
+use crate::base::timing::TRANSFER_LOOK;
 use crate::lease::{SerialCheck, WriteSerial};
+use crate::{Instant, planted};
 
 /// How long a slot is left out after its channel could not be opened.
 const SUSPENSION: Duration = Duration::from_secs(1);
@@ -40,6 +42,38 @@ pub(super) struct Open<W> {
     pub has_worked: bool,
     /// The room that the handshake took, until that has ended.
     pub handshake: Option<Room>,
+}
+
+impl<W> Open<W> {
+    pub(super) fn new(wire: W, path: Arc<DataPath>, handshake: Room, now: Instant) -> Self {
+        let (window, silence) = (SendWindow::new(now), Silence::new(now, 2 * TRANSFER_LOOK));
+        Open {
+            wire,
+            path,
+            lists: VecDeque::new(),
+            window,
+            silence,
+            has_worked: false,
+            handshake: Some(handshake),
+        }
+    }
+}
+
+impl<W: Wire> Open<W> {
+    /// Lets go of some READs' memory. Unlike `bytes`, the channel counts the serials and checks before them.
+    pub(super) fn release(&mut self, bytes: Range<usize>) -> bool {
+        let (mut end, mut shift, mut is_released) = (0, 0, true);
+        for list in &self.lists {
+            end += list.bytes;
+            let (start, stop) = (bytes.start.max(end - list.bytes), bytes.end.min(end));
+            is_released &= start >= stop
+                || planted!("drained-read-keeps-its-buffer")
+                || self.wire.release(start + shift..stop + shift);
+            shift += if list.serial.is_some() { WriteSerial::LEN } else { 0 };
+            shift += if list.check.is_some() { SerialCheck::LEN } else { 0 };
+        }
+        is_released
+    }
 }
 
 /// An outstanding list.

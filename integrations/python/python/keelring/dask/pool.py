@@ -38,7 +38,8 @@ class Pool:
         if not file or not isinstance(file, str | os.PathLike):
             raise ValueError("set keelring.pool-file to the path of the pool file on every machine")
         # Two copies spare a shuffle the loss of a server. One is the default, since two take twice
-        # the memory and the writes. Choose two for costly inputs. See journal/500.
+        # the memory and the writes. Choose two for costly inputs.
+        # See journal/500-parts-keep-their-names.md.
         if str(copies := dask.config.get("keelring.copies", 1)) not in ("1", "2"):
             raise ValueError(f"keelring.copies must be 1 or 2, and is {copies!r}")
         return cls(

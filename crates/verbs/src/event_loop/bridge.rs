@@ -1,4 +1,4 @@
-//! Tokio, as the loop's guest. While some future needs Tokio, the thread sleeps in Tokio's runtime, which
+//! The loop's bridge to Tokio. While some future needs Tokio, the thread sleeps in Tokio's runtime, which
 //! watches the loop's epoll as one more descriptor. At all other times, none of Tokio's code runs.
 
 use std::cell::RefCell;
@@ -18,7 +18,7 @@ use super::sockets::Poller;
 use super::try_current;
 
 /// The fields drop in an order that leaves the runtime for last.
-pub(super) struct Guest {
+pub(super) struct Bridge {
     /// The loop's epoll, while Tokio watches it.
     watched: RefCell<Option<AsyncFd<RawFd>>>,
     tasks: RefCell<LocalSet>,
@@ -27,11 +27,11 @@ pub(super) struct Guest {
     users: Rc<()>,
 }
 
-impl Guest {
-    pub fn new() -> io::Result<Guest> {
+impl Bridge {
+    pub fn new() -> io::Result<Bridge> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (watched, tasks, users) = Default::default();
-        Ok(Guest { watched, tasks, runtime, users })
+        Ok(Bridge { watched, tasks, runtime, users })
     }
 
     /// Runs Tokio if it is needed, until the poller has events. Says how much of `limit` is left to wait.
@@ -47,7 +47,7 @@ impl Guest {
     #[cold]
     fn run(&self, poller: &Poller, limit: Duration) {
         self.tasks.borrow().block_on(&self.runtime, async {
-            // SAFETY: the loop drops its guest before its poller, which keeps the descriptor open.
+            // SAFETY: the loop drops its bridge before its poller, which keeps the descriptor open.
             let watch = || unsafe {
                 AsyncFd::register_with_interest(poller.epoll.as_raw_fd(), Interest::READABLE)
             };
@@ -79,9 +79,9 @@ pub fn with_tokio<T>(future: impl Future<Output = T>) -> impl Future<Output = T>
     let mut future = Box::pin(future);
     async move {
         let Some(core) = try_current() else { return future.await };
-        let _user = core.guest.users.clone();
+        let _user = core.bridge.users.clone();
         poll_fn(|cx| {
-            let _inside = (core.guest.runtime.enter(), core.guest.tasks.borrow().enter());
+            let _inside = (core.bridge.runtime.enter(), core.bridge.tasks.borrow().enter());
             future.as_mut().poll(cx)
         })
         .await

@@ -1,0 +1,192 @@
+//! The client's half of the handshake.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use hmac::Mac;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use super::{
+    CHALLENGE_LEN, ClientSocket, Hello, MAGIC, MarkSecret, Signer, VERSION, WELCOME_SIGNED,
+    dated_nonce, digest, proof, receive,
+};
+use crate::{ConnectError, KeepAliveToken, Key, Keyring, RestoreGuard, ServerHello};
+
+/// The client's side of a handshake whose first message has been sent. The caller bounds the time
+/// of each step.
+#[derive(Debug)]
+pub(crate) struct Greeting {
+    opening: Vec<u8>,
+    offered: [Key; 2],
+    /// The secret of the marks, under each of the offered keys.
+    secrets: [MarkSecret; 2],
+    /// The secret under the key that the newest has replaced.
+    former_secret: Option<MarkSecret>,
+}
+
+/// The client's side of a handshake in which the node has proved a key.
+#[derive(Debug)]
+pub(crate) struct Challenge {
+    signer: Signer,
+    /// For how long the node had listened when it answered.
+    age: Duration,
+    reply: Vec<u8>,
+}
+
+impl Challenge {
+    /// Whether the node was certainly listening at that time. Two clocks may differ in their rates.
+    pub(crate) fn node_listened_at(&self, time: Instant) -> bool {
+        let elapsed = time.elapsed();
+        self.age >= elapsed + elapsed / 1000
+    }
+
+    /// Sends our proof. The verdict will say whether the signer is needed.
+    pub(crate) async fn prove(self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<Signer> {
+        stream.write_all(&self.reply).await.map(|()| self.signer)
+    }
+}
+
+impl Greeting {
+    pub(crate) async fn send(
+        stream: &mut (impl AsyncWrite + Unpin),
+        keyring: &Keyring,
+        hello: Hello,
+        socket: ClientSocket,
+    ) -> io::Result<Greeting> {
+        let opening = [
+            &[hello.purpose as u8][..],
+            &hello.session.fabric.to_le_bytes(),
+            &hello.session.attempt.to_le_bytes(),
+            &keyring.id().0.to_le_bytes(),
+            &dated_nonce().to_le_bytes(),
+            &hello.server.encode(),
+            &socket.port.to_le_bytes(),
+            &socket.inode.to_le_bytes(),
+            &socket.host.to_le_bytes(),
+        ]
+        .concat();
+        let (keys, former) = keyring.keys_and_former();
+        let offered = [&keys.newest, keys.old.as_ref().unwrap_or(&keys.newest)];
+        let tags = offered.map(|key| proof(key, b"tag", &opening, &[]).finalize().into_bytes());
+        stream.write_all(&[&MAGIC[..], &[VERSION], &opening, &tags[0], &tags[1]].concat()).await?;
+        let secrets = offered.map(|key| keyring.mark_secret(key));
+        let former_secret = former.map(|key| keyring.mark_secret(&key));
+        Ok(Greeting { offered: offered.map(Key::clone), opening, secrets, former_secret })
+    }
+
+    /// Checks the node's proof.
+    pub(crate) async fn challenge(
+        self,
+        stream: &mut (impl AsyncRead + Unpin),
+    ) -> Result<Challenge, ConnectError> {
+        let Greeting { opening, offered, secrets, former_secret } = self;
+        if receive(stream).await? != MAGIC {
+            return Err(ConnectError::Unsuitable(
+                "what answers there is not a memory node; check the address in the pool file"
+                    .into(),
+            ));
+        }
+        let version = stream.read_u8().await?;
+        if version != VERSION {
+            return Err(ConnectError::Unsuitable(format!(
+                "the memory node speaks wire version {version} and this client version {VERSION}; \
+             run the same release on both, as `keelring help upgrade` describes"
+            )));
+        }
+        let choice = usize::from(stream.read_u8().await?);
+        let key = offered.get(choice).ok_or(ConnectError::WrongKey)?;
+        let challenge: [u8; CHALLENGE_LEN] = receive(stream).await?;
+        let theirs: [u8; 32] = receive(stream).await?;
+        proof(key, b"node", &opening, &challenge)
+            .verify_slice(&theirs)
+            .map_err(|_| ConnectError::WrongKey)?;
+
+        let mark = secrets[choice].sign(&digest(key, b"mark", &opening, &challenge));
+        // Whoever has only an older key must not learn the secret.
+        let disclosed =
+            former_secret.filter(|_| *key == offered[0]).unwrap_or_else(MarkSecret::unused);
+        let sealed = disclosed.xor(digest(key, b"seal", &opening, &challenge)).0;
+        let ours = digest(key, b"client", &opening, &[&challenge[..], &mark, &sealed].concat());
+        let age = Duration::from_nanos(u64::from_le_bytes(challenge.as_chunks().0[2]));
+        let signer = Signer::new(digest(key, b"sign", &opening, &challenge));
+        Ok(Challenge { signer, age, reply: [mark, sealed, ours].concat() })
+    }
+}
+
+/// The client's side, up to its proof of the key. It names no socket, so the connection will not
+/// count as direct. The caller bounds its time.
+///
+/// # Errors
+///
+/// Fails if the peer is not a memory node of this release, or has none of the keys.
+pub async fn prove(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    keyring: &Keyring,
+    hello: Hello,
+) -> Result<Signer, ConnectError> {
+    Greeting::send(stream, keyring, hello, ClientSocket::default())
+        .await?
+        .challenge(stream)
+        .await?
+        .prove(stream)
+        .await
+        .map_err(Into::into)
+}
+
+/// The client's side of the whole handshake. The caller bounds its time.
+///
+/// # Errors
+///
+/// Fails as [`prove`] does, or if the node declines the session.
+pub async fn introduce(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    keyring: &Keyring,
+    hello: Hello,
+) -> Result<Welcome, ConnectError> {
+    let signer = prove(stream, keyring, hello).await?;
+    receive_verdict(stream, signer).await
+}
+
+/// What the node says about itself, the token from which the keep-alive counts, and the signer of
+/// the connection's requests, if the node demands signatures.
+pub type Welcome = (ServerHello, KeepAliveToken, Option<Signer>);
+
+/// The client's last step.
+pub(crate) async fn receive_verdict(
+    stream: &mut (impl AsyncRead + Unpin),
+    signer: Signer,
+) -> Result<Welcome, ConnectError> {
+    let verdict: [u8; 64] = receive(stream).await?;
+    signer.check_answer(&verdict, receive(stream).await?)?;
+    let word = |index: usize| u64::from_le_bytes(verdict.as_chunks().0[index]);
+    match word(0) {
+        kind @ (0 | WELCOME_SIGNED) => {
+            let server_hello = ServerHello {
+                region_len: word(1),
+                incarnation: word(2),
+                doubted_stop: word(6),
+                place: word(7),
+                uptime: Duration::from_micros(word(3)),
+                started_at: Duration::from_micros(word(4) >> 1),
+ keep_alive: word(4) & 1 != 0,
+            };
+            Ok((server_hello, KeepAliveToken(word(5)), (kind == WELCOME_SIGNED).then_some(signer)))
+        }
+        1 => Err(ConnectError::Unreachable("the memory node has ended this session".into())),
+        3 => Err(ConnectError::Unsuitable(
+            "this address leads to a memory node that does not know itself as this server; check \
+             the address, and start a node that is behind a relay or NAT with `--server N --relayed`"
+                .into(),
+        )),
+        4 => Err(ConnectError::Unsuitable(
+            "RDMA needs a direct connection to the memory node; reach it without a relay, a tunnel \
+             or NAT"
+                .into(),
+        )),
+        5 => Err(ConnectError::Unsuitable(RestoreGuard::REFUSAL.into())),
+        _ => Err(ConnectError::Unsuitable(
+            "the memory node serves another transport; use the pool file that it was started with"
+                .into(),
+        )),
+    }
+}
