@@ -52,110 +52,95 @@ pub use scene::Scene;
 
 use crate::Outcome;
 
-/// A family of runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Suite {
+macro_rules! suites {
+    ($($(#[doc = $line:literal])+ $suite:ident = $name:literal,)+) => {
+        /// A family of runs.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Suite {
+            $($(#[doc = $line])+ $suite,)+
+        }
+
+        impl Suite {
+            /// Each suite, by name.
+            pub const ALL: [(&str, Suite); [$($name),+].len()] = [$(($name, Suite::$suite)),+];
+
+            /// What the suite tries, in a sentence or two.
+            pub fn description(self) -> &'static str {
+                match self {
+                    $(Suite::$suite => concat!($($line),+).trim_start(),)+
+                }
+            }
+        }
+    };
+}
+
+suites! {
     /// A tiny pool of a random shape, under random faults.
-    Storms,
+    Storms = "storms",
     /// One small script, with each fault between each two of its verbs.
-    CrashPoints,
+    CrashPoints = "crash-points",
     /// Scripts for what random faults bring about only once in millions of runs.
-    Coincidences,
+    Coincidences = "coincidences",
     /// Short scripts for rare paths: a node that admits nobody, repairs, merges and the wait list.
-    Corners,
+    Corners = "corners",
     /// Storms in which workers lose their processors between the reads of a grab.
-    Preemptions,
+    Preemptions = "preemptions",
     /// Long or large runs: crash loops, flapping links, dead fleets and long outages.
-    Ordeals,
+    Ordeals = "ordeals",
     /// Random faults on up to a hundred clients that fight for too few pages.
-    Crowds,
+    Crowds = "crowds",
     /// 640 clients, mostly idle: newcomers at a dry pool, crashes, outages and slow links.
-    Fleets,
+    Fleets = "fleets",
     /// Random faults on several servers, among which each client's planner deals its refills.
-    Pools,
+    Pools = "pools",
     /// Clients, wardens and operators on memory that is being corrupted.
-    Garbage,
+    Garbage = "garbage",
     /// Storms with slow links, slow and crash-looping servers, and long retransmissions on top.
-    Delays,
+    Delays = "delays",
     /// Storms on a server whose round trips take anything from microseconds to 200 ms.
-    Distances,
+    Distances = "distances",
     /// Stale clients, troubled servers and deaths in waves: who keeps a lease, and who loses it.
-    Leases,
+    Leases = "leases",
     /// Storms on several servers, while an operator who is often killed sets limits, evicts
     /// clients, and drains, removes and adds servers.
-    Operations,
+    Operations = "operations",
     /// Storms in which workers stall in the middle of their reads and writes.
-    Transfers,
+    Transfers = "transfers",
     /// Transfers with short deadlines, on slow, full and lossy links, and to silent servers.
-    Links,
+    Links = "links",
     /// Short stalls, after which writes must recover and the server must not count as silent.
-    Hiccups,
+    Hiccups = "hiccups",
     /// Large grabs that compete, grabs that are raced, and calls that must wake the background thread.
-    Grabs,
+    Grabs = "grabs",
     /// Turns on the wait list, rations, reused pages, and findings that have expired.
-    Turns,
+    Turns = "turns",
     /// Storms on clients that seal, read, list and free parcels, and join and close groups.
-    Parcels,
+    Parcels = "parcels",
     /// One small script of those, with each fault between each two of its verbs.
-    Handovers,
+    Handovers = "handovers",
     /// Those storms with narrow links, stray regions, dying waiters, and joins beside troubled servers.
-    Hazards,
+    Hazards = "hazards",
     /// Random calls on two groups, beside faults of servers, links and wardens. Its scenes are plays.
-    Groups,
+    Groups = "groups",
     /// Nodes that come back after their servers were removed by force, and clients with old pool files.
-    Removals,
+    Removals = "removals",
     /// Several operators' commands at once, format included, beside clients that join.
-    Operators,
+    Operators = "operators",
     /// Wardens that race to format a server after a reboot, and that must not in any other case.
-    Reboots,
+    Reboots = "reboots",
     /// Nodes on stray regions, pools that are founded anew, and commands that outlast their server.
-    Foundings,
+    Foundings = "foundings",
     /// Machines that are restored with their RAM, and what the other servers remember of them.
-    Restores,
+    Restores = "restores",
     /// Operators who add two machines, and know nothing of each other.
-    Additions,
+    Additions = "additions",
     /// The store behind parcels and streams: outages, full pools, limits and lost leases.
-    Stores,
+    Stores = "stores",
     /// Stores that compete for a pool's last pages, or whose only room is on a silent server.
-    LastPages,
+    LastPages = "last-pages",
 }
 
 impl Suite {
-    /// Each suite, by name.
-    pub const ALL: [(&str, Suite); 31] = [
-        ("storms", Suite::Storms),
-        ("crash-points", Suite::CrashPoints),
-        ("coincidences", Suite::Coincidences),
-        ("corners", Suite::Corners),
-        ("preemptions", Suite::Preemptions),
-        ("ordeals", Suite::Ordeals),
-        ("crowds", Suite::Crowds),
-        ("fleets", Suite::Fleets),
-        ("pools", Suite::Pools),
-        ("garbage", Suite::Garbage),
-        ("delays", Suite::Delays),
-        ("distances", Suite::Distances),
-        ("leases", Suite::Leases),
-        ("operations", Suite::Operations),
-        ("transfers", Suite::Transfers),
-        ("links", Suite::Links),
-        ("hiccups", Suite::Hiccups),
-        ("grabs", Suite::Grabs),
-        ("turns", Suite::Turns),
-        ("parcels", Suite::Parcels),
-        ("handovers", Suite::Handovers),
-        ("hazards", Suite::Hazards),
-        ("groups", Suite::Groups),
-        ("removals", Suite::Removals),
-        ("operators", Suite::Operators),
-        ("reboots", Suite::Reboots),
-        ("foundings", Suite::Foundings),
-        ("restores", Suite::Restores),
-        ("additions", Suite::Additions),
-        ("stores", Suite::Stores),
-        ("last-pages", Suite::LastPages),
-    ];
-
     /// How many seeds the tests run. Those of the crash points are all that there are.
     pub fn usual_seeds(self) -> u64 {
         match self {
