@@ -271,6 +271,8 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 430 | [SQL's rows go straight to the pool, and Spark's own writer is the way back](430-sql-rows-go-straight-to-the-pool.md) | stands |
 | 431 | [Spark's times with the plug-in's own writer and reader](431-spark-with-its-own-writer.md) | met on one machine |
 | 610 | [A scratch directory](610-a-scratch-directory.md) | stands |
+| 680 | [Spark on separate machines](680-spark-on-separate-machines.md) | stands |
+| 681 | [A review of the scratch directory](681-a-review-of-the-scratch-directory.md) | stands |
 
 ## Testing
 
