@@ -18,3 +18,5 @@ A server that is still silent causes no notice, since it would not do either.
 
 The thread that restores copies is no call of a user's, so it still uses such a server. It could not repair a pool of two otherwise. A reader may then be served from that new copy before the notice is given.
 Refusing it would fail a stream at the loss of a second server, although both losses were survived.
+
+[Entry 642](642-reads-keep-off-an-untold-loss.md) has since made reads keep off too.

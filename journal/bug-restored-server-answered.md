@@ -78,6 +78,9 @@ We had blamed the question to the witnesses, which could wait for a second. But 
 We found the cause later. A server counts as silent after 0.25 s and twice its longest recent round trip, so after one pause that took longer than the deadline. All reads of a call share one transfer, and failed with it.
 Such a transfer now gives up on a server that has stalled for half of the time that was left. The call finishes the other reads, and then tries that server again.
 
+That left half of the bug. The wait also had two of the server's usual round trips, and after a pause those alone outlast the call. The wait is now at most three quarters of the time that is left.
+The tester's script had failed within 3 s, and then passed 60 pauses of 60. It is now [an ordinary test](../crates/cli/tests/commands/hasty_reads.rs).
+
 ## What is still open
 
 A restore of under 700 ms can still go unnoticed in these cases. Seed 2000000004 of `restores` shows the first, and the others are from reading the code.

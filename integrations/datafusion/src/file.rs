@@ -34,11 +34,13 @@ fn explain(error: keelring::Error) -> io::Error {
     }
 }
 
-/// Repeats a call that only gave the notice of a lost lease. The files that had pages there fail when they are read.
-fn past_notices(call: impl Fn() -> keelring::Result<()>) -> io::Result<()> {
+/// Repeats a call that only gave the notice of a lost lease. A read of lost bytes names the same lease again.
+fn past_notices<T>(mut call: impl FnMut() -> keelring::Result<T>) -> io::Result<T> {
+    let mut told = None;
     loop {
         match call() {
-            Err(keelring::Error::LeaseLost { .. }) => {}
+            Err(keelring::Error::LeaseLost { lease, .. }) if told.replace(lease) != Some(lease) => {
+            }
             outcome => return outcome.map_err(explain),
         }
     }
@@ -56,10 +58,13 @@ impl SpillFile for PoolFile {
             if let Some(chunk) = reader.try_next_chunk() {
                 return Ok(Some((chunk.into(), reader)));
             }
-            let fetch = move || Ok(reader.next_chunk()?.map(|chunk| (chunk.into(), reader)));
+            let fetch = move || {
+                let chunk = past_notices(|| reader.next_chunk())?;
+                io::Result::Ok(chunk.map(|chunk| (chunk.into(), reader)))
+            };
             let fetched = tokio::task::spawn_blocking(fetch).await;
             let fetched = fetched.map_err(|error| DataFusionError::ExecutionJoin(error.into()))?;
-            Ok::<_, DataFusionError>(fetched.map_err(explain)?)
+            Ok::<_, DataFusionError>(fetched?)
         };
         Ok(stream::try_unfold(self.0.reader(), advance).boxed())
     }

@@ -85,26 +85,28 @@ pub fn read_new<'py>(
     read(new.bytes_mut()).map(|()| new.filled())
 }
 
-/// A new `bytes` object that nobody else has. `PyBytes::new_with` would clear it first, while it holds the GIL.
+/// A new `bytes` object of zeros that nobody else has.
 pub struct Unfilled<'py> {
     object: Bound<'py, PyBytes>,
     len: usize,
 }
 
 impl<'py> Unfilled<'py> {
+    /// `bytes(len)` uses `calloc`, which leaves the clearing of a large object to the kernel.
+    /// `PyBytes::new_with` would touch every page, while it holds the GIL.
     pub fn new(py: Python<'py>, len: usize) -> PyResult<Self> {
-        let size = len.try_into().map_err(|_| PyMemoryError::new_err("too many bytes"))?;
-        // SAFETY: the thread is attached, and the call gives a new `bytes` object or null.
-        let object = unsafe {
-            let new = ffi::PyBytes_FromStringAndSize(std::ptr::null(), size);
-            Bound::from_owned_ptr_or_err(py, new)?.cast_into_unchecked()
-        };
+        let size = isize::try_from(len).map_err(|_| PyMemoryError::new_err("too many bytes"))?;
+        let object = py.get_type::<PyBytes>().call1((size,))?.cast_into::<PyBytes>()?;
+        // SAFETY: we have a reference to the object.
+        assert!(
+            len == 0 || unsafe { ffi::Py_REFCNT(object.as_ptr()) } == 1,
+            "the bytes are shared"
+        );
         Ok(Unfilled { object, len })
     }
 
-    /// Its memory, of which no byte may be read before it is written.
     pub fn bytes_mut(&mut self) -> &mut [u8] {
-        // SAFETY: the object has so many bytes, which Python lets its maker write until it is shared.
+        // SAFETY: the object has so many initialised bytes, and nobody else has seen or hashed them.
         unsafe {
             std::slice::from_raw_parts_mut(
                 ffi::PyBytes_AsString(self.object.as_ptr()).cast(),

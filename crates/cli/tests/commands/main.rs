@@ -6,6 +6,7 @@ mod exhaustion;
 mod fixture;
 mod full_file_system;
 mod groups;
+mod hasty_reads;
 mod intruders;
 mod memnode;
 mod moves;

@@ -1,6 +1,7 @@
 //! A node that is stopped in good order, and started on its kept files in a new IPC namespace.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -121,4 +122,82 @@ fn a_copy_of_a_running_node_is_not_served_in_a_namespace_that_has_missed_a_later
             assert!(refusal.contains("cannot tell"), "the old copy is served: {refusal}");
         }
     }
+}
+
+/// A node on this region stops, runs in another namespace, and returns to the first on a snapshot of that stop.
+fn return_on_a_snapshot(region: &Path, snapshot: impl FnOnce(), restore: impl FnOnce()) {
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let file = site.pool_file();
+    let line = format!("memnode --server 0 --size 8MiB --region {}", region.display());
+    let serve_apart = |namespace: &str, flags: &[&str]| {
+        let mut node = Command::new("unshare");
+        node.args(["-Ur", namespace, KEELRING]).args(line.split(' ')).args(flags);
+        node.env("KEELRING_POOL", &file);
+        let node = start(node).0;
+        Client::connect(&site.pool, Options::default()).unwrap();
+        succeeds(&file, "status");
+        stop(node);
+    };
+    let node = start(command(&file, &line)).0;
+    succeeds(&file, "format --seats 16");
+    stop(node);
+    // A plain restart needs no warden, even with mounts of its own.
+    serve_apart("--mount", &[]);
+
+    snapshot();
+    serve_apart("--ipc", &["--assume-current"]);
+    restore();
+    let _node = start(command(&file, &line));
+    fails(&file, "status", "--assume-current");
+}
+
+fn try_script(folder: &Path, script: &str) -> bool {
+    Command::new("sh").args(["-ec", script]).current_dir(folder).status().unwrap().success()
+}
+
+#[test]
+fn a_receipt_that_a_hard_link_brings_back_is_doubted() {
+    if !has_namespaces() {
+        return eprintln!("skipped: this user cannot make namespaces");
+    }
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let run = |script| assert!(try_script(folder.path(), script));
+    return_on_a_snapshot(
+        &folder.path().join("region"),
+        || run("mkdir old; cp region region.witness old; ln region.stop receipt"),
+        || run("cp old/* .; mv receipt region.stop"),
+    );
+}
+
+#[test]
+fn a_receipt_that_its_block_device_brings_back_is_doubted() {
+    struct Volume(tempfile::TempDir);
+    impl Drop for Volume {
+        fn drop(&mut self) {
+            try_script(self.0.path(), "umount -l volume || true; losetup -d $(cat device)");
+        }
+    }
+    // Another test's namespace would otherwise inherit the mount, and keep it through the restore.
+    if std::env::var_os("HAS_OWN_MOUNTS").is_none() {
+        if !try_script("/".as_ref(), "unshare --mount true") {
+            return eprintln!("skipped: this user cannot mount");
+        }
+        let mut again = Command::new("unshare");
+        again.arg("--mount").arg(std::env::current_exe().unwrap()).env("HAS_OWN_MOUNTS", "1");
+        let run = again.args(["--exact", std::thread::current().name().unwrap()]).output().unwrap();
+        let said = String::from_utf8([run.stdout, run.stderr].concat()).unwrap();
+        return assert!(said.contains("ok. 1 passed"), "{said}");
+    }
+    let volume = Volume(tempfile::tempdir().unwrap());
+    let make = "mkdir volume; truncate -s 64M image; mkfs.ext4 -q -I 256 image
+        losetup -f --show image > device; mount $(cat device) volume";
+    if !(has_namespaces() && try_script(volume.0.path(), make)) {
+        return eprintln!("skipped: this user cannot mount a loop device");
+    }
+    let run = |script| assert!(try_script(volume.0.path(), script));
+    return_on_a_snapshot(
+        &volume.0.path().join("volume/region"),
+        || run("fsfreeze -f volume; cp image snapshot; fsfreeze -u volume"),
+        || run("umount volume; cat snapshot > $(cat device); mount $(cat device) volume"),
+    );
 }

@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use keelring::{Busy, Client, Error, Group, Options, PAGE_SIZE, ParcelRead, ParcelRef, admin};
+use keelring::{
+    Busy, Client, Error, Group, Options, PAGE_SIZE, ParcelRead, ParcelRef, StoreOptions, admin,
+};
 use keelring_harness::Relay;
 use keelring_harness::fixture::{Fixture, drain, eventually};
 
@@ -66,6 +68,45 @@ fn a_server_that_falls_silent_in_a_hasty_batch_fails_only_its_own_reads() {
     relay.hold(0..usize::MAX);
     let results = read();
     assert!(matches!(results[..], [Err(Error::Busy(_)), Ok(())]), "{results:?}");
+}
+
+/// Two of this server's usual round trips are over half of the deadline, as they are after a pause.
+#[test]
+fn a_server_that_was_slow_and_falls_silent_at_any_step_fails_only_its_own_reads() {
+    let fixture = Fixture::new(3, small(1_024)).governed();
+    let writer = fixture.client();
+    let group = writer.join_group("job", HOUR).unwrap();
+    let put = |_| group.put_with(b"", b"precious", StoreOptions::default().with_one_server(true));
+    let references = [0, 1, 2]
+        .map(|server| eventually(|| (0..20).flat_map(put).find(|at| at.server() == server)));
+    let (relay, mut pool) = (Relay::start(&fixture.pool.servers[0]), fixture.pool.clone());
+    pool.servers[0] = relay.address().into();
+    relay.delay(Duration::from_millis(260));
+    let client =
+        Client::connect(&pool, Options::default().with_transfer_deadline(DEADLINE / 2)).unwrap();
+    let read = || {
+        let mut buffers = [[0; 8]; 3];
+        let reads = references.iter().zip(&mut buffers);
+        let results = client.read_parcels(reads.map(|(at, into)| ParcelRead::new(*at, 0, into)));
+        Vec::from_iter(results.into_iter().zip(buffers).map(|(end, bytes)| end.map(|()| bytes)))
+    };
+    // The silence meets the round trip that opens the parcels, and then the one that reads them.
+    for silent_after in [0, 130].map(Duration::from_millis) {
+        eventually(|| read().iter().all(Result::is_ok).then_some(()));
+        let results = std::thread::scope(|scope| {
+            let silence = scope.spawn(|| {
+                std::thread::sleep(silent_after);
+                relay.hold(0..usize::MAX);
+            });
+            silent_after.is_zero().then(|| silence.join());
+            std::iter::repeat_with(read).find(|results| results[0].is_err()).unwrap()
+        });
+        assert!(
+            results[1..].iter().all(|it| matches!(it.as_ref(), Ok(b"precious"))),
+            "{results:?}"
+        );
+        relay.hold(0..0);
+    }
 }
 
 #[test]

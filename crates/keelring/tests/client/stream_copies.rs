@@ -270,3 +270,18 @@ fn an_append_that_needs_such_a_server_gives_the_notice() {
         assert_whole(&stream);
     }
 }
+
+#[test]
+fn a_read_that_needs_such_a_server_gives_the_notice() {
+    let (mut fixture, client) = pool(&[""; 2]);
+    let stream = filled(&client, twice());
+    lose_first_lease(&fixture, &client);
+    eventually(|| (client.stats().writes.completed >= 3 * CHUNKS as u64).then_some(()));
+    assert_whole(&stream);
+
+    fixture.stop(1);
+    let (mut reader, mut read) = (stream.reader(), Vec::new());
+    assert!(matches!(reader.next_chunk(), Err(Error::LeaseLost { server: 0, .. })));
+    reader.read_to_end(&mut read).unwrap();
+    assert!(read == noise(CHUNKS * CHUNK_LEN));
+}

@@ -126,8 +126,8 @@ impl Drop for Region {
             let label = identity::words(&self.map);
             // A copy from before the stop lacks its mark, and so must be stale wherever it turns up.
             if !self.identity_file.is_ahead_of(label) {
-                self.identity_file.note_change(label);
                 _ = self.run.end(label);
+                self.identity_file.note_change(label);
             }
         }
         let Some(rescue) = &self.rescue else { return };

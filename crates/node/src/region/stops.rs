@@ -3,7 +3,10 @@
 //! The label names the run that has stopped. A copy of the files names it too, so the next node passes that name on in
 //! its hello, and nobody uses the region until the wardens have found it to be the last run that they saw. Wardens can
 //! miss a run. So a stop also makes an empty file, the *receipt*, which each start deletes and no copy can stand in for.
-//! See `journal/531-an-orderly-stop-is-confirmed.md`.
+//!
+//! A snapshot of the block device does bring the receipt back, and the kernel's count misses a run in another IPC
+//! namespace. So the count spares the wardens only while the receipt is untouched, and its file system has stayed mounted.
+//! See entries 531 and 641 of the journal.
 
 use std::fs::File;
 use std::io;
@@ -13,10 +16,14 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::UNIX_EPOCH;
 
-/// These words of the label hold the run that has stopped or else zero, its receipt, and the stop that is in doubt.
+use super::mounting::mounting;
+
+/// These words of the label hold the run that has stopped or else zero, its receipt, the stop that is in doubt,
+/// and the condition in which the receipt was left.
 const STOPPED: usize = 40;
 const RECEIPT: usize = 41;
 const DOUBTED: usize = 42;
+const CONDITION: usize = 43;
 
 /// One start of a node on a region.
 pub(super) struct Run {
@@ -53,9 +60,10 @@ impl Run {
         assume_current: bool,
     ) -> io::Result<u64> {
         let stopped = label[STOPPED].load(SeqCst);
+        let is_untouched = self.condition().ok() == Some(label[CONDITION].load(SeqCst));
         if assume_current {
             label[DOUBTED].store(0, SeqCst);
-        } else if stopped != 0 && !(knows_age && self.follows_a_stop(label)) {
+        } else if stopped != 0 && !(knows_age && is_untouched && self.follows_a_stop(label)) {
             // Our count has missed whatever a node in another namespace has done.
             label[DOUBTED].store(stopped, SeqCst);
         }
@@ -70,8 +78,16 @@ impl Run {
     pub(super) fn end(&self, label: &[AtomicU64]) -> io::Result<()> {
         File::options().write(true).create_new(true).mode(0o600).open(&self.receipt)?;
         label[RECEIPT].store(self.receipt()?, SeqCst);
+        label[CONDITION].store(self.condition().unwrap_or_default(), SeqCst);
         label[STOPPED].store(self.incarnation.load(SeqCst), SeqCst);
         Ok(())
+    }
+
+    /// Changes whenever the receipt may have been deleted and brought back, by a hard link or with its device.
+    fn condition(&self) -> io::Result<u64> {
+        let meta = self.receipt.symlink_metadata()?;
+        let changed_at = (meta.ctime() as u64) << 32 | meta.ctime_nsec() as u64;
+        Ok(changed_at ^ mounting(&self.receipt)?)
     }
 
     fn receipt(&self) -> io::Result<u64> {

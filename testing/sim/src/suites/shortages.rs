@@ -178,16 +178,26 @@ pub(super) fn crowd_at_a_tiny_ring(seed: u64, traced: bool) -> Outcome {
     World::run(scenario, traced, async |world| far_callers_that_keep_asking(world, 16).await)
 }
 
-/// A known issue: beside one rival, a caller that is 300 ms away needs more than the promised second.
-pub(super) fn far_caller_beside_one_rival(seed: u64, traced: bool) -> Outcome {
+scene!("turns/far-caller-beside-one-rival", 0..8, |seed, traced| {
+    far_caller_beside_one_rival(ms(250), seed, traced)
+});
+
+/// A known issue: from 300 ms away, some runs miss the promised second. This gives the first of many that fails.
+pub(super) fn farther_caller_beside_one_rival(traced: bool) -> Outcome {
+    let run = |seed, traced| far_caller_beside_one_rival(ms(300), seed, traced);
+    run((0..200).find(|&seed| run(seed, false).violation.is_some()).unwrap_or(0), traced)
+}
+
+/// Beside one rival, a distant caller must get each page within the promised second.
+pub(super) fn far_caller_beside_one_rival(distance: Duration, seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 256, 256, 8, 256) };
     (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
-    World::run(scenario, traced, async |world| {
+    World::run(scenario, traced, async move |world| {
         let far = async {
             // The rival has all the pages first.
             world.sleep(ms(1_000)).await;
             let client = Client::start(world, Policy::PLAIN);
-            slow_link(&client.process, ms(300), ms(60_000));
+            slow_link(&client.process, distance, ms(60_000));
             world.sleep(ms(6_000)).await;
             for _ in 0..5 {
                 ask(&client, ms(1_000)).await;

@@ -67,7 +67,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     };
     match seed % COUNT {
         _ if seed == KNOWN_ISSUE => shortages::crowd_at_a_tiny_ring(seed, traced),
-        _ if seed == KNOWN_ISSUE + 1 => shortages::far_caller_beside_one_rival(seed, traced),
+        _ if seed == KNOWN_ISSUE + 1 => shortages::farther_caller_beside_one_rival(traced),
         _ if seed == KNOWN_ISSUE + 2 => shortages::far_caller_that_gives_first(traced),
         _ if seed == KNOWN_ISSUE + 3 => shortages::flood_after_refusals(ms(3_000), seed, traced),
         _ if seed == KNOWN_ISSUE + 4 => shortages::seldom_caller_after_work(seed, traced),

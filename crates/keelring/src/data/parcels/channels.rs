@@ -8,7 +8,7 @@ use keelring_protocol::client::parcels::{Denial, Failure, Reads, Remote, Span};
 use keelring_protocol::client::store::StoreError;
 use keelring_protocol::client::transfer::Delay;
 use keelring_protocol::layout::{Layout, Shelves};
-use keelring_protocol::{Instant, ServerId, ServerSet};
+use keelring_protocol::{Instant, ServerId, ServerSet, planted};
 use keelring_verbs::channel::{Direction, Extent};
 
 use crate::data::store::{Attempt, BlockingStore, classify};
@@ -150,9 +150,17 @@ impl Remote for ChannelReader<'_> {
         plan.hedge(|server, len| {
             let patience = |more| self.delay(server).patience(len, more);
             // A server that stalls fails the whole transfer, and must leave the others time for another.
-            let is_shared =
-                known.len() > 1 && !keelring_protocol::planted!("stall-takes-the-whole-deadline");
-            let shared = || is_shared.then(|| patience((self.until - clock::now()) / 2));
+            let is_shared = known.len() > 1 && !planted!("stall-takes-the-whole-deadline");
+            let shared = || {
+                let left = is_shared.then(|| self.until - clock::now())?;
+                // After a pause, that server's usual round trip alone can be longer than the call.
+                let most = if planted!("slow-past-takes-the-whole-deadline") {
+                    left
+                } else {
+                    left / 4 * 3
+                };
+                Some(patience(left / 2).min(most))
+            };
             hurried.contains(server).then(|| patience(clock::now() - self.began)).or_else(shared)
         });
         // SAFETY: the extents are separate parts of buffers that are borrowed for the call.

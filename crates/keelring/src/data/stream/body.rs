@@ -47,8 +47,10 @@ impl Body {
         }
     }
 
+    /// Starts a read for a user.
     pub fn fetch(&self, chunk: &Arc<Chunk>, buffer: Vec<u8>, deadline: Duration) -> Fetch {
-        Fetch::start((&self.target.shared, &self.pace), chunk.clone(), buffer, deadline)
+        let stream = (&self.target.shared, &self.pace);
+        Fetch::start(stream, chunk.clone(), buffer, deadline, Notices::Avoided)
     }
 
     /// Replaces the copies that are lost, draining or on `failed` servers. Says whether nothing is left to do.
@@ -102,8 +104,9 @@ impl Body {
         if !replicas.iter().any(answers) || !self.store().may_grab_apart(others) {
             return Ok(false);
         }
-        let Some(bytes) = self.fetch(chunk, Vec::new(), MOVE_DEADLINE).finish().map(Arc::new)
-        else {
+        let stream = (shared, &self.pace);
+        let read = Fetch::start(stream, chunk.clone(), Vec::new(), MOVE_DEADLINE, Notices::Ignored);
+        let Some(bytes) = read.finish().map(Arc::new) else {
             return Ok(false);
         };
         chunk.move_to(match target.finish(&mut self.store(), &bytes, (kept, Writes::new())) {

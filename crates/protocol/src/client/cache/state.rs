@@ -279,7 +279,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// Whether a server has a lost lease of which no caller has been told.
-    pub(crate) fn owes_notice(&self, server: ServerId) -> bool {
+    pub fn owes_notice(&self, server: ServerId) -> bool {
         self.servers[server].lease.settled().is_none()
     }
 

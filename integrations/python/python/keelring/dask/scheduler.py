@@ -131,8 +131,11 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
     def transition(
         self, key: Key, start: str, finish: str, *args: Any, stimulus_id: str, **kwargs: Any
     ) -> None:
-        super().transition(key, start, finish, *args, stimulus_id=stimulus_id, **kwargs)
         task = self.scheduler.tasks[key]
+        is_sent_again = (start, finish) == ("processing", "released") and task.waiters
+        if is_sent_again and id_from_key(key) in self._pooled:
+            return  # Dask would end the run and keep its receipts. Our barrier can simply repeat.
+        super().transition(key, start, finish, *args, stimulus_id=stimulus_id, **kwargs)
         if finish == "memory" and self._pooled and self.names_parcels(task):
             if id_from_key(key):
                 self.scheduler.client_desires_keys([key], KEEPER)
@@ -149,7 +152,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
     def _tidy(self) -> None:
         now = time.monotonic()
         for id, pooled in list(self._pooled.items()):
-            if self._barrier(id).state == "erred":
+            if self._barrier(id).state in ("erred", "released"):
                 self._end(id, f"keelring-failed-{time.time()}")
             elif not self._lingers(id):
                 pooled.needed_at = now
@@ -239,6 +242,14 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
             self._report("outdated", id, "a receipt is from an earlier run of its task")
             self._recover([id], f"keelring-outdated-{time.time()}")
         return self._is_current(id, run_id)
+
+    def get(self, id: str, worker: str) -> Any:
+        """Recalls a barrier that has only an ended run's receipts, before it fails the job."""
+        barrier = self.scheduler.tasks.get(barrier_key(id))
+        if id not in self.active_shuffles and barrier and barrier.state == "processing":
+            self._report("outdated", id, "the receipts are from a run that has ended")
+            self._recover([id], f"keelring-outdated-{time.time()}")
+        return super().get(id, worker)
 
     def _restart_shuffle(self, id: str, scheduler: Scheduler, *, stimulus_id: str) -> None:
         if self._due is None:
