@@ -165,6 +165,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 92 | [A waiting transfer wakes ten times a second](92-a-waiting-transfer-wakes-seldom.md) | stands |
 | 331 | [Unwritten bytes read as zeros](331-unwritten-bytes-read-as-zeros.md) | stands |
 | 341 | [All of a client's transfers share one window of bytes](341-one-window-for-all-transfers.md) | stands |
+| 642 | [Reads keep off a server whose loss is untold](642-reads-keep-off-an-untold-loss.md) | stands |
 
 ## Sharing pages between clients
 
@@ -217,6 +218,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 474 | [The build keeps thin LTO and its codegen units](474-the-builds-settings-stay.md) | stands |
 | 572 | [A quiet node serves its crowd on one thread](572-a-quiet-node-works-on-one-thread.md) | stands |
 | 213 | [Soft-RoCE never resends a fenced verb](213-soft-roce-never-resends-a-fenced-verb.md) | stands |
+| 641 | [The kernel's count vouches for a stop only within one mount](641-a-count-vouches-for-one-mount.md) | stands |
 
 ## Running a pool
 
@@ -271,6 +273,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 430 | [SQL's rows go straight to the pool, and Spark's own writer is the way back](430-sql-rows-go-straight-to-the-pool.md) | stands |
 | 431 | [Spark's times with the plug-in's own writer and reader](431-spark-with-its-own-writer.md) | met on one machine |
 | 610 | [A scratch directory](610-a-scratch-directory.md) | stands |
+| 640 | [A Dask barrier may run twice](640-a-barrier-may-run-twice.md) | stands |
 | 680 | [Spark on separate machines](680-spark-on-separate-machines.md) | stands |
 | 681 | [A review of the scratch directory](681-a-review-of-the-scratch-directory.md) | stands |
 

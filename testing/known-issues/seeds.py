@@ -23,7 +23,7 @@ def crowd_of_distant_callers_at_a_tiny_ring():
 @expected_to_fail(r"starved: client \d+ got no page in 1s")
 def far_caller_beside_one_rival():
     """One busy client keeps grabbing and returning a pool's pages. A caller that is 300 ms away must get one
-    within a second. This seed runs the script `far_caller_beside_one_rival`."""
+    within a second. This seed runs the script `farther_caller_beside_one_rival`."""
     require_seed("turns", 2000000001)
 
 @expected_to_fail(r"stuck: Err\(\w+\), not Ok\(\(\)\), after 1s")
