@@ -37,6 +37,9 @@ pub struct Args {
     /// Run only this seed, and print all that happens
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first_seed", "json"])]
     trace: Option<u64>,
+    /// Instead, list the suites and scenes, each with the number of seeds that the tests run
+    #[arg(long, exclusive = true)]
+    list: bool,
     /// Instead, time the grabs that find the reserve empty, on a full-size server at its peak
     #[arg(long, conflicts_with_all = ["suite", "seeds", "first_seed", "trace"])]
     cold_grabs: bool,
@@ -61,7 +64,12 @@ fn suites() -> PossibleValuesParser {
 pub fn run(args: Args) -> Result<()> {
     let threads = args.threads.or(std::thread::available_parallelism().ok());
     let threads = threads.map_or(1, NonZero::get);
-    if args.cold_grabs {
+    if args.list {
+        for Scene { name, seeds, .. } in Scene::names().filter_map(Scene::named) {
+            writeln!(std::io::stdout(), "{name} {}", seeds.end - seeds.start)?;
+        }
+        return Ok(());
+    } else if args.cold_grabs {
         return model::cold_grabs(args.json);
     } else if let Some(names) = &args.model {
         return model::run(names, args.scale, args.first_seed.unwrap_or(0), threads, args.json);
