@@ -91,6 +91,12 @@ impl Census<'_> {
         if absent.is_empty() || is_enough { Ok(heirs) } else { Err(Obstacle::Absent(absent)) }
     }
 
+    /// Whether a warden that the rolls list as a standby has not answered.
+    pub fn misses_a_standby(&self) -> bool {
+        let cards = self.rolls.cards(Role::Standby);
+        cards.iter().any(|card| self.heir(card, &cards).is_none())
+    }
+
     /// Whether the rolls that were read must name every voter, and show this candidate to all
     /// others. A voter is on most rolls already, so half of the servers are enough for it.
     pub fn check_servers(&self, candidate: &Status) -> Result<(), Obstacle> {

@@ -29,6 +29,10 @@ use crate::run::Run;
 /// stall for ever if runs end in the middle of a change of voters.
 const STALL_MAX: Duration = Duration::from_secs(5);
 
+/// For how long a lone voter waits for a silent standby, which may have the only current log. A standby that is
+/// running is silent for a moment too, since it ends its run when it finds that the voter has restarted.
+const STANDBY_WAIT: Duration = Duration::from_secs(3);
+
 /// What a step has led to.
 pub enum Next {
     /// The reason is for an operator.
@@ -42,11 +46,13 @@ pub struct Seeker<'a> {
     rolls: Rolls,
     /// Since when everybody has answered, and nobody has led.
     stalled_since: Option<Instant>,
+    /// Since when some standby on the rolls has been silent at every look.
+    missed_since: Option<Instant>,
 }
 
 impl Seeker<'_> {
     pub fn new(run: &Run) -> Seeker<'_> {
-        Seeker { run, rolls: Rolls::default(), stalled_since: None }
+        Seeker { run, rolls: Rolls::default(), stalled_since: None, missed_since: None }
     }
 
     pub async fn step(&mut self) -> io::Result<Next> {
@@ -128,6 +134,8 @@ impl Seeker<'_> {
         answers: &[Status],
     ) -> Result<Option<(Era, Membership)>, Obstacle> {
         let census = Census { rolls: &self.rolls, answers };
+        self.missed_since =
+            census.misses_a_standby().then(|| self.missed_since.unwrap_or_else(now));
         let turn = census.is_turn_of(&own.card);
         let is_candidate = matches!(turn, Ok(true));
         if is_candidate {
@@ -143,7 +151,9 @@ impl Seeker<'_> {
             self.rolls.change(Change { era: EraWord::default(), put, drops: &|_| false }).await;
             return turn.map(|_| None);
         }
-        if !turn? {
+        let awaits_standby = self.missed_since.is_some_and(|since| now() - since < STANDBY_WAIT)
+            && !planted!("lone-voter-awaits-no-standby");
+        if !turn? || awaits_standby && census.required()?.iter().all(|it| it.card == own.card) {
             return Ok(None);
         }
 

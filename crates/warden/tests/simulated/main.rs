@@ -58,6 +58,7 @@ scenes! {
     a_warden_keeps_its_old_log_until_it_has_caught_up: 8,
     the_first_commit_after_a_cold_start_survives_its_leaders_disk: 8,
     a_standby_has_the_log_of_a_lone_voter_that_lost_its_disk: 8,
+    a_lone_voter_waits_a_moment_for_its_standby: 8,
     a_warden_waits_for_a_candidate_that_it_has_promised: 8,
     the_leader_replaces_a_voter_that_is_gone_and_at_last_drops_one: 8,
     a_voter_that_was_replaced_behind_a_cut_enrols_again: 8,

@@ -178,6 +178,23 @@ pub async fn a_standby_has_the_log_of_a_lone_voter_that_lost_its_disk(world: Rc<
     world.settle(0..2).await;
 }
 
+/// The same after a power cut, from which the standby comes back a little later.
+pub async fn a_lone_voter_waits_a_moment_for_its_standby(world: Rc<World>) {
+    let voter = world.settle(0..2).await;
+    world.clients_rest.set(true);
+    world.sleep(ms(500)).await;
+    world.kill(1 - voter);
+    world.replace_disk(voter, Vec::new());
+    world.start(voter);
+    world.nap(2500).await;
+    let voter = world.settle(0..2).await;
+    // It does not wait for ever.
+    world.kill(1 - voter);
+    restart(&world, [voter]);
+    world.sleep(ms(5000)).await;
+    assert!(world.leader().is_some(), "a lone voter needs its standby");
+}
+
 /// The standby has an entry that the voter's full disk refused, so it is the candidate. No roll can
 /// tell the voter of that.
 pub async fn a_warden_waits_for_a_candidate_that_it_has_promised(world: Rc<World>) {
