@@ -33,9 +33,9 @@ typedef enum keelring_status {
   KEELRING_OK = 0,
   // Every server answered, and none has a free page.
   KEELRING_EMPTY = 1,
-  // The call could not finish in time. Trying again may work.
+  // The call could not finish in time, or the wardens had no majority. Trying again may work.
   KEELRING_BUSY = 2,
-  // The same, while a server that matters is unreachable.
+  // A server that matters is unreachable. Trying again may work.
   KEELRING_UNREACHABLE = 3,
   // Some pages are free, but fewer than keelring_grab_exact() asked for.
   KEELRING_TOO_FEW = 4,
@@ -64,9 +64,10 @@ typedef enum keelring_status {
   KEELRING_OVER_LIMIT = 15,
   // An operator has evicted the client. Its pages are gone, and it will not rejoin.
   KEELRING_EVICTED = 16,
-  // The parcel was freed, or its group has ended, or a server has lost its memory.
+  // The parcel was freed, or its group has ended, or every server that had it has lost its memory.
+  // For a list, the group may have lost parcels.
   KEELRING_GONE = 17,
-  // The group was closed, or no member renewed it in time. Leave it, and join it anew.
+  // The group was closed, or had no member for its keep time. Leave it, and join it anew.
   KEELRING_GROUP_ENDED = 18,
   // A server has no room for another parcel, or for another group.
   KEELRING_TABLE_FULL = 19,
@@ -242,7 +243,7 @@ typedef struct keelring_stats {
   uint64_t reserved;
   // Returned pages that are not in the ring yet.
   uint64_t outbox;
-  // Pages that workers have now. A return shows here within a quarter of a second.
+  // Pages that workers have now. A return shows here within half a second.
   uint64_t held;
   // Grabs that the reserve could not serve at once.
   uint64_t cold_grabs;
@@ -296,7 +297,8 @@ typedef struct keelring_stats {
 typedef struct keelring_server_stats {
   // The sizeof this struct.
   size_t size;
-  // One if it has answered lately and may be used, and otherwise zero.
+  // One if it has answered lately and may be used, and otherwise zero. In a pool of over four
+  // servers a client leaves most alone, and those have zero too.
   uint64_t reachable;
   // Its pages in the reserve.
   uint64_t reserved;
@@ -362,8 +364,10 @@ const char *keelring_last_error(void);
 
 // Joins the group of this name, and creates it if there is none. The name is 1 to 64 bytes of
 // printable UTF-8. The group outlasts its last member by `keep_us`, which is raised to one lease
-// and may be up to 7 days. A new group needs more than half of the servers, and a longer keep time
-// needs all that have the group. Without them, the status is `KEELRING_UNREACHABLE`.
+// and may be up to 7 days. If the members choose different times, the longest counts.
+//
+// Joining, listing, closing and a group's first seal on each server need a majority of the pool's
+// wardens. Without one they give KEELRING_BUSY, after the client's transfer deadline.
 enum keelring_status keelring_join_group(const struct keelring_client *client,
                                          const char *name,
                                          uint64_t keep_us,
@@ -374,12 +378,15 @@ enum keelring_status keelring_join_group(const struct keelring_client *client,
 enum keelring_status keelring_leave_group(struct keelring_group *group);
 
 // Ends the group for all its members, and gives every parcel's pages back. Closing it again does
-// no harm. Call keelring_leave_group() afterwards. KEELRING_GONE means that the group has ended, but
-// what is left of an earlier group still has its name, so the next join gets that one.
+// no harm. Call keelring_leave_group() afterwards. Joining the name again makes a new group.
+//
+// If one of the group's servers is silent, the status is KEELRING_UNREACHABLE. The group has ended all
+// the same, and its pages there come back with the server.
 enum keelring_status keelring_close_group(const struct keelring_group *group);
 
 // Calls `visit` for each of the group's parcels, in the order of their keys. It fails, and visits
-// none, unless every server answers. It gives KEELRING_GONE once a server has lost its share of the group.
+// none, while a server is silent that may have a parcel's only copy. It gives KEELRING_GONE once
+// the group may have lost a parcel, as when a server has lost its memory or the wardens their disks.
 enum keelring_status keelring_list_parcels(const struct keelring_group *group,
                                            keelring_parcel_visitor visit,
                                            void *context);

@@ -20,7 +20,7 @@ pub struct Stats {
     pub reserved: u64,
     /// Returned pages that are not in the ring yet.
     pub outbox: u64,
-    /// Pages that workers have now. A return shows here within a quarter of a second.
+    /// Pages that workers have now. A return shows here within half a second.
     pub held: u64,
     /// Grabs that the reserve could not serve at once.
     pub cold_grabs: u64,
@@ -81,7 +81,8 @@ unsafe impl Versioned for Stats {
 pub struct ServerStats {
     /// The sizeof this struct.
     pub size: usize,
-    /// One if it has answered lately and may be used, and otherwise zero.
+    /// One if it has answered lately and may be used, and otherwise zero. In a pool of over four
+    /// servers a client leaves most alone, and those have zero too.
     pub reachable: u64,
     /// Its pages in the reserve.
     pub reserved: u64,

@@ -18,9 +18,9 @@ pub enum Status {
     KEELRING_OK = 0,
     /// Every server answered, and none has a free page.
     KEELRING_EMPTY = 1,
-    /// The call could not finish in time. Trying again may work.
+    /// The call could not finish in time, or the wardens had no majority. Trying again may work.
     KEELRING_BUSY = 2,
-    /// The same, while a server that matters is unreachable.
+    /// A server that matters is unreachable. Trying again may work.
     KEELRING_UNREACHABLE = 3,
     /// Some pages are free, but fewer than keelring_grab_exact() asked for.
     KEELRING_TOO_FEW = 4,
@@ -49,9 +49,10 @@ pub enum Status {
     KEELRING_OVER_LIMIT = 15,
     /// An operator has evicted the client. Its pages are gone, and it will not rejoin.
     KEELRING_EVICTED = 16,
-    /// The parcel was freed, or its group has ended, or a server has lost its memory.
+    /// The parcel was freed, or its group has ended, or every server that had it has lost its memory.
+    /// For a list, the group may have lost parcels.
     KEELRING_GONE = 17,
-    /// The group was closed, or no member renewed it in time. Leave it, and join it anew.
+    /// The group was closed, or had no member for its keep time. Leave it, and join it anew.
     KEELRING_GROUP_ENDED = 18,
     /// A server has no room for another parcel, or for another group.
     KEELRING_TABLE_FULL = 19,

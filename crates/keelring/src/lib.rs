@@ -15,8 +15,8 @@
 //!
 //! One [`Client`] serves all the threads of a process. A thread *grabs* a [`Page`] from the client's
 //! local cache, and *returns* the page by dropping it. One background thread refills the cache, and
-//! renews the client's *lease* on each server. If the process dies, its leases expire, and the
-//! other clients recover its pages.
+//! renews the client's *lease* on each server that it uses. If the process dies, its leases expire, and the
+//! wardens or other clients recover its pages.
 //!
 //! # Where to look
 //!

@@ -41,7 +41,8 @@ impl ParcelRef {
         self.0.len()
     }
 
-    /// The number of the server that has the parcel's root, or the whole of a one-server parcel.
+    /// The number of the server where the parcel's root, or the whole of a one-server parcel, was put.
+    /// A drain or a repair may have moved it since.
     #[getter]
     fn server(&self) -> usize {
         self.0.server()

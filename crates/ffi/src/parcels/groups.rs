@@ -12,8 +12,10 @@ use crate::status::{Result, Status, call};
 
 /// Joins the group of this name, and creates it if there is none. The name is 1 to 64 bytes of
 /// printable UTF-8. The group outlasts its last member by `keep_us`, which is raised to one lease
-/// and may be up to 7 days. A new group needs more than half of the servers, and a longer keep time
-/// needs all that have the group. Without them, the status is `KEELRING_UNREACHABLE`.
+/// and may be up to 7 days. If the members choose different times, the longest counts.
+///
+/// Joining, listing, closing and a group's first seal on each server need a majority of the pool's
+/// wardens. Without one they give KEELRING_BUSY, after the client's transfer deadline.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_join_group(
     client: *const Client,
@@ -41,8 +43,10 @@ pub unsafe extern "C" fn keelring_leave_group(group: *mut Group) -> Status {
 }
 
 /// Ends the group for all its members, and gives every parcel's pages back. Closing it again does
-/// no harm. Call keelring_leave_group() afterwards. KEELRING_GONE means that the group has ended, but
-/// what is left of an earlier group still has its name, so the next join gets that one.
+/// no harm. Call keelring_leave_group() afterwards. Joining the name again makes a new group.
+///
+/// If one of the group's servers is silent, the status is KEELRING_UNREACHABLE. The group has ended all
+/// the same, and its pages there come back with the server.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_close_group(group: *const Group) -> Status {
     // SAFETY: the header's rules for pointers.
@@ -50,7 +54,8 @@ pub unsafe extern "C" fn keelring_close_group(group: *const Group) -> Status {
 }
 
 /// Calls `visit` for each of the group's parcels, in the order of their keys. It fails, and visits
-/// none, unless every server answers. It gives KEELRING_GONE once a server has lost its share of the group.
+/// none, while a server is silent that may have a parcel's only copy. It gives KEELRING_GONE once
+/// the group may have lost a parcel, as when a server has lost its memory or the wardens their disks.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_list_parcels(
     group: *const Group,

@@ -34,7 +34,7 @@ class EvictedError(LostError):
 
 
 class ParcelGoneError(LostError):
-    """The parcel was freed, its group ended, or its server lost its memory."""
+    """The parcel was freed, its group ended, or every server that had it lost its memory."""
 
 
 class GroupEndedError(LostError):

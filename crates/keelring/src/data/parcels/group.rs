@@ -271,7 +271,7 @@ impl Group {
     ///
     /// # Errors
     ///
-    /// A server is silent, or the group has ended.
+    /// A server is silent, the wardens have no majority, or the group has ended.
     pub fn list_surviving(&self) -> Result<Vec<ListedParcel>> {
         self.listing(async |channels, Listing { parcels, loss }| match loss {
             Some(_) => without_the_lost(channels, parcels).await,

@@ -129,7 +129,8 @@ impl Client {
     /// - [`Busy::TimedOut`](crate::Busy::TimedOut): the deadline passed. Under overload, a transfer
     ///   that has waited for over half of its time may fail up to 0.3 s and a round trip sooner.
     /// - [`Busy::Unreachable`](crate::Busy::Unreachable): a server is silent. The first transfer
-    ///   takes about 0.25 s to learn that, and later ones fail at once.
+    ///   takes about 0.25 s to learn that, and later ones fail at once. They wait for a node that was stopped in good order, and with
+    ///   [`patient_transfers`](crate::Options::patient_transfers) for any.
     /// - [`Error::LeaseLost`](crate::Error::LeaseLost), [`Error::Closed`](crate::Error::Closed),
     ///   [`Error::Forked`](crate::Error::Forked): a page is no longer this process's.
     /// - [`Invalid`](crate::Invalid): a range overruns its page, or a page is another client's.

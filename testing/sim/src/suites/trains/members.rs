@@ -21,7 +21,7 @@ scene!("leases/train-with-groups", 0..18, |seed, traced| {
     run(seed, traced, [3, 9, 19][seed as usize % 3], false)
 });
 scene!("leases/train-with-many-groups", 2_000_000_000..2_000_000_012, |seed, traced| {
-    run(seed, traced, [40, 100, 300][(seed - 2_000_000_000) as usize % 3], false)
+    run(seed, traced, [40, 100, 300][seed.wrapping_sub(2_000_000_000) as usize % 3], false)
 });
 scene!("leases/train-with-seals", 0..64, |seed, traced| run(seed, traced, 1, true));
 
