@@ -5,7 +5,7 @@ use std::num::NonZero;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::builder::{PossibleValue, PossibleValuesParser};
-use keelring_sim::{Model, Report, Scene};
+use keelring_sim::{Model, Report, Scene, Suite};
 
 use crate::model;
 
@@ -14,8 +14,7 @@ const LAST_LINES: usize = 40;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Random faults on tiny pools; every fault between every two verbs of one script; long and
-    /// large runs; a crowd that fights for too few pages; several servers; or corrupted memory
+    /// A suite, or a scene such as leases/trains. --list names the scenes
     #[arg(long, default_value = "storms")]
     #[arg(value_parser = suites())]
     suite: String,
@@ -55,10 +54,12 @@ pub struct Args {
     scale: u32,
 }
 
-/// The help leaves out the scenes that are only some of a suite's seeds.
+/// The help describes the suites, and leaves out the hundreds of scenes.
 fn suites() -> PossibleValuesParser {
-    let hidden = Scene::numbered_names().map(|name| PossibleValue::new(name).hide(true));
-    PossibleValuesParser::new(Scene::names().map(PossibleValue::new).chain(hidden))
+    let suites = Suite::ALL.map(|(name, suite)| PossibleValue::new(name).help(suite.description()));
+    let scenes = Scene::declared().into_iter().map(|it| it.name).chain(Scene::numbered_names());
+    let scenes = scenes.map(|name| PossibleValue::new(name).hide(true));
+    PossibleValuesParser::new(suites.into_iter().chain(scenes))
 }
 
 pub fn run(args: Args) -> Result<()> {
