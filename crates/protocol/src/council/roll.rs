@@ -81,7 +81,7 @@ impl Card {
 /// What a roll says about a card.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// The warden keeps a copy of the log. A cold start asks it, but does not wait for it.
+    /// The warden keeps a copy of the log. A cold start asks it, but can do without it.
     Standby = 0,
     /// The warden votes, or may be about to. No cold start can do without it.
     Voter = 1,
