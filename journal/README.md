@@ -233,6 +233,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 121 | [A rebooted server comes back by itself](121-servers-come-back-by-themselves.md) | changed by 380 |
 | 122 | [The units are tested in a guest, and a local pool fits its machine](122-units-that-are-booted-and-a-pool-that-fits.md) | stands |
 | 370 | [The wardens decide, with `openraft` and `redb`](370-wardens-decide-with-raft.md) | stands |
+| 691 | [A lone voter waits a moment for its standby](691-a-lone-voter-waits-for-its-standby.md) | stands |
 | 371 | [Every start of a warden is a new member, with an empty log](371-every-start-is-a-new-member.md) | stands |
 | 372 | [Wardens enrol themselves, through a roll on each server](372-wardens-enrol-through-the-servers.md) | stands |
 | 380 | [The wardens decide the pool's map](380-the-wardens-decide-the-map.md) | stands |

@@ -80,6 +80,7 @@ pub(super) fn perform(
             "to a batch" => scenario.geometry.batch = count,
             "seats" => scenario.geometry.seats = count,
             "slots" => scenario.geometry.parcel_slots = count,
+            "disorder" => scenario.disorder = count.into(),
             "steady" => is_restless = false,
             "rdma" => scenario.rdma = true,
             "tcp" => {}
