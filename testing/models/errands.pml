@@ -12,6 +12,7 @@
  *   UNDO_ONCE        the driver forgets a cancelled claim after one undo
  *   UNDO_OWN_TAKE    the driver undoes a cancelled claim although it has taken that batch itself
  *   RESUME_LENT      the driver resumes without recalling its kit
+ *   TAKE_ADOPTED     another worker takes the rest of the batch although the driver has adopted it
  */
 
 mtype = { EMPTY, FULL, TAKING, HOME, ARMED, OUT, CLAIMING, CANCELLED, WON, BACK };
@@ -34,6 +35,10 @@ bit is_home = 1;
 /* How many holders the batch has. */
 byte holders;
 
+/* Whether the cell's word says that the rest of an errand's batch is left, and how many have got that rest. */
+bit is_left;
+byte heirs;
+
 inline undo(owner) { d_step { if :: state == TAKING && tag == owner -> state = FULL; tag = 0 :: else fi } }
 
 inline recall() {
@@ -43,7 +48,8 @@ inline recall() {
     :: cell == CLAIMING -> cell = CANCELLED; doubt = kit_tag
     :: cell == CANCELLED
     :: else ->
-       if :: cell == WON -> open = kit_tag :: cell != WON && has_claimed -> doubt = kit_tag :: else fi;
+       if :: cell == WON -> open = kit_tag; heirs = heirs + is_left
+       :: cell != WON && has_claimed -> doubt = kit_tag :: else fi;
        cell = HOME; has_claimed = 0; is_home = 1
     fi
   }
@@ -102,7 +108,7 @@ end:
 #elif defined(UNPUBLISHED)
           :: cell == OUT -> cell = WON; holders++; goto end
 #endif
-          :: cell == CLAIMING -> cell = WON; holders++; goto end
+          :: cell == CLAIMING -> cell = WON; holders++; is_left = 1; goto end
           :: else
           fi
         }
@@ -111,6 +117,16 @@ end:
 leave:
      cell = BACK
   od
+}
+
+proctype other_worker() {
+end:
+  cell == WON;
+#ifdef TAKE_ADOPTED
+  atomic { is_left = 0; heirs++ }
+#else
+  atomic { if :: cell == WON -> assert(state == TAKING && tag == generation); is_left = 0; heirs++ :: else fi }
+#endif
 }
 
 proctype network() {
@@ -139,6 +155,6 @@ end:
 #endif
 
 init {
-  atomic { run driver(); run worker(); run network(); run rival() }
-  atomic { holders > 1 || holders && state == FULL || is_hidden -> assert(false) }
+  atomic { run driver(); run worker(); run other_worker(); run network(); run rival() }
+  atomic { holders > 1 || heirs > 1 || holders && state == FULL || is_hidden -> assert(false) }
 }

@@ -2,6 +2,7 @@
 //
 //     engine LIBRARY POOL crowded
 //     engine LIBRARY POOL first
+//     engine LIBRARY POOL idle
 //     engine LIBRARY POOL aged PROCESSES THREADS HELD BATCH PAGES_PER_S
 //
 // LIBRARY may be "nothing", for calls that do nothing. Their figures are the machine's own.
@@ -185,6 +186,33 @@ static void first(const char *library, const char *pool) {
            NEWCOMERS, quantile(first_returns, NEWCOMERS, 0.5));
 }
 
+// ---- idle: each of many processes sleeps for a second, and then grabs one page and returns it.
+
+enum { SLEEPERS = 64, SLEEPS = 16 };
+
+static void idle(const char *library, const char *pool) {
+    float *grabs = resident(SLEEPERS * SLEEPS * sizeof *grabs, MAP_SHARED);
+    uint64_t begins = now() + 2000ull * MS;
+    for (size_t at = 0; at < SLEEPERS; at++) {
+        if (fork()) continue;
+        connect_client(library, pool);
+        for (size_t round = 0; round <= SLEEPS; round++) {
+            keelring_page page = {0};
+            sleep_until(begins + (round * SLEEPERS + at) * 1000 * MS / SLEEPERS);
+            now();
+            uint64_t began = now();
+            keelring_status status = grab(client, &page);
+            uint64_t grabbed = now();
+            require(status == KEELRING_OK && return_page(page) == KEELRING_OK, "grab and return");
+            if (round) grabs[(round - 1) * SLEEPERS + at] = (grabbed - began) / 1e3;
+        }
+        exit(client && close_client(client) != KEELRING_OK);
+    }
+    for (int status; wait(&status) > 0;) require(status == 0, "run every process");
+    printf("idle: grab us p50 %.1f p90 %.1f p99 %.1f\n", quantile(grabs, SLEEPERS * SLEEPS, 0.5),
+           quantile(grabs, SLEEPERS * SLEEPS, 0.9), quantile(grabs, SLEEPERS * SLEEPS, 0.99));
+}
+
 // ---- aged: each process holds many pages. In a turn, a thread returns some at random, whichever
 // thread grabbed them, and grabs as many. Every page is replaced a few times before timing begins.
 
@@ -280,6 +308,8 @@ int main(int count, char **words) {
         crowded(words[1], words[2]);
     } else if (count == 4 && strcmp(words[3], "first") == 0) {
         first(words[1], words[2]);
+    } else if (count == 4 && strcmp(words[3], "idle") == 0) {
+        idle(words[1], words[2]);
     } else {
         require(count == 9 && strcmp(words[3], "aged") == 0, "understand the arguments; see engine.c");
         setpgid(0, 0);

@@ -35,6 +35,9 @@ pub const LIST_EXTENTS_MAX: usize = 256;
 /// The most bytes in one list.
 pub const LIST_BYTES_MAX: usize = 1 << 20;
 
+/// Beyond those limits, a list may end with one more extent of up to so many bytes.
+pub const TRAILER_LEN_MAX: usize = 256;
+
 /// The most lists that may be outstanding on one channel.
 pub const LISTS_MAX: usize = 2;
 

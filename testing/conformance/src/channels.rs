@@ -6,6 +6,7 @@ use keelring_verbs::channel::Class::{Bulk, Small};
 use keelring_verbs::channel::Direction::{Read, Write};
 use keelring_verbs::channel::{
     Channel, ChannelError, Class, Direction, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX, LISTS_MAX,
+    TRAILER_LEN_MAX,
 };
 use keelring_verbs::event_loop::sleep;
 use keelring_verbs::{KEEP_ALIVE, Session};
@@ -85,6 +86,23 @@ pub async fn scattered_bytes_come_back<R: Fixture>() {
         }
         assert!(into == written, "{count} extents of {len} bytes");
     }
+}
+
+/// A full list has room for one more short extent.
+pub async fn a_full_list_carries_a_trailer<R: Fixture>() {
+    let fixture = R::start(false);
+    let session = connect(&fixture).await;
+    let mut from = Vec::from_iter((0..LIST_BYTES_MAX + TRAILER_LEN_MAX).map(|at| (at % 251) as u8));
+    let mut into = vec![0; from.len()];
+    for (direction, bytes) in [(Write, &mut from), (Read, &mut into)] {
+        let pages = (0..).step_by(8192).zip(bytes.chunks_mut(LIST_BYTES_MAX / LIST_EXTENTS_MAX));
+        let list = Vec::from_iter(pages.map(|(address, bytes)| extent(address, bytes)));
+        let mut channel = open(&*session, Bulk);
+        // SAFETY: the buffers outlive the channel.
+        unsafe { channel.post(direction, &list) };
+        complete(&mut *channel, 1).await.unwrap();
+    }
+    assert!(into == from);
 }
 
 /// A writer raises a flag and then its data. A reader of the data and then the flag must never find

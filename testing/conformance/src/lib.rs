@@ -113,6 +113,7 @@ macro_rules! conformance_tests {
         );
         $crate::conformance_tests!($fixture, channels:
             scattered_bytes_come_back
+            a_full_list_carries_a_trailer
             a_channel_fails_alone
             an_ordered_channel_reads_its_lists_in_turn
             dropping_a_channel_revokes_its_writes

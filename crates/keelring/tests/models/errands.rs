@@ -7,6 +7,7 @@ use loom::cell::Cell;
 
 use crate::errand_cell::{ErrandCell, Recalled};
 use crate::on;
+use crate::sync::AtomicU64;
 
 /// The cell, and a kit that loom watches for races.
 #[derive(Default)]
@@ -25,7 +26,7 @@ fn run_errand(Depot { cell, kit }: &Depot) -> (bool, bool) {
     kit.set(kit.get() + 1);
     let has_claimed = cell.publish(TICKET);
     kit.set(kit.get());
-    let has_kept = has_claimed && cell.confirm(1).is_some();
+    let has_kept = has_claimed && cell.confirm(1, 1);
     if !has_kept {
         cell.leave();
     }
@@ -46,7 +47,7 @@ pub fn a_claim_is_adopted_or_suspected() {
         recalled
     });
     let (has_claimed, has_kept) = worker.join().unwrap();
-    assert_eq!((recalled[0] == Recalled::Won, depot.cell.kept()), (has_kept, has_kept.into()));
+    assert_eq!((recalled[0] == Recalled::Won(1), depot.cell.kept()), (has_kept, has_kept.into()));
     assert_eq!(recalled[0] == Recalled::Away(Some(TICKET)), has_claimed && !has_kept);
 }
 
@@ -57,15 +58,24 @@ pub fn one_worker_has_the_kit() {
     assert_eq!(workers.map(|worker| u8::from(worker.join().unwrap().1)).iter().sum::<u8>(), 1);
 }
 
-/// The review that a worker's first wake-up brings sees its claim, or the worker wakes the thread again.
-pub fn a_confirmed_claim_is_seen() {
-    let shared = Rc::new((ErrandCell::default(), crate::sync::AtomicU64::new(0)));
-    shared.0.arm();
-    assert!(shared.0.enter() && shared.0.publish(TICKET));
-    let worker = on(&shared, |(cell, wake_ups)| {
-        wake_ups.store((cell.confirm(1) == Some(true)).into(), Relaxed)
+/// A batch's second page goes to a second worker or to the driver. That worker has read the page that the first
+/// wrote, and has finished reading before the driver may reuse its place.
+pub fn a_leftover_is_taken_or_adopted() {
+    let shared = Rc::<(ErrandCell, AtomicU64, AtomicU64)>::default();
+    let (cell, page, copy) = &*shared;
+    cell.arm();
+    assert!(cell.enter() && cell.publish(TICKET));
+    let second = on(&shared, |(cell, page, copy)| {
+        cell.take(5, |taken| {
+            copy.store(page.load(Relaxed), Relaxed);
+            Some(taken)
+        })
     });
-    let is_seen = shared.0.watch();
-    worker.join().unwrap();
-    assert!(is_seen || shared.1.load(Relaxed) == 1);
+    page.store(9, Relaxed);
+    assert!(cell.confirm(1, 2));
+    let (recalled, copied) = (cell.recall(), copy.load(Relaxed));
+    match second.join().unwrap() {
+        Some(taken) => assert_eq!((taken, recalled, copied), (1..2, Recalled::Won(2), 9)),
+        None => assert_eq!(recalled, Recalled::Won(1)),
+    }
 }

@@ -104,7 +104,7 @@ fn the_errand_cell() {
         "protocol/src/client/cache/errand_cell.rs",
         errands::a_claim_is_adopted_or_suspected,
         errands::one_worker_has_the_kit,
-        errands::a_confirmed_claim_is_seen
+        errands::a_leftover_is_taken_or_adopted
     );
 }
 

@@ -8,8 +8,8 @@ use keelring_verbs::tcp::WireFault;
 use crate::tcp::buffers::Spares;
 use crate::tcp::machine::EmulatedServer;
 
-/// Sleeping and waking costs more than a wait this short, and would overshoot it.
-pub(crate) const SPIN_NS_MAX: u64 = 10_000;
+/// A timer, a sleep and a wake-up cost more than a wait this short. See `journal/672-what-a-work-list-costs-a-node.md`.
+pub(crate) const SPIN_NS_MAX: u64 = 40_000;
 
 /// A session's own connection, or one of its channels. No call blocks on the socket.
 pub(crate) trait Peer: Send {

@@ -1,6 +1,8 @@
 //! What a ConnectX does and Soft-RoCE does not: slow calls, resets and long retransmissions. These
 //! need `scripts/stand-in`. Its faults strike a whole process, so they run one at a time.
 
+mod work_channels;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, Instant};

@@ -461,10 +461,10 @@ fn whoever_held_a_nodes_port_behind_a_tunnel_gets_no_session() {
 fn a_client_of_the_previous_wire_version_is_told_the_nodes() {
     let fixture = TcpFixture::start(false);
     run(async {
-        for older in [b"KEELWIRE\x05", b"KEELWIRE\x06", b"KEELWIRE\x07", b"KEELWIRE\x08"] {
+        for older in 5..10 {
             let mut stream = TcpStream::connect(fixture.config.listen).await.unwrap();
-            stream.write_all(&[&older[..], &[0; 140]].concat()).await.unwrap();
-            assert_eq!(receive(&mut stream, 9).await.unwrap(), b"KEELWIRE\x09");
+            stream.write_all(&[&b"KEELWIRE"[..], &[older], &[0; 140]].concat()).await.unwrap();
+            assert_eq!(receive(&mut stream, 9).await.unwrap(), b"KEELWIRE\x0a");
         }
     });
 }
@@ -491,7 +491,7 @@ impl Thief {
     /// Gives the node's nonce and age.
     async fn greet(&mut self) -> Option<Vec<u8>> {
         let tag = sign(&[b"tag", &self.opening]);
-        let message = [&b"KEELWIRE\x09"[..], &self.opening, &tag, &tag].concat();
+        let message = [&b"KEELWIRE\x0a"[..], &self.opening, &tag, &tag].concat();
         self.stream.write_all(&message).await.ok()?;
         Some(receive(&mut self.stream, LENS[1]).await?[10..34].into())
     }

@@ -13,10 +13,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
+use keelring_verbs::channel::TRAILER_LEN_MAX;
+
 use crate::layout::Layout;
 use crate::planted;
 
 const PLACES: usize = Layout::WRITE_SERIALS;
+const _: () = assert!(SerialCheck::LEN <= TRAILER_LEN_MAX);
 
 /// After so many lists of WRITEs without a check, the next list is posted behind one.
 const UNCHECKED_MAX: usize = PLACES / 4;

@@ -16,7 +16,9 @@
 //! head in front. The bytes of a WRITE are not signed, since they go straight to their place.
 
 use super::fault::WireFault;
-use crate::channel::{CHANNELS_MAX, Direction, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX};
+use crate::channel::{
+    CHANNELS_MAX, Direction, Extent, LIST_BYTES_MAX, LIST_EXTENTS_MAX, TRAILER_LEN_MAX,
+};
 use crate::handshake::Signer;
 
 /// The length of a request's head if the request has one extent.
@@ -68,7 +70,7 @@ impl<'a> ChannelHead<'a> {
     pub fn len_of(start: &[u8; HEAD_LEN_MIN]) -> Result<usize, WireFault> {
         match u32::from_le_bytes(start.as_chunks().0[1]) as usize {
             0 => Err(WireFault::Malformed),
-            count @ ..=LIST_EXTENTS_MAX => Ok(FIXED_LEN + count * EXTENT_LEN),
+            count if count <= LIST_EXTENTS_MAX + 1 => Ok(FIXED_LEN + count * EXTENT_LEN),
             _ => Err(WireFault::TooLarge),
         }
     }
@@ -99,7 +101,7 @@ impl<'a> ChannelHead<'a> {
                 return Err(WireFault::OutOfRange);
             }
             total += len;
-            if total > LIST_BYTES_MAX as u64 {
+            if total > (LIST_BYTES_MAX + TRAILER_LEN_MAX) as u64 {
                 return Err(WireFault::TooLarge);
             }
         }

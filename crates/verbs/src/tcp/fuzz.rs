@@ -7,7 +7,7 @@ use std::task::Waker;
 use super::channel_wire::{self, ChannelHead};
 use super::pipeline::Outstanding;
 use super::wire::{self, Request};
-use crate::channel::{Extent, LIST_BYTES_MAX};
+use crate::channel::{Extent, LIST_BYTES_MAX, TRAILER_LEN_MAX};
 use crate::{KeepAliveToken, Op, Verb, WorkList};
 
 const REGION_LEN: u64 = 1 << 22;
@@ -57,7 +57,7 @@ pub fn channel_head(bytes: &[u8]) -> bool {
     if let Some(direction) = head.direction {
         let mut again = Vec::new();
         channel_wire::put_head(&mut again, direction, head.channel, &extents);
-        assert!(again == bytes && head.len <= LIST_BYTES_MAX);
+        assert!(again == bytes && head.len <= LIST_BYTES_MAX + TRAILER_LEN_MAX);
     }
     true
 }

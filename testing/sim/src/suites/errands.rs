@@ -1,10 +1,13 @@
 //! Workers that claim a batch themselves, and that stall or die at each step of that.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use keelring_protocol::client::cache::{Errand, Flush};
+use futures_util::FutureExt;
+use keelring_protocol::base::timing::RENEWAL;
+use keelring_protocol::client::cache::{Errand, Flush, Platform};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Geometry, Slot, SlotState};
 use keelring_protocol::{Instant, Policy};
 
@@ -23,6 +26,7 @@ use crate::world::injection::{Injection, Kind};
 scene!("storms/errands", 0..300, run_storm, reaches ["ErrandAdopted", "ErrandCancelled", "errand_stall"]);
 scene!("storms/errand-steps", 0..96, run_steps, reaches["ErrandCancelled"]);
 scene!("grabs/errand-offers", 0..10, run_offers, reaches["ErrandAdopted"]);
+scene!("grabs/errand-leftovers", 0..32, run_leftovers, reaches["ErrandAdopted"]);
 
 /// The steps of an errand that has no ticket at hand. The fourth posts its claim.
 const STEPS: u64 = 6;
@@ -104,19 +108,27 @@ fn demand(world: &World, holds: bool, promise: &'static str, otherwise: &str) {
     }
 }
 
+fn is_taking(world: &World) -> bool {
+    let layout = &world.node.layout;
+    let slots = (0..layout.slots()).map(|slot| world.node.word(layout.slot(slot)));
+    slots.map(Slot::from_word).any(|slot| matches!(slot.state, SlotState::Taking(_)))
+}
+
 /// Waits for as long as a running driver may take to undo a claim, or to commit it.
 async fn expect_no_take(world: &World) {
     world.sleep(ms(1_000)).await;
-    let layout = &world.node.layout;
-    let is_taking = |slot| {
-        matches!(Slot::from_word(world.node.word(layout.slot(slot))).state, SlotState::Taking(_))
-    };
-    demand(
-        world,
-        !(0..layout.slots()).any(is_taking),
-        "late_return",
-        "a worker's claim hides a batch",
-    );
+    demand(world, !is_taking(world), "late_return", "a worker's claim hides a batch");
+}
+
+/// An operator soon formats a server that is refused, so this looks every millisecond.
+async fn expect_refusal(world: &World, within: Duration) {
+    for _ in 0..within.as_millis() {
+        world.sleep(ms(1)).await;
+        if FormatWord(world.node.word(FORMAT_WORD)) == FormatWord::POISONED {
+            return;
+        }
+    }
+    world.fail("double_hold", "a forgotten claim goes unnoticed".into());
 }
 
 /// A worker stops after each step in turn, and each thing happens meanwhile.
@@ -196,12 +208,11 @@ fn run_offers(seed: u64, traced: bool) -> Outcome {
                 .take()
                 .is_some_and(|mut errand| client.step_errand(&mut errand) == Poll::Ready(true));
         demand(world, has_page, "hung", "an errand has failed on a calm server");
+        client.cache.platform().wake_background();
         if seed.is_multiple_of(5) {
             // The session has carried nothing since the copy, and so goes on.
             faults::restore(world, copy);
-            world.sleep(ms(1)).await;
-            let is_refused = FormatWord(world.node.word(FORMAT_WORD)) == FormatWord::POISONED;
-            return demand(world, is_refused, "double_hold", "a forgotten claim goes unnoticed");
+            return expect_refusal(world, ms(1)).await;
         }
         world.sleep(us(100)).await;
         demand(
@@ -226,5 +237,71 @@ fn run_offers(seed: u64, traced: bool) -> Outcome {
         }
         world.sleep(ms(1_500)).await;
         demand(world, begin(&client).is_none(), "unsound", "an errand is on offer");
+    })
+}
+
+/// An errand wins while the driver sleeps, and each thing happens before the driver has adopted its claim.
+fn run_leftovers(seed: u64, traced: bool) -> Outcome {
+    World::run(scenario(seed), traced, async move |world| {
+        let client = cold_client(world).await;
+        let (copy, mut errand) = (world.node.memory.borrow().clone(), begin(&client));
+        advance(&client, &mut errand, STEPS - 1).await;
+        let mut waiter = pin!(client.grab(1, ms(5)));
+        if seed.is_multiple_of(8) {
+            demand(world, waiter.as_mut().now_or_never().is_none(), "stuck", "no grab waits");
+        }
+        let outcome = errand.take().map(|mut errand| client.step_errand(&mut errand));
+        demand(world, outcome == Some(Poll::Ready(true)), "hung", "a calm errand has failed");
+        let strike = |kind, span| world.inject(Injection { kind, span }, &client.process);
+        let expect = |wanted, count, promise| {
+            let got = client.grab_at_once(wanted).len();
+            demand(world, got == count, promise, &format!("a grab got {got} pages, not {count}"));
+        };
+        match seed % 8 {
+            0 => demand(world, waiter.now_or_never().is_some(), "hung", "a grab sleeps on"),
+            // The grab that uses up half of the batch wakes the driver, who offers the next errand.
+            1 => {
+                for is_offered in [false, true] {
+                    expect(1, 1, "hung");
+                    world.sleep(us(100)).await;
+                    let errand = Errand::begin(&*client.cache, 4, 4, ms(5));
+                    demand(world, errand.is_some() == is_offered, "stuck", "the wrong grab wakes");
+                }
+            }
+            // The driver adopts what is left at its next renewal.
+            2 => {
+                expect(1, 1, "hung");
+                expect_no_take(world).await;
+                client.grab_at_once(4);
+            }
+            3 => {
+                faults::restore(world, copy);
+                return expect_refusal(world, RENEWAL).await;
+            }
+            // The process is frozen until its validity window has ended, or its lease, and a worker runs first.
+            4 => {
+                strike(Kind::Pause, world.rng.pick(&[ms(1_500), ms(8_000)]));
+                world.sleep(ms(1_000)).await;
+                expect(1, 0, "guessed");
+                world.sleep(ms(8_000)).await;
+            }
+            5 => {
+                strike(Kind::Reset, Duration::ZERO);
+                world.sleep(world.rng.up_to(RENEWAL)).await;
+                client.grab_at_once(1);
+            }
+            6 => {
+                client.close();
+                expect(1, 0, "double_hold");
+            }
+            _ => {
+                expect(1, 1, "hung");
+                strike(Kind::Crash, Duration::ZERO);
+                world.sleep(ms(5_000)).await;
+            }
+        }
+        world.sleep(ms(500)).await;
+        expect_no_take(world).await;
+        lifecycle::conclude(world).await;
     })
 }

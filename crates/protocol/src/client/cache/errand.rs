@@ -9,6 +9,10 @@
 //! | 5. check   | the checksum, the validity window, and that nothing forbids the grab | the same |
 //! | 6. confirm | changes the cell, and keeps the first pages | an open take, which the driver adopts |
 //!
+//! Waking the background thread would cost the worker more than all of that. So the rest of the batch, its
+//! *leftovers*, stays where any grab can take it, until the driver next runs. Only the grab that uses up half of the
+//! batch wakes that thread. See `journal/670-an-errand-wakes-nobody.md`.
+//!
 //! An errand that fails at any step has given its grab nothing, and that goes on as a [`Grab`](super::Grab).
 
 use std::sync::MutexGuard;
@@ -20,11 +24,12 @@ use keelring_verbs::{Op, Verb};
 
 use super::grab::Sink;
 use super::kit::{ERRAND_PAGES_MAX, ERRAND_PATIENCE, Kit};
+use super::lease_state::Notices;
 use super::platform::Platform;
 use super::server_cache::ServerCache;
 use super::state::Cache;
 use crate::ring::Ticket;
-use crate::{HeldPage, Instant, planted};
+use crate::{HeldPage, Instant, LeaseId, planted};
 
 /// A take of one batch by a worker that keeps at least `least` of its pages, and at most `most`.
 pub struct Errand<'a, P: Platform + ?Sized> {
@@ -45,7 +50,8 @@ enum Stage {
     Publish(Ticket),
     Claim(Ticket),
     Check(Ticket, Instant),
-    Confirm,
+    /// Workers may have so many of the batch's pages.
+    Confirm(usize),
 }
 
 impl<'a, P: Platform + ?Sized> Errand<'a, P> {
@@ -58,7 +64,7 @@ impl<'a, P: Platform + ?Sized> Errand<'a, P> {
         most: usize,
         deadline: Duration,
     ) -> Option<Self> {
-        let is_warm = cache.servers[cache.likely_server()].reserve.len() >= least;
+        let is_warm = cache.at_hand(&cache.servers[cache.likely_server()]) >= least;
         let fits = least <= ERRAND_PAGES_MAX && deadline >= 2 * ERRAND_PATIENCE;
         if is_warm || !fits { None } else { Errand::enter(cache, least, most) }
     }
@@ -96,7 +102,7 @@ impl<'a, P: Platform + ?Sized> Errand<'a, P> {
             Stage::Publish(ticket) => self.publish(ticket),
             Stage::Claim(ticket) => self.claim(ticket),
             Stage::Check(ticket, until) => self.check(ticket, until),
-            Stage::Confirm => return Poll::Ready(self.confirm(sink)),
+            Stage::Confirm(len) => return Poll::Ready(self.confirm(len, sink)),
         };
         next.map(|stage| self.stage = stage).map_or(Poll::Ready(None), |()| Poll::Pending)
     }
@@ -139,13 +145,11 @@ impl<'a, P: Platform + ?Sized> Errand<'a, P> {
             [verb(layout.slot(claim.slot), cas), drawing(kit), verb(layout.body(claim.slot), read)];
         (kit.claimed, kit.claims) = (Some(ticket), kit.claims + 1);
         kit.channel.post("take.claim", &verbs).then_some(())?;
-        // This system call is dear, so it overlaps the round trip. The thread takes longer still to wake.
-        platform.wake_background();
         Some(Stage::Check(ticket, platform.now() + ERRAND_PATIENCE))
     }
 
     fn check(&mut self, ticket: Ticket, until: Instant) -> Option<Stage> {
-        let (now, least, most) = (self.cache.platform().now(), self.least, self.most);
+        let (now, depot) = (self.cache.platform().now(), &self.server.depot);
         let kit = self.kit();
         if !kit.channel.poll() {
             return (now < until).then_some(self.stage);
@@ -158,33 +162,29 @@ impl<'a, P: Platform + ?Sized> Errand<'a, P> {
             kit.claimed = None;
             return None;
         }
-        let mut ids = [[0; 4]; ERRAND_PAGES_MAX];
-        let batch = kit.batch(claim).filter(|batch| batch.len() >= least)?;
-        let kept = batch.len().min(most).min(kit.places.len());
-        ids[..kept].copy_from_slice(&batch[..kept]);
-        for (page, id) in kit.places.iter_mut().zip(&ids[..kept]) {
-            *page = HeldPage::new(u32::from_le_bytes(*id), page.position());
-        }
-        kit.kept = kept;
-        (kept >= least && (self.may_take() || planted!("errand-outlasts-its-window")))
-            .then_some(Stage::Confirm)
+        let batch = kit.batch(claim)?;
+        let len = batch.len().min(kit.places.len());
+        depot.set_ids(batch);
+        (len >= self.least && (self.may_take() || planted!("errand-outlasts-its-window")))
+            .then_some(Stage::Confirm(len))
     }
 
-    fn confirm(&mut self, sink: &mut impl Sink) -> Option<usize> {
+    fn confirm(&mut self, len: usize, sink: &mut impl Sink) -> Option<usize> {
         (!self.cache.is_closing()).then_some(())?;
-        let (kit, mut pages) = (self.kit(), [HeldPage::default(); ERRAND_PAGES_MAX]);
-        let (lease, pages) = (kit.lease, &mut pages[..kit.kept]);
-        pages.copy_from_slice(&kit.places[..kit.kept]);
+        let mut pages = [HeldPage::default(); ERRAND_PAGES_MAX];
+        let (lease, pages) =
+            (self.kit().lease, &mut pages[..len.min(self.most).min(ERRAND_PAGES_MAX)]);
+        self.server.depot.copy(0, pages);
         // The driver may want the kit as soon as the cell has changed.
         self.kit = None;
-        let Some(is_watched) = self.server.depot.cell.confirm(pages.len()) else {
+        if !self.server.depot.cell.confirm(pages.len(), len) {
             self.leave();
             return None;
-        };
-        if is_watched && !planted!("watched-errand-wakes-nobody") {
-            self.cache.platform().wake_background();
         }
-        self.server.cells.name(lease, pages);
+        if !planted!("leftovers-wake-no-waiter") {
+            self.cache.platform().wake_workers();
+        }
+        self.cache.hand_out(self.server, lease, 0, pages);
         self.cache.counters.cold_grabs.add(1);
         sink.append(lease, pages);
         Some(pages.len())
@@ -209,6 +209,41 @@ impl<'a, P: Platform + ?Sized> Errand<'a, P> {
 }
 
 impl<P: Platform + ?Sized> Cache<P> {
+    /// The pages of a server that a grab can have at once: its reserve, and an errand's leftovers.
+    #[inline]
+    pub(super) fn at_hand(&self, server: &ServerCache) -> usize {
+        let left = server.depot.cell.left();
+        server.reserve.len() + if left > 0 && self.allows_errands(server) { left } else { 0 }
+    }
+
+    /// Does for those leftovers what [`pop`](Self::pop) does for the reserve.
+    pub(super) fn pop_leftovers(
+        &self,
+        server: &ServerCache,
+        out: &mut [HeldPage],
+        notices: Notices,
+    ) -> Option<(LeaseId, usize)> {
+        let (lease, taken) = server.depot.cell.take(out.len(), |taken| {
+            let current = || (notices == Notices::Ignored).then(|| server.lease.current());
+            let lease = server.lease.settled().or_else(current)?;
+            server.depot.copy(taken.start, &mut out[..taken.len()]);
+            self.platform().preemption_point();
+            self.allows_errands(server).then_some((lease, taken))
+        })?;
+        self.hand_out(server, lease, taken.start, &out[..taken.len()]);
+        Some((lease, taken.len()))
+    }
+
+    /// Follows the CAS by which a worker has got these pages of a batch, from the `first` on.
+    fn hand_out(&self, server: &ServerCache, lease: LeaseId, first: usize, pages: &[HeldPage]) {
+        server.cells.name(lease, pages);
+        if (first..first + pages.len()).contains(&server.depot.cell.middle())
+            && !planted!("leftovers-run-out-unheard")
+        {
+            self.platform().wake_background();
+        }
+    }
+
     /// Whether the client may take a batch of this server whenever a worker lacks pages. One that has a limit
     /// may not, since no worker can tell what the other servers' drivers are about to take.
     pub(super) fn allows_errands(&self, server: &ServerCache) -> bool {

@@ -14,10 +14,12 @@
 //! worker ends CANCELLED, so no second worker enters while the first may still take a step.
 //!
 //! A recall and a confirmation change the same word. So either the driver adopts the claim, or the worker gets no page.
+//! While the word says WON, any worker may `take` more of the batch, by changing that word too.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use super::sync::AtomicU64;
+use super::sync::{AtomicU64, AtomicUsize};
 use crate::planted;
 
 const HOME: u64 = 0;
@@ -29,17 +31,20 @@ const WON: u64 = 5;
 const BACK: u64 = 6;
 const STATE: u64 = 7;
 
-/// The background thread has looked while the worker was out, and must be woken again.
-const WATCHED: u64 = 8;
+/// The most pages that workers get of one errand's batch.
+pub const ERRAND_BATCH_MAX: usize = 1024;
 
-/// Above those bits, the word counts the pages that workers have ever kept.
-const KEPT_SHIFT: u32 = 4;
+/// Above the state, the word counts the pages that workers have of this batch, and then of all batches.
+const USED_SHIFT: u32 = 3;
+const KEPT_SHIFT: u32 = USED_SHIFT + ERRAND_BATCH_MAX.ilog2() + 1;
 
 #[derive(Default)]
 pub struct ErrandCell {
     word: AtomicU64,
     /// The ticket of the slot that the worker claims.
     ticket: AtomicU64,
+    /// How many pages of the confirmed batch workers may have.
+    len: AtomicUsize,
 }
 
 /// What a driver finds when it wants its kit.
@@ -47,8 +52,8 @@ pub struct ErrandCell {
 pub enum Recalled {
     /// The driver has the kit, and no worker has any page from it.
     Home,
-    /// The driver has the kit, and must adopt its claim.
-    Won,
+    /// The driver has the kit, and must adopt its claim. Workers have so many of the batch's first pages.
+    Won(usize),
     /// A worker has the kit, and will get no page. If it has just been stopped on its way to a claim, which
     /// it may still post, this is the ticket.
     Away(Option<u64>),
@@ -58,12 +63,20 @@ fn with(word: u64, state: u64) -> u64 {
     word & !STATE | state
 }
 
+fn used(word: u64) -> usize {
+    (word >> USED_SHIFT) as usize % (2 * ERRAND_BATCH_MAX)
+}
+
+fn using(word: u64, pages: usize) -> u64 {
+    word + pages as u64 * (1 << USED_SHIFT | 1 << KEPT_SHIFT)
+}
+
 /// The calls of the background thread.
 impl ErrandCell {
     /// Lends the kit, which the driver has, to whoever enters first.
     pub fn arm(&self) {
         // Pairs with `enter`. No worker changes a word that says HOME.
-        self.word.store(with(self.word.load(Relaxed) & !WATCHED, ARMED), Release);
+        self.word.store(self.kept() << KEPT_SHIFT | ARMED, Release);
     }
 
     /// Takes the kit back, or else makes sure that its worker gets no page.
@@ -73,22 +86,20 @@ impl ErrandCell {
             OUT | CLAIMING => Some(with(word, CANCELLED)),
             _ => Some(with(word, HOME)),
         };
-        // Pairs with `publish`, `confirm` and `leave`.
+        // Pairs with `publish`, `confirm`, `take` and `leave`.
         let (Ok(before) | Err(before)) = self.word.fetch_update(Acquire, Relaxed, recall);
         match before & STATE {
-            WON => Recalled::Won,
+            WON => Recalled::Won(used(before)),
             CLAIMING => Recalled::Away(Some(self.ticket.load(Relaxed))),
             OUT | CANCELLED => Recalled::Away(None),
             _ => Recalled::Home,
         }
     }
 
-    /// Whether a worker has brought the kit back. If one is out, it will wake this thread when it has.
+    /// Whether a worker has brought the kit back.
     #[inline]
-    pub fn watch(&self) -> bool {
-        let watch = |word: u64| matches!(word & STATE, OUT | CLAIMING).then_some(word | WATCHED);
-        let (Ok(before) | Err(before)) = self.word.fetch_update(Relaxed, Relaxed, watch);
-        matches!(before & STATE, WON | BACK)
+    pub fn is_back(&self) -> bool {
+        matches!(self.word.load(Relaxed) & STATE, WON | BACK)
     }
 }
 
@@ -119,14 +130,48 @@ impl ErrandCell {
         self.word.fetch_update(Release, Relaxed, publish).is_ok()
     }
 
-    /// Gives the kit back with a claim that has won, and keeps so many of its pages, unless the driver has
-    /// cancelled the errand. Says whether the background thread must be woken again.
-    pub fn confirm(&self, kept: usize) -> Option<bool> {
+    /// Gives the kit back with a claim that has won `len` pages, and keeps the first of those. Says no if the driver
+    /// has cancelled the errand.
+    pub fn confirm(&self, kept: usize, len: usize) -> bool {
+        self.len.store(len, Relaxed);
         let confirm = |word: u64| {
             (word & STATE == CLAIMING || planted!("cancelled-errand-keeps-its-pages"))
-                .then_some(with(word, WON) + ((kept as u64) << KEPT_SHIFT))
+                .then_some(using(with(word, WON), kept))
         };
-        self.word.fetch_update(Release, Relaxed, confirm).ok().map(|word| word & WATCHED != 0)
+        self.word.fetch_update(Release, Relaxed, confirm).is_ok()
+    }
+
+    /// The place of the middle page in the last batch that was confirmed.
+    pub fn middle(&self) -> usize {
+        self.len.load(Relaxed) / 2
+    }
+
+    /// About how many pages of a confirmed batch are left to take.
+    #[inline]
+    pub fn left(&self) -> usize {
+        self.left_in(self.word.load(Relaxed))
+    }
+
+    #[inline]
+    fn left_in(&self, word: u64) -> usize {
+        let is_open = word & STATE == WON || planted!("adopted-batch-is-taken-from");
+        if is_open { self.len.load(Relaxed).saturating_sub(used(word)) } else { 0 }
+    }
+
+    /// Takes up to `most` of those, which `copy` has read by their places in the batch. The count of kept pages only
+    /// rises, so the copy of a caller that has stalled is thrown away.
+    pub fn take<T>(
+        &self,
+        most: usize,
+        mut copy: impl FnMut(Range<usize>) -> Option<T>,
+    ) -> Option<T> {
+        let mut copied = None;
+        let take = |word: u64| {
+            let count = Some(self.left_in(word).min(most)).filter(|&count| count > 0)?;
+            copied = Some(copy(used(word)..used(word) + count)?);
+            Some(using(word, count))
+        };
+        self.word.fetch_update(Release, Acquire, take).ok().and(copied)
     }
 
     /// Gives the kit back without pages. The caller then wakes the background thread.

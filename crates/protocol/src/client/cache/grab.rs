@@ -253,13 +253,12 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
 
     fn pop_from(&mut self, number: ServerId, sink: &mut impl Sink) {
         let (cache, mut pages, before) = (self.cache, [HeldPage::default(); POP_MAX], self.got);
-        while let Some((lease, count)) = cache.pop(
-            &cache.servers[number],
-            1,
-            &mut pages[..POP_MAX.min(self.most - self.got)],
-            |_, page| page,
-            self.notices == Notices::Ignored,
-        ) {
+        let (server, notices) = (&cache.servers[number], self.notices);
+        let pop = |out: &mut [HeldPage]| {
+            let popped = cache.pop(server, 1, out, |_, page| page, notices == Notices::Ignored);
+            popped.or_else(|| cache.pop_leftovers(server, out, notices))
+        };
+        while let Some((lease, count)) = pop(&mut pages[..POP_MAX.min(self.most - self.got)]) {
             sink.append(lease, &pages[..count]);
             self.got += count;
         }
@@ -282,7 +281,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         let mut pages = 0;
         self.rotation().map(|number| &self.cache.servers[number]).any(|server| {
             self.cache.platform().preemption_point();
-            pages += if is_usable(server, now) { server.reserve.len() } else { 0 };
+            pages += if is_usable(server, now) { self.cache.at_hand(server) } else { 0 };
             pages >= self.least
         })
     }

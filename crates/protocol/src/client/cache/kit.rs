@@ -1,11 +1,13 @@
 //! What a worker needs for an [errand](super::Errand), which its driver prepares and lends.
 
-use std::sync::{Mutex, MutexGuard, TryLockError};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard, OnceLock, TryLockError};
 use std::time::Duration;
 
 use keelring_verbs::work_channel::WorkChannel;
 
-use super::errand_cell::ErrandCell;
+use super::errand_cell::{ERRAND_BATCH_MAX, ErrandCell};
 use crate::layout::{Layout, OwnerTag};
 use crate::ring::{SlotRef, Ticket};
 use crate::{HeldPage, LeaseId};
@@ -21,6 +23,8 @@ pub(crate) const ERRAND_PAGES_MAX: usize = 64;
 pub(crate) struct Depot {
     pub cell: ErrandCell,
     kit: Mutex<Option<Box<Kit>>>,
+    /// The ids and the positions of a batch's pages. Only the thread that has the kit writes them.
+    pages: OnceLock<Box<[[AtomicU32; ERRAND_BATCH_MAX]; 2]>>,
 }
 
 pub(crate) struct Kit {
@@ -30,20 +34,47 @@ pub(crate) struct Kit {
     pub lease: LeaseId,
     /// The lane to draw from.
     pub lane: u32,
-    /// Vacant positions for the pages that the worker keeps.
+    /// Vacant positions for the pages that workers keep.
     pub places: Vec<HeldPage>,
     /// A ticket that the last errand drew for the next.
     pub ticket: Option<Ticket>,
     /// The ticket of a claim that was posted, and is not known to have lost.
     pub claimed: Option<Ticket>,
-    /// How many pages of that claim the worker means to keep.
-    pub kept: usize,
     /// The lists that were posted: draws alone, and claims that draw too.
     pub draws: usize,
     pub claims: usize,
 }
 
 impl Depot {
+    /// Stores the positions for the next batch.
+    pub fn set_places(&self, places: &[HeldPage]) {
+        let [_, positions] = &**self.pages.get_or_init(bytemuck::zeroed_box);
+        positions.iter().zip(places).for_each(|(to, place)| to.store(place.position(), Relaxed));
+    }
+
+    /// The most pages that workers can get here without the driver.
+    pub fn room(&self) -> usize {
+        self.pages.get().map_or(0, |_| ERRAND_BATCH_MAX)
+    }
+
+    /// Stores the ids of that batch.
+    pub fn set_ids(&self, batch: &[[u8; 4]]) {
+        let [ids, _] = self.pages();
+        ids.iter().zip(batch).for_each(|(to, id)| to.store(u32::from_le_bytes(*id), Relaxed));
+    }
+
+    /// Reads the batch's pages from the `first` on.
+    pub fn copy(&self, first: usize, out: &mut [HeldPage]) {
+        let [ids, positions] = self.pages();
+        for (at, page) in (first..).zip(out) {
+            *page = HeldPage::new(ids[at].load(Relaxed), positions[at].load(Relaxed));
+        }
+    }
+
+    fn pages(&self) -> &[[AtomicU32; ERRAND_BATCH_MAX]; 2] {
+        self.pages.get().expect("a kit is lent with its places")
+    }
+
     /// The kit, for the thread that has it by the cell. Nobody ever waits for this lock, since no other tries it.
     pub fn kit(&self) -> MutexGuard<'_, Option<Box<Kit>>> {
         match self.kit.try_lock() {

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use crate::base::timing::TICK;
 use crate::base::tuning::DEEP_LANE;
-use crate::client::cache::{Depot, ERRAND_PAGES_MAX, ERRAND_PATIENCE, Kit, Recalled, Refiller};
+use crate::client::cache::{Depot, ERRAND_BATCH_MAX, ERRAND_PATIENCE, Kit, Recalled, Refiller};
 use crate::layout::OwnerTag;
 use crate::lease::Seat;
 use crate::ring::{SlotRef, Ticket};
-use crate::{Branch, Connection, Event, Fault, Instant, ServerId, planted};
+use crate::{Branch, Connection, Event, Fault, HeldPage, Instant, ServerId, planted};
 
 /// A kit costs the node a queue pair, so a client has one only for so long after a cold grab.
 const ERRAND_MEMORY: Duration = Duration::from_secs(30);
@@ -82,7 +82,8 @@ impl<'a> Errands<'a> {
             depot.take_if(|_| is_ready.is_none());
             return;
         };
-        let Some(owner_tag) = seat.lend(conn, ERRAND_PAGES_MAX, &mut kit.places) else { return };
+        let count = ERRAND_BATCH_MAX.min(conn.layout.geometry.batch as usize);
+        let Some(owner_tag) = seat.lend(conn, count, &mut kit.places) else { return };
         (kit.lane, kit.owner_tag) = (lane, owner_tag);
         kit.lease = self.refiller.set_aside(self.server, &kit.places);
         self.lent = Some((kit.ticket.map_or(lane, |ticket| ticket.lane), owner_tag));
@@ -124,7 +125,7 @@ impl<'a> Errands<'a> {
         self.opens_at =
             if channel.is_some() { conn.now() + ERRAND_MEMORY / 10 } else { Instant::NEVER };
         let (owner_tag, lease) = (OwnerTag { seat: 0, generation: 0 }, Default::default());
-        let (lane, places, ticket, claimed, kept, draws, claims) = Default::default();
+        let (lane, places, ticket, claimed, draws, claims) = Default::default();
         let (channel, layout) = (channel?, conn.layout);
         Some(Box::new(Kit {
             channel,
@@ -135,7 +136,6 @@ impl<'a> Errands<'a> {
             places,
             ticket,
             claimed,
-            kept,
             draws,
             claims,
         }))
@@ -165,11 +165,13 @@ impl<'a> Errands<'a> {
                 .for_each(|_| conn.runtime.report(Event::RoundTrip { atomics }));
         }
         let Some(ticket) = kit.claimed.take() else { return };
-        if recalled == Recalled::Won {
+        if let Recalled::Won(kept) = recalled {
             let claim = kit.claim_of(ticket);
             let batch = kit.batch(claim).expect("the worker has checked it");
-            let rest = Vec::from_iter(batch[kit.kept..].iter().map(|id| u32::from_le_bytes(*id)));
-            seat.adopt_lent(conn, claim, &kit.places[..kit.kept], &rest);
+            let ids = Vec::from_iter(batch.iter().map(|id| u32::from_le_bytes(*id)));
+            let places = kit.places[..kept].iter().zip(&ids);
+            let pages = Vec::from_iter(places.map(|(at, &id)| HeldPage::new(id, at.position())));
+            seat.adopt_lent(conn, claim, &pages, &ids[kept..]);
             self.refiller.errand_won(self.server, batch.len());
             self.unchecked = Some(claim);
             conn.took(Branch::ErrandAdopted);

@@ -15,10 +15,9 @@ impl Refiller {
 
     /// Makes room for pages at these positions, so that a worker need not. Gives their lease.
     pub(crate) fn set_aside(&self, server: ServerId, places: &[HeldPage]) -> LeaseId {
-        let (cache, entry) = (&*self.cache, &self.cache.servers[server]);
-        let at_hand =
-            cache.members().map(|(_, at)| at.reserve.len() + places.len() + at.held() as usize);
-        cache.returns.provide(at_hand.sum());
+        let entry = &self.cache.servers[server];
+        entry.depot.set_places(places);
+        self.provide_for_returns(0);
         self.listener.setting_aside(server, places);
         entry.cells.reset(entry.lease.current(), places);
         entry.lease.current()
@@ -31,7 +30,7 @@ impl Refiller {
 
     /// Wakes the drivers whose kits have come back.
     pub(super) fn watch_errands(&self) {
-        for (server, _) in self.cache.members().filter(|(_, entry)| entry.depot.cell.watch()) {
+        for (server, _) in self.cache.members().filter(|(_, entry)| entry.depot.cell.is_back()) {
             self.servers[server].work.notify();
         }
     }

@@ -116,15 +116,20 @@ impl Refiller {
         }
     }
 
+    /// Makes room in the return set for all the pages that workers have or can get, and so many `more`.
+    pub(super) fn provide_for_returns(&self, more: usize) {
+        // A page that a worker grabs between these readings counts twice, never not at all.
+        let servers = self.cache.members();
+        let pages = servers.map(|(_, at)| at.depot.room() + at.reserve.len() + at.held() as usize);
+        self.cache.returns.provide(pages.sum::<usize>() + more);
+    }
+
     fn push(&self, server: ServerId, pages: &[HeldPage]) {
         if pages.is_empty() {
             return;
         }
         let cache = &*self.cache;
-        // A page that a worker grabs between these two readings counts twice, never not at all.
-        let reserved = cache.reserved();
-        let held: u64 = cache.members().map(|(_, server)| server.held()).sum();
-        cache.returns.provide(held as usize + reserved + pages.len());
+        self.provide_for_returns(pages.len());
         self.listener.refilling(server, pages);
         let entry = &cache.servers[server];
         entry.cells.reset(entry.lease.current(), pages);

@@ -11,8 +11,7 @@ use crate::client::transfer::job::JobError;
 use crate::client::transfer::link_window::HANDSHAKE_LEN;
 use crate::client::transfer::path::DataPath;
 use crate::client::transfer::pool::{Open, Posted};
-use crate::layout::PAGE_SIZE;
-use crate::lease::{SerialCheck, WriteSerials};
+use crate::lease::WriteSerials;
 use crate::{Instant, planted};
 
 impl<H: TransferHost, T> Pipeline<'_, H, T> {
@@ -118,8 +117,10 @@ impl<H: TransferHost, T> Pipeline<'_, H, T> {
             (self.moved_at, self.looked_at) = (now, None);
         }
         self.turn_bytes += bytes;
-        let fits = self.list.len() < LIST_EXTENTS_MAX && bytes + SerialCheck::LEN <= LIST_BYTES_MAX;
-        let serials = path.serials.as_ref().filter(|_| fits);
+        // A job's last list speaks for the full ones before it.
+        let is_full = self.list.len() == LIST_EXTENTS_MAX || bytes == LIST_BYTES_MAX;
+        let serials =
+            path.serials.as_ref().filter(|_| !is_full || !is_unposted(&self.queue[first]));
         // A word of the allocator's is read atomically only in a list that has nothing else.
         let reads_pages = || {
             self.list.iter().any(|at| at.address >= path.layout().page(0))
@@ -161,14 +162,13 @@ fn unposted_len<T>(queue: &VecDeque<Queued<T>>, first: usize) -> usize {
 fn gather<T>(
     queue: &mut VecDeque<Queued<T>>,
     first: usize,
-    mut room: usize,
+    room: usize,
     path: &DataPath,
     list: &mut Vec<Extent>,
 ) -> Option<usize> {
     let (mut bytes, kind) = (0, (queue[first].job.direction, queue[first].job.lease));
     // A job that was displaced is followed only by jobs that cannot expire before it does.
     let mut not_before = Instant::default();
-    let mut extents_max = LIST_EXTENTS_MAX;
     list.clear();
     let is_alone = queue[first].goes_alone;
     for (place, queued) in queue.iter_mut().enumerate() {
@@ -183,11 +183,7 @@ fn gather<T>(
         }
         while let Some(&Extent { address, len, .. }) = job.extents.get(*posted) {
             let is_fenced = job.fence == Some(*posted);
-            // A job's last list must have room for a serial or a check.
-            if *posted + 1 == job.extents.len() && path.serials.is_some() {
-                (room, extents_max) = (room.min(LIST_BYTES_MAX - PAGE_SIZE), LIST_EXTENTS_MAX - 1);
-            }
-            let must_wait = is_fenced || list.len() >= extents_max || bytes + len > room;
+            let must_wait = is_fenced || list.len() == LIST_EXTENTS_MAX || bytes + len > room;
             if must_wait && !list.is_empty() {
                 return Some(bytes);
             } else if len > room {

@@ -1,0 +1,49 @@
+# 671. Where the time of a read goes
+
+**Status:** open. It follows [134](134-reads-of-256-kib.md) and [592](592-polling-does-not-close-the-gap.md). No design below was adopted.
+
+## The profile
+
+We traced every system call of `keelring-lab data --cases 256KiB-x8`, on 32 quiet cores. These are the mean microseconds for one read. The trace itself adds about 1 us to each step.
+
+| Step | Plain sockets | Keelring | Why |
+|---|---|---|---|
+| The caller prepares its request | 6 | 14 | 64 extents, and each page's written length |
+| It sends that | 22 | 31 | It interrupts another core in 0.94 of its reads, against 0.45. |
+| The server has woken, and begins its reply | 4 | 27 | Two receives, and 15 us for the page tables of 64 scattered pages |
+| The server's send | 100 | 143 | |
+| The caller's system calls for the reply, as a count | 1.7 | 4.7 | It polls before each receive. |
+
+Neither side copies a byte outside the kernel, and the check behind a read is 256 bytes of the same reply.
+
+[`sends.c`](671/sends.c) times the send alone. Contiguous pages take 39 us, scattered pages 58, and scattered pages with the node's prefetch 46. Prefetching more lines gave 47 to 54, and four calls 61.
+So scattering costs about 7 us, which no allocator of aged pages can avoid without huge pages. A read of 4 KiB also waits for the modelled NIC's 3 us, which plain sockets do not.
+
+## Two designs
+
+These are shares of plain sockets, each the median of five rounds of 0.1 s on that machine. `--apart` is new: it keeps servers and callers on separate cores, as two machines would.
+
+| Reads | `4KiB-x1` | `4KiB-x16` | `256KiB-x1` | `256KiB-x8` |
+|---|---|---|---|---|
+| One line of each page is prefetched | 1.01 | 1.02 | 0.58 | 0.55 |
+| The same, apart | 0.85 | 0.90 | 0.83 | 0.54 |
+| [1. A small read is prefetched whole](671/prefetch.patch) | 0.99 | 0.98 | 0.50 | 0.55 |
+| The same, apart | 0.82 | 0.89 | 0.91 | 0.56 |
+| [2. Each thread prefers a channel of its own](671/own-channel.patch) | 1.06 | 1.00 | 0.68 | 0.53 |
+| The same, with 16 channels and a node's thread for each | 0.98 | 1.33 | 0.59 | 0.59 |
+
+All rows had one harmful part of the first patch. It looked each page up right after its prefetch, so the walks of the page tables no longer overlapped, which cost 7 us. Sizing the caller's vectors ahead gained nothing.
+The last row gains where a server's thread can settle on its caller's core, which only loopback allows.
+
+## Python
+
+[`times.py`](671/times.py) does what [`times.c`](592/times.c) does. These are the medians of one thread in us, in three turns against `keelring up` on that machine.
+
+| | Write | Read into a buffer | Read into new `bytes` |
+|---|---|---|---|
+| C, 4 KiB | 101, 120, 88 | 113, 118, 104 | |
+| Python, 4 KiB | 127, 125, 110 | 130, 121, 110 | 125, 104, 115 |
+| C, 256 KiB | 115, 139, 116 | 160, 245, 156 | |
+| Python, 256 KiB | 165, 113, 131 | 167, 190, 233 | 176, 154, 207 |
+
+Python adds 10 to 20 us on average, which is less than the runs differ by.
