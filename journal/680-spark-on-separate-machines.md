@@ -9,3 +9,8 @@ The new one takes [0.36 to 0.77](431-spark-with-its-own-writer.md) on one machin
 
 The smallest cluster that compares with the earlier one has four workers of 4 cores, four servers of 2 cores, and a driver of 4 cores.
 We expect to lose with rows that do not compress, and to win with 1,000 maps by 1,000 reducers.
+
+## The second question, written before the second cluster
+
+Rows that do not compress took 1.54 of Spark's time. Three changes cut that job from 43 s to 17 s on one machine with shaped links.
+**Do they also close the gap on real machines, whose network costs processor time, and what does each gain there?**

@@ -94,5 +94,6 @@ private class Download(pool: Pool, extents: Iterator[Extent], await: Future[Unit
 private object Download {
   val ExtentsMax = 4096
   private val WindowsAhead = 3
+  val BytesAtOnce: Int = (1 + WindowsAhead) * Buffers.Bytes
   private val Nothing = ByteBuffer.allocate(0)
 }

@@ -1,6 +1,6 @@
 package org.apache.spark.shuffle.keelring
 
-import java.io.{DataInputStream, OutputStream}
+import java.io.DataInputStream
 import java.nio.ByteBuffer
 import java.security.SecureRandom
 import java.util.zip.CRC32C
@@ -26,7 +26,7 @@ private object Frames {
   private val HeaderBytes = 16
   private val VectorBytes = 16
 
-  /** After rows that shrink by less than a quarter, up to so many frames are not compressed. */
+  /** After rows that shrink by less than a quarter, up to so many frames are not compressed, unless the pool is behind. */
   private val SkippedMax = 63
 
   private lazy val lz4 = LZ4Factory.fastestInstance
@@ -58,7 +58,7 @@ private object Frames {
 
   private def newCrypto() = SparkEnv.get.securityManager.getIOEncryptionKey().map(new Crypto(_)).orNull
 
-  class Encoder(out: OutputStream, map: Long, compresses: Boolean) {
+  class Encoder(out: Upload, map: Long, compresses: Boolean) {
     private val crypto = newCrypto()
     private val header = ByteBuffer.allocate(HeaderBytes)
     private val vector = new Array[Byte](VectorBytes)
@@ -67,7 +67,7 @@ private object Frames {
 
     def write(rows: Array[Byte], raw: Int): Unit = {
       var (payload, stored) = (rows, raw)
-      if (toSkip > 0) toSkip -= 1
+      if (toSkip > 0 && !out.isBehind) toSkip -= 1
       else if (compresses) {
         packed = atLeast(packed, lz4.fastCompressor.maxCompressedLength(raw))
         val count = lz4.fastCompressor.compress(rows, 0, raw, packed, 0, packed.length)

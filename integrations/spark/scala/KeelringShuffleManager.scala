@@ -118,7 +118,7 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
     val (inPool, onDisk) = env.mapOutputTracker
       .getMapSizesByExecutorId(handle.shuffleId, firstMap, endMap, firstPartition, endPartition)
       .toArray.partition(output => Location.isInPool(output._1))
-    // Rows come in the order of the map tasks, as they do from the files of a single executor.
+    // Unless they are staggered, rows come in the order of the map tasks, as they do from the files of a single executor.
     val maps = inPool.map { case (at, blocks) => new MapOutput(at, blocks) }
     java.util.Arrays.sort(maps, (one: MapOutput, other: MapOutput) => Integer.compare(one.index, other.index))
 
@@ -131,12 +131,14 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
     def giveUp(parcels: Array[BlockManagerId]) =
       tellSilent((Driver.ReadFailed, handle.shuffleId, parcels, env.executorId, _))
     () => if (maps.isEmpty) sparks(maps) else {
-      val outputs = new PoolOutputs(pool, dependency(handle), maps, metrics, giveUp)
+      def open(maps: Array[MapOutput]) = new PoolOutputs(pool, dependency(handle), maps, metrics, giveUp)
       RowShuffle.of(dependency(handle), conf) match {
         case Some(shuffle) =>
+          val outputs = open(MapOutput.staggered(maps, firstPartition))
           val rows = shuffle.read(outputs, context, metrics).asInstanceOf[Iterator[Product2[K, C]]]
           if (onDisk.isEmpty) rows else sparks(Array.empty) ++ rows
         case None =>
+          val outputs = open(maps)
           val (blocks, reading) = (new PoolBlocks(handle.shuffleId, outputs), new Reading(context))
           reading.atEnd = () => outputs.bytes.close()
           reading.atFailure = () => blocks.takeBlame(context)

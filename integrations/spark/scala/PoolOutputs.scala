@@ -25,6 +25,20 @@ private class MapOutput(val at: BlockManagerId, val blocks: collection.Seq[(Bloc
   def bands: Range = first / Index.BandPartitions to (end - 1) / Index.BandPartitions
 }
 
+private object MapOutput {
+  private val GoldenRatio = 0.6180339887
+
+  /**
+   * Tasks that all began with the first output would crowd one server after another. So each partition has its
+   * own place to begin, unless it asks for all its bytes at once anyway. The ratio spreads any evenly spaced partitions.
+   */
+  def staggered(maps: Array[MapOutput], partition: Int): Array[MapOutput] = {
+    val bytes = maps.foldLeft(0L)((sum, map) => map.blocks.foldLeft(sum)(_ + _._2))
+    val first = if (bytes > Download.BytesAtOnce) (partition * GoldenRatio % 1 * maps.length).toInt else 0
+    maps.drop(first) ++ maps.take(first)
+  }
+}
+
 /**
  * What one reduce task reads of one shuffle from the pool: the blocks of all `maps`, as one run of bytes.
  *

@@ -30,6 +30,11 @@ private class Upload(pool: Pool, shuffle: Int, task: Long, mayUsePool: => Boolea
   private var download = Option.empty[Download]
   private var hasMoved = false
 
+  private var filledFrom = System.nanoTime
+
+  /** Whether the task waited for the last buffer for a good part of the time in which it had filled the next. */
+  var isBehind = false
+
   def length: Long = written
 
   def isRefused: Boolean = answer != Pool.Taken
@@ -77,7 +82,10 @@ private class Upload(pool: Pool, shuffle: Int, task: Long, mayUsePool: => Boolea
   }
 
   private def send(): Unit = {
+    val (filledAt, busy) = (System.nanoTime, System.nanoTime - filledFrom)
     settle()
+    filledFrom = System.nanoTime
+    isBehind = filledFrom - filledAt > busy / 4
     if (taken == 0 && !mayUsePool) answer = Pool.Failed
     val full = filling
     filling = Buffers.take()

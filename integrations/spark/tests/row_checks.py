@@ -22,7 +22,7 @@ from harness import (
     keelring_settings,
 )
 from pyspark.sql import DataFrame
-from scenario import BRIEF, BUILT, drop_shuffles, forget_indexes, kill_executors, say
+from scenario import BRIEF, BUILT, KEEP_SHUFFLES, drop_shuffles, forget_indexes, kill_executors, say
 
 MIB = 1 << 20
 SECRET = "a-text-that-only-one-shuffle-has"
@@ -240,6 +240,32 @@ def tight() -> None:
         say("the index of 20,000 partitions outgrows its cache, which keeps to its bound")
 
 
+def spread() -> None:
+    with Pool(128) as pool, sql_on(pool, "local[2]", KEEP_SHUFFLES) as app:
+        pool.start("--latency-us", 20_000)
+        wait_until_used(app)
+        # A row takes 84 bytes, and shrinks by a seventh. A reduce task reads more than it asks for at once.
+        each, columns = 1 << 15, [f"xxhash64(id, {number}) c{number}" for number in range(8)]
+        table = app.spark.range(0, 24 * each, 1, 24).selectExpr("id", *columns)
+        rows = table.repartition(3, "id").selectExpr(
+            "id", "xxhash64(*) h", "monotonically_increasing_id() at"
+        )
+        first = f"collect_set(if(at % {1 << 33} = 0, id div {each}, null))"
+        count, digest, firsts = rows.selectExpr("count(*)", "bit_xor(h)", first).first()
+        places = app.servers(app.shuffles()[-2])
+        assert (count, digest) == table.selectExpr("count(*)", "bit_xor(xxhash64(*))").first()
+        shares = [places.count(server) for server in range(4)]
+        assert (shares, len(firsts)) == ([6] * 4, 3), (shares, firsts)
+        say("outputs go to the servers in turn, and reduce tasks begin with different outputs")
+
+        app.task_ends()
+        table = app.spark.range(0, 32 * each, 1, 1).selectExpr("id", *columns)
+        table.repartition(2, "id").selectExpr("bit_xor(xxhash64(*))").first()
+        share = bytes_written(app.task_ends()) / (32 * each * 84)
+        assert share < 0.95, share
+        say("a task that waits for a slow pool compresses rows that shrink only a little")
+
+
 def losses() -> None:
     def check_sent() -> int:
         """Gives a server that has some of what the waiting tasks have sent."""
@@ -314,4 +340,4 @@ def wardens() -> None:
     )
 
 
-SCENARIOS = [rows, losses, wardens, tight]
+SCENARIOS = [rows, losses, wardens, tight, spread]

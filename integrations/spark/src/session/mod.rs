@@ -4,6 +4,7 @@ mod read;
 mod store;
 
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
@@ -53,6 +54,8 @@ pub struct Session {
     open: Cache<ParcelRef, Parcel, ListOfPages>,
     /// What each running map task has sent so far.
     uploads: Mutex<HashMap<i64, ParcelWriter>>,
+    /// Outputs go to the servers in turn, since a stage lasts as long as its busiest server needs.
+    turn: AtomicUsize,
 }
 
 #[derive(Clone)]
@@ -77,6 +80,7 @@ impl Session {
             failed: Mutex::default(),
             open: Cache::with_weighter(1024, OPEN_BYTES_MAX, ListOfPages),
             uploads: Mutex::default(),
+            turn: AtomicUsize::new(RandomState::new().hash_one(()) as usize),
         }
     }
 
@@ -175,6 +179,7 @@ impl Session {
     /// An output can go to a file, so room is not worth a wait.
     fn writer(&self, group: &Group) -> ParcelWriter {
         let options = StoreOptions::default().with_full_wait(Duration::ZERO).with_one_server(true);
+        let options = options.with_turn(self.turn.fetch_add(1, Relaxed));
         let Settings { write_timeout, copies, .. } = self.settings;
         group.writer_with(options.with_deadline(write_timeout).with_copies(copies))
     }

@@ -38,6 +38,7 @@ pub struct Store<H> {
     /// How much longer the call may wait for a full pool.
     full_wait: Duration,
     is_one_server: bool,
+    turn: Option<usize>,
     /// The server that has the earlier bytes, if all bytes must be on one.
     home: Option<ServerId>,
     /// The servers that this call has found silent or full.
@@ -57,6 +58,7 @@ impl<H: StoreHost> Store<H> {
             until,
             full_wait,
             is_one_server,
+            turn: options.turn,
             home: None,
             avoided: ServerSet::default(),
             pause: STORE_PAUSE_MIN,
@@ -322,7 +324,8 @@ impl<H: StoreHost> Store<H> {
         if servers.is_empty() && self.is_one_server {
             servers.extend(self.host.cache().server_numbers());
         }
-        (!servers.is_empty()).then(|| servers[self.host.random(servers.len())])
+        let turn = || self.turn.unwrap_or_else(|| self.host.random(servers.len()));
+        (!servers.is_empty()).then(|| servers[turn() % servers.len()])
     }
 
     /// The servers that lend pages and answer, and that this call may use.

@@ -26,6 +26,9 @@ pub struct StoreOptions {
     /// room. Turn it on for data that is made again server by server, as Spark's map outputs are. See
     /// `journal/147-one-server-and-no-wait.md`.
     pub one_server: bool,
+    /// Replaces that random choice. Calls with consecutive turns go to the servers in turn, so that a few
+    /// large parcels share the servers' links evenly. See `journal/680-spark-on-separate-machines.md`.
+    pub turn: Option<usize>,
     /// How many copies of the bytes are stored: 1 or 2. Two copies lie on different servers, and in different
     /// racks where racks are declared. With [`one_server`](Self::one_server), each copy lies on one server.
     ///
@@ -54,6 +57,12 @@ impl StoreOptions {
         StoreOptions { one_server, ..self }
     }
 
+    /// Sets the [`turn`](Self::turn).
+    #[must_use]
+    pub fn with_turn(self, turn: usize) -> StoreOptions {
+        StoreOptions { turn: Some(turn), ..self }
+    }
+
     /// Sets the number of [`copies`](Self::copies).
     #[must_use]
     pub fn with_copies(self, copies: u8) -> StoreOptions {
@@ -64,6 +73,6 @@ impl StoreOptions {
 impl Default for StoreOptions {
     fn default() -> StoreOptions {
         let full_wait = Duration::from_millis(1_500);
-        StoreOptions { full_wait, deadline: None, one_server: false, copies: 1 }
+        StoreOptions { full_wait, deadline: None, one_server: false, turn: None, copies: 1 }
     }
 }
