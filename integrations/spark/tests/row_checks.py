@@ -22,7 +22,15 @@ from harness import (
     keelring_settings,
 )
 from pyspark.sql import DataFrame
-from scenario import BRIEF, BUILT, KEEP_SHUFFLES, drop_shuffles, forget_indexes, kill_executors, say
+from scenario import (
+    BRIEF,
+    BUILT,
+    KEEP_SHUFFLES,
+    drop_shuffles,
+    forget_indexes,
+    kill_executors,
+    say,
+)
 
 MIB = 1 << 20
 SECRET = "a-text-that-only-one-shuffle-has"
