@@ -121,7 +121,8 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 330 | [A handle carries its position](330-a-handle-carries-its-position.md) | stands; batches and C returns got slower |
 | 350 | [A page that others wait for stays in a reserve for 90 ms](350-a-short-stay-in-each-reserve.md) | stands |
 | 351 | [An overloaded fleet does less, and not more](351-an-overloaded-fleet-sheds-work.md) | stands |
-| 480 | [A cold grab claims its own batch](480-a-cold-grab-claims-its-own-batch.md) | stands; the target of 12 us is missed |
+| 480 | [A cold grab claims its own batch](480-a-cold-grab-claims-its-own-batch.md) | amended by 670 |
+| 670 | [An errand wakes nobody](670-an-errand-wakes-nobody.md) | stands |
 | 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |
 | 571 | [Where the lists beyond two a visit come from](571-the-lists-beyond-two-a-visit.md) | stands |
 | 573 | [What the main job still misses, and why](573-what-the-main-job-still-misses.md) | open |
@@ -151,6 +152,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 590 | [Appends keep off a server whose loss is untold](590-appends-keep-off-an-untold-loss.md) | stands |
 | 591 | [A node says goodbye, and a client chooses its lease](591-a-goodbye-and-a-chosen-lease.md) | stands |
 | 592 | [Polling does not bring reads up to plain sockets](592-polling-does-not-close-the-gap.md) | stands |
+| 671 | [Where the time of a read goes](671-where-a-reads-time-goes.md) | open |
 | 145 | [One store for parcels and streams: stored data waits, and new data goes elsewhere](145-one-store.md) | stands |
 | 146 | [Only an error that reaches the user clears the notice of a lost lease](146-who-clears-the-notice.md) | stands |
 | 147 | [A parcel on one server, and a wait for a full pool that may be zero](147-one-server-and-no-wait.md) | stands |
@@ -190,6 +192,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 511 | [Two whole copies, and no erasure codes](511-no-erasure-codes.md) | stands |
 | 520 | [A table that grows](520-a-table-that-grows.md) | stands |
 | 521 | [A put in three round trips](521-a-put-in-three-round-trips.md) | stands |
+| 673 | [A full list has room for its serial](673-a-full-list-has-room-for-its-serial.md) | stands |
 | 551 | [Each share has its own keep time](551-each-share-has-its-own-keep-time.md) | stands |
 
 ## The memory node and RDMA
@@ -217,6 +220,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 473 | [A TCP node can take its memory up front](473-memory-up-front.md) | stands |
 | 474 | [The build keeps thin LTO and its codegen units](474-the-builds-settings-stay.md) | stands |
 | 572 | [A quiet node serves its crowd on one thread](572-a-quiet-node-works-on-one-thread.md) | stands |
+| 672 | [What a work list costs a node](672-what-a-work-list-costs-a-node.md) | stands; the target is missed |
 | 213 | [Soft-RoCE never resends a fenced verb](213-soft-roce-never-resends-a-fenced-verb.md) | stands |
 | 641 | [The kernel's count vouches for a stop only within one mount](641-a-count-vouches-for-one-mount.md) | stands |
 

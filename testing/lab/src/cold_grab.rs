@@ -27,6 +27,8 @@ pub struct Plan {
     pub grabs: usize,
     /// How long the client does nothing before each of them.
     pub rest: Duration,
+    /// How many pages it grabs one by one after a rest. A time covers all of those calls.
+    pub run: usize,
 }
 
 /// What was measured.
@@ -56,15 +58,18 @@ pub fn run(program: &Path, plan: &Plan) -> Result<ColdGrabs> {
     client.grab_exact(plan.held, DEADLINE, &mut held)?;
 
     let (mut times, mut cold_grabs, mut round_trips) = (Distribution::default(), 0, 0);
+    let mut run = Vec::with_capacity(plan.run);
     for _ in 0..plan.grabs {
         check_interrupt()?;
         empty_reserve(&client, &mut held, plan.held)?;
         std::thread::sleep(plan.rest);
         let (before, began) = (client.stats(), Instant::now());
-        let page = client.grab_within(DEADLINE)?;
+        for _ in 0..plan.run {
+            run.push(client.grab_within(DEADLINE)?);
+        }
         let (took, after) = (began.elapsed(), client.stats());
-        held.push(page);
-        // The rest of an errand's batch reaches the reserve a moment later.
+        held.append(&mut run);
+        // The grabs may have woken the background thread, which then adds to the reserve.
         std::thread::sleep(plan.rest);
         if after.cold_grabs > before.cold_grabs {
             *times.0.entry(took.as_nanos() as u64).or_default() += 1;

@@ -12,7 +12,8 @@ mod table;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::Serialize;
 
 pub use case::{CASES, Case};
@@ -48,6 +49,8 @@ pub struct Plan {
     pub pool: PoolSpec,
     /// Keelring's [`channels`](keelring::Options::channels).
     pub channels: Option<usize>,
+    /// Whether servers and callers have cores of their own. Otherwise a server's thread may borrow its caller's.
+    pub is_apart: bool,
 }
 
 /// One system's run of one case.
@@ -102,7 +105,10 @@ pub fn run(program: &Path, plan: &Plan) -> Result<Vec<Run>> {
             System::Memcached => Box::new(memcached::Memcached::start(plan.pool.servers)?),
         })
     };
+    let [server_cores, caller_cores] = cores(plan.is_apart)?;
+    sched_setaffinity(None, &server_cores)?;
     let stores = plan.systems.iter().map(start).collect::<Result<Vec<_>>>()?;
+    sched_setaffinity(None, &caller_cores)?;
     let mut runs = Vec::new();
     for case in std::iter::repeat_n(&plan.cases, plan.rounds).flatten() {
         for (&system, store) in plan.systems.iter().zip(&stores) {
@@ -112,4 +118,16 @@ pub fn run(program: &Path, plan: &Plan) -> Result<Vec<Run>> {
         }
     }
     Ok(runs)
+}
+
+/// The cores that this thread may use: twice, or in two halves.
+fn cores(is_apart: bool) -> Result<[CpuSet; 2]> {
+    let all = sched_getaffinity(None)?;
+    let (count, mut sets) = (all.count() as usize, [all; 2]);
+    ensure!(!is_apart || count > 1, "--apart needs two cores");
+    for (at, core) in (0..CpuSet::MAX_CPU).filter(|&core| is_apart && all.is_set(core)).enumerate()
+    {
+        sets[2 * at / count].unset(core);
+    }
+    Ok(sets)
 }

@@ -398,7 +398,7 @@ impl<P: Platform + ?Sized> Cache<P> {
 
     /// The pages in all reserves.
     pub(super) fn reserved(&self) -> usize {
-        self.members().map(|(_, server)| server.reserve.len()).sum()
+        self.members().map(|(_, server)| self.at_hand(server)).sum()
     }
 
     /// The pages that workers have ever been given.
@@ -416,7 +416,7 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Where one server's pages are.
     pub fn levels(&self, server: ServerId) -> ServerLevels {
         let server = &self.servers[server];
-        let reserved = server.reserve.len() as u64;
+        let reserved = self.at_hand(server) as u64;
         ServerLevels { reserved, held: server.held(), outbox: server.outbox.get() }
     }
 

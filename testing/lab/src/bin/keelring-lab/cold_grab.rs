@@ -29,6 +29,9 @@ pub struct Args {
     /// How long the client rests before each, in microseconds
     #[arg(long, default_value_t = 1000)]
     rest_us: u64,
+    /// Time so many grabs of one page together, to see what the first leaves for the others to do
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    run: u16,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -45,6 +48,7 @@ pub fn run(args: Args) -> Result<()> {
         held: args.held,
         grabs: args.grabs,
         rest: Duration::from_micros(args.rest_us),
+        run: args.run.into(),
     };
     keelring_lab::catch_interrupts()?;
     let found = cold_grab::run(&std::env::current_exe()?, &plan)?;

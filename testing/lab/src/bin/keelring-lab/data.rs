@@ -26,6 +26,9 @@ pub struct Args {
     /// Keelring's channels of each class to each server [default: the transport's]
     #[arg(long)]
     channels: Option<usize>,
+    /// Give the servers one half of the cores and the client the other, as if they were on two machines
+    #[arg(long)]
+    apart: bool,
     /// Run Keelring over RDMA, on the first device that fits
     #[arg(long)]
     rdma: bool,
@@ -55,6 +58,7 @@ pub fn run(args: Args) -> Result<()> {
             ..PoolSpec::default()
         },
         channels: args.channels,
+        is_apart: args.apart,
     };
     keelring_lab::catch_interrupts()?;
     let runs = data::run(&std::env::current_exe()?, &plan)?;
