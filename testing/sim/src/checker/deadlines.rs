@@ -173,9 +173,11 @@ fn may_think_it_withdrawn(client: &ClientView) -> bool {
     let env = client.env();
     let Some(lends_since) = env.lends_since.get() else { return false };
     let troubled_until = client.process.troubled_until().max(env.node.troubled_until());
-    // A client that was paused can open its seat on a reply from before the change.
-    let has_rejoined = client.opened_at.get().is_some_and(|at| at > lends_since)
-        && client.renewed_at.get() > lends_since;
+    // A client that was paused can open its seat on a reply from before the change. One that
+    // resumes reads the map only afterwards, and a further fault can hold that up.
+    let has_rejoined =
+        client.opened_at.get().is_some_and(|at| at > lends_since && at >= troubled_until)
+            && client.renewed_at.get() > lends_since;
     let could_learn_at = if has_rejoined { lends_since } else { lends_since.max(troubled_until) };
     env.now() < could_learn_at.saturating_add(NOTICE)
 }

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::admin::Holder;
+use keelring_protocol::client::SMALL_POOL;
 use keelring_protocol::layout::{ClientId, LeaseWord, SeatState};
 
 use super::deadlines::RECLAIM;
@@ -31,6 +32,8 @@ pub(super) struct Recoveries {
     setbacks: Vec<(Time, ClientId)>,
     /// For each watcher, the times in which it and the server had settled.
     watched: BTreeMap<ClientId, Vec<Range<Time>>>,
+    /// When each client of a large pool last had a session here, but no seat. It watches nobody then.
+    seatless_at: BTreeMap<ClientId, Time>,
 }
 
 /// What has happened to a seat since it was last free.
@@ -62,6 +65,12 @@ impl Recoveries {
         }
     }
 
+    /// Since when a process has been able to watch.
+    pub(super) fn watching_since(&self, process: &Process) -> Time {
+        let seatless_at = self.seatless_at.get(&process.id()).copied();
+        process.troubled_until().max(seatless_at.unwrap_or_default())
+    }
+
     /// Hears that a process has ended, or has lost its lease and begins afresh.
     pub(super) fn forget_watcher(&mut self, process: &Process) {
         self.watched.remove(&process.id());
@@ -79,7 +88,11 @@ impl Checker {
     pub(super) fn note_watchers(&mut self, env: &Environment) {
         let served_since = env.node.troubled_until().max(self.choked_at);
         for process in self.processes.borrow().iter() {
-            let settled_at = process.troubled_until().max(served_since) + SETTLING;
+            let is_visitor = env.servers > SMALL_POOL && process.name().starts_with("client");
+            if is_visitor && !self.is_unfenced(process) {
+                self.recoveries.seatless_at.insert(process.id(), env.now());
+            }
+            let settled_at = self.recoveries.watching_since(process).max(served_since) + SETTLING;
             if settled_at < env.now() {
                 let spans = self.recoveries.watched.entry(process.id()).or_default();
                 spans.pop_if(|last| last.end >= settled_at);
