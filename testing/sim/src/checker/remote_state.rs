@@ -111,7 +111,7 @@ impl Checker {
     }
 
     /// The batches of the TAKING slots that no sweep may undo, each with the holder of the claimer's seat.
-    fn open_takes(&self, env: &Environment) -> Vec<(HolderWord, Vec<u32>)> {
+    pub(super) fn open_takes(&self, env: &Environment) -> Vec<(HolderWord, Vec<u32>)> {
         let Some(Connection { layout, .. }) = &self.remote_state else { return Vec::new() };
         let take = |slot| {
             let Slot { state, stamp } = Slot::from_word(env.node.word(layout.slot(slot)));

@@ -95,3 +95,10 @@ fn call(rng: &Rng, servers: usize, seals: &mut u64) -> String {
     };
     format!("{beside} X:{} may within 3s {verb}", rng.pick(&["job", "job", "other"]))
 }
+
+// The leader is held up while it gives a group a share, and that server is replaced meanwhile. The new one is not full.
+play!(
+    "groups/share-of-a-replaced-server",
+    "3 servers, steady: a join 1h; a grab 2;
+    & at point [#4] 8s then abandon 2 then add 2 then wait 2s; a may seal; await; a list"
+);
