@@ -83,23 +83,3 @@ def far_caller_that_gives_first():
 def pairs_outlast_their_job_beside_a_silent_server() -> None:
     """A job with two copies dies together with one of its servers. The other copy must be back 5 s after the keep time."""
     require_seed("groups/death-beside-a-silent-twin", 2000000000)
-
-@expected_to_fail(r"parcel_risen")
-def stray_outlives_its_index() -> None:
-    """A parcel is freed after a silent server's copy was replaced. All copies of the index are lost, and that server returns."""
-    require_seed("groups/stray-beside-a-lost-index", 2000000000)
-
-@expected_to_fail(r"a new job gets an earlier one's parcels, with Some\(PartlyLost")
-def name_goes_back_to_a_closed_group() -> None:
-    """The wardens forget a close, and an old member seals again. Once the name's next group is closed, a join must get an empty one."""
-    require_seed("groups/name-goes-back", 2000000000)
-
-@expected_to_fail(r"a new job gets an earlier one's parcels, with Some\(PartlyLost")
-def name_goes_back_to_a_forgotten_group() -> None:
-    """The same, but the earlier group was forgotten, and its server was silent while the next was made."""
-    require_seed("groups/name-goes-back", 2000000001)
-
-@expected_to_fail(r"a new job gets an earlier one's parcels, with Some\(PartlyLost")
-def name_goes_back_to_a_half_closed_group() -> None:
-    """A close fails beside a silent server. The name's next group is closed, and then the wardens lose their disks."""
-    require_seed("groups/name-goes-back", 2000000002)

@@ -33,7 +33,10 @@ pub(super) fn examine(pool: &Pool) -> keelring::Result<Report> {
         report.check(is_good, format!("{} {finding}", address.escape_debug()), advice);
     }
     match standings {
-        Some(standings) => report.judge_voters(standings),
+        Some(standings) => {
+            report.judge_voters(standings);
+            report.judge_groups(pool);
+        }
         None if wardens.is_empty() => {
             report.check(false, "the servers list none".into(), "start `keelring warden`");
         }
@@ -44,6 +47,18 @@ pub(super) fn examine(pool: &Pool) -> keelring::Result<Report> {
 }
 
 impl Report {
+    /// A member may be running behind a silent server, so only an operator can say that its job is dead.
+    fn judge_groups(&mut self, pool: &Pool) {
+        let groups = admin::groups(pool).unwrap_or_default();
+        let mut kept = groups.iter().filter(|it| it.time_left.is_zero() && !it.shares.is_empty());
+        if let Some(first) = kept.next() {
+            let (name, more) = (&first.label.name, kept.count());
+            let finding =
+                format!("a silent server keeps group {name:?} past its keep time, and {more} more");
+            self.check(false, finding, "start or remove that server, or run `keelring group end`");
+        }
+    }
+
     fn judge_voters(&mut self, standings: &[WardenStanding]) {
         let voters = standings.iter().filter(|it| it.votes).count();
         let up = standings.iter().filter(|it| it.votes && it.is_up).count();

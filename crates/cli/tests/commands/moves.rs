@@ -141,3 +141,23 @@ fn status_counts_the_parcels_whose_second_copy_has_nowhere_to_go() {
     cluster.restart(1).unwrap();
     await_count(0);
 }
+
+#[test]
+fn doctor_names_a_dead_job_whose_pairs_a_silent_server_keeps() {
+    let (mut cluster, _warden, _) = start(2);
+    let (file, holder) = (cluster.pool_file(), fixture::Holder::new(cluster.pool(), "dead", 1));
+    let job = holder.client.join_group("job", Duration::from_secs(4)).unwrap();
+    job.put_with(b"", &bytes(3), StoreOptions::default().with_copies(2)).unwrap();
+    let warns = || {
+        let said = fixture::command(&file, "doctor").output().unwrap().stdout;
+        String::from_utf8(said).unwrap().contains(r#"keeps group "job" past its keep time"#)
+    };
+    assert!(!warns());
+    holder.freeze();
+    cluster.kill(0);
+    eventually(|| warns().then_some(()));
+    succeeds(&file, "server drain 0");
+    succeeds(&file, "server remove 0 --force");
+    expect_all_free(&cluster, 1);
+    holder.thaw();
+}

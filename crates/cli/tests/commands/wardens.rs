@@ -182,3 +182,34 @@ fn a_warden_that_misses_the_replacement_of_its_last_server_follows_its_pool_file
     leader.resume();
     doctor_says(&file, &["voters up: 1 of 1"]);
 }
+
+#[test]
+fn a_pool_without_an_id_keeps_its_wardens_directory_when_its_first_server_is_replaced() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    let mut pool = cluster.pool().clone();
+    pool.id = 0;
+    pool.save(&file).unwrap();
+    let first = warden(&file);
+    let region = cluster.region(1);
+    let spare = format!("memnode --listen 127.0.0.1:0 --size 64MiB --region {}", region.display());
+    let (_spare, line) = start(command(&file, &spare));
+    let add = format!(
+        "server add {} --pages 1024 --seats 16",
+        line.split([' ', ',', ';']).nth(2).unwrap()
+    );
+    fails(&file, &format!("{add} --rack {:a<33}", ""), "a rack is up to 32 bytes");
+    assert_eq!(admin::decided_settings(&pool).unwrap().members().count(), 1);
+    for rack in ["east", "west"] {
+        succeeds(&file, &format!("{add} --rack {rack}"));
+        succeeds(&file, &add);
+        assert_eq!(admin::decided_settings(&pool).unwrap().rack(1), Some(rack));
+    }
+    succeeds(&file, "server drain 0");
+    succeeds(&file, "server remove 0");
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    drop(first);
+    let _second = warden(&file);
+    doctor_says(&file, &["voters up: 1 of 1"]);
+    assert_eq!(state(&file).read_dir().unwrap().count(), 1);
+}

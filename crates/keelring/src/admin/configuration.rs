@@ -169,11 +169,25 @@ pub fn request_key_reload(pool: &Pool) -> Result<Configuration> {
 /// Fails as [`format()`] does, or with [`Invalid::Change`] if the pool is full, or if the node is
 /// new and any server of the pool cannot be used.
 pub fn add_server(pool: &Pool, address: &str, format: &Format) -> Result<Configuration> {
+    add_server_in_rack(pool, address, "", format)
+}
+
+/// The same as [`add_server`], and the server is in this rack before it lends. An empty name changes no rack.
+///
+/// # Errors
+///
+/// Fails as [`add_server`] does. A name of over 32 bytes is [`Invalid::Change`].
+pub fn add_server_in_rack(
+    pool: &Pool,
+    address: &str,
+    rack: &str,
+    format: &Format,
+) -> Result<Configuration> {
     format.geometry.check().map_err(Invalid::Geometry)?;
     pool.with_servers(vec![address.into()]).check()?;
     operate(pool, async |operator| {
         outrank_for_format();
-        operator.add(address, format).await
+        operator.add_in_rack(address, rack, format).await
     })
 }
 

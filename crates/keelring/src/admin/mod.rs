@@ -45,9 +45,9 @@ pub use keelring_verbs::{NodeReport, ServerHello};
 pub use blocking::Observer;
 use blocking::{check, on_server, on_session};
 pub use configuration::{
-    Configuration, add_server, check_format, configuration, decided_settings, drain_server, evict,
-    format, remove_lost_server, remove_server, request_key_reload, set_limit, set_rack,
-    set_team_limit, surroundings,
+    Configuration, add_server, add_server_in_rack, check_format, configuration, decided_settings,
+    drain_server, evict, format, remove_lost_server, remove_server, request_key_reload, set_limit,
+    set_rack, set_team_limit, surroundings,
 };
 #[doc(hidden)]
 pub use {

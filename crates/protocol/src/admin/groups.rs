@@ -6,7 +6,7 @@ use crate::Fault;
 use crate::base::timing::{PAUSE, RECONNECT};
 use crate::layout::GroupId;
 use crate::map::Request;
-use crate::map::groups::{Closed, GroupRecord, Records};
+use crate::map::groups::{Closed, Closing, GroupRecord, Records};
 
 impl Operator<'_> {
     /// The groups that live.
@@ -26,8 +26,9 @@ impl Operator<'_> {
     /// group has ended all the same, and its pages there come back with that server.
     pub async fn end_group(&self, group: GroupId) -> Result<(), ChangeError> {
         let until = self.runtime.now() + PAUSE;
+        let request = Request::Close(Closing { group, ..Closing::default() });
         loop {
-            let Closed { working, silent } = self.call(&Request::Close(group)).await?;
+            let Closed { working, silent } = self.call(&request).await?;
             match silent.first() {
                 _ if !working.is_empty() => {}
                 None => return Ok(()),

@@ -9,6 +9,9 @@ impl Layout {
     /// The address of the last of its node's stops for which the wardens have vouched. No format changes it.
     pub const CONFIRMED_STOP: u64 = Self::FOUNDING_WORD - 64;
 
+    /// The address of the close word, which has the wardens' serial at the last close. It only rises.
+    pub const CLOSE_WORD: u64 = Self::CONFIRMED_STOP + 8;
+
     /// The address of the count of the clients' asks for a newer board. Any value is safe.
     pub const BOARD_ASKS: u64 = 2816;
 

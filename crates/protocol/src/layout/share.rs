@@ -6,6 +6,7 @@
 //!
 //! Only the wardens' leader makes those changes. A share lies at a *place*, which the stamps of its parts name.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,9 @@ impl GroupId {
         GroupId(self.0 ^ Self::MASK)
     }
 }
+
+/// The groups to which their names never lead again, and whether each has ended.
+pub type Bygones = BTreeMap<GroupId, bool>;
 
 /// Where a group's share of a server is in its life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +151,8 @@ pub struct Label {
     pub owner: String,
     /// For how long the group lasts without a member.
     pub keep: Duration,
+    /// The serial of the change that made the group. It orders the groups of one name.
+    pub born: u64,
 }
 
 impl Label {
@@ -154,12 +160,13 @@ impl Label {
     pub(crate) const LEN: usize = 272;
 
     /// The bytes of those that it uses.
-    pub(crate) const USED_LEN: usize = 8 + 2 * NAME_LEN_MAX;
+    pub(crate) const USED_LEN: usize = 16 + 2 * NAME_LEN_MAX;
 }
 
 impl Layout {
     pub(crate) fn encode_label(&self, group: GroupId, label: &Label) -> Vec<u8> {
         let mut body = (label.keep.as_millis() as u32).to_le_bytes().to_vec();
+        body.extend(label.born.to_le_bytes());
         put_name(&mut body, &label.name, NAME_LEN_MAX);
         put_name(&mut body, &label.owner, NAME_LEN_MAX);
         [&checksum([self.format_id, group.0], &body).to_le_bytes()[..], &body].concat()
@@ -169,9 +176,9 @@ impl Layout {
     pub(crate) fn decode_label(&self, group: GroupId, bytes: &[u8]) -> Option<Label> {
         let mut reader = ByteReader(bytes);
         let is_whole = reader.u32()? == checksum([self.format_id, group.0], reader.0);
-        let keep = Duration::from_millis(reader.u32()?.into());
+        let (keep, born) = (Duration::from_millis(reader.u32()?.into()), reader.u64()?);
         let (name, owner) = (reader.name(NAME_LEN_MAX)?, reader.name(NAME_LEN_MAX)?);
-        is_whole.then_some(Label { name, owner, keep })
+        is_whole.then_some(Label { name, owner, keep, born })
     }
 }
 
@@ -198,7 +205,7 @@ mod tests {
     #[test]
     fn a_label_is_valid_only_for_its_own_group() {
         let (layout, keep) = (Layout::new(Geometry::new(64), 7), Duration::from_secs(7 * 86_400));
-        let label = Label { name: "shuffle".into(), owner: "red-1".into(), keep };
+        let label = Label { name: "shuffle".into(), owner: "red-1".into(), keep, born: 9 };
         let bytes = layout.encode_label(GroupId(2), &label);
         assert_eq!(bytes.len(), Label::USED_LEN);
         assert_eq!(layout.decode_label(GroupId(2), &bytes), Some(label));

@@ -6,11 +6,11 @@
 //! checksum u32, entries u32, and for each entry: nonce u64, piece u32, server u16, format u16, slot u32, stamp u32
 //! ```
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ByteReader, Name, Spot, checksum};
+use super::{ByteReader, Copies, GroupId, Name, Spot, checksum};
 
 const ENTRY_LEN: usize = 12 + Spot::LEN;
 const ENTRIES_MAX: usize = (Shelf::BUCKET_LEN - 8) / ENTRY_LEN;
@@ -35,6 +35,11 @@ pub struct Shelf {
     pub is_moving: bool,
     /// Whether the server may still have parts that the index has elsewhere.
     pub has_strays: bool,
+    /// How many copies those can have that lie under its present format.
+    pub stray_kinds: BTreeSet<Copies>,
+    /// The kinds of roots that were on the server when an index of such strays was lost. Nothing says which of
+    /// them were freed elsewhere, so they are kept, but are not read, listed or copied.
+    pub doubted: BTreeSet<(GroupId, Copies)>,
 }
 
 /// A parcel with one copy on one server. It never moves.
@@ -49,6 +54,16 @@ pub struct IndexCopy {
 impl Shelf {
     /// The bytes of a bucket.
     pub const BUCKET_LEN: usize = 2048;
+
+    /// What must stay in the map when the index goes.
+    pub(crate) fn without_index(&self) -> Option<Shelf> {
+        (!self.doubted.is_empty())
+            .then(|| Shelf { doubted: self.doubted.clone(), ..Shelf::default() })
+    }
+
+    pub(crate) fn has_only_doubts(&self) -> bool {
+        self.index.is_empty() && !self.doubted.is_empty()
+    }
 
     /// Which of so many buckets has a name.
     pub fn bucket_of(name: Name, buckets: u32) -> usize {

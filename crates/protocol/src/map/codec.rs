@@ -63,7 +63,7 @@ impl Map {
         let servers = (0..end).step_by(SERVERS_IN_A_SECTION).map(|first| {
             encode(&Vec::from_iter(self.servers.range(first..first + SERVERS_IN_A_SECTION)))
         });
-        [rules, encode(&self.evictions), encode(&(&self.shelves, &self.silent))]
+        [rules, encode(&self.evictions), encode(&(&self.shelves, &self.silent, &self.bygones))]
             .into_iter()
             .chain(servers)
             .collect()
@@ -86,7 +86,7 @@ impl Map {
             return None;
         };
         let (pool_id, key_reload, reserved, limits, teams) = decode(rules)?;
-        let ((shelves, silent), mut servers) = (decode(shelves)?, BTreeMap::new());
+        let ((shelves, silent, bygones), mut servers) = (decode(shelves)?, BTreeMap::new());
         for block in blocks {
             servers.extend(decode::<Vec<(usize, Entry)>>(block)?);
         }
@@ -102,6 +102,7 @@ impl Map {
             evictions,
             shelves,
             silent,
+            bygones,
             key_reload,
         })
         .filter(Map::is_plausible)

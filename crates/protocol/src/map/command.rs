@@ -38,7 +38,7 @@ pub enum Command {
     /// Keeps a free number for the node at an address.
     Reserve { server: usize, address: String },
     /// Makes the node for which a number is reserved a member.
-    Add { server: usize, address: String, format: FormatRecord, geometry: Geometry },
+    Add { server: usize, address: String, rack: String, format: FormatRecord, geometry: Geometry },
     /// Makes a server lend nothing more, or lend again.
     Drain { server: usize, added: Revision, is_draining: bool },
     /// Takes a draining server out of the pool. If it `is_lost`, so is whatever it held, or else its reservation.

@@ -37,6 +37,7 @@ pub use command::{Command, Order};
 pub(crate) use request::Reply;
 pub use request::Request;
 pub use rules::{EVICTIONS_MAX, LIMITS_MAX, Limit, check_limits};
+pub(crate) use servers::check_rack;
 pub use servers::{ADDRESS_LEN_MAX, FormatRecord, RACK_LEN_MAX, Revision, machine_at};
 pub use state::State;
 pub use store::{Stored, load, publish};

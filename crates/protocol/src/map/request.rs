@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::command::Order;
-use super::groups::Attendance;
+use super::groups::{Attendance, Closing};
 use super::view::Map;
 use crate::layout::{Copies, GroupId};
 
@@ -23,7 +23,7 @@ pub enum Request {
     /// Gets the `Records` of one group, or of all.
     Describe(Option<GroupId>),
     /// Ends a group, and gets a `Closed`.
-    Close(GroupId),
+    Close(Closing),
 }
 
 /// The map, or why a command was refused.

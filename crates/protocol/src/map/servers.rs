@@ -12,6 +12,11 @@ pub const ADDRESS_LEN_MAX: usize = 255;
 /// The longest name of a rack, in bytes.
 pub const RACK_LEN_MAX: usize = 32;
 
+pub(crate) fn check_rack(rack: &str) -> Result<(), String> {
+    let is_good = rack.len() <= RACK_LEN_MAX && !rack.contains(char::is_control);
+    is_good.then_some(()).ok_or(format!("a rack is up to {RACK_LEN_MAX} bytes of printable text"))
+}
+
 /// The map remembers all of a header's earlier formats for so many servers, and has room for one on each
 /// of the others. A read of a parcel from before that asks the other servers before it says that it is gone.
 pub(super) const SERVERS_WITH_HISTORY: usize = 32;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::command::{Command, Order};
 use super::groups::Groups;
-use super::servers::{Entry, RACK_LEN_MAX, Revision};
+use super::servers::{Entry, Revision, check_rack};
 use super::view::{COMMAND_BITS, Map};
 use crate::council::Replicated;
 use crate::layout::{ClientId, Geometry, ServerState};
@@ -14,6 +14,9 @@ use crate::planted;
 
 /// How many commands are remembered, so that a repeat of one undoes no later one.
 const NONCES_MAX: usize = 4096;
+
+/// How many bygone groups the map lists, so that they leave room for operators' commands.
+const BYGONES_MAX: usize = 1024;
 
 /// All that the wardens know. The servers store only its [`Map`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +46,7 @@ impl Replicated for State {
             if self.groups.lapses() > lapses && !planted!("forgotten-lapse-is-no-loss") {
                 self.map.revision.0 += 1;
             }
+            self.list_bygones();
             return Ok(());
         } else if let Command::Ran { server, run, after } = command {
             if after.is_some() && ![after, Some(run)].contains(&self.run(server)) {
@@ -89,7 +93,20 @@ impl State {
             }
         }
         self.map = next;
+        self.list_bygones();
         Ok(())
+    }
+
+    /// Gives the map the bygone groups, if they fit. No close is confirmed that needs one which the map lacks.
+    fn list_bygones(&mut self) {
+        let bygones = self.groups.bygones();
+        if *bygones != self.map.bygones && bygones.len() <= BYGONES_MAX {
+            let before = std::mem::replace(&mut self.map.bygones, bygones.clone());
+            match self.map.expect_room() {
+                Ok(()) => self.map.revision.0 = self.map.revision.0.saturating_add(1),
+                Err(_) => self.map.bygones = before,
+            }
+        }
     }
 
     /// The pool's map.
@@ -141,12 +158,15 @@ impl Map {
                 }
                 self.reserved.insert(server, address.clone());
             }
-            Command::Add { server, ref address, ref format, .. } => {
+            Command::Add { server, ref address, ref rack, ref format, .. } => {
+                check_rack(rack)?;
                 let is_later = self.latest_format(server).is_none_or(|latest| latest < format);
                 if self.reserved.remove(&server).as_ref() != Some(address) || !is_later {
                     return Err(format!("server {server} was added meanwhile; run this again"));
                 }
-                self.servers.entry(server).or_default().succeed(address, Some(format.clone()), now);
+                let entry = self.servers.entry(server).or_default();
+                entry.succeed(address, Some(format.clone()), now);
+                entry.rack.clone_from(rack);
             }
             Command::Drain { server, added, is_draining } => {
                 let entry = self.machine(server, added)?;
@@ -173,9 +193,7 @@ impl Map {
                 entry.format = Some(format.clone());
             }
             Command::Rack { server, added, ref rack } => {
-                if rack.len() > RACK_LEN_MAX || rack.contains(char::is_control) {
-                    return Err(format!("a rack is up to {RACK_LEN_MAX} bytes of printable text"));
-                }
+                check_rack(rack)?;
                 self.machine(server, added)?.rack.clone_from(rack);
             }
             Command::TeamLimit { ref pattern, pages } => self.teams.set(pattern, pages)?,

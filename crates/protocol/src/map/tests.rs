@@ -25,7 +25,13 @@ fn add(state: &mut State, server: usize, address: &str) -> Result<(), String> {
     let format = FormatRecord { revision, id, place, pages, earlier };
     apply(
         state,
-        Command::Add { server, address: address.into(), format, geometry: Geometry::new(9) },
+        Command::Add {
+            server,
+            address: address.into(),
+            rack: String::new(),
+            format,
+            geometry: Geometry::new(9),
+        },
     )
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::rules::{EVICTIONS_MAX, Evictions, Limit, Limits};
 use super::servers::{ADDRESS_LEN_MAX, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY};
 use super::teams::{Team, Teams};
-use crate::layout::{ClientId, ServerState, SettingsWord, Shelves};
+use crate::layout::{Bygones, ClientId, ServerState, SettingsWord, Shelves};
 use crate::{Connection, SERVERS_MAX, Unusable, planted};
 
 /// The bytes of a copy that servers and limits may take. The rest is kept for the index, the
@@ -17,8 +17,8 @@ const ROOM: usize = SettingsWord::BUFFER_LEN
     - 8 * EVICTIONS_MAX
     - 3 * (32 * SERVERS_WITH_HISTORY + SERVERS_MAX);
 
-/// The most bytes that a shelf takes in a copy.
-const SHELF_LEN: usize = 96;
+/// The most bytes that a shelf takes in a copy, apart from its doubts.
+const SHELF_LEN: usize = 104;
 
 /// So many low bits of a revision count the commands since the last adoption.
 pub(super) const COMMAND_BITS: u32 = 32;
@@ -41,6 +41,7 @@ pub struct Map {
     pub(super) shelves: Shelves,
     /// The servers whose copies of pairs the wardens replace, or have replaced. They must hear of each new one.
     pub(crate) silent: BTreeSet<usize>,
+    pub(crate) bygones: Bygones,
     /// When clients were last asked to read their keys again. No key is ever stored here.
     pub(super) key_reload: Revision,
 }
@@ -175,17 +176,21 @@ impl Map {
         self.founding != other.founding && is_of_a_pool(self) && is_of_a_pool(other)
     }
 
-    /// Takes in what another copy knows better, and says whether there was any such thing.
-    #[doc(hidden)]
-    pub fn advance(&mut self, other: &Map) -> bool {
-        // Wardens that come back to a pool which was founded without them take its regions over.
+    /// Wardens that come back to a pool which was founded without them take its regions over, one by one. Other
+    /// wardens may adopt it meanwhile. From the first such region on, the maps are of one pool, and the later wins.
+    pub(crate) fn shares_a_region(&self, other: &Map) -> bool {
         let is_shared = |(server, entry): (&usize, &Entry)| {
             entry.format.is_some() && entry.format_id() == other.latest_format_id(*server)
         };
-        let is_taken_over =
-            self.is_fixed() && !other.is_fixed() && self.servers.iter().any(is_shared);
+        self.servers.iter().any(is_shared)
+            && (self.is_fixed() || !planted!("two-foundings-split-a-pool"))
+    }
+
+    /// Takes in what another copy knows better, and says whether there was any such thing.
+    #[doc(hidden)]
+    pub fn advance(&mut self, other: &Map) -> bool {
         if self.is_foreign_to(other)
-            && !is_taken_over
+            && (other.is_fixed() || !self.shares_a_region(other))
             && !planted!("maps-of-two-foundings-compared")
         {
             false
@@ -361,7 +366,8 @@ impl Map {
         let limits = limits.chain(self.teams.0.keys().map(|pattern| 21 + pattern.len()));
         let why = "the pool's map is full; unset some limits, or use shorter addresses and racks";
         (servers.chain(reserved).chain(limits).sum::<usize>()
-            + SHELF_LEN * self.shelves.len()
+            + self.shelves.values().map(|it| SHELF_LEN + 8 * it.doubted.len()).sum::<usize>()
+            + 8 * self.bygones.len()
             + 2 * self.silent.len()
             <= ROOM)
             .then_some(())

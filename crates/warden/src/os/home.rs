@@ -88,16 +88,29 @@ impl Home {
         if let Some(dir) = dir {
             return Home::lock(dir, &name, None);
         }
-        // Two pools of one name, and without ids, must not meet each other's logs.
-        let first_server = pool.servers.first().filter(|_| pool.id == 0).map_or("", String::as_str);
-        let parent = format!("{:016x}", hash(&[name.as_bytes(), first_server.as_bytes()]));
-        let parent = state_directory().ok_or(Error::NoDirectory)?.join(parent);
+        let state = state_directory().ok_or(Error::NoDirectory)?;
+        // Two pools of one name, and without ids, must not meet each other's logs. They are known by their servers.
+        let servers = if pool.id == 0 { pool.servers.join("\n") } else { String::new() };
+        let is_ours = |parent: &PathBuf| {
+            let known = fs::read_to_string(parent.join(&name)).unwrap_or_default();
+            servers.lines().any(|at| !at.is_empty() && known.lines().any(|it| it == at))
+        };
+        let parents = state.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+        let parent = parents.filter(is_ours).min().unwrap_or_else(|| {
+            state.join(format!("{:016x}", hash(&[name.as_bytes(), servers.as_bytes()])))
+        });
         let mut homes = (0..WARDENS_MAX as u16).map(|ordinal| {
             Home::lock(&parent.join(format!("warden-{ordinal}")), &name, Some(ordinal))
         });
         homes
             .find(|home| !matches!(home, Err(Error::InUse(_))))
             .unwrap_or(Err(Error::InUse(parent)))
+    }
+
+    /// Where the pool's servers must be [noted](note_servers), if this directory is found by them.
+    pub fn server_list(&self, pool: &Pool) -> Option<PathBuf> {
+        self.ordinal.filter(|_| pool.id == 0)?;
+        Some(self.dir.with_file_name(self.file.file_stem()?))
     }
 
     fn lock(dir: &Path, name: &str, ordinal: Option<u16>) -> Result<Home, Error> {
@@ -146,6 +159,16 @@ impl Home {
         let lasting = if place.listen.is_some_and(|it| it.port() == 0) { host } else { &address };
         let id = hash(&[rustix::system::uname().nodename().to_bytes(), lasting.as_bytes(), path]);
         Ok((listener, Card { address, id }))
+    }
+}
+
+/// Replaces a list of servers, which the machine's other wardens may be replacing too.
+pub fn note_servers(list: &Path, servers: &[String]) {
+    let draft = list.with_extension(std::process::id().to_string());
+    let written =
+        fs::write(&draft, servers.join("\n")).and_then(|()| File::open(&draft)?.sync_all());
+    if let Err(error) = written.and_then(|()| fs::rename(&draft, list)) {
+        log::warn!("cannot write {list:?}: {error}; give this warden --dir at its next start");
     }
 }
 

@@ -4,6 +4,7 @@
 mod home;
 mod listener;
 
+use std::cell::RefCell;
 use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -18,8 +19,8 @@ use tokio::sync::oneshot;
 
 use crate::host::{Host, hosted, spawn};
 use crate::replica::{Replica, Setup};
-use home::Home;
 pub use home::{Error, Place, is_address};
+use home::{Home, note_servers};
 use listener::Listener;
 
 const SNAPSHOT_EVERY: u64 = 5000;
@@ -76,6 +77,18 @@ impl Running {
         let (disk, queue) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
         running.add_thread("keelring-disk", move || queue.into_iter().for_each(|work| work()))?;
         running.add_thread("keelring-raft", move || {
+            let (list, noted, writer) =
+                (home.server_list(&first), RefCell::new(Vec::new()), disk.clone());
+            let pool = move || {
+                let now = pool();
+                if let Some(list) = list.clone()
+                    && noted.replace(now.servers.clone()) != now.servers
+                {
+                    let servers = now.servers.clone();
+                    _ = writer.send(Box::new(move || note_servers(&list, &servers)));
+                }
+                now
+            };
             let process = Rc::new(Process { reach: PoolReach::new(pool), disk });
             let setup = Setup { card, medium: Box::new(home), snapshot_every: SNAPSHOT_EVERY };
             let outcome = run_event_loop(hosted(process, async {

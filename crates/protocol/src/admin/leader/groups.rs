@@ -13,14 +13,14 @@ use crate::client::parcels::{read_place, write_label};
 use crate::council::Deposed;
 use crate::layout::{Copies, GroupId, GroupState};
 use crate::map::groups::{
-    Attendance, Attended, Change, Closed, Entered, GROUPS_MAX, Group, GroupRecord, Groups, INDEXES,
-    Records, Share, Stay, digest,
+    Attendance, Attended, Change, Entered, GROUPS_MAX, Group, GroupRecord, Groups, Records, Share,
+    Stay, digest,
 };
 use crate::map::{Command, Order};
 use crate::{Branch, Connection, Event, Fault, SERVERS_MAX, planted};
 
 /// For how long one answer waits for a server's work. Its caller then asks again.
-const PATIENCE: Duration = TICK.saturating_mul(2);
+pub(super) const PATIENCE: Duration = TICK.saturating_mul(2);
 
 impl Leader {
     pub(super) fn has_groups(&self) -> bool {
@@ -40,7 +40,7 @@ impl Leader {
     }
 
     /// Waits until `is_done`, or for as long as `patience`.
-    async fn wait(&self, patience: Duration, is_done: impl Fn() -> bool) {
+    pub(super) async fn wait(&self, patience: Duration, is_done: impl Fn() -> bool) {
         let (until, mut pause) = (self.now() + patience, Duration::from_micros(200));
         while !is_done() && self.now() < until {
             self.around.runtime.sleep_until(self.now() + pause).await;
@@ -49,7 +49,7 @@ impl Leader {
     }
 
     /// Gives the servers that answer the time to show what the wardens have forgotten.
-    async fn await_surveys(&self) {
+    pub(super) async fn await_surveys(&self) {
         let patience = self.adopted_at.get() + PAUSE - self.now();
         self.wait(patience, || self.read_groups(|groups| groups.unsurveyed().is_empty())).await;
     }
@@ -103,7 +103,10 @@ impl Leader {
         }
         self.read_groups(|groups| {
             let own = &groups.clients().get(&id).ok_or(Deposed)?.groups;
-            let joined = |(name, _): &(String, _)| groups.named(name).filter(|id| own.contains(id));
+            let joined = |(name, _): &(String, _)| {
+                let id = groups.named(name).filter(|id| own.contains(id))?;
+                Some((id, groups.get(id)?.label.born))
+            };
             let mut ended = match attendance.stay {
                 Stay::Only(held) if groups.unsurveyed().is_empty() => held,
                 _ => Vec::new(),
@@ -127,8 +130,15 @@ impl Leader {
         copies: Copies,
     ) -> Result<Entered, Deposed> {
         let is_surveyed = || self.read_groups(|it| !it.unsurveyed().contains(&server));
-        let share = |it: &Group| self.share(it, server).filter(|it| it.takes(copies));
-        let place = || self.read_groups(|it| it.get(group).map(share));
+        // Only a commit keeps a later survey from ending such a group.
+        let is_unproven = || self.read_groups(|it| it.is_unproven(group));
+        if is_unproven() {
+            self.await_surveys().await;
+        }
+        let share =
+            |it: &Group| self.share(it, server).filter(|it| it.takes(copies) && !is_unproven());
+        let place =
+            || self.read_groups(|it| it.get(group).filter(|_| !it.may_be_closed(group)).map(share));
         self.wait(PATIENCE, || self.post(server).is_some() && is_surveyed()).await;
         let post = self.post(server).filter(|_| is_surveyed());
         match (&post, place()) {
@@ -256,30 +266,5 @@ impl Leader {
             };
             Records { groups: records, unsurveyed: groups.unsurveyed().iter().copied().collect() }
         }))
-    }
-
-    pub(super) async fn close(&self, group: GroupId) -> Result<Closed, Deposed> {
-        self.await_surveys().await;
-        // A crash after this leaves the shares to the next leader.
-        match self.read_groups(|it| it.get(group).is_some_and(|it| it.label.name != INDEXES)) {
-            true => self.change_groups(Change::End(group)).await?,
-            false => self.leadership.confirm().await?,
-        }
-        let look = || {
-            let mut remains = Vec::new();
-            for id in [group, group.ghost()] {
-                let has_parts =
-                    |&at: &usize| self.post(at).is_none_or(|it| !it.emptied.borrow().contains(&id));
-                self.read_groups(|it| remains.extend(it.remains_of(id).filter(has_parts)));
-            }
-            remains.retain(|_| !planted!("close-confirmed-at-its-commit"));
-            let (working, mut silent): (Vec<_>, Vec<_>) =
-                remains.into_iter().partition(|&at| self.post(at).is_some());
-            self.read_groups(|it| silent.extend(it.unsurveyed()));
-            Closed { working, silent }
-        };
-        look().working.iter().filter_map(|&at| self.post(at)).for_each(|post| post.work.notify());
-        self.wait(PATIENCE, || look().working.is_empty()).await;
-        Ok(look())
     }
 }

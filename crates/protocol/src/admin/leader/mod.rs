@@ -3,6 +3,7 @@
 //! A leader that has been deposed may not know it yet. So it acts only on committed facts that stay
 //! true, by commands that name what it saw, and it asks its majority before each stamp and format.
 
+mod closes;
 mod groups;
 mod mover;
 mod presence;
@@ -232,7 +233,7 @@ impl Office for Leader {
                     return Ok(encode(&self.enter(group, at, copies).await?));
                 }
                 Some(Request::Describe(group)) => return Ok(encode(&self.describe(group).await?)),
-                Some(Request::Close(group)) => return Ok(encode(&self.close(group).await?)),
+                Some(Request::Close(it)) => return Ok(encode(&self.close(it).await?)),
                 None => Err("the wardens are of another release; upgrade them".into()),
             };
             let reply: Reply = outcome.map(|()| (*self.map()).clone());

@@ -221,7 +221,7 @@ impl Mover<'_> {
         let now = leader.map();
         if groups.is_empty()
             || !self.sight.has_servers_of(&now)
-            || !map.shelves().values().all(|it| self.sight.spread(it).0 > 1)
+            || !map.shelves().values().all(|it| it.has_only_doubts() || self.sight.spread(it).0 > 1)
         {
             return Ok(());
         }
@@ -239,13 +239,33 @@ impl Mover<'_> {
             .await
     }
 
-    /// An index has copies in up to three racks. If all are lost at once, so is the way to its guests.
+    /// An index has copies in up to three racks. If all are lost at once, so is the way to its guests, and
+    /// the knowledge of its strays.
     async fn give_up_lost_shelves(&mut self) -> Result<(), Deposed> {
         for server in self.indexes.take_lost() {
+            let Shelf { stray_kinds, mut doubted, .. } = self.sight.map.shelves()[&server].clone();
+            if !stray_kinds.is_empty()
+                && self.leader.read_groups(|it| it.unsurveyed().contains(&server))
+                && !planted!("unsurveyed-strays-count")
+            {
+                continue;
+            }
+            self.leader.read_groups(|groups| {
+                for id in groups.holders(server).filter(|_| !planted!("stray-outlives-its-index")) {
+                    let has = |copies: &&_| {
+                        groups.get(id).is_none_or(|it| it.exposure.has(server, **copies))
+                    };
+                    doubted.extend(stray_kinds.iter().filter(has).map(|&copies| (id, copies)));
+                }
+            });
             for group in self.groups(|it| !it.shares.is_empty()) {
                 self.leader.change_groups(Change::Damaged { group, server }).await?;
             }
-            self.change_shelves(|at, shelf| shelf.filter(|_| at != server).cloned()).await?;
+            let rest = Shelf { doubted, ..Shelf::default() }.without_index();
+            self.change_shelves(
+                |at, shelf| if at == server { rest.clone() } else { shelf.cloned() },
+            )
+            .await?;
             self.swept.clear();
         }
         Ok(())
@@ -259,7 +279,14 @@ impl Mover<'_> {
         self.change_shelves(|at, shelf| {
             let has_strays =
                 shelf?.has_strays && unswept.contains(&at) && !planted!("strays-are-forgotten");
-            Some(Shelf { has_strays, ..shelf?.clone() })
+            let mut next = Shelf { has_strays, ..shelf?.clone() };
+            next.stray_kinds.retain(|_| has_strays);
+            if next.doubted.is_empty() || leader.read_groups(|it| it.unsurveyed().contains(&at)) {
+                return Some(next);
+            }
+            let holders = leader.read_groups(|it| BTreeSet::from_iter(it.holders(at)));
+            next.doubted.retain(|(id, _)| holders.contains(id) || holders.contains(&id.ghost()));
+            Some(next)
         })
         .await?;
         // Only its entry shows that a guest was on a server that is lost.

@@ -1,13 +1,13 @@
 //! What the leader does for the groups on one server: it reads the seats, surveys the shares after a cold
 //! start, and frees the parts of groups that have ended.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{select, try_join3};
+use futures_util::future::{select, try_join4};
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::Leader;
@@ -19,8 +19,8 @@ use crate::client::parcels::{
 };
 use crate::connection::steps;
 use crate::council::Deposed;
-use crate::layout::{GroupId, GroupState};
-use crate::map::groups::{Change, Found, Groups};
+use crate::layout::{GroupId, GroupState, Layout};
+use crate::map::groups::{Change, Found, Groups, Survey};
 use crate::{Connection, Fault, Instant, map, planted};
 
 /// How often the leader checks a server's shares. A deposed leader's late WRITE can spoil a label, and
@@ -37,6 +37,10 @@ pub(super) struct Post {
     /// The places, as last read. They are read only while a limit is set.
     pub places: RefCell<Vec<Place>>,
     pub recounts: Recounts,
+    /// Is notified when a close waits to be noted here.
+    pub closes: Notify,
+    /// The serial up to which closes have been.
+    pub noted: Cell<u64>,
 }
 
 /// Takes a post off the leader's list when its session ends.
@@ -61,13 +65,19 @@ impl Leader {
         while self.expect_current(conn).is_err() || !conn.has_caught_up() {
             conn.sleep(RECONNECT).await;
         }
-        let (work, emptied, places, recounts) = Default::default();
-        let post = Rc::new(Post { conn: conn.clone(), work, emptied, places, recounts });
+        let (work, emptied, places, recounts, closes, noted) = Default::default();
+        let post =
+            Rc::new(Post { conn: conn.clone(), work, emptied, places, recounts, closes, noted });
         self.posts.borrow_mut().insert(conn.server, post.clone());
         let _posted = Posted(self, &post);
-        try_join3(self.scan(&post), self.collect(&post), post.recounts.run(conn))
-            .await
-            .map(|(never, ..)| never)
+        try_join4(
+            self.scan(&post),
+            self.collect(&post),
+            self.note_closes(&post),
+            post.recounts.run(conn),
+        )
+        .await
+        .map(|(never, ..)| never)
     }
 
     /// Fails unless the places that the wardens have on record are those of this very region.
@@ -149,6 +159,32 @@ impl Leader {
         Ok(())
     }
 
+    /// Leaves the [traces of closes](super::closes) on the server.
+    async fn note_closes(
+        &self,
+        Post { conn, closes, noted, .. }: &Post,
+    ) -> Result<Infallible, Fault> {
+        let mut word = 0;
+        loop {
+            closes.notified().await;
+            if self.read_groups(|it| !it.unsurveyed().is_empty()) {
+                continue;
+            }
+            self.expect_current(conn)?;
+            let (serial, map) = (self.read_groups(Groups::serial), self.map());
+            if !map.bygones.is_empty() && !planted!("close-outruns-its-map") {
+                map::publish(conn, &map).await?;
+            }
+            while word < serial {
+                let mut work = WorkList::labelled("close.note");
+                let found = work.cas(Layout::CLOSE_WORD, word, serial);
+                let found = conn.post(work).await?.word(found);
+                word = if found == word { serial } else { found };
+            }
+            noted.set(serial);
+        }
+    }
+
     async fn collect(&self, Post { conn, work, emptied, .. }: &Post) -> Result<Infallible, Fault> {
         let (server, mut ender, mut checked) =
             (conn.server, Ender::default(), (0, Instant::default()));
@@ -198,7 +234,11 @@ impl Leader {
         let found = all.iter().filter(|it| self.read_groups(|groups| groups.is_news(server, it)));
         let found = Vec::from_iter(found.cloned());
         if was_unsurveyed || !found.is_empty() && !planted!("stray-share-stays") {
-            self.change_groups(Change::Survey { server, format_id, found }).await?;
+            let live = places.iter().filter(|at| at.word.state == GroupState::Live);
+            let proven = live.map(|at| at.word.group).collect();
+            let close_word = conn.read_words(steps::GROUP_READ, Layout::CLOSE_WORD, 1).await?[0];
+            let survey = Survey { server, format_id, found, proven, close_word };
+            self.change_groups(Change::Survey(survey)).await?;
         }
         self.mend_labels(conn, all).await
     }

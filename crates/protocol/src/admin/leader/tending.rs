@@ -128,7 +128,9 @@ impl Leader {
             (conn.server, FormatRecord::of(conn), conn.layout.geometry);
         let (replaces, drained) = (map.latest_format_id(server), map.revised_at(server));
         let is_foreign = map.is_foreign_to(&stored.map);
-        if stored.map.revision() > map.revision() && !is_foreign {
+        if stored.map.revision() > map.revision()
+            && (!is_foreign || map.shares_a_region(&stored.map))
+        {
             Some(Command::Adopt { found: stored.map, era: self.leadership.era() })
         } else if !map.lists(server) {
             None
@@ -177,7 +179,8 @@ impl Leader {
 /// died, or could not know of the wardens.
 fn is_successor(conn: &Connection, map: &Map, stored: &Stored) -> bool {
     let (format, is_ours) = (FormatRecord::of(conn), conn.standing.founding == map.founding);
-    let is_wardenless = stored.map.is_fixed() && !stored.is_corrupt;
+    let is_half_ours = map.is_foreign_to(&stored.map) && map.shares_a_region(&stored.map);
+    let is_wardenless = (stored.map.is_fixed() || is_half_ours) && !stored.is_corrupt;
     match map.latest_format(conn.server) {
         None => is_ours || is_wardenless,
         // The latest format's memory is gone, since another lies in its very file.

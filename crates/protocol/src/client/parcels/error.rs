@@ -23,10 +23,11 @@ pub enum ParcelError {
         server: usize,
     },
     /// The group lives, but a list could lack parcels. A server on which it had sealed has lost its memory,
-    /// was removed by force or was repaired. Or the wardens have lost their disks.
+    /// was removed by force or was repaired. Or the wardens have lost their disks. A read or a seal gives this
+    /// if so many servers were lost that nothing says which of the group's parcels there were freed.
     #[error(
-        "server {server} has lost its share of the group, so a list could lack parcels; list the \
-         surviving ones, or close the group and start again"
+        "the group's parcels on server {server} are lost or in doubt; list the surviving ones, or \
+         close the group and start again"
     )]
     PartlyLost {
         /// The server's place in the pool file.

@@ -9,12 +9,12 @@ use std::sync::Arc;
 
 use super::index::look_up;
 use super::remote::{
-    Denial, FoundPart, Lack, Outcomes, Premise, Remote, Sought, Source, Wanted, layout_of,
+    Denial, FoundPart, Lack, Outcomes, Premise, Remote, Sought, Source, Span, Wanted, layout_of,
     read_parts,
 };
 use super::{Failure, ParcelError};
 use crate::client::transfer::Delay;
-use crate::layout::{Name, Shelf, Shelves, short_format};
+use crate::layout::{Copies, Name, ShareWord, Shelf, Shelves, short_format};
 use crate::{SERVERS_MAX, ServerSet, planted};
 
 /// Which copies of a part a caller needs.
@@ -191,11 +191,31 @@ impl<'a, R: Remote> Lookup<'a, R> {
         let outcomes = read_parts(self.remote, &copies, hurried.without(needed)).await?;
         for ((number, copy), outcome) in owners.into_iter().zip(copies).zip(outcomes) {
             match outcome {
+                Ok(part) if goal == Goal::Whole && self.is_doubted(&copy, &part).await? => {
+                    findings[number].failure =
+                        Some(ParcelError::PartlyLost { server: copy.server() }.into());
+                }
                 Ok(part) => findings[number].found.push(part),
                 Err(lack) => findings[number].lacks.push((copy, lack)),
             }
         }
         Ok(())
+    }
+
+    /// Whether a root may be a stray of a freed parcel. Its share's word says whose it is.
+    async fn is_doubted(&self, copy: &Sought, found: &FoundPart) -> Result<bool, R::Error> {
+        let Some(Shelf { doubted, .. }) = self.shelves.get(&copy.server()) else {
+            return Ok(false);
+        };
+        if doubted.is_empty() || copy.is_guest || copy.name.piece != Name::ROOT {
+            return Ok(false);
+        }
+        let (address, mut word) =
+            (found.layout.group_word(found.link.sealed().stamp.group()), [0; 8]);
+        Box::pin(self.remote.read(&[Span { server: copy.server(), address, len: 8 }], &mut word))
+            .await?;
+        let copies = found.part.pair.map_or(Copies::One, |_| Copies::Two);
+        Ok(doubted.contains(&(ShareWord::from_word(u64::from_le_bytes(word)).group, copies)))
     }
 
     /// Asks the servers on which parts are missing or marked. Says whether they still have the same formats.

@@ -265,9 +265,12 @@ impl Plan {
     fn is_outdated<R: Remote>(&self, lookup: &Lookup<'_, R>, part: &Located) -> bool {
         let [then, now] = [&self.shelves, &lookup.shelves]
             .map(|shelves| shelves.get(&part.shelf.into()).map_or(&[][..], |it| &it.index));
+        let [doubts_then, doubts] = [&self.shelves, &lookup.shelves].map(|shelves| {
+            shelves.get(&part.shelf.into()).map(|it| &it.doubted).filter(|it| !it.is_empty())
+        });
         let is_better =
             |twin: u16| lookup.delay(twin.into()).beats(lookup.delay(part.link.server.into()));
-        then != now && !planted!("open-parcel-reads-a-stray")
+        (then, doubts_then) != (now, doubts) && !planted!("open-parcel-reads-a-stray")
             || part.twin.is_some_and(is_better) && !planted!("open-parcel-keeps-its-copy")
     }
 }

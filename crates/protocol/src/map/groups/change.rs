@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Attendance, Found, GROUPS_MAX, Group, Groups, INDEXES, KEEP_MAX, Left, Stay, millis};
+use super::{
+    Attendance, Closing, GROUPS_MAX, Group, Groups, INDEXES, KEEP_MAX, Left, Stay, Survey, millis,
+};
 use crate::base::timing::LEASE;
 use crate::layout::{Copies, GroupId, Label, NAME_LEN_MAX};
 use crate::map::servers::Revision;
@@ -30,7 +32,7 @@ pub enum Change {
     /// Notes that some ended shares have no part, and that no late CAS can open them.
     Collected { server: usize, groups: Vec<GroupId> },
     /// Takes in what a server's shares say against the wardens' own record.
-    Survey { server: usize, format_id: u64, found: Vec<Found> },
+    Survey(Survey),
     /// Lets time pass.
     Tick(Tick),
     /// Makes the group of the indexes, unless there is one.
@@ -42,6 +44,8 @@ pub enum Change {
     Uncover { server: usize },
     /// Begins a group's keep time anew, because a seal has met a share that was shut.
     Prolong(GroupId),
+    /// Ends a group, and takes its name from all earlier ones.
+    Close(Closing),
 }
 
 /// What the leader has seen since its last tick.
@@ -70,8 +74,9 @@ impl Groups {
         match change {
             Change::Attend { attendance, random } => self.attend(attendance, random),
             Change::Enter { group, server, format_id, places, copies }
-                if has_format(server, format_id) =>
+                if has_format(server, format_id) && !self.may_be_closed(group) =>
             {
+                self.unproven.remove(&group);
                 self.enter(group, server, places);
                 let group =
                     self.living.get_mut(&group).filter(|it| it.shares.contains_key(&server));
@@ -81,6 +86,7 @@ impl Groups {
                 self.living.entry(group).and_modify(|it| it.left = Left::Lately(self.serial));
             }
             Change::End(group) => self.end(group),
+            Change::Close(closing) => self.close(&closing),
             Change::Damaged { group, server } => {
                 self.living.entry(group).and_modify(|it| it.lost_on = Some(server));
             }
@@ -89,14 +95,13 @@ impl Groups {
                 for place in groups.iter().filter_map(|group| places.ended.remove(group)) {
                     places.taken.remove(&place);
                 }
+                self.forget(groups);
             }
-            Change::Survey { server, format_id, found } if has_format(server, format_id) => {
-                self.survey(server, found);
-            }
+            Change::Survey(it) if has_format(it.server, it.format_id) => self.survey(it),
             Change::Tick(tick) => self.tick(&tick),
             Change::MakeIndexes { random } => {
-                let label = Label { name: INDEXES.into(), owner: String::new(), keep: KEEP_MAX };
-                self.find_or_make(label, random);
+                let (name, owner) = (INDEXES.into(), String::new());
+                self.find_or_make(Label { name, owner, keep: KEEP_MAX, born: self.serial }, random);
             }
             Change::Mended { groups, silent, seen }
                 if seen == (map.revision(), self.uncoverings) =>
@@ -108,7 +113,7 @@ impl Groups {
                 }
             }
             Change::Uncover { server } => self.uncover(server),
-            Change::Enter { .. } | Change::Survey { .. } | Change::Mended { .. } => {}
+            Change::Enter { .. } | Change::Survey(_) | Change::Mended { .. } => {}
         }
     }
 
@@ -141,7 +146,8 @@ impl Groups {
             let owner = &name[..name.floor_char_boundary(NAME_LEN_MAX)];
             let joins = joins.into_iter().filter(|(name, _)| name != INDEXES);
             let joins = (0..).zip(joins).filter_map(|(count, (name, keep))| {
-                let label = Label { name, owner: owner.into(), keep: keep.clamp(LEASE, KEEP_MAX) };
+                let keep = keep.clamp(LEASE, KEEP_MAX);
+                let label = Label { name, owner: owner.into(), keep, born: self.serial };
                 self.find_or_make(label, random.wrapping_add(count).wrapping_mul(random | 1))
             });
             for joined in Vec::from_iter(joins).into_iter().chain(stays) {
@@ -178,26 +184,13 @@ impl Groups {
         // A group whose label was spoiled may be this one's namesake.
         let nameless = self.named("").filter(|_| !planted!("nameless-group-is-no-namesake"));
         let lost_on = nameless.and_then(|it| self.living[&it].lost_on);
-        let ((members, shares, exposure, spared, lapsed), born_at) =
-            (Default::default(), self.serial);
-        let group =
-            Group { label, members, shares, lost_on, exposure, spared, lapsed, left, born_at };
+        // The joiner may be looking for the parcels of a bygone group.
+        let bygone = self.shadowed_as(&label.name).filter(|_| !planted!("bygone-group-is-no-loss"));
+        let lost_on =
+            lost_on.or(bygone.flat_map(|it| self.living[&it].shares.keys()).next().copied());
+        let (members, shares, exposure, spared, lapsed) = Default::default();
+        let group = Group { label, members, shares, lost_on, exposure, spared, lapsed, left };
         self.living.insert(id, group);
-    }
-
-    /// Makes joins of its name lead to a group.
-    pub(super) fn name(&mut self, id: GroupId) {
-        self.shadowed.remove(&id);
-        self.shadowed.extend(self.names.insert(self.living[&id].label.name.clone(), id));
-    }
-
-    /// Takes its name from a group, and gives that to a namesake, if there is one.
-    pub(super) fn unname(&mut self, id: GroupId, name: &str) {
-        if !self.shadowed.remove(&id) {
-            self.names.remove(name);
-            let heir = self.shadowed.iter().find(|it| self.living[it].label.name == name);
-            heir.copied().into_iter().for_each(|heir| self.name(heir));
-        }
     }
 
     fn enter(&mut self, id: GroupId, server: usize, places: u32) {
@@ -230,6 +223,9 @@ impl Groups {
         for (server, place) in group.shares {
             self.servers.entry(server).or_default().ended.insert(id, place);
         }
+        self.bygones.entry(id).and_modify(|has_ended| *has_ended = true);
+        self.remnants.entry(id).or_insert(group.label);
+        self.forget([id]);
     }
 
     fn tick(&mut self, tick: &Tick) {

@@ -40,8 +40,8 @@ pub enum Stay {
 /// The leader's reply to an [`Attendance`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Attended {
-    /// The group for each join. It is `None` if that has ended already, or if the wardens are full.
-    pub joined: Vec<Option<GroupId>>,
+    /// The group for each join, and its [`Label::born`]. It is `None` if that has ended already, or if the wardens are full.
+    pub joined: Vec<Option<(GroupId, u64)>>,
     pub is_full: bool,
     /// Those of [`Stay::Only`] that have ended.
     pub ended: Vec<GroupId>,

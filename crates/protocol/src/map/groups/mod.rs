@@ -9,6 +9,7 @@ mod expiry;
 mod exposure;
 mod inheritance;
 mod messages;
+mod names;
 mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,9 +21,10 @@ pub use change::{Change, Tick};
 pub use exposure::Exposure;
 pub use messages::{Attendance, GroupRecord, Share, Stay};
 pub(crate) use messages::{Attended, Closed, Entered, Records, digest};
-pub use recovery::Found;
+pub use names::Closing;
+pub use recovery::{Found, Survey};
 
-use crate::layout::{GroupId, Label};
+use crate::layout::{Bygones, GroupId, Label};
 
 /// The longest time for which a group can be kept after its last member has stopped.
 pub const KEEP_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -45,13 +47,21 @@ fn millis(span: Duration) -> Time {
 pub struct Groups {
     living: BTreeMap<GroupId, Group>,
     names: BTreeMap<String, GroupId>,
-    /// The groups whose names others have. Only wardens that have forgotten something find such groups.
+    /// The living groups to which their names do not lead.
     shadowed: BTreeSet<GroupId>,
+    /// The groups that have ended, and still have a share.
+    remnants: BTreeMap<GroupId, Label>,
+    bygones: Bygones,
     clients: BTreeMap<u64, Client>,
     servers: BTreeMap<usize, Places>,
     /// The servers whose shares nobody has read since the last cold start, and the serial of that.
     unsurveyed: BTreeSet<usize>,
     started_at: u64,
+    /// The last serial that the disks had then, and whether a server has shown them to be old.
+    remembered: u64,
+    has_forgotten: bool,
+    /// The groups on those disks of which no live share has been found yet.
+    unproven: BTreeSet<GroupId>,
     /// Until an upgraded pool has been surveyed, the groups that were found so far.
     inherited: Option<BTreeSet<GroupId>>,
     /// The servers and groups of the shares that would have lapsed at the last tick, had they been shut.
@@ -60,7 +70,7 @@ pub struct Groups {
     clock: Time,
     /// How much time must pass before the clock runs again.
     grace: Time,
-    /// Counts the changes.
+    /// Counts the changes. A cold start takes it past all that the wardens may have forgotten.
     serial: u64,
     /// Counts the times that a group has got a longer keep time.
     relabelled: u64,
@@ -86,7 +96,6 @@ pub struct Group {
     /// The servers and places of the shares that have lapsed. A deposed leader may still be ending those.
     lapsed: BTreeSet<(usize, u16)>,
     left: Left,
-    born_at: u64,
 }
 
 /// When a member last left a group.
@@ -125,11 +134,6 @@ struct Places {
 }
 
 impl Groups {
-    /// The living group of this name.
-    pub fn named(&self, name: &str) -> Option<GroupId> {
-        self.names.get(name).copied()
-    }
-
     /// A group, if it lives.
     pub fn get(&self, id: GroupId) -> Option<&Group> {
         self.living.get(&id)
@@ -158,6 +162,10 @@ impl Groups {
     /// The group that has a place, living or ended.
     pub(crate) fn holder(&self, server: usize, place: u16) -> Option<GroupId> {
         self.servers.get(&server)?.taken.get(&place).copied()
+    }
+
+    pub(crate) fn holders(&self, server: usize) -> impl Iterator<Item = GroupId> {
+        self.servers.get(&server).into_iter().flat_map(|it| it.taken.values().copied())
     }
 
     pub(crate) fn has_shares_on(&self, server: usize) -> bool {

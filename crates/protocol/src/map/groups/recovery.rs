@@ -2,14 +2,15 @@
 //!
 //! After a cold start, the wardens' disks may be old or empty. Each server is then *unsurveyed* until the
 //! leader has read its shares, and no list is given meanwhile. A share that the wardens do not know proves
-//! that they have forgotten something. They take it in, and flag every group as partly lost.
+//! that they have forgotten something. They take it in, and flag every group as partly lost. So they do if
+//! a server has a later map or close word. A group of theirs that has no live share may then have been closed, so it ends.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Group, Groups, Left, millis};
+use super::{Group, Groups, INDEXES, Left, millis};
 use crate::layout::{Copies, GroupId, GroupState, Label, ShareWord};
 use crate::map::view::Map;
 use crate::planted;
@@ -34,6 +35,17 @@ pub struct Found {
     pub label: Option<Label>,
 }
 
+/// What the leader has read on one server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    pub(crate) server: usize,
+    pub(crate) format_id: u64,
+    pub(crate) found: Vec<Found>,
+    /// The groups that have live shares there.
+    pub(crate) proven: Vec<GroupId>,
+    pub(crate) close_word: u64,
+}
+
 impl Groups {
     /// Drops the shares of the formats that a command has taken out of the map. Unless that `is_orderly`,
     /// their parts are lost.
@@ -52,7 +64,7 @@ impl Groups {
                 self.doubt_all(server);
             }
             for group in self.living.values_mut() {
-                let is_unknown = was_unsurveyed && group.born_at <= self.started_at;
+                let is_unknown = was_unsurveyed && group.label.born <= self.started_at;
                 let is_lost = !is_orderly || planted!("retired-is-lost");
                 if is_lost
                     && (group.exposure.lose(server, before) || is_unknown)
@@ -64,6 +76,7 @@ impl Groups {
                 group.exposure.retire(server);
             }
         }
+        self.settle();
         for &server in before
             .silent
             .difference(&after.silent)
@@ -73,7 +86,7 @@ impl Groups {
         }
         self.carry_keep_times(after);
         let has_joined_a_rack = |at| after.rack(at).is_some_and(|it| Some(it) != before.rack(at));
-        if after.members().any(has_joined_a_rack) {
+        if before.members().any(has_joined_a_rack) {
             for Group { exposure, .. } in self.living.values_mut() {
                 exposure.may_share_racks |=
                     !exposure.pairs.is_empty() && !planted!("new-rack-goes-unchecked");
@@ -83,6 +96,11 @@ impl Groups {
 
     /// Hears that the wardens have adopted a pool that has had wardens before.
     pub(in crate::map) fn start_cold(&mut self, map: &Map, has_forgotten: bool) {
+        // No close word is written until every server has been surveyed.
+        if self.unsurveyed.is_empty() {
+            self.remembered = self.serial;
+        }
+        self.outdo(map.revision().0);
         (self.started_at, self.grace) = (self.serial, self.grace.max(millis(GRACE)));
         // A member may have come and gone since these disks were written, and have left no trace on a server.
         for group in self.living.values_mut().filter(|_| !planted!("old-countdown-goes-on")) {
@@ -90,10 +108,39 @@ impl Groups {
         }
         self.unsurveyed =
             map.members().filter(|_| !planted!("cold-start-surveys-nothing")).collect();
+        map.bygones.iter().for_each(|(&id, &has_ended)| self.make_bygone(id, has_ended));
+        self.unproven =
+            self.living().filter(|it| it.1.label.name != INDEXES).map(|it| it.0).collect();
         if let Some(server) = map.members().next().filter(|_| has_forgotten) {
-            self.grace = millis(LONG_GRACE);
+            (self.grace, self.has_forgotten) = (millis(LONG_GRACE), true);
             self.doubt_all(server);
         }
+    }
+
+    /// Makes all later serials higher than one that a server has. Garbage must leave room above it.
+    fn outdo(&mut self, serial: u64) {
+        self.serial = self.serial.max(serial % (1 << 62));
+    }
+
+    /// Whether a group is known only from disks that may be old.
+    pub(crate) fn is_unproven(&self, id: GroupId) -> bool {
+        self.unproven.contains(&id)
+    }
+
+    /// Whether those disks are old. The group gets no parcel then, since a later job may have joined it.
+    pub(crate) fn may_be_closed(&self, id: GroupId) -> bool {
+        self.has_forgotten && self.is_unproven(id) && !planted!("doubtful-group-seals")
+    }
+
+    /// Draws the conclusions, once no server is left to be surveyed.
+    fn settle(&mut self) {
+        if self.unsurveyed.is_empty() {
+            let unproven = std::mem::take(&mut self.unproven);
+            if std::mem::take(&mut self.has_forgotten) && !planted!("closed-group-lives-again") {
+                unproven.into_iter().for_each(|id| self.end(id));
+            }
+        }
+        self.forget(Vec::from_iter(self.remnants.keys().chain(self.bygones.keys()).copied()));
     }
 
     /// Whether a place says something that the wardens do not know.
@@ -114,13 +161,15 @@ impl Groups {
             || self.get(word.group).is_some_and(is_behind)
     }
 
-    pub(super) fn survey(&mut self, server: usize, mut found: Vec<Found>) {
+    pub(super) fn survey(&mut self, Survey { server, mut found, proven, close_word, .. }: Survey) {
+        proven.iter().for_each(|id| _ = self.unproven.remove(id));
         found.retain(|it| self.is_news(server, it));
         let is_cold = self.unsurveyed.remove(&server);
         for Found { place, word, label } in found.iter().cloned() {
             let id = word.group;
             let has_ended = word.state != GroupState::Live
                 || self.remains_of(id).next().is_some()
+                || self.bygones.get(&id) == Some(&true)
                 || self.is_spent(id);
             if word.state != GroupState::Free || self.holder(server, place) == Some(id.ghost()) {
                 let places = self.servers.entry(server).or_default();
@@ -131,7 +180,7 @@ impl Groups {
                         it.exposure.retire(server);
                     });
                 }
-                self.take_in(id, label, is_cold && !has_ended);
+                self.take_in(id, label);
                 self.living.entry(id).and_modify(|it| {
                     it.shares.insert(server, place);
                     let kinds = [Copies::One, Copies::Two].into_iter().filter(|&it| word.takes(it));
@@ -143,23 +192,26 @@ impl Groups {
                 self.end(id);
             }
         }
-        if self.inherit(&found, is_cold) || found.is_empty() {
-            return;
+        let missed_a_close =
+            is_cold && close_word > self.remembered && !planted!("close-leaves-no-trace");
+        self.outdo(close_word);
+        if !self.inherit(&found, is_cold) && !found.is_empty() || missed_a_close {
+            // Later on it is the server that has gone back in time, and no member is forgotten.
+            if is_cold {
+                (self.grace, self.has_forgotten) = (millis(LONG_GRACE), true);
+            }
+            self.doubt_all(server);
         }
-        // Later on it is the server that has gone back in time, and no member is forgotten.
-        if is_cold {
-            self.grace = millis(LONG_GRACE);
-        }
-        self.doubt_all(server);
+        self.settle();
     }
 
-    /// Makes sure that a group is on record, with all that its label says. It may get the name of
-    /// a group that it `may_be_later` than.
-    fn take_in(&mut self, id: GroupId, label: Option<Label>, may_be_later: bool) {
+    /// Makes sure that a group is on record, with all that its label says.
+    fn take_in(&mut self, id: GroupId, label: Option<Label>) {
         match (self.living.get_mut(&id), label) {
             (None, label) => {
                 let (name, owner) = Default::default();
-                let label = label.unwrap_or(Label { name, owner, keep: UNKNOWN_KEEP });
+                let label = label.unwrap_or(Label { name, owner, keep: UNKNOWN_KEEP, born: 0 });
+                self.outdo(label.born);
                 self.make(id, label, Left::Lately(self.serial));
             }
             (Some(group), Some(label)) if group.label.name != label.name => {
@@ -171,12 +223,7 @@ impl Groups {
             }
             (Some(_), None) => return,
         }
-        // A namesake that was on the old disks has been closed since. One that was made just now has members.
-        let rival = self.named(&self.living[&id].label.name);
-        match rival.is_none_or(|it| self.living[&it].born_at <= self.started_at && may_be_later) {
-            true => self.name(id),
-            false => _ = self.shadowed.insert(id),
-        }
+        self.name(id);
     }
 
     fn doubt_all(&mut self, server: usize) {

@@ -5,19 +5,20 @@ use std::rc::Rc;
 use futures_util::future::join_all;
 use keelring_protocol::Policy;
 use keelring_protocol::admin::Operator;
+use keelring_protocol::council::Replicated;
 use keelring_protocol::layout::ServerState;
-use keelring_protocol::map::{Limit, State};
+use keelring_protocol::map::{self, Command, Limit, Order, State};
 
 use super::{
     Changed, Client, FOR_GOOD, NOTICE, World, address, adopt, expect_failure, expect_leases_kept,
     expect_no_seat, expect_served, format, format_all, lifecycle, memory, ms, pause, power_cycle,
     read, remove, restart_blank, scenario, serve, silence, start_client, until_done,
 };
-use crate::Outcome;
 use crate::actors::operator::{self, Running};
 use crate::actors::wardens::{self, Tapped};
 use crate::base::executor::Signal;
 use crate::base::rng::Rng;
+use crate::{Outcome, fabric};
 
 scene!("foundings/old-disks", 0..40, |seed, traced| play(seed, traced, restart_on_old_disks));
 scene!("foundings/half-a-removal", 0..12, |seed, traced| play(seed, traced, hold_a_removal_up));
@@ -35,6 +36,7 @@ scene!("foundings/earlier-pool", 0..8, |seed, traced| play(
     traced,
     start_from_an_earlier_pool
 ));
+scene!("foundings/rival-wardens", 0..8, |seed, traced| play(seed, traced, split_a_new_pool));
 
 /// Runs a script on three servers that the wardens have adopted.
 fn play(seed: u64, traced: bool, script: impl AsyncFn(&[Rc<World>], u64) + 'static) -> Outcome {
@@ -327,4 +329,31 @@ async fn start_from_an_earlier_pool(pool: &[Rc<World>], seed: u64) {
     }
     set_limit(pool, "later").await;
     expect_limits(pool, &["a", "later"]).await;
+}
+
+/// A pool is founded behind the wardens' back. They take one or two of its servers over, and new wardens, which
+/// then give way, adopt the rest.
+async fn split_a_new_pool(pool: &[Rc<World>], seed: u64) {
+    let (world, era) = (&pool[0], pool[0].council.era.get());
+    let (ours, theirs) = pool.split_at(1 + seed as usize % 2);
+    wardens::kill(world, FOR_GOOD);
+    power_cycle(pool);
+    format_all(pool, false).await;
+    let (mut rival, found) = (State::default(), read(pool).await.map);
+    let changes = (0..seed / 2 % 2 * 20).map(|_| Command::ReloadKeys);
+    for (nonce, command) in (0..).zip([Command::Adopt { found, era }].into_iter().chain(changes)) {
+        rival.apply(Order { nonce, command }).expect("nothing stands in its way");
+    }
+    for world in theirs {
+        let conn = fabric::server(world, &world.new_operator()).open().await.expect("it answers");
+        map::publish(&conn, rival.map()).await.expect("it has that format");
+    }
+    wardens::depose(world, ms(0));
+    world.sleep(NOTICE).await;
+    assert!(
+        ours.iter().all(|it| wardens::map(it).latest_format_id(it.index)
+            == rival.map().latest_format_id(it.index))
+    );
+    set_limit(pool, "later").await;
+    expect_limits(pool, &["later"]).await;
 }

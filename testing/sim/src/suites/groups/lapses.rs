@@ -93,17 +93,6 @@ play!("groups/split-with-moves", "4 servers, steady: a join 4s; a seal 0; a seal
 play!("groups/drain-of-a-spared-share", "3 servers, steady: a join 60s; a seal 0; a seal 1; a:other join 1h; a:other seal 2*30;
     a alone 1h; a cut 1,2 1h; leader cut 0 50s; wait 50s; a crash; drain 0; [wait 0s|remove 0]; wait 40s; b read 0");
 
-// A silent server has the old copy of a freed parcel, and the index's hosts are lost. From the large seed on
-// they all are, which is a known issue.
-scene!("groups/stray-beside-a-lost-index", 0..2, |seed, traced| {
-    let hosts = if seed < 2_000_000_000 { "[1|2]" } else { "1,2" };
-    let text = format!(
-        "3 servers, steady: a join 1h; a pair 0,1; a pair 0,1; down 0 40s; whole 30s; a insists free 0; risky; wait 3s;
-        leader killed 3s; blank {hosts} 1s; wait 60s; b read 0"
-    );
-    super::stage::run(&text, seed, traced)
-});
-
 // A repair discards a root that has moved. Its first server lacks it too, which proves no free of the silent twin.
 play!("groups/discarded-guest", "3 servers, steady: a join 1h; a pair 0,1; drain 0; wait 5s; add 0; a exit; let N [#8]; damage 2 root; repair 2;
     [wait 0s|drain 2; remove 2]; wait 20s; down 1 10s; b start; b may read; b may within 3s free; wait 12s; b read; risky");

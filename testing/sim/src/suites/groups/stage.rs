@@ -229,8 +229,9 @@ impl Stage {
 async fn make_call(mut runner: Runner, text: &str) {
     let world = runner.stage.world().clone();
     let mut words = Words(text.split_whitespace(), &world.rng);
-    let mood =
-        ["may", "cannot", "too-late", "evicted", "insists"].into_iter().find(|it| words.has(it));
+    let mood = ["may", "cannot", "too-late", "evicted", "insists", "doubts"]
+        .into_iter()
+        .find(|it| words.has(it));
     runner.deadline = match words.has("within") {
         true => words.span(),
         false if mood == Some("cannot") => ms(3_000),
@@ -259,6 +260,7 @@ async fn make_call(mut runner: Runner, text: &str) {
         ) {
             ("join", ..) => runner.join(keep.expect("it was read")).await,
             ("visit", ..) => runner.join(keep.expect("it was read")).await.map(|()| runner.leave()),
+            ("fresh", ..) => runner.begin_afresh().await,
             ("leave", ..) => {
                 runner.leave();
                 Ok(())
@@ -281,6 +283,7 @@ async fn make_call(mut runner: Runner, text: &str) {
         (_, Err(Failure::Parcel(ParcelError::TooManyGroups { .. }))) => false,
         (None | Some("insists"), Ok(())) | (Some("may"), _) => true,
         (Some("too-late"), Err(Failure::Parcel(ParcelError::GroupEnded { .. }))) => true,
+        (Some("doubts"), Err(Failure::Parcel(ParcelError::PartlyLost { .. }))) => true,
         (Some("evicted"), Err(failure)) => *failure == Failure::Refused(Refusal::Evicted),
         (Some("cannot"), Err(failure)) => !matches!(failure, Failure::Parcel(_)),
         _ => false,

@@ -126,28 +126,3 @@ scene!("groups/spoiled-label", 0..2, |seed, traced| {
         stage.play("end").await;
     })
 });
-
-// A member sleeps through its group's close, which the wardens then forget. What it seals afterwards can be
-// read until the next close, and what was sealed before stays gone. No echo of the close arrives after 4 s.
-play!("groups/sleeper-outlasts-a-close", "2 servers, steady: a join 1h; a seal 0; b join 1h; wardens saved; a alone 6s; b close; wait 4s;
-    b join 1h; b seal 0; wardens restored 1s; wait 5s; a seal 1; b close; c read 0; c read; sealed 1; a close; c read; sealed 0");
-
-// A known issue: after a confirmed close, the name leads to an earlier group that has parcels. That group's
-// close was forgotten, or the group itself was, or its close was never confirmed.
-scene!("groups/name-goes-back", 0..0, |seed, traced| {
-    let steps = [
-        "a seal 0; b join 1h; wardens saved; a alone 6s; b close; wait 4s; b join 1h; b seal 0; wardens restored 1s; wait 5s; a may seal 1; b close",
-        "a close; wait 4s; wardens saved; a join 1h; a seal 1; a exit; down 1 12s; wardens restored 1s; wait 6s; lapsing; b join 1h; b seal 0; wait 12s; b close",
-        "a seal 1; down 1 12s; a cannot close; b join 1h; b seal 0; b close; wardens restored 1s; wait 15s",
-    ];
-    let text = format!("3 servers: a join 1h; {}", steps[(seed % 1_000 % 3) as usize]);
-    perform(text, seed, traced, false, async |stage| {
-        let runner = stage.runner("b");
-        let member = runner.client().join_group("job", HOUR).await.expect("a warden leads");
-        let listing = runner.client().list_group(&member).await.expect("all servers answer");
-        if !listing.parcels.is_empty() {
-            let text = format!("a new job gets an earlier one's parcels, with {:?}", listing.loss);
-            stage.world().fail("guessed", text);
-        }
-    })
-});

@@ -138,12 +138,14 @@ impl Indexes {
             sight.map.server_state(it.root.link.server.into()) == ServerState::Draining
         };
         let is_due = |(number, shelf): &(&usize, &Shelf)| {
-            self.loaded.get(number).is_some_and(|(index, stored)| {
-                2 * index.len() <= *stored
-                    || self.damaged.contains(number)
-                    || shelf.index.iter().any(is_draining)
-                    || sight.spread(shelf) < best && !planted!("index-is-never-repaired")
-            })
+            self.loaded.get(number).filter(|_| !shelf.has_only_doubts()).is_some_and(
+                |(index, stored)| {
+                    2 * index.len() <= *stored
+                        || self.damaged.contains(number)
+                        || shelf.index.iter().any(is_draining)
+                        || sight.spread(shelf) < best && !planted!("index-is-never-repaired")
+                },
+            )
         };
         sight.map.shelves().iter().filter(is_due).map(|(number, _)| *number).collect()
     }

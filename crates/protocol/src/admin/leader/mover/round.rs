@@ -58,7 +58,7 @@ impl Mover<'_> {
                 (false, _) => garbage.push(*spot),
                 (true, true) => garbage.push(job.source),
                 (true, false)
-                    if !self.sight.silent.contains(&kind.replaced)
+                    if !self.may_keep_strays(kind.replaced)
                         || planted!("returned-server-is-not-swept") => {}
                 (true, false) => _ = self.swept.remove(&kind.replaced),
             }
@@ -68,14 +68,24 @@ impl Mover<'_> {
         Ok(has_moved)
     }
 
+    /// Whether the copies that a repair replaces on a server may still be there.
+    fn may_keep_strays(&self, server: usize) -> bool {
+        self.sight.silent.contains(&server)
+            || self.sight.map.shelves().get(&server).is_some_and(|it| !it.doubted.is_empty())
+    }
+
     /// Step 7.
     pub(super) async fn end_hold(&mut self, has_strays: bool) -> Result<(), Deposed> {
         if has_strays && self.sight.map.shelves().values().any(|it| it.is_moving) {
             self.leader.around.runtime.sleep_until(self.leader.now() + NOTICE).await;
         }
-        self.change_shelves(|_, shelf| Some(Shelf { is_moving: false, ..shelf?.clone() }))
-            .await
-            .map(drop)
+        let swept = self.swept.clone();
+        let release = |at, shelf: Option<&Shelf>| {
+            let mut next = Shelf { is_moving: false, ..shelf?.clone() };
+            next.stray_kinds.retain(|_| !swept.contains(&at));
+            Some(next)
+        };
+        self.change_shelves(release).await.map(drop)
     }
 
     /// Steps 4 and 5, and step 6 for the old indexes. Says whether the shelves have new indexes with these guests.
@@ -101,14 +111,20 @@ impl Mover<'_> {
             let index =
                 self.indexes.loaded.get(&number).map(|it| &it.0).filter(|it| !it.is_empty());
             let nonce = self.leader.around.runtime.random(u64::MAX);
-            let Some(bytes) = index.map(|it| Shelf::encode(it, nonce)) else { continue };
-            let has_strays =
-                before.shelves().get(&number).is_some_and(|it| it.has_strays) || !guests.is_empty();
+            let mut shelf = before.shelves().get(&number).cloned().unwrap_or_default();
+            let Some(bytes) = index.map(|it| Shelf::encode(it, nonce)) else {
+                next.extend(shelf.without_index().map(|rest| (number, rest)));
+                continue;
+            };
+            shelf.has_strays |= !guests.is_empty();
+            let kinds = guests.iter().map(|it| it.kind).filter(|it| it.replaced == number);
+            let kinds = kinds.filter(|it| it.replaces_source || self.may_keep_strays(number));
+            shelf.stray_kinds.extend(kinds.map(|it| it.copies));
             let (index, buckets) =
                 (self.store(nonce, &bytes).await?, (bytes.len() / Shelf::BUCKET_LEN) as u32);
-            next.insert(number, Shelf { index, buckets, is_moving, has_strays });
+            next.insert(number, Shelf { index, buckets, is_moving, ..shelf });
         }
-        if next.values().all(|it| !it.index.is_empty()) {
+        if next.values().all(|it| it.buckets == 0 || !it.index.is_empty()) {
             self.change_shelves(|at, shelf| {
                 if shelves.contains(&at) { next.get(&at) } else { shelf }.cloned()
             })

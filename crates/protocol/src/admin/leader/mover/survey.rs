@@ -178,6 +178,16 @@ fn job_for(
 ) -> Result<Option<(Kind, Job)>, Unread> {
     let (map, from, name) = (&sight.map, usize::from(source.link.server), head.name(source));
     let drains = |server| map.server_state(server) == ServerState::Draining;
+    let is_doubted = |name: Name, copies| {
+        let shelf = map.shelves().get(&name.shelf.into()).filter(|_| name.piece == Name::ROOT);
+        shelf.is_some_and(|it| it.doubted.contains(&(group, copies)))
+            && matches!(indexes.find(sight, name), Ok(None))
+    };
+    if is_doubted(name, head.pair.map_or(Copies::One, |_| Copies::Two))
+        && !planted!("doubted-root-is-copied")
+    {
+        return Ok(None);
+    }
     let own = Kind {
         replaces_source: true,
         group,
@@ -192,7 +202,7 @@ fn job_for(
     let there = indexes.find(sight, twin)?.unwrap_or(pair.twin);
     let (other, is_lost) = (usize::from(there.link.server), sight.is_lost(there));
     let own = Kind { copies: Copies::Two, kept: (!is_lost).then_some(other), ..own };
-    let lacks_twin = is_lost || sight.silent.contains(&other);
+    let lacks_twin = is_lost || sight.silent.contains(&other) || is_doubted(twin, Copies::Two);
     let goes_first =
         (drains(from), name) > (drains(other), twin) || planted!("both-twins-move-at-once");
     Ok(match lacks_twin {

@@ -155,7 +155,7 @@ pub(crate) fn shares(
         let group =
             GroupId((token << 24 | (1 + server as u64) << 16 | u64::from(place)) & GroupId::MASK);
         let keep = live.iter().map(|it| it.keep).max().unwrap_or_default();
-        let label = Label { name: name.clone(), owner: String::new(), keep };
+        let label = Label { name: name.clone(), owner: String::new(), keep, born: 0 };
         let share = Share { group, label, is_damaged };
         live.into_iter().map(move |it| ((it.server, it.place), share.clone()))
     });

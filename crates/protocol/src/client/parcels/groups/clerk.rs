@@ -237,8 +237,8 @@ impl Groups {
         Some(reply.seen_on)
     }
 
-    fn admit(&self, id: GroupId, name: &str) -> Rc<Member> {
-        let new = || Rc::new(Member::new(id, name, self.clerk.departures.clone()));
+    fn admit(&self, (id, born): (GroupId, u64), name: &str) -> Rc<Member> {
+        let new = || Rc::new(Member::new((id, born), name, self.clerk.departures.clone()));
         let member = self.clerk.member(id).unwrap_or_else(new);
         self.clerk.members.borrow_mut().insert(id, Rc::downgrade(&member));
         member

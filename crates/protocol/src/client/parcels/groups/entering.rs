@@ -11,13 +11,14 @@ use super::{Groups, Member};
 use crate::base::notify::Notify;
 use crate::base::timing::{RENEWAL, TICK};
 use crate::base::turns::Turns;
+use crate::client::parcels::remote::Remote;
 use crate::client::parcels::shares::{read_place, read_places};
 use crate::client::parcels::{Failure, ParcelError};
 use crate::council::within;
 use crate::layout::{Copies, GroupState};
 use crate::map::Request;
 use crate::map::groups::{Entered, Records, Share};
-use crate::{Connection, Fault, Instant};
+use crate::{Connection, Fault, Instant, planted};
 
 /// So many places cost less to read than a call of the leader does.
 const PLACES_READ_FIRST: u32 = 256;
@@ -34,6 +35,12 @@ impl Groups {
         (server, copies): (usize, Copies),
         until: Instant,
     ) -> Result<Share, Failure> {
+        let shelves = self.sessions.shelves();
+        if shelves.get(&server).is_some_and(|it| it.doubted.contains(&(member.id, copies)))
+            && !planted!("seal-among-doubted-roots")
+        {
+            return Err(ParcelError::PartlyLost { server }.into());
+        }
         let known = || match member.has_ended.get() {
             true => Some(Err(member.ended(server))),
             false => {

@@ -19,8 +19,8 @@ use crate::client::parcels::shares::read_place;
 use crate::client::parcels::{Failure, ParcelError, ParcelRef};
 use crate::client::transfer::Delay;
 use crate::connection::steps;
-use crate::layout::{GroupId, GroupState, Link, Shelves, SlotState, Spot};
-use crate::map::groups::{Change, Closed, GroupRecord, Records, Share};
+use crate::layout::{Copies, GroupId, GroupState, Link, Shelves, SlotState, Spot};
+use crate::map::groups::{Change, Closed, Closing, GroupRecord, Records, Share};
 use crate::map::{Command, Order, Reply, Request};
 use crate::{Connection, Fault, Instant, ServerSet, planted};
 
@@ -108,7 +108,8 @@ impl Groups {
                 let some = found.split_off(found.len().saturating_sub(8 * READS_MAX));
                 let is_new =
                     |it: &ListedParcel| it.reference.twin.is_none() || pairs.insert(it.reference);
-                all.parcels.extend(in_place(&lookup, some).await?.into_iter().filter(is_new));
+                all.parcels
+                    .extend(in_place(&lookup, member.id, some).await?.into_iter().filter(is_new));
                 self.sessions.runtime.yield_now().await;
             }
             all.loss = all.loss.or(loss);
@@ -149,7 +150,8 @@ impl Groups {
     }
 
     pub async fn close(&self, member: &Member, until: Instant) -> Result<(), Failure> {
-        let (request, mut waited) = (Request::Close(member.id), self.sessions.silence());
+        let closing = Closing { group: member.id, name: member.name.clone(), born: member.born };
+        let (request, mut waited) = (Request::Close(closing), self.sessions.silence());
         let mut late = None;
         loop {
             let reply = self.ask(&request, until).await;
@@ -174,9 +176,10 @@ impl Groups {
     }
 }
 
-/// Leaves out the roots that a move has replaced, and the guests that no index has.
+/// Leaves out the roots that a move has or may have replaced, and the guests that no index has.
 async fn in_place(
     lookup: &Lookup<'_, Sessions>,
+    group: GroupId,
     roots: Vec<(ListedParcel, u16, Option<Link>)>,
 ) -> Result<Vec<ListedParcel>, Failure> {
     let mut copies = Vec::from_iter(roots.iter().map(|(parcel, shelf, _)| {
@@ -184,8 +187,13 @@ async fn in_place(
         if both[0].name.shelf == *shelf { both[0] } else { both[both.len() - 1] }
     }));
     lookup.locate(copies.iter_mut()).await?.into_values().try_for_each(Err)?;
-    let kept = roots.into_iter().zip(copies).filter(|((.., guest), copy)| {
-        copy.is_guest.then_some(copy.link) == *guest || planted!("list-shows-a-stray")
+    let kept = roots.into_iter().zip(copies).filter(|((parcel, shelf, guest), copy)| {
+        let copies = parcel.reference.twin.map_or(Copies::One, |_| Copies::Two);
+        let shelf = lookup.shelves.get(&usize::from(*shelf)).filter(|_| guest.is_none());
+        let is_doubted = shelf.is_some_and(|it| it.doubted.contains(&(group, copies)))
+            && !planted!("doubted-root-is-listed");
+        copy.is_guest.then_some(copy.link) == *guest && !is_doubted
+            || planted!("list-shows-a-stray")
     });
     Ok(kept.map(|((parcel, ..), _)| parcel).collect())
 }

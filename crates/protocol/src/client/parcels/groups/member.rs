@@ -17,6 +17,7 @@ pub struct Member {
     /// Which group of its name this is.
     pub id: GroupId,
     pub(crate) name: String,
+    pub(super) born: u64,
     /// Whether the wardens have said that the group has ended.
     pub(super) has_ended: Cell<bool>,
     /// The shares that were open when we last saw them, by server.
@@ -38,9 +39,23 @@ pub(super) struct Departures {
 }
 
 impl Member {
-    pub(super) fn new(id: GroupId, name: &str, departures: Rc<Departures>) -> Member {
+    pub(super) fn new(
+        (id, born): (GroupId, u64),
+        name: &str,
+        departures: Rc<Departures>,
+    ) -> Member {
         let (has_ended, shares, lookups, sized_at, sizes) = Default::default();
-        Member { id, name: name.into(), has_ended, shares, lookups, sized_at, sizes, departures }
+        Member {
+            id,
+            name: name.into(),
+            born,
+            has_ended,
+            shares,
+            lookups,
+            sized_at,
+            sizes,
+            departures,
+        }
     }
 
     pub(crate) fn share_on(&self, conn: &Connection) -> Option<Share> {

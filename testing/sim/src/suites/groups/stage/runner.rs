@@ -8,7 +8,7 @@ use keelring_protocol::client::parcels::{Failure, Manifest, Member, ParcelError}
 use keelring_protocol::layout::PAGE_SIZE;
 use keelring_protocol::{Instant, Runtime};
 
-use super::Stage;
+use super::{HOUR, Stage};
 use crate::actors::client::Client;
 use crate::actors::shipper::Shipper;
 use crate::base::executor::{Time, ms};
@@ -82,6 +82,23 @@ impl Runner {
         self.judge(self.stage.oracle().joined(member.id, run, began));
         self.leave();
         self.stage.members.borrow_mut().insert(self.key(), member);
+        Ok(())
+    }
+
+    /// Joins as a new job after a close. Its list must be empty, and must warn if an earlier job may still have parcels.
+    pub async fn begin_afresh(&self) -> Result<(), Failure> {
+        let earlier = Vec::from_iter(self.stage.oracle().runs.keys().copied());
+        self.join(HOUR).await?;
+        let member = self.member().expect("it has joined");
+        let listing = self.client().parcels.list(&member, self.until()).await?;
+        let oracle = self.stage.oracle();
+        // A close that has begun ends its run before anything confirms that.
+        let is_unclosed = |id: &&_| matches!(&oracle.runs[id], Run { end, closed_at: Time::MAX, .. } if end.0 == end.1);
+        let mut left =
+            earlier.iter().filter(is_unclosed).flat_map(|id| oracle.unfreed(*id, self.now()));
+        if !listing.parcels.is_empty() || listing.loss.is_none() && left.next().is_some() {
+            self.judge(Err(format!("a new job gets {listing:?}")));
+        }
         Ok(())
     }
 

@@ -203,12 +203,15 @@ impl Stage {
                 })
                 .await;
             }
-            "end" => {
-                let group = self.oracle().named["job"];
-                self.oracle().run(group).end.begin(world.now());
-                let end = async move |it: &Operator| it.end_group(group).await.is_ok();
-                while !operator::start(&self.pool, end).outcome().await {}
-                self.closed(group, world.now());
+            "end" | "ends" => {
+                let mut groups = Vec::from_iter(self.oracle().runs.keys().copied());
+                groups.retain(|&it| verb == "ends" || it == self.oracle().named["job"]);
+                for group in groups {
+                    self.oracle().run(group).end.begin(world.now());
+                    let end = async move |it: &Operator| it.end_group(group).await.is_ok();
+                    while !operator::start(&self.pool, end).outcome().await {}
+                    self.closed(group, world.now());
+                }
             }
             _ => {
                 for server in words.servers() {

@@ -1,0 +1,65 @@
+//! Closing a group. A close is confirmed only when it would outlast the wardens' disks:
+//!
+//! - The group's shares are empty, and no longer live.
+//! - A server has a map that lists the earlier groups of its name as bygone.
+//! - That server's *close word* has a serial from after the close. Wardens that find a higher one than they
+//!   remember know that they have forgotten something.
+
+use super::Leader;
+use super::groups::PATIENCE;
+use crate::base::timing::PAUSE;
+use crate::council::Deposed;
+use crate::map::groups::{Change, Closed, Closing, Groups};
+use crate::planted;
+
+impl Leader {
+    pub(super) async fn close(&self, closing: Closing) -> Result<Closed, Deposed> {
+        self.await_surveys().await;
+        let closing = self.read_groups(|it| it.describe(closing));
+        // A survey that ends later may find another namesake.
+        let unsurveyed = self.read_groups(|it| it.unsurveyed().clone());
+        // A crash after this leaves the shares to the next leader.
+        match self.read_groups(|it| it.is_open(&closing)) {
+            true => self.change_groups(Change::Close(closing.clone())).await?,
+            false => self.leadership.confirm().await?,
+        }
+        let look = || {
+            let mut remains = Vec::new();
+            for id in [closing.group, closing.group.ghost()] {
+                let has_parts =
+                    |&at: &usize| self.post(at).is_none_or(|it| !it.emptied.borrow().contains(&id));
+                self.read_groups(|it| remains.extend(it.remains_of(id).filter(has_parts)));
+            }
+            remains.retain(|_| !planted!("close-confirmed-at-its-commit"));
+            self.read_groups(|groups| {
+                // The map may have had no room for them.
+                for id in groups.outdated_by(&closing) {
+                    let shares = groups.get(id).into_iter().flat_map(|it| it.shares.keys());
+                    let servers = groups.remains_of(id).chain(shares.copied());
+                    remains.extend(servers.filter(|_| !self.map().bygones.contains_key(&id)));
+                }
+                remains.extend(unsurveyed.difference(groups.unsurveyed()));
+            });
+            let (working, mut silent): (Vec<_>, Vec<_>) =
+                remains.into_iter().partition(|&at| self.post(at).is_some());
+            self.read_groups(|it| silent.extend(it.unsurveyed()));
+            Closed { working, silent }
+        };
+        let serial = self.read_groups(Groups::serial);
+        let is_noted = || {
+            let posts = self.posts.borrow();
+            let lacking = posts.values().filter(|it| it.noted.get() < serial);
+            lacking.inspect(|it| it.closes.notify()).count() < posts.len()
+        };
+        look().working.iter().filter_map(|&at| self.post(at)).for_each(|post| post.work.notify());
+        self.wait(PATIENCE, || is_noted() && look().working.is_empty()).await;
+        let mut closed = look();
+        if closed.working.is_empty() && closed.silent.is_empty() {
+            self.wait(PAUSE / 2, is_noted).await;
+            if !is_noted() {
+                closed.silent.extend(self.map().members());
+            }
+        }
+        Ok(closed)
+    }
+}
