@@ -19,7 +19,7 @@ A member is cut off together with the server of one copy. The wardens replace th
 
 A silent share whose copies were replaced while a member was still in sight spares nothing. So a server that has long been dead keeps no later job's pages.
 
-**What is still open.** A job with two copies that dies together with a server keeps its pages until that server is back or removed, or the group is closed.
+**What is still open.** A job with two copies that dies together with a server keeps its pages until that server is back or removed, or the group is closed. [Decision 632](632-a-dead-jobs-pairs-wait-for-an-operator.md) says why.
 
 ## A seal was confirmed, and lost with its share
 
@@ -58,5 +58,5 @@ An index now keeps its entries for a damaged share, and those for lost servers w
 
 ## A stray outlives its index
 
-This is open. Only the index says that a silent server's copies were replaced. If all its copies are lost while the leader changes, the wardens drop the shelf, and those strays count again, freed or not.
+[Decision 631](631-strays-without-an-index-are-doubted.md) has since ended this. Only the index says that a silent server's copies were replaced. If all its copies are lost while the leader changes, the wardens drop the shelf, and those strays count again, freed or not.
 Nothing is left that could tell them from the server's other parts, and they may be the last copies of living parcels. So we keep them, and flag the groups.

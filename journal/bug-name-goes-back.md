@@ -29,6 +29,8 @@ The new judge finds nothing in the eight histories. The play `groups/sleeper-out
 
 ## What is still open
 
+[Decision 630](630-a-close-outlasts-the-wardens-disks.md) has since ended all of this.
+
 After wardens have gone back to old disks, two groups of one name can live. When the one that has the name is closed, the other inherits it. So a job that joins after a confirmed close can get an earlier job's parcels.
 Its list gives `PartlyLost`, so only a caller that asks for the survivors sees them. The code of 916cbd94 has the same rules.
 

@@ -69,7 +69,7 @@ impl Replicated for State {
 
 impl State {
     fn obey(&mut self, command: Command) -> Result<(), String> {
-        let mut next = self.map.clone();
+        let (mut next, era_before) = (self.map.clone(), self.era);
         next.revision.0 = next.revision.0.saturating_add(1);
         next.obey(&command)?;
         next.expect_room()?;
@@ -88,6 +88,10 @@ impl State {
             && !(self.map.is_fixed() && found.is_fixed())
         {
             self.groups.start_cold(&next, found.revision > self.map.revision);
+            // Within an era, a share may be opened just after its server's survey.
+            if self.era != era_before {
+                self.groups.demand_proofs();
+            }
             if found.is_inherited() && (self.map.is_fixed() || self.map.is_foreign_to(found)) {
                 self.groups.begin_to_inherit();
             }

@@ -26,6 +26,7 @@ pub(crate) struct Environment {
     pub index: usize,
     /// How many servers the pool has.
     pub servers: usize,
+    pub pool_name: Cell<&'static str>,
     pub executor: Rc<Executor>,
     /// The life of the tasks that no fault strikes: the network's, and the simulator's own.
     pub nature: Rc<Life>,
@@ -59,6 +60,7 @@ impl Environment {
         let create = |(index, scenario): (usize, Scenario)| Environment {
             index,
             servers,
+            pool_name: Cell::new(POOL),
             executor: Rc::clone(&executor),
             nature: Rc::default(),
             rng: rng.clone(),

@@ -243,7 +243,8 @@ impl Mover<'_> {
     /// the knowledge of its strays.
     async fn give_up_lost_shelves(&mut self) -> Result<(), Deposed> {
         for server in self.indexes.take_lost() {
-            let Shelf { stray_kinds, mut doubted, .. } = self.sight.map.shelves()[&server].clone();
+            let Shelf { stray_kinds, mut doubted, .. } =
+                self.sight.map.shelves().get(&server).cloned().unwrap_or_default();
             if !stray_kinds.is_empty()
                 && self.leader.read_groups(|it| it.unsurveyed().contains(&server))
                 && !planted!("unsurveyed-strays-count")

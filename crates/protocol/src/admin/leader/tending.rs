@@ -128,9 +128,9 @@ impl Leader {
             (conn.server, FormatRecord::of(conn), conn.layout.geometry);
         let (replaces, drained) = (map.latest_format_id(server), map.revised_at(server));
         let is_foreign = map.is_foreign_to(&stored.map);
-        if stored.map.revision() > map.revision()
-            && (!is_foreign || map.shares_a_region(&stored.map))
-        {
+        let has_our_servers =
+            || map.shares_a_region(&stored.map) && map.members().all(|at| stored.map.lists(at));
+        if stored.map.revision() > map.revision() && (!is_foreign || has_our_servers()) {
             Some(Command::Adopt { found: stored.map, era: self.leadership.era() })
         } else if !map.lists(server) {
             None

@@ -109,12 +109,16 @@ impl Groups {
         self.unsurveyed =
             map.members().filter(|_| !planted!("cold-start-surveys-nothing")).collect();
         map.bygones.iter().for_each(|(&id, &has_ended)| self.make_bygone(id, has_ended));
-        self.unproven =
-            self.living().filter(|it| it.1.label.name != INDEXES).map(|it| it.0).collect();
         if let Some(server) = map.members().next().filter(|_| has_forgotten) {
             (self.grace, self.has_forgotten) = (millis(LONG_GRACE), true);
             self.doubt_all(server);
         }
+    }
+
+    /// Hears that the groups come from disks.
+    pub(in crate::map) fn demand_proofs(&mut self) {
+        self.unproven =
+            self.living().filter(|it| it.1.label.name != INDEXES).map(|it| it.0).collect();
     }
 
     /// Makes all later serials higher than one that a server has. Garbage must leave room above it.

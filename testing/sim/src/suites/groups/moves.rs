@@ -165,6 +165,11 @@ play!("moves/sealer-stops", "3 servers, steady: a join 1h; b join 1h; a [grab 1,
 play!("moves/team", "4 servers, checked, steady: a join 1h; a pair 0*4,1*4; a exit; team 13; wait 3s; used 8; down 0 40s; wait 25s; used 8; wait 25s; used 8;
     drain 1; remove 1; wait 3s; used 8; counted 8");
 
+// The parcels of format 7 leave their servers under their old references, while the leader fails. Server 2 drains already.
+play!("moves/drain-after-an-upgrade", "upgraded, steady: & at verb leader 3 [0|3|9|20] [crash 0s|pause 3s] move seal settings then [leader deposed 1s|wardens restarted 1s];
+    drain 0,1; & 15 times b:kept read % then wait 0s~300ms; wait 0s~2s; a:kept free 9; a:kept list; await; remove 0,1,2; off 0,1,2;
+    c start; 15 times c:kept read %; a:kept free 8; a:kept list");
+
 scene!("moves/storm", 0..200, storm);
 
 /// `S` stands for a server. Each of these is followed by the time that a repair may take.

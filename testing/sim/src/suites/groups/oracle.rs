@@ -73,6 +73,8 @@ pub(super) struct Oracle {
     /// The newest group of each name.
     pub named: BTreeMap<String, GroupId>,
     pub parcels: Vec<Parcel>,
+    /// The keys of the first parcels, if an earlier release has sealed those.
+    pub old_keys: Vec<&'static [u8]>,
     /// The servers whose memory has been damaged, and not repaired.
     pub damaged: BTreeSet<usize>,
     pub draining: BTreeSet<usize>,
@@ -182,10 +184,16 @@ impl Oracle {
         self.parcels.iter_mut().for_each(|it| it.may_have_moved |= it.servers.contains(&server));
     }
 
+    /// The number of the parcel that has this key.
+    pub fn number(&self, key: &[u8]) -> usize {
+        let old = self.old_keys.iter().position(|it| *it == key);
+        old.unwrap_or(key.try_into().map_or(usize::MAX, usize::from_le_bytes))
+    }
+
     pub fn listed(&self, group: GroupId, began: Time, listing: &Listing) -> Result<(), String> {
         self.lived(group, began, false)?;
         let run = &self.runs[&group];
-        let number = |key: &[u8]| key.try_into().map_or(usize::MAX, usize::from_le_bytes);
+        let number = |key: &[u8]| self.number(key);
         let listed = BTreeSet::from_iter(listing.parcels.iter().map(|it| number(&it.key)));
         let is_right = |key: &[u8], reference| {
             self.parcels.get(number(key)).is_some_and(|it| {

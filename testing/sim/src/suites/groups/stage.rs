@@ -3,6 +3,7 @@
 mod demands;
 mod runner;
 mod troubles;
+mod upgraded;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -70,7 +71,7 @@ pub(super) fn perform(
         Scenario { checked: false, drift: true, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
     let (setting, steps) = text.split_once(':').expect("a play begins with its setting");
-    let (mut servers, steps) = (0, steps.to_owned());
+    let (mut servers, mut is_upgraded, steps) = (0, false, steps.to_owned());
     for item in setting.split(',').map(str::trim) {
         let (count, what) = item.split_once(' ').unwrap_or(("0", item));
         let count = count.parse().expect("a number");
@@ -83,6 +84,9 @@ pub(super) fn perform(
             "steady" => is_restless = false,
             "rdma" => scenario.rdma = true,
             "tcp" => {}
+            "upgraded" => {
+                (servers, scenario.geometry, is_upgraded) = (5, upgraded::geometry(), true)
+            }
             "checked" => scenario.checked = true,
             "no-keep-alive" => scenario.keep_alive = false,
             _ => panic!("no setting is called {item}"),
@@ -91,6 +95,9 @@ pub(super) fn perform(
     World::run_pool(vec![scenario; servers], traced, async move |pool| {
         let stage = Rc::new(Stage { pool: pool.to_vec(), ..Stage::default() });
         stage.is_restless.set(is_restless);
+        if is_upgraded {
+            upgraded::upgrade(pool).await;
+        }
         stage.open();
         let is_cast = |letter: &char| {
             let speaks = |word: &str| word.split(':').next() == Some(&letter.to_string());
@@ -98,6 +105,9 @@ pub(super) fn perform(
         };
         ('a'..='h').filter(is_cast).for_each(|letter| stage.start(letter));
         pool[0].sleep(ms(1_000)).await;
+        if is_upgraded {
+            stage.inherit().await;
+        }
         stage.play(&steps).await;
         more(&stage).await;
         stage.conclude().await;

@@ -17,7 +17,7 @@ play!("groups/stray-without-an-index", "3 servers, steady: a join 1h; a pair [0,
 
 // The wardens have lost their disks too, and the server falls silent again before they have read its shares.
 play!("groups/stray-of-a-forgotten-group", "5 servers, steady: a:other join 1h; a:other seal 4*30; a join 1h; a pair 0,1; a pair 0,1; down 0 40s; whole 30s;
-    a insists free 1; risky; wait 3s; wardens restored 1s; blank 1,2,3 1s; wait 2s; at verb leader 0 0 cut_both 60s group.read; wait 80s; b doubts read 1");
+    a insists free 1; risky; wait 3s; wardens restored 1s; blank 1,2,3 1s; wait 2s; at verb leader 0 0 cut_both 150s group.read; wipe 1,2,3; wait 160s; b doubts read 1");
 
 // The same for a single, whose server falls silent in a drain just before it is freed there.
 play!("groups/drained-stray-without-an-index", "2 servers, steady: a join 1h; a seal 0; a seal 0; & at verb leader 0 0 cut_both 1s free.claim then down 0 40s;

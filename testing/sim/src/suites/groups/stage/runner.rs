@@ -256,12 +256,8 @@ impl Runner {
                 );
             }
         }
-        let pages = |key: &[u8]| {
-            self.stage.oracle().parcels
-                [usize::from_le_bytes(key.try_into().expect("it was judged"))]
-            .servers
-            .len()
-        };
+        let oracle = self.stage.oracle();
+        let pages = |key: &[u8]| oracle.parcels[oracle.number(key)].servers.len();
         Ok(listing.parcels.iter().map(|it| pages(&it.key) as u64).sum())
     }
 
