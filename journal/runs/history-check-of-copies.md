@@ -84,3 +84,10 @@ At a389573e two had failed: Ctrl-C waited for 30 s, and leaving a job raised `Un
 - A keep time for each share has only the older rules, which allow either behaviour.
 - With two copies: cut links, wardens' old disks, a full pool, and streams in a paused process.
 - The forgeries show that the judge can fail. No bug was planted in the product to show that the run would meet it.
+
+## Added later: a drain after an upgrade
+
+`scripts/outsider changes --upgraded` upgrades the pool of `testing/format-7`, and replaces its four servers under load. Seed 1 was clean, with 188,080 calls, 12 killed clients and 5 leaders killed in mid-move.
+Its first trial had no violation either, but failed because it lacked a time without wardens for one forgery. The simulator's `moves/drain-after-an-upgrade` passed 64 seeds. The author of both had read the code.
+
+In both trials one removal took 28 s, although no page was left for the last 20. One slot of the table was still in use. By the code and the times, that was a dead sealer's claim in its quarantine.

@@ -57,6 +57,7 @@ QUICK = [
     Job("outsider", '"$TESTS/$PART"', 100, TIMED, 4, parts=r'ls "$TESTS" | grep "^outsider\."'),
     Job("outsider/changes", '"$TARGET/ci/keelring-outsider" changes', 200, TIMED, 4),
     Job("outsider/copies", '"$TARGET/ci/keelring-outsider" changes --copies', 160, TIMED, 2),
+    Job("outsider/upgraded", '"$TARGET/ci/keelring-outsider" changes --upgraded', 80, TIMED, 2),
     Job(
         "confirmed-returns",
         """

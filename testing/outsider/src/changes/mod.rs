@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Check promise 7 instead: two copies, drains and repairs
     #[arg(long)]
     copies: bool,
+    /// Check drains after an upgrade from format 7 instead
+    #[arg(long, conflicts_with = "copies")]
+    upgraded: bool,
     /// Be this client of a run
     #[arg(long, hide = true, requires = "pool")]
     client: Option<u16>,
@@ -31,13 +34,14 @@ pub struct Arguments {
     pool: Option<PathBuf>,
 }
 
-pub fn run(Arguments { seed, copies, client, pool }: Arguments) -> Result<ExitCode> {
+pub fn run(Arguments { seed, copies, upgraded, client, pool }: Arguments) -> Result<ExitCode> {
     if let (Some(id), Some(pool)) = (client, pool) {
         client::run(&pool, id, copies)?;
         return Ok(ExitCode::SUCCESS);
     }
     let directory = tempfile::Builder::new().prefix("keelring-changes").tempdir_in("/dev/shm")?;
     let play = if copies { director::copies::play } else { director::play };
+    let play = if upgraded { director::upgraded::play } else { play };
     let record = play(directory.path(), seed)?;
     let passed = judge::report(&record);
     if !passed {

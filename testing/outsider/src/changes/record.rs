@@ -15,6 +15,8 @@ pub const SERVERS: usize = 5;
 pub const PAGES: u32 = 16_384;
 /// The most pages that a limited client may hold.
 pub const LIMIT: i64 = 800;
+/// The number that stands for the groups from before an upgrade.
+pub const OLD_GROUPS: u32 = u32::MAX;
 
 pub fn now() -> Time {
     let time = clock_gettime(ClockId::Monotonic);

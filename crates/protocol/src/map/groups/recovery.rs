@@ -86,7 +86,7 @@ impl Groups {
         }
         self.carry_keep_times(after);
         let has_joined_a_rack = |at| after.rack(at).is_some_and(|it| Some(it) != before.rack(at));
-        if before.members().any(has_joined_a_rack) {
+        if after.members().any(has_joined_a_rack) {
             for Group { exposure, .. } in self.living.values_mut() {
                 exposure.may_share_racks |=
                     !exposure.pairs.is_empty() && !planted!("new-rack-goes-unchecked");

@@ -48,7 +48,7 @@ pub fn play(directory: &Path, seed: u64) -> Result<Record> {
     world.end(client)
 }
 
-fn warden(world: &World, number: usize) -> Result<Process> {
+pub(super) fn warden(world: &World, number: usize) -> Result<Process> {
     let listen = crate::process::address(20 + number);
     let mut command = world.keelring(&format!("warden --listen {listen} --dir"))?;
     Process::spawn(command.arg(world.path(&format!("warden{number}"))))
@@ -79,6 +79,46 @@ fn bytes_sent(child: &Process) -> Option<u64> {
     Some(each.sum())
 }
 
+/// Drains and removes a server while leaders are killed, and adds it again with a new region.
+pub(super) fn replace(world: &World, wardens: &mut Vec<Process>, server: usize) -> Result<()> {
+    let is_done = AtomicBool::new(false);
+    let from = thread::scope(|scope| {
+        let removal = scope.spawn(|| {
+            let removed = world.remove(server, || Ok(()));
+            is_done.store(true, SeqCst);
+            removed
+        });
+        kill_movers(world, wardens, || is_done.load(SeqCst))?;
+        removal.join().expect("the removal panicked")
+    })?;
+    world.add_again(server, from)
+}
+
+/// All moved bytes pass through the leader. So a warden that suddenly sends a MiB is in the
+/// middle of a move. The first is killed at once, and its successor at some later step.
+fn kill_movers(
+    world: &World,
+    wardens: &mut Vec<Process>,
+    is_over: impl Fn() -> bool,
+) -> Result<()> {
+    let mut delays = vec![0.3 * fastrand::f64(), 0.0];
+    while let Some(&delay) = delays.last().filter(|_| !is_over()) {
+        let before: Vec<_> = wardens.iter().map(bytes_sent).collect();
+        let mover = (0..50).find_map(|_| {
+            wait(0.004);
+            (0..3).find(|&n| bytes_sent(&wardens[n]) > before[n].map(|b| b + (1 << 20)))
+        });
+        let Some(number) = mover else { continue };
+        wait(delay);
+        drop(wardens.remove(number));
+        world.note(What::MoverKilled, now(), now());
+        world.say(&format!("warden {number} was killed {delay:.3} s into a move"));
+        wardens.insert(number, warden(world, number)?);
+        delays.pop();
+    }
+    Ok(())
+}
+
 struct Script<'a> {
     world: &'static World,
     wardens: Vec<Process>,
@@ -89,7 +129,8 @@ impl Script<'_> {
     fn run(&mut self) -> Result<()> {
         self.world.start_clients()?;
         wait(3.0);
-        self.drain(fastrand::usize(..4))?;
+        replace(self.world, &mut self.wardens, fastrand::usize(..4))?;
+        declare_racks(self.world)?;
         self.stop_wardens()?;
         self.lose_rack()?;
         self.silence(fastrand::usize(2..5))?;
@@ -99,21 +140,6 @@ impl Script<'_> {
         let notes = self.world.notes.lock().unwrap();
         ensure!(notes.iter().any(|note| note.what == What::MoverKilled), "no move was interrupted");
         Ok(())
-    }
-
-    fn drain(&mut self, server: usize) -> Result<()> {
-        let (world, is_done) = (self.world, AtomicBool::new(false));
-        let from = thread::scope(|scope| {
-            let removal = scope.spawn(|| {
-                let removed = world.remove(server, || Ok(()));
-                is_done.store(true, SeqCst);
-                removed
-            });
-            self.kill_movers(|| is_done.load(SeqCst))?;
-            removal.join().expect("the removal panicked")
-        })?;
-        world.add_again(server, from)?;
-        declare_racks(world)
     }
 
     /// A new client, which knows nothing of any move, reads everything without the wardens.
@@ -134,7 +160,7 @@ impl Script<'_> {
             *world.nodes[server].lock().unwrap() = None;
             fs::remove_file(world.region(server))?;
         }
-        self.kill_movers(|| now() > from + 22 * SECOND)?;
+        kill_movers(world, &mut self.wardens, || now() > from + 22 * SECOND)?;
         self.await_repair(from, 25, rack)?;
         rack.iter().for_each(|&server| world.note(What::MemoryLost(server), from, now()));
         world.check_parcels(self.stock.client, false)?;
@@ -157,27 +183,6 @@ impl Script<'_> {
         *world.nodes[server].lock().unwrap() = Some(world.node(server)?);
         ensure!(sees_the_loss, "an inspection passed before any repair could have begun");
         self.stock.read_as(&crate::changes::client::connect(&world.path("pool.toml"), DIRECTOR)?)
-    }
-
-    /// All moved bytes pass through the leader. So a warden that suddenly sends a MiB is in the
-    /// middle of a move. The first is killed at once, and its successor at some later step.
-    fn kill_movers(&mut self, is_over: impl Fn() -> bool) -> Result<()> {
-        let mut delays = vec![0.3 * fastrand::f64(), 0.0];
-        while let Some(&delay) = delays.last().filter(|_| !is_over()) {
-            let before: Vec<_> = self.wardens.iter().map(bytes_sent).collect();
-            let mover = (0..50).find_map(|_| {
-                wait(0.004);
-                (0..3).find(|&n| bytes_sent(&self.wardens[n]) > before[n].map(|b| b + (1 << 20)))
-            });
-            let Some(number) = mover else { continue };
-            wait(delay);
-            drop(self.wardens.remove(number));
-            self.world.note(What::MoverKilled, now(), now());
-            self.world.say(&format!("warden {number} was killed {delay:.3} s into a move"));
-            self.wardens.insert(number, warden(self.world, number)?);
-            delays.pop();
-        }
-        Ok(())
     }
 
     /// Inspects from `first` seconds after a loss, until that succeeds or the repair is late.

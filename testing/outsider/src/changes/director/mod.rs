@@ -1,6 +1,7 @@
 //! Starts a pool, and runs the faults and the operator's script side by side.
 
 pub mod copies;
+pub mod upgraded;
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -91,6 +92,18 @@ impl World {
     /// Starts and formats the servers.
     fn start(directory: &Path, seed: u64, clients: usize, copies: bool) -> Result<&'static World> {
         let first = if copies { SERVERS } else { 4 };
+        let world = World::blank(directory, seed, clients, copies, ("changes", first))?;
+        world.command(&format!("format {} --shuffle {seed}", world.shape())).map(|()| world)
+    }
+
+    /// Starts the first servers of a pool of this name.
+    fn blank(
+        directory: &Path,
+        seed: u64,
+        clients: usize,
+        copies: bool,
+        (name, first): (&str, usize),
+    ) -> Result<&'static World> {
         let addresses: Vec<_> = (0..SERVERS).map(address).collect();
         let world: &'static World = Box::leak(Box::new(World {
             directory: directory.into(),
@@ -106,14 +119,13 @@ impl World {
             failures: Mutex::default(),
         }));
         fastrand::seed(seed);
-        Pool::new("changes", world.addresses[..first].to_vec()).save(world.path("pool.toml"))?;
+        Pool::new(name, world.addresses[..first].to_vec()).save(world.path("pool.toml"))?;
         world.copy_pool_file()?;
         File::create(world.path("board"))?;
         File::create(world.path("group"))?.set_len(1)?;
         for server in 0..first {
             *world.nodes[server].lock().unwrap() = Some(world.node(server)?);
         }
-        world.command(&format!("format {} --shuffle {seed}", world.shape()))?;
         Ok(world)
     }
 

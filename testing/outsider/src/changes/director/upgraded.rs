@@ -62,7 +62,8 @@ pub fn play(directory: &Path, seed: u64) -> Result<Record> {
         let life = &life[..if old.is_live { 2 } else { 4 }];
         life.iter().for_each(|&(call, value)| worker.note(call, old.object, value));
     }
-    let mut wardens = (0..3).map(|number| warden(world, number)).collect::<Result<_>>()?;
+    let start_wardens = || (0..3).map(|number| warden(world, number)).collect::<Result<Vec<_>>>();
+    let mut wardens = start_wardens()?;
     thread::scope(|scope| {
         scope.spawn(|| {
             for old in parcels.iter().cycle().take_while(|_| !world.calm.load(SeqCst)) {
@@ -90,6 +91,13 @@ pub fn play(directory: &Path, seed: u64) -> Result<Record> {
                     "a list has {listed:?}"
                 );
             }
+            wardens.clear();
+            let from = now();
+            wait(1.0);
+            let newcomer = connect(&world.path("pool.toml"), DIRECTOR)?;
+            parcels.iter().for_each(|old| worker.save(&[old.read(&newcomer)]));
+            world.note(What::NoWardens, from, now());
+            wardens = start_wardens()?;
             Ok(())
         };
         world.under_storms(&[World::strike_client], script);

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::{Judge, Verdict, earliest};
-use crate::changes::record::{Answer, Call, Event, REPAIR, Record, SECOND, What};
+use crate::changes::record::{Answer, Call, Event, OLD_GROUPS, REPAIR, Record, SECOND, What};
 
 impl Judge<'_> {
     pub(super) fn copies(&self, verdict: &mut Verdict) {
@@ -85,7 +85,15 @@ pub(super) fn forgeries_missed(record: &Record) -> Vec<&'static str> {
     record.events.retain(|event| event.call != Call::Page);
     // Of parcels, only those are forged that a loss would have excused, had they had one copy.
     let judge = Judge::new(&record);
+    // After an upgrade they are the old ones that have been through a drain, and only reads are forged.
+    let is_upgraded = judge.lives.values().any(|life| life.group == OLD_GROUPS);
     let has_survived = |read: &Event| {
+        if judge.lives[&read.object].group == OLD_GROUPS {
+            return record
+                .notes
+                .iter()
+                .any(|it| matches!(it.what, What::Emptied(_)) && it.to < read.asked);
+        }
         let seal = judge.lives[&read.object].seal.filter(|seal| seal.value == 2);
         let mut notes = seal.iter().flat_map(|seal| judge.notes(seal.answered, read.asked));
         notes.any(|note| matches!(note.what, What::MemoryLost(_)))
@@ -96,5 +104,10 @@ pub(super) fn forgeries_missed(record: &Record) -> Vec<&'static str> {
         events.filter(|event| *call != Call::ReadParcel || has_survived(event)).for_each(forge);
         !Judge::new(&forged).judge().violations.contains_key(name)
     };
-    forgeries.into_iter().filter(is_missed).map(|(name, ..)| name).collect()
+    forgeries
+        .into_iter()
+        .filter(|it| !is_upgraded || it.1 == Call::ReadParcel)
+        .filter(is_missed)
+        .map(|(name, ..)| name)
+        .collect()
 }

@@ -79,6 +79,8 @@ pub(super) struct Oracle {
     pub damaged: BTreeSet<usize>,
     pub draining: BTreeSet<usize>,
     pub has_had_a_cold_start: bool,
+    /// When the wardens' disks last went back.
+    pub restored_at: Option<Time>,
     /// Whether the wardens have had cause to doubt every group.
     pub is_in_doubt: bool,
 }

@@ -77,7 +77,7 @@ impl Runner {
             closed_at: Time::MAX,
             may_have_expired: false,
             may_be_partly_lost: false,
-            may_be_forgotten: false,
+            may_be_forgotten: self.stage.oracle().restored_at >= Some(began),
         };
         self.judge(self.stage.oracle().joined(member.id, run, began));
         self.leave();

@@ -241,6 +241,7 @@ impl Stage {
             "restored" => {
                 wardens::restart_with(world, self.saved.borrow().disks.clone(), words.span());
                 self.oracle().is_in_doubt = true;
+                self.oracle().restored_at = Some(world.now());
                 for run in self.oracle().runs.values_mut() {
                     run.may_be_forgotten = true;
                 }
