@@ -5,7 +5,7 @@ from ctypes import c_size_t
 from time import monotonic, sleep
 
 from harness import (Client, Page, Pool, call, expected_to_fail, in_process, in_threads, microseconds,
-                     once_ready, processes, require, serve, ticks)
+                     must_pass, once_ready, processes, require, serve, ticks)
 
 def busy_clients(count):
     """Leaves 200 pages in a new pool, which so many clients keep grabbing and returning. Gives the
@@ -47,8 +47,8 @@ def require_served(ask, gap_s, seconds, returned, askers):
     return True
 
 
-@expected_to_fail(r"the caller got nothing in 5 s")
-def crowd_of_distant_callers_starves():
+@must_pass
+def crowd_of_distant_callers_is_served():
     """Five busy clients share a pool's last 200 pages. Eight callers that are a round trip of 300 ms
     away ask for one page after another for a minute. Each must get every page within 5 s."""
     def keep_asking(client):
@@ -65,12 +65,12 @@ def crowd_of_distant_callers_starves():
 
 @expected_to_fail(r"the caller got nothing in 5 s")
 def far_caller_misses_seldom_returns():
-    """A thousand pages come back every 1.7 s, and a near client wants them all. A caller that is a round
-    trip of 200 ms away asks for a page now and then. It must get each within 5 s."""
+    """A thousand pages come back every 2 s, and a near client wants them all. A caller that is a round
+    trip of 300 ms away asks for a page now and then. It must get each within 5 s."""
     def hold_and_return():
         pages = list((holder := Client()).hold(2**18))
         is_exhausted.set()
-        for _ in ticks(150, 1.7):
+        for _ in ticks(150, 2):
             call("return_pages", (Page * 1000)(*[pages.pop() for _ in range(1000)]), c_size_t(1000))
             call("flush", holder.pointer, microseconds(1))
             returned[0] += 1000
@@ -82,7 +82,7 @@ def far_caller_misses_seldom_returns():
 
     pool = Pool("--pages", 2**18, size="2GiB")
     returned, is_exhausted = processes.RawArray("l", 1), processes.Event()
-    pool.far_away(0.2)
+    pool.far_away(0.3)
     serve("warden")
     in_process(hold_and_return)
     is_exhausted.wait(30)

@@ -98,10 +98,8 @@ impl<'py> Unfilled<'py> {
         let size = isize::try_from(len).map_err(|_| PyMemoryError::new_err("too many bytes"))?;
         let object = py.get_type::<PyBytes>().call1((size,))?.cast_into::<PyBytes>()?;
         // SAFETY: we have a reference to the object.
-        assert!(
-            len == 0 || unsafe { ffi::Py_REFCNT(object.as_ptr()) } == 1,
-            "the bytes are shared"
-        );
+        let references = unsafe { ffi::Py_REFCNT(object.as_ptr()) };
+        assert!(len == 0 || references == 1, "the bytes are shared");
         Ok(Unfilled { object, len })
     }
 
