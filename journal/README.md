@@ -315,6 +315,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 550 | [The full check waits for its wardens, and a flood of returns is gathered in turns](550-the-full-check-and-a-flood-of-returns.md) | stands |
 | 620 | [Planted bugs that needed luck](620-planted-bugs-that-needed-luck.md) | stands |
 | 700 | [No circles, and one outsider](700-no-circles-and-one-outsider.md) | stands |
+| 643 | [A false leak, a large stack and uninitialised bytes](643-three-unchecked-suspicions.md) | stands |
 
 ## Benchmarks
 

@@ -93,7 +93,7 @@ impl Running {
     }
 
     fn add_thread(&mut self, name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
-        // An unoptimised build copies the leader's large futures on the stack.
+        // Large futures are copied on the stack: 1.4 MiB in a release, and 3.6 MiB without optimisation.
         let builder = thread::Builder::new().name(name.into()).stack_size(16 << 20);
         builder.spawn(body).map(|thread| self.threads.push(thread))
     }
