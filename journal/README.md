@@ -138,6 +138,9 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 560 | [A storm of reclaims](560-a-storm-of-reclaims.md) | stands |
 | 561 | [A client stays at home through jitter](561-a-client-stays-at-home.md) | stands |
 | 562 | [Counting and watching four billion pages](562-counting-and-watching-a-large-pool.md) | stands |
+| 630 | [A close outlasts the wardens' disks](630-a-close-outlasts-the-wardens-disks.md) | stands |
+| 631 | [Strays without an index are doubted](631-strays-without-an-index-are-doubted.md) | stands |
+| 632 | [A dead job's pairs wait for an operator](632-a-dead-jobs-pairs-wait-for-an-operator.md) | stands |
 
 ## Reading and writing pages
 
@@ -384,6 +387,7 @@ The bugs that are still open, in whole or in part, are the [known issues](../doc
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
 - [A lapse lost parcels that had to stay](bug-lapses-lost-living-parcels.md)
 - [A name goes back to an earlier group](bug-name-goes-back.md)
+- [Two foundings split a pool, and a warden lost its directory](bug-two-foundings-split-a-pool.md)
 - [An earlier namespace vouched for an old copy](bug-old-namespace-vouched-for-a-copy.md)
 - [A restarted node answered for parcels before it had caught up](bug-stale-node-answers-for-parcels.md)
 - [A restored server answered from its old state](bug-restored-server-answered.md); its witnesses are **gone**
