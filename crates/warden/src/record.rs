@@ -36,7 +36,7 @@ const ID: u64 = SNAPSHOT + 6;
 const VERSION: u64 = SNAPSHOT + 7;
 
 /// Raise this when the encoding of a row changes.
-const THIS_VERSION: u32 = 1;
+const THIS_VERSION: u32 = 2;
 
 /// One group of Raft, from its cold start until the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
