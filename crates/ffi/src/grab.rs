@@ -6,7 +6,7 @@ use std::time::Duration;
 use keelring::Page;
 use keelring::parts::prefetch;
 
-use crate::handle::{Handle, table_for};
+use crate::handle::{Handle, held_before_others, table_for};
 use crate::status::{Result, Status, call};
 use crate::{Client, args};
 
@@ -47,9 +47,8 @@ pub unsafe extern "C" fn keelring_grab_exact(
     call(|| unsafe {
         let client = args::not_null(client, "client")?.as_ref();
         let out = args::array(pages, count, "pages")?;
-        let room = std::slice::from_raw_parts_mut(out.as_ptr().cast(), count);
-        if client.inner.try_grab_all(room) {
-            return Handle::issue_all(pages.cast(), count, pages, &client.first_tables);
+        if client.inner.try_grab_all(&mut *Handle::room(out)) {
+            return Handle::issue_all(out, &client.first_tables);
         }
         grab_array(&client.inner, count, deadline_us, out).map(drop)
     })
@@ -92,15 +91,15 @@ unsafe fn grab_one(client: *const Client, deadline_us: Option<u64>, out: *mut Ha
             if let Some(grabbed) = inner.try_grab() {
                 if let Some(&Some(table)) = first_tables.get(grabbed.server())
                     && let Some(word) = table.early_word(grabbed.position())
-                    && let Some(generation) = word.held()
+                    && let Some(generation) = held_before_others(word)
                 {
-                    // Positions rise, so the next grabs' words follow this one.
                     let [word, key] = [from_ref(word).addr(), from_ref(&table.key).addr()];
                     [64, 128, 192].iter().for_each(|ahead| prefetch(word + ahead));
                     if grabbed.position().is_multiple_of(HINT_PERIOD) {
                         hint.note(inner.likely_addresses(), [word, key]);
                     }
-                    out.write(Handle::new(table, grabbed, generation));
+                    let key = table.key.of(grabbed.lease().to_raw());
+                    out.write(Handle::new(key, grabbed, generation));
                     return Ok(());
                 }
                 page = Some(grabbed);
@@ -152,17 +151,15 @@ unsafe fn grab_array(
     deadline_us: u64,
     out: NonNull<[Handle]>,
 ) -> Result<usize> {
-    let (most, out) = (out.len(), out.as_ptr().cast::<Handle>());
-    const {
-        assert!(
-            size_of::<Page>() <= size_of::<Handle>() && align_of::<Page>() <= align_of::<Handle>()
-        )
-    };
-    let pages = out.cast::<Page>();
-    // SAFETY: the caller's promise.
+    let first = |count| NonNull::slice_from_raw_parts(out.cast::<Handle>(), count);
+    let pages = Handle::room(first(least)).cast();
+    // SAFETY: the caller's promise. However many pages come, they lie within as many handles.
     unsafe {
-        let room = std::slice::from_raw_parts_mut(pages.cast(), most);
+        let room = std::slice::from_raw_parts_mut(pages, out.len());
         let count = client.grab_into(least, Duration::from_micros(deadline_us), room)?;
-        Handle::issue_all(pages, count, out, &[]).map(|()| count)
+        if count > least {
+            pages.copy_to(Handle::room(first(count)).cast(), count);
+        }
+        Handle::issue_all(first(count), &[]).map(|()| count)
     }
 }

@@ -1,15 +1,14 @@
 //! Turning pages into handles, and only good handles back into pages.
 
-use std::mem::ManuallyDrop;
+use std::mem::{ManuallyDrop, MaybeUninit};
+use std::ptr::{NonNull, from_ref, slice_from_raw_parts_mut};
 
+use keelring::parts::{looking_ahead, return_if};
 use keelring::{Client, LeaseId, Page};
 
 use crate::status::Status::{KEELRING_BAD_HANDLE, KEELRING_IN_USE, KEELRING_SYSTEM};
 use crate::status::{Failure, Result};
-use crate::table::{Refusal, SERIAL_BIT, Slot, State, Table, Word};
-
-/// A batch asks for this many words at once, so that their cache misses overlap.
-const PREFETCHED: usize = 64;
+use crate::table::{LeaseKey, Refusal, SERIAL_BIT, Slot, State, Table, Word};
 
 const NEVER_GRABBED: &str = "was never grabbed; pass a handle on unchanged";
 const NOT_HELD: &str = "is not held: it was returned before, or never grabbed";
@@ -36,38 +35,46 @@ impl Handle {
     #[inline]
     pub(crate) fn issue(page: Page, table: &Table) -> Result<Handle> {
         let generation = table.word(page.position()).and_then(Word::held).ok_or_else(no_memory)?;
-        Ok(Handle::new(table, page, generation))
+        Ok(Handle::new(table.key.of(page.lease().to_raw()), page, generation))
     }
 
-    /// Writes the handles of `count` pages to `out`, or returns them all. Some servers' tables may be `at_hand`.
+    /// The end of an array of handles, as room for as many pages.
+    #[inline(always)]
+    pub(crate) fn room(out: NonNull<[Handle]>) -> *mut [MaybeUninit<Page>] {
+        const { assert!(align_of::<Page>() <= align_of::<Handle>()) };
+        let gap = out.len() * const { size_of::<Handle>() - size_of::<Page>() };
+        slice_from_raw_parts_mut(out.as_ptr().wrapping_byte_add(gap).cast(), out.len())
+    }
+
+    /// Fills `out` with the handles of the pages in its [room](Self::room), or returns them all.
+    /// Some servers' tables may be `at_hand`.
     ///
     /// # Safety
     ///
-    /// `pages` points to that many pages, which the caller gives up, and `out` has room for as many
-    /// handles. The pages may lie at the start of that room, since this works from back to front.
+    /// `out` is valid for writes, and its room is full of pages, which the caller gives up.
     #[inline(always)]
-    pub(crate) unsafe fn issue_all(
-        pages: *mut Page,
-        count: usize,
-        out: *mut Handle,
-        at_hand: &[Option<&Table>],
-    ) -> Result {
-        // SAFETY: the caller's promise. Handle `n` covers no page before page `n`, which is read
+    pub(crate) unsafe fn issue_all(out: NonNull<[Handle]>, at_hand: &[Option<&Table>]) -> Result {
+        let (mut at, count) = (0, out.len());
+        let (pages, out) = (Handle::room(out).cast::<Page>(), out.as_ptr().cast::<Handle>());
+        // SAFETY: the caller's promise. Handle `n` covers no page after page `n`, which is read
         // before that handle is written.
         unsafe {
-            for at in (0..count).rev() {
-                let page = &*pages.add(at);
-                let table = at_hand.get(page.server()).copied().flatten();
-                let table = table.unwrap_or_else(|| table_for(page.lease()));
-                // No `Result` passes through this loop, since its copies cost more than all the rest.
-                let Some(generation) = table.word(page.position()).and_then(Word::held) else {
-                    let issued = std::slice::from_raw_parts(out.add(at + 1), count - at - 1);
-                    return Err(Handle::abandon(
-                        std::ptr::slice_from_raw_parts_mut(pages, at + 1),
-                        issued,
-                    ));
-                };
-                out.add(at).write(Handle::new(table, pages.add(at).read(), generation));
+            while at < count {
+                let lease = (*pages.add(at)).lease();
+                let table = at_hand.get(lease.server()).copied().flatten();
+                let table = table.unwrap_or_else(|| table_for(lease));
+                let (key, words) = (table.key.of(lease.to_raw()), table.early_words());
+                while at < count && (*pages.add(at)).lease() == lease {
+                    let entry = (*pages.add(at)).position();
+                    let word = words.get(entry as usize).or_else(|| table.word(entry));
+                    // No `Result` passes through this loop, since its copies cost more than all the rest.
+                    let Some(generation) = word.and_then(held_before_others) else {
+                        let rest = slice_from_raw_parts_mut(pages.add(at), count - at);
+                        return Err(Handle::abandon(rest, std::slice::from_raw_parts(out, at)));
+                    };
+                    out.add(at).write(Handle::new(key, pages.add(at).read(), generation));
+                    at += 1;
+                }
             }
         }
         Ok(())
@@ -89,10 +96,10 @@ impl Handle {
 
     /// The handle of a page whose word has this generation.
     #[inline(always)]
-    pub(crate) fn new(table: &Table, page: Page, generation: u32) -> Handle {
+    pub(crate) fn new(key: LeaseKey, page: Page, generation: u32) -> Handle {
         let page = ManuallyDrop::new(page);
-        let fields @ [lease, index, entry] = [page.lease().to_raw(), page.index(), page.position()];
-        let serial = table.key.serial(fields, generation);
+        let [lease, index, entry] = [page.lease().to_raw(), page.index(), page.position()];
+        let serial = key.serial([index, entry], generation);
         Handle { server: page.server() as u32, index, lease, entry, serial }
     }
 
@@ -112,7 +119,7 @@ impl Handle {
                     && Slot { word, generation: self.generation(table) }.try_vacate()
             };
             // SAFETY: `issue` gave up this page, and only one call can vacate its slot.
-            if unsafe { keelring::parts::return_if(self.raw(), claim) } {
+            if unsafe { return_if(self.raw(), claim) } {
                 return Ok(());
             }
         }
@@ -134,16 +141,29 @@ impl Handle {
     /// An altered handle yields a generation that its slot does not have.
     #[inline(always)]
     fn generation(&self, table: &Table) -> u32 {
-        table.key.generation([self.lease, self.index, self.entry], self.serial)
+        table.key.of(self.lease).generation([self.index, self.entry], self.serial)
+    }
+
+    /// The handle's slot, if its table has that word.
+    #[inline(always)]
+    fn try_slot(&self) -> Option<Slot<'static>> {
+        let table = Table::of(LeaseId::from_raw(self.lease))?;
+        Some(Slot { word: table.word(self.entry)?, generation: self.generation(table) })
     }
 
     /// Asks for the handle's word, if there is one, ahead of the checks.
     #[inline(always)]
     fn prefetch(&self) {
         let table = Table::of(LeaseId::from_raw(self.lease));
-        if let Some(word) = table.and_then(|table| table.word(self.entry)) {
+        if let Some(word) = table.and_then(|table| table.early_word(self.entry)) {
             word.prefetch_for_write();
         }
+    }
+
+    /// Vacates or restores the slot of a handle that this call has seized.
+    #[inline(always)]
+    fn settle(&self, to: State) {
+        self.try_slot().expect("words stay mapped").settle(to);
     }
 
     /// What `Page::into_raw` gave.
@@ -203,50 +223,77 @@ pub(crate) fn no_memory() -> Failure {
     KEELRING_SYSTEM.because("no memory for handles; return some pages, or raise `ulimit -v`")
 }
 
+/// The generation of a grabbed page's word. Positions rise, so the next grabs' words follow this one.
+#[inline(always)]
+pub(crate) fn held_before_others(word: &Word) -> Option<u32> {
+    keelring::parts::prefetch(from_ref(word).addr() + 256);
+    word.held()
+}
+
 /// A look at a page, without its ownership.
 fn view(raw: u128) -> ManuallyDrop<Page> {
     // SAFETY: this copy is never dropped.
     ManuallyDrop::new(unsafe { Page::from_raw(raw) })
 }
 
-/// Checks that handles are good, and of `client` if one is given. Since this comes before any slot
-/// is changed, a bad batch does not disturb other threads even for a moment. It also brings the
-/// words into the cache, many at a time.
-#[inline]
+/// Checks that handles are good, and of `client` if one is given.
 pub(crate) fn vet(client: Option<&Client>, handles: &[Handle]) -> Result {
-    for handles in handles.chunks(PREFETCHED) {
-        handles.iter().for_each(Handle::prefetch);
-        for handle in handles {
-            let table = handle.vet_lease(client)?;
-            if !handle.slot(table)?.is_occupied() {
-                return Err(handle.refused(Refusal::Gone));
-            }
+    for handle in looking_ahead(handles, Handle::prefetch) {
+        if !handle.slot(handle.vet_lease(client)?)?.is_occupied() {
+            return Err(handle.refused(Refusal::Gone));
         }
+    }
+    Ok(())
+}
+
+/// Seizes the slots of all the handles, or of none. The caller must then settle each.
+#[inline(always)]
+fn seize_all(client: Option<&Client>, handles: &[Handle]) -> Result {
+    for (at, handle) in looking_ahead(handles, Handle::prefetch).enumerate() {
+        let slot = handle.vet_lease(client).and_then(|table| handle.slot(table));
+        match slot.map(|slot| slot.claim(State::Seized)) {
+            Ok(Ok(())) => {}
+            Ok(Err(refusal)) => return restore(client, handles, at, Ok(refusal)),
+            Err(failure) => return restore(client, handles, at, Err(failure)),
+        }
+    }
+    Ok(())
+}
+
+/// Gives back the slots that were seized before the handle `at` failed, and says what is wrong.
+#[cold]
+fn restore(client: Option<&Client>, handles: &[Handle], at: usize, why: Result<Refusal>) -> Result {
+    let (seized, handle) = (&handles[..at], &handles[at]);
+    seized.iter().for_each(|handle| handle.settle(State::Held));
+    let refusal = why?;
+    // A bad handle comes first, since trying again would not help.
+    vet(client, handles)?;
+    Err(match seized.contains(handle) {
+        true => handle.bad("is listed twice; list it once"),
+        false => handle.refused(refusal),
+    })
+}
+
+/// Spends all the handles and returns their pages, or spends none.
+#[inline(always)]
+pub(crate) fn give_back_all(handles: &[Handle]) -> Result {
+    seize_all(None, handles)?;
+    for handle in handles {
+        handle.settle(State::Vacant);
+        // SAFETY: `issue` gave up this page, and only one call can seize a slot.
+        unsafe { return_if(handle.raw(), || true) };
     }
     Ok(())
 }
 
 /// Spends all the handles and gives their pages, or spends none. Pages that the caller does not
 /// take from the iterator stay held until their client closes.
-#[inline]
 pub(crate) fn redeem_all<'a>(
     client: Option<&Client>,
     handles: &'a [Handle],
 ) -> Result<impl ExactSizeIterator<Item = Page> + use<'a>> {
-    vet(client, handles)?;
-    let slot = |handle: &Handle| {
-        handle.slot(table_for(LeaseId::from_raw(handle.lease))).expect("words stay mapped")
-    };
-    for (at, handle) in handles.iter().enumerate() {
-        if let Err(refusal) = slot(handle).claim(State::Seized) {
-            handles[..at].iter().for_each(|seized| slot(seized).settle(State::Held));
-            return Err(match handles[..at].contains(handle) {
-                true => handle.bad("is listed twice; list it once"),
-                false => handle.refused(refusal),
-            });
-        }
-    }
-    handles.iter().for_each(|handle| slot(handle).settle(State::Vacant));
+    seize_all(client, handles)?;
+    handles.iter().for_each(|handle| handle.settle(State::Vacant));
     // SAFETY: `issue` gave up these pages, and only one call can seize a slot.
     Ok(handles.iter().map(|handle| unsafe { Page::from_raw(handle.raw()) }))
 }

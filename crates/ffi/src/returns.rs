@@ -18,8 +18,7 @@ pub unsafe extern "C" fn keelring_return_pages(pages: *const Handle, count: usiz
     call(|| {
         // SAFETY: the header's rules for pointers.
         let handles = unsafe { args::array(pages, count, "pages")?.as_ref() };
-        handle::redeem_all(None, handles)?.for_each(drop);
-        Ok(())
+        handle::give_back_all(handles)
     })
 }
 

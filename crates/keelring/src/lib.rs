@@ -91,16 +91,17 @@ pub use stats::{ServerStats, Stats};
 pub mod parts {
     pub use crate::os::waits::poll;
     pub use crate::runtime::council::{PoolReach, run_event_loop};
+    pub use crate::{
+        os::ahead::looking_ahead,
+        os::platform::{prefetch, thread_hint},
+        page::check_lease,
+        page::return_if,
+    };
     #[cfg(feature = "testing")]
     pub use crate::{
         os::clock::{CycleCounter, now},
         os::platform::block_on,
         os::sync::EventCount,
         runtime::outrank_workers,
-    };
-    pub use crate::{
-        os::platform::{prefetch, thread_hint},
-        page::check_lease,
-        page::return_if,
     };
 }

@@ -138,15 +138,15 @@ pub unsafe fn return_if(raw: u128, claim: impl FnOnce() -> bool) -> bool {
 fn push(returns: &ReturnSet, page: Handle) {
     match returns.push(page, thread_hint()) {
         Pushed::Done => {}
-        pushed => finish_return(page, pushed),
+        pushed => finish_return(page.split(), pushed),
     }
 }
 
 /// Does what a return needs the client for.
 #[cold]
-fn finish_return(page: Handle, pushed: Pushed) {
-    match client_of(page.lease()) {
-        Ok(shared) if pushed == Pushed::Full => shared.cache.give_back(page),
+fn finish_return((lease, page): (LeaseId, HeldPage), pushed: Pushed) {
+    match client_of(lease) {
+        Ok(shared) if pushed == Pushed::Full => shared.cache.give_back(Handle::new(lease, page)),
         Ok(shared) => shared.cache.platform().wake_background(),
         Err(_) => {}
     }

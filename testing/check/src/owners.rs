@@ -91,13 +91,11 @@ impl<'a> Owners<'a> {
         self.lease_word(holder).fetch_or(LOST, Relaxed);
     }
 
-    /// Starts loading a page's entry. Atomics wait for each other, so without this a run of claims
-    /// takes its cache misses one at a time.
+    /// Where a page's entry lies, to be prefetched. Atomics wait for each other, so a run of claims
+    /// otherwise takes its cache misses one at a time.
     #[inline]
-    pub fn prefetch(&self, page: PageId) {
-        if let Some(entry) = self.entry(page) {
-            std::hint::black_box(entry.load(Relaxed));
-        }
+    pub fn address(&self, page: PageId) -> usize {
+        self.entry(page).map_or(0, |entry| entry.as_ptr().addr())
     }
 
     /// Records that `holder` has been given `page`.

@@ -15,8 +15,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 /// Every good `serial` has this bit, so none is zero. The arithmetic is on the 31 bits below it.
 pub(crate) const SERIAL_BIT: u32 = 1 << 31;
 
-/// A handle's lease, index and entry.
-pub(crate) type Fields = [u32; 3];
+/// A handle's index and entry.
+pub(crate) type Fields = [u32; 2];
 
 #[derive(Default)]
 pub(crate) struct Key {
@@ -39,23 +39,43 @@ impl Key {
         self.inverse.store(factor.wrapping_pow((1 << 31) - 1), Relaxed);
     }
 
-    #[inline]
-    pub fn serial(&self, fields: Fields, generation: u32) -> u32 {
-        let scrambled = generation.wrapping_mul(self.factor.load(Relaxed));
-        scrambled.wrapping_add(self.hash(fields)) | SERIAL_BIT
+    /// The key as it is now, for the handles of one lease.
+    #[inline(always)]
+    pub fn of(&self, lease: u32) -> LeaseKey {
+        let term = |at: usize| self.terms[at].load(Relaxed);
+        LeaseKey {
+            base: term(0).wrapping_add(term(1).wrapping_mul(lease.into())),
+            terms: [term(2), term(3)],
+            factor: self.factor.load(Relaxed),
+            inverse: self.inverse.load(Relaxed),
+        }
+    }
+}
+
+/// A copy of a [`Key`], which a loop can keep in registers.
+#[derive(Clone, Copy)]
+pub(crate) struct LeaseKey {
+    base: u64,
+    terms: [u64; 2],
+    factor: u32,
+    inverse: u32,
+}
+
+impl LeaseKey {
+    #[inline(always)]
+    pub fn serial(self, fields: Fields, generation: u32) -> u32 {
+        generation.wrapping_mul(self.factor).wrapping_add(self.hash(fields)) | SERIAL_BIT
     }
 
     /// Undoes `serial`.
-    #[inline]
-    pub fn generation(&self, fields: Fields, serial: u32) -> u32 {
-        let scrambled = serial.wrapping_sub(self.hash(fields));
-        scrambled.wrapping_mul(self.inverse.load(Relaxed)) & !SERIAL_BIT
+    #[inline(always)]
+    pub fn generation(self, fields: Fields, serial: u32) -> u32 {
+        serial.wrapping_sub(self.hash(fields)).wrapping_mul(self.inverse) & !SERIAL_BIT
     }
 
-    #[inline]
-    fn hash(&self, [lease, index, entry]: Fields) -> u32 {
-        let term = |at: usize, field: u32| self.terms[at].load(Relaxed).wrapping_mul(field.into());
-        let sum = term(0, 1).wrapping_add(term(1, lease)).wrapping_add(term(2, index));
-        (sum.wrapping_add(term(3, entry)) >> 32) as u32
+    #[inline(always)]
+    fn hash(self, fields: Fields) -> u32 {
+        let term = |at: usize| self.terms[at].wrapping_mul(fields[at].into());
+        (self.base.wrapping_add(term(0)).wrapping_add(term(1)) >> 32) as u32
     }
 }

@@ -1,6 +1,7 @@
 //! A table's words, in chunks of address space of which only the used part has memory.
 
 use std::ptr::null_mut;
+use std::slice::from_raw_parts;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
@@ -26,21 +27,24 @@ impl Memory {
         self.first_word(entry).or_else(|| {
             std::hint::cold_path();
             let (chunk, at) = locate(entry);
-            self.in_chunk(chunk, at)
+            self.chunk(chunk).get(at)
         })
     }
 
     /// The same, if the word is in the first chunk. Most tables have no other.
     #[inline(always)]
     pub fn first_word(&self, entry: u32) -> Option<&'static Word> {
-        self.in_chunk(0, entry as usize)
+        self.chunk(0).get(entry as usize)
     }
 
+    /// The words of a chunk, which has none until it is mapped.
     #[inline(always)]
-    fn in_chunk(&self, chunk: usize, at: usize) -> Option<&'static Word> {
-        let words = self.0.get(chunk)?.load(Acquire);
-        // SAFETY: the chunk stays mapped and has this word, and any bytes are a valid `Word`.
-        (at < FIRST_LEN << chunk && !words.is_null()).then(|| unsafe { &*words.add(at) })
+    pub fn chunk(&self, chunk: usize) -> &'static [Word] {
+        match self.0.get(chunk).map(|words| words.load(Acquire)) {
+            // SAFETY: the chunk stays mapped, and any bytes are a valid `Word`.
+            Some(words) if !words.is_null() => unsafe { from_raw_parts(words, FIRST_LEN << chunk) },
+            _ => &[],
+        }
     }
 
     /// The word of an entry. It is mapped first if need be, unless there is no memory for that. Only one

@@ -18,7 +18,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use keelring::LeaseId;
 
 use key::Key;
-pub(crate) use key::SERIAL_BIT;
+pub(crate) use key::{LeaseKey, SERIAL_BIT};
 use memory::Memory;
 use pins::Pins;
 pub(crate) use registry::Tables;
@@ -53,6 +53,12 @@ impl Table {
         self.memory.first_word(entry)
     }
 
+    /// All of those first words, if they are mapped.
+    #[inline(always)]
+    pub fn early_words(&self) -> &'static [Word] {
+        self.memory.chunk(0)
+    }
+
     /// Readies the entries of pages that are about to enter the reserve. If there is no memory for an
     /// entry, its page's grab fails.
     ///
@@ -61,7 +67,13 @@ impl Table {
         if self.lease().replace(lease) != Some(lease) {
             self.key.draw();
         }
-        entries.filter_map(|entry| self.memory.map(entry)).for_each(Word::renew);
+        let early = self.early_words();
+        for word in entries.filter_map(|at| early.get(at as usize).or_else(|| self.memory.map(at)))
+        {
+            // Entries rise.
+            keelring::parts::prefetch(std::ptr::from_ref(word).addr() + 2048);
+            word.renew();
+        }
     }
 
     /// Empties the table of a client that has closed, and gives all its memory back.

@@ -84,7 +84,7 @@ fn closing_gives_the_memory_back_and_a_later_client_gets_the_table() {
     let tables = Tables::new(1).unwrap();
     tables.prepare(LEASE, 0..HELD);
     let table = Table::of(LEASE).unwrap();
-    let serial = table.key.serial([0; 3], grab(table, 0..1)[0].generation);
+    let serial = table.key.of(0).serial([0; 2], grab(table, 0..1)[0].generation);
     drop(tables);
     assert_eq!(resident_len(table), 0);
 
@@ -93,7 +93,7 @@ fn closing_gives_the_memory_back_and_a_later_client_gets_the_table() {
     tables.prepare(lease, 0..HELD);
     assert!(std::ptr::eq(Table::of(lease).unwrap(), table));
     let new = grab(table, 0..HELD);
-    let old = Slot { generation: table.key.generation([0; 3], serial), ..new[0] };
+    let old = Slot { generation: table.key.of(0).generation([0; 2], serial), ..new[0] };
     assert_eq!(vacate(old), Err(Refusal::Gone));
     new.into_iter().for_each(|slot| vacate(slot).unwrap());
 }

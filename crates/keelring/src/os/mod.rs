@@ -1,5 +1,6 @@
 //! What the client needs from the operating system: clocks, locks, wake-ups and `fork`.
 
+pub mod ahead;
 pub mod clock;
 pub mod fork;
 pub mod lock;

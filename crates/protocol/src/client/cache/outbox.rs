@@ -7,6 +7,9 @@ use crate::{HeldPage, Instant};
 /// The most runs of pages that an outbox tells apart by age.
 const RUNS_MAX: usize = 4;
 
+/// The most pages in a buffer that is handed on whole. A flood then makes only one buffer larger.
+const TRADED_MAX: usize = 32 << 10;
+
 /// A flush's number, and the count of delivered pages that finishes it.
 #[derive(Clone, Copy, Debug, Default)]
 struct FlushMark {
@@ -82,10 +85,15 @@ impl Outbox {
     /// Moves up to `count` of the oldest pages to `out`.
     pub fn collect(&mut self, count: usize, out: &mut Vec<HeldPage>) {
         let count = count.min(self.pages.len());
-        let (front, back) = self.pages.as_slices();
-        out.extend_from_slice(&front[..count.min(front.len())]);
-        out.extend_from_slice(&back[..count.saturating_sub(front.len())]);
-        self.pages.drain(..count);
+        if count == self.pages.len() && out.is_empty() && self.pages.capacity() <= TRADED_MAX {
+            // The two trade their memory, so that no cold buffer is written.
+            *out = std::mem::replace(&mut self.pages, std::mem::take(out).into()).into();
+        } else {
+            let (front, back) = self.pages.as_slices();
+            out.extend_from_slice(&front[..count.min(front.len())]);
+            out.extend_from_slice(&back[..count.saturating_sub(front.len())]);
+            self.pages.drain(..count);
+        }
         self.collected += count as u64;
         self.drop_empty_runs();
     }

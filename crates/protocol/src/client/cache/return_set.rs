@@ -21,7 +21,7 @@ use super::sync::{
     AtomicU32, AtomicU64, AtomicUsize, CHUNK_LEN, CURSORS, FIRST_WORDS, OnceLock, WORD_CHUNKS,
     fence, zeroed,
 };
-use crate::{LeaseId, planted};
+use crate::{HeldPage, LeaseId, planted};
 
 /// Enough levels for all the pages of the largest pool.
 const LEVELS: usize = 19;
@@ -136,14 +136,19 @@ impl ReturnSet {
             cursor.store(position + 1, Relaxed);
             return if is_dirty { Pushed::Done } else { self.announce(level, position, false) };
         }
-        self.push_elsewhere(page, cursor, position)
+        self.push_elsewhere(page.split(), cursor, position)
     }
 
     /// Looks for a vacant cell in the rest of the cursor's chunk, and then in further chunks.
     #[cold]
     #[inline(never)]
-    fn push_elsewhere(&self, page: Handle, cursor: &AtomicUsize, mut position: usize) -> Pushed {
-        let mut has_wrapped = false;
+    fn push_elsewhere(
+        &self,
+        (lease, page): (LeaseId, HeldPage),
+        cursor: &AtomicUsize,
+        mut position: usize,
+    ) -> Pushed {
+        let (page, mut has_wrapped) = (Handle::new(lease, page), false);
         loop {
             if position.is_multiple_of(CHUNK_LEN) {
                 if has_wrapped {
