@@ -1,14 +1,15 @@
 //! Keelring as a C program sees it: `libkeelring.so`, loaded at run time and called through the
 //! functions of `keelring.h` alone. The library may therefore come from another build.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
-use std::mem::MaybeUninit;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, RwLock};
 use std::time::Duration;
+use std::vec::Drain;
 
 use anyhow::{Context, ensure};
 use keelring::{Busy, Error, LeaseId, Options, PAGE_SIZE, Pool, Result};
@@ -275,20 +276,13 @@ impl Allocator for CLibrary {
         })
     }
 
-    fn return_deferred(&self, pages: impl Iterator<Item = Handle>) {
-        let mut pages = pages.filter({
-            let is_none_lost = LOST.read().expect("pushing does not panic").is_empty();
-            move |page| is_none_lost || Self::is_held(page)
-        });
-        loop {
-            let mut chunk = [MaybeUninit::uninit(); RETURN_PAGES_MAX];
-            let len = chunk.iter_mut().zip(&mut pages).map(|(at, page)| at.write(page)).count();
-            if len == 0 {
-                return;
-            }
-            // SAFETY: the first `len` handles have just been written.
-            self.return_slice(unsafe { chunk[..len].assume_init_ref() });
-        }
+    fn return_deferred(&self, pages: Drain<'_, Handle>) {
+        let is_none_lost = LOST.read().expect("pushing does not panic").is_empty();
+        let pages = match is_none_lost {
+            true => Cow::Borrowed(pages.as_slice()),
+            false => pages.as_slice().iter().copied().filter(Self::is_held).collect(),
+        };
+        pages.chunks(RETURN_PAGES_MAX).for_each(|pages| self.return_slice(pages));
     }
 
     fn return_confirmed(

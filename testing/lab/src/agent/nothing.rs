@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::time::Duration;
+use std::vec::Drain;
 
 use keelring::Result;
 use keelring_check::PageId;
@@ -62,7 +63,7 @@ impl Allocator for Nothing {
         self.grab(count, deadline, into).map(|()| count)
     }
 
-    fn return_deferred(&self, _: impl Iterator<Item = PageId>) {}
+    fn return_deferred(&self, _: Drain<'_, PageId>) {}
 
     fn return_confirmed(&self, _: impl Iterator<Item = PageId>, _: Duration) -> Result<()> {
         Ok(())

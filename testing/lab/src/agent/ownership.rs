@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use keelring::parts::prefetch;
 use keelring_check::{Before, Holder, Lease, Owners, PageId, Seen, Span, terms};
 
 use super::notes::Notes;
@@ -80,8 +81,7 @@ impl<'a> OwnershipTracker<'a> {
         let mut surprises = Vec::new();
         // These are kept apart, so that their long absences cannot hide another page's.
         let mut forfeited = Vec::new();
-        self.prefetch::<A>(pages);
-        for page in pages {
+        for page in prefetching::<A>(*owners, pages) {
             let id = A::id(page);
             let Some(tenant) = self.tenant::<A>(page, id, &mut served) else {
                 surprises.push(Seen::WrongPage);
@@ -137,16 +137,13 @@ impl<'a> OwnershipTracker<'a> {
     pub(super) fn reaffirm<A: Allocator>(&mut self, pages: &[A::Page], notes: &mut Notes) {
         let Registry { assignment, owners, .. } = self.registry;
         let mut surprises = Vec::new();
-        for pages in pages.chunks(256) {
-            self.prefetch::<A>(pages);
-            for page in pages {
-                let id = A::id(page);
-                if let Some(tenant) = self.tenant::<A>(page, id, &mut Vec::new())
-                    && let Before::Held(holder) = owners.claim(id, tenant.holder, 0)
-                    && holder != tenant.holder
-                {
-                    took(&mut surprises, tenant.lease, owners.lease(holder));
-                }
+        for page in prefetching::<A>(*owners, pages) {
+            let id = A::id(page);
+            if let Some(tenant) = self.tenant::<A>(page, id, &mut Vec::new())
+                && let Before::Held(holder) = owners.claim(id, tenant.holder, 0)
+                && holder != tenant.holder
+            {
+                took(&mut surprises, tenant.lease, owners.lease(holder));
             }
         }
         let now = Span::at(assignment.clock.now());
@@ -156,8 +153,7 @@ impl<'a> OwnershipTracker<'a> {
     /// Releases pages that are about to be returned, no earlier than `now`.
     pub(super) fn release<A: Allocator>(&mut self, pages: &[A::Page], now: f64, notes: &mut Notes) {
         let (owners, tick) = (self.registry.owners, Owners::tick(now));
-        self.prefetch::<A>(pages);
-        for page in pages {
+        for page in prefetching::<A>(owners, pages) {
             let id = A::id(page);
             if let Some(tenant) = self.tenant::<A>(page, id, &mut Vec::new()) {
                 owners.release(id, tenant.holder, tick);
@@ -174,11 +170,6 @@ impl<'a> OwnershipTracker<'a> {
                 self.registry.owners.doubt(A::id(page), holder);
             }
         }
-    }
-
-    fn prefetch<A: Allocator>(&self, pages: &[A::Page]) {
-        let owners = self.registry.owners;
-        pages.iter().for_each(|page| owners.prefetch(A::id(page)));
     }
 
     /// The page's tenant, unless the pool has no such server. A tenant that is displaced goes to
@@ -201,6 +192,15 @@ impl<'a> OwnershipTracker<'a> {
         }
         slot.as_mut()
     }
+}
+
+/// The pages, each of whose entries was asked for a few turns before its own.
+#[inline]
+fn prefetching<'a, A: Allocator>(
+    owners: Owners<'a>,
+    pages: &'a [A::Page],
+) -> impl Iterator<Item = &'a A::Page> {
+    keelring::parts::looking_ahead(pages, move |page| prefetch(owners.address(A::id(page))))
 }
 
 #[cold]

@@ -45,10 +45,10 @@ pub(super) fn probe<A: Allocator>(site: Site<'_, A>) -> Result<()> {
         };
         hunger(site, || clock.now() < end, keep);
         for _ in 0..held.len().div_ceil(GRAB_PAGES) {
-            let pages = held.split_off(held.len().saturating_sub(GRAB_PAGES));
+            let mut pages = held.split_off(held.len().saturating_sub(GRAB_PAGES));
             contents.retire(&pages, &mut notes);
             OwnershipTracker::new(site.registry).release::<A>(&pages, clock.now(), &mut notes);
-            site.allocator.return_deferred(pages.into_iter());
+            site.allocator.return_deferred(pages.drain(..));
         }
         site.recorder.add(&mut notes);
     }

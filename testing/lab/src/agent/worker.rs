@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
+use keelring::parts::prefetch;
 use keelring::{Busy, Error};
 use keelring_check::{Lease, Seen, Span, terms};
 
@@ -31,6 +32,8 @@ const DELAY_S: f64 = 0.001;
 const LATE_S_MAX: f64 = 1.0;
 /// A thread's newest pages, from which the short-lived ones are picked, are this many runs' worth.
 const YOUNG_RUNS: usize = 2;
+/// How many pages are picked at once, to be returned.
+const PICKS_MAX: usize = 256;
 /// How long a call may take that is not measured.
 const GRAB_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a call that must succeed is tried again.
@@ -82,7 +85,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
             worker_pool,
             card: rng.usize(..worker_pool.deck.len()),
             last_return: -workload.warm_up_s,
-            held: Vec::with_capacity(pace.holding(0.0) * 3 / 2),
+            held: list_for(pace.holding(0.0) * 3 / 2),
             moving: Vec::with_capacity(2 * workload.load.run as usize),
             pace,
             rng,
@@ -282,21 +285,23 @@ impl<'a, A: Allocator> Worker<'a, A> {
     fn grab(&mut self, calls: usize, due: f64, first_call: Timed) {
         let [late_at_ns, miss_at_ns, drop_at_ns] =
             [LATE_S, self.workload.load.miss_after_s, LATE_S_MAX].map(|s| ((due + s) * 1e9) as i64);
+        // Each size waits where its call's time will be, so that no time includes a miss on the deck.
         let (sizes, first) = (self.sizes().take(calls), self.notes.grab_ns.len());
+        self.notes.grab_ns.extend(sizes.map(|size| size as u64));
         self.card = (self.card + calls) % self.worker_pool.deck.len();
         self.notes.calls.scheduled += calls as u64;
-        self.notes.grab_ns.reserve(calls);
-        let mut before = self.clock.nanos();
-        for size in sizes {
+        let (mut next, mut before) = (first, self.clock.nanos());
+        for _ in 0..calls {
             self.notes.calls.late += u64::from(before > late_at_ns);
             if before > drop_at_ns {
                 self.notes.calls.dropped += 1;
                 continue;
             }
-            let had = self.moving.len();
+            let (size, had) = (self.notes.grab_ns[next] as usize, self.moving.len());
             let result = self.site.allocator.grab(size, self.deadline, &mut self.moving);
             let after = self.clock.nanos();
-            self.notes.grab_ns.push((after - before) as u64);
+            self.notes.grab_ns[next] = (after - before) as u64;
+            next += 1;
             let got = self.moving.len() - had;
             if result.is_ok() && got == size && after - before <= MISS_NS * size.div_ceil(64) as i64
             {
@@ -317,6 +322,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
                 before = self.clock.nanos();
             }
         }
+        self.notes.grab_ns.truncate(next);
         self.notes.times.extend(self.notes.grab_ns.get(first).map(|&nanos| (first_call, nanos)));
     }
 
@@ -389,14 +395,21 @@ impl<'a, A: Allocator> Worker<'a, A> {
             0 => 0,
             _ => (long_lived as f64 * aged_s / load.long_lived_s + self.rng.f64()) as usize,
         };
-        for picked in 0..count {
-            let among =
-                if picked < short_lived { YOUNG_RUNS * load.run as usize } else { usize::MAX };
-            let at = self.rng.usize(match count - picked <= expired {
-                true => 0..long_lived,
-                false => self.held.len().saturating_sub(among).max(long_lived)..self.held.len(),
-            });
-            self.moving.push(self.held.swap_remove(at));
+        // Several pages are picked before any is moved, so that their cache misses overlap.
+        for first in (0..count).step_by(PICKS_MAX) {
+            let picks = &mut [0; PICKS_MAX][..PICKS_MAX.min(count - first)];
+            for (earlier, at) in picks.iter_mut().enumerate() {
+                let (picked, len) = (first + earlier, self.held.len() - earlier);
+                let among =
+                    if picked < short_lived { YOUNG_RUNS * load.run as usize } else { usize::MAX };
+                *at = self.rng.usize(match count - picked <= expired {
+                    true => 0..long_lived,
+                    false => len.saturating_sub(among).max(long_lived)..len,
+                });
+                let page = self.held[*at..=*at].as_ptr_range();
+                [page.start.addr(), page.end.addr() - 1].into_iter().for_each(prefetch);
+            }
+            self.moving.extend(picks.iter().map(|&at| self.held.swap_remove(at)));
         }
         let is_confirmed = self.rng.f64() < load.confirmed_share;
         self.contents.retire(&self.moving, &mut self.notes);
@@ -480,6 +493,19 @@ impl<'a, A: Allocator> Worker<'a, A> {
             self.notes.stall = Some(stall).filter(|stall| stall.seconds() > STALL_S);
         }
     }
+}
+
+/// Room for a thread's pages. They are picked at random, so a long list asks for huge pages.
+fn list_for<P>(pages: usize) -> Vec<P> {
+    const HUGE_PAGE: usize = 2 << 20;
+    let mut list = Vec::<P>::with_capacity(pages);
+    let room = list.spare_capacity_mut().as_mut_ptr_range();
+    let start = room.start.map_addr(|address| address.next_multiple_of(HUGE_PAGE));
+    if let len @ 1.. = room.end.addr().saturating_sub(start.addr()) / HUGE_PAGE * HUGE_PAGE {
+        // SAFETY: the range is the list's, and the advice does not change its contents.
+        unsafe { libc::madvise(start.cast(), len, libc::MADV_HUGEPAGE) };
+    }
+    list
 }
 
 /// The part of a return that is not the allocator's: all before the call, and the wait for a core.

@@ -3,6 +3,7 @@
 pub mod redis;
 
 use std::time::Duration;
+use std::vec::Drain;
 
 use keelring::{Client, Error, Page, Result, Stats};
 use keelring_check::PageId;
@@ -32,7 +33,7 @@ pub trait Allocator: Sync {
         into: &mut Vec<Self::Page>,
     ) -> Result<usize>;
     /// Returns pages without waiting.
-    fn return_deferred(&self, pages: impl Iterator<Item = Self::Page>);
+    fn return_deferred(&self, pages: Drain<'_, Self::Page>);
     /// Returns pages, and waits until others can grab them.
     fn return_confirmed(
         &self,
@@ -115,7 +116,7 @@ impl Allocator for Client {
         self.grab_up_to(count, deadline, into)
     }
 
-    fn return_deferred(&self, pages: impl Iterator<Item = Page>) {
+    fn return_deferred(&self, pages: Drain<'_, Page>) {
         pages.for_each(drop);
     }
 

@@ -4,6 +4,7 @@ use std::mem::MaybeUninit;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::Duration;
+use std::vec::Drain;
 
 use keelring::parts::{block_on, now};
 use keelring::{Busy, Error, PAGE_SIZE, Policy, Pool, Result};
@@ -143,7 +144,7 @@ impl Allocator for Client {
         self.grab_many(1, count, deadline, into)
     }
 
-    fn return_deferred(&self, pages: impl Iterator<Item = Handle>) {
+    fn return_deferred(&self, pages: Drain<'_, Handle>) {
         pages.for_each(|page| self.cache.give_back(page));
     }
 
@@ -152,7 +153,7 @@ impl Allocator for Client {
         pages: impl Iterator<Item = Handle>,
         deadline: Duration,
     ) -> Result<()> {
-        self.return_deferred(pages);
+        pages.for_each(|page| self.cache.give_back(page));
         self.flush(deadline)
     }
 
