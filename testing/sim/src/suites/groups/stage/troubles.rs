@@ -203,12 +203,15 @@ impl Stage {
                 })
                 .await;
             }
-            "end" => {
-                let group = self.oracle().named["job"];
-                self.oracle().run(group).end.begin(world.now());
-                let end = async move |it: &Operator| it.end_group(group).await.is_ok();
-                while !operator::start(&self.pool, end).outcome().await {}
-                self.closed(group, world.now());
+            "end" | "ends" => {
+                let mut groups = Vec::from_iter(self.oracle().runs.keys().copied());
+                groups.retain(|&it| verb == "ends" || it == self.oracle().named["job"]);
+                for group in groups {
+                    self.oracle().run(group).end.begin(world.now());
+                    let end = async move |it: &Operator| it.end_group(group).await.is_ok();
+                    while !operator::start(&self.pool, end).outcome().await {}
+                    self.closed(group, world.now());
+                }
             }
             _ => {
                 for server in words.servers() {
@@ -238,6 +241,7 @@ impl Stage {
             "restored" => {
                 wardens::restart_with(world, self.saved.borrow().disks.clone(), words.span());
                 self.oracle().is_in_doubt = true;
+                self.oracle().restored_at = Some(world.now());
                 for run in self.oracle().runs.values_mut() {
                     run.may_be_forgotten = true;
                 }
