@@ -13,6 +13,7 @@ use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SendFlags, SocketFlags, SocketType, sockopt};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use super::pacing::unpace_loopback;
 use crate::channel::ChannelError;
 use crate::handshake::{self, ClientSocket, Greeting, Hello, Signer};
 use crate::{ConnectError, Keyring};
@@ -83,6 +84,7 @@ fn new_socket(node: SocketAddr) -> Result<TcpStream, Errno> {
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
     let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
     sockopt::set_tcp_nodelay(&socket, true)?;
+    unpace_loopback(&socket, node);
     Ok(socket.into())
 }
 
