@@ -155,7 +155,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 590 | [Appends keep off a server whose loss is untold](590-appends-keep-off-an-untold-loss.md) | stands |
 | 591 | [A node says goodbye, and a client chooses its lease](591-a-goodbye-and-a-chosen-lease.md) | stands |
 | 592 | [Polling does not bring reads up to plain sockets](592-polling-does-not-close-the-gap.md) | stands |
-| 671 | [Where the time of a read goes](671-where-a-reads-time-goes.md) | open |
+| 671 | [Where the time of a read goes](671-where-a-reads-time-goes.md) | stands; the target is missed |
 | 145 | [One store for parcels and streams: stored data waits, and new data goes elsewhere](145-one-store.md) | stands |
 | 146 | [Only an error that reaches the user clears the notice of a lost lease](146-who-clears-the-notice.md) | stands |
 | 147 | [A parcel on one server, and a wait for a full pool that may be zero](147-one-server-and-no-wait.md) | stands |

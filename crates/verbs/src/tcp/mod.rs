@@ -10,6 +10,7 @@ pub mod channel_wire;
 mod fault;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
+mod pacing;
 mod pipeline;
 mod pump;
 mod revocations;
@@ -34,6 +35,7 @@ use crate::{
 };
 use channel::{Opener, SessionChannels};
 pub use fault::WireFault;
+pub use pacing::unpace_loopback;
 use pipeline::Outstanding;
 
 /// The way to one memory node over TCP. It must be used inside an [`EventLoop`](crate::event_loop::EventLoop).

@@ -4,12 +4,14 @@
 //! doubled, plus one for a write, and then a write's bytes. The answer to a write is one byte.
 
 use std::io::{self, BufRead, BufReader, IoSlice, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::Result;
 use keelring_harness::Process;
+use keelring_verbs::tcp::unpace_loopback;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 
 use super::{Objects, Store};
 
@@ -19,6 +21,7 @@ pub const SUBCOMMAND: &str = "socket-server";
 /// Prints an address, and serves there until the process is killed.
 pub fn serve() -> Result<()> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
+    unpace_loopback(&listener, listener.local_addr()?);
     println!("{}", listener.local_addr()?);
     loop {
         let (socket, _) = listener.accept()?;
@@ -122,7 +125,12 @@ impl<R: Requests> Objects for Pipelined<R> {
 }
 
 pub(super) fn connect(address: &str) -> io::Result<TcpStream> {
-    let socket = TcpStream::connect(address)?;
+    let address: SocketAddr = address.parse().map_err(io::Error::other)?;
+    let socket =
+        net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    unpace_loopback(&socket, address);
+    net::connect(&socket, &address)?;
+    let socket = TcpStream::from(socket);
     socket.set_nodelay(true).map(|()| socket)
 }
 
