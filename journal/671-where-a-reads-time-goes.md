@@ -36,6 +36,14 @@ These are our reads in GB/s, in three turns on four busy cores, with a preloaded
 
 Entry 134 had ruled the congestion control out, and so did our own first program. Both used new connections.
 
+`scripts/sort-bench` gives Valkey Reno too, at both ends. memcached has it only at the client's. Spark's and Dask's own shuffles do not, which would favour us on one machine that uses BBR.
+Redis as the allocator needs none. In a slice of `tidewell` with 64 clients, BBR set no timer at all, for Redis or for us. These are its cores in two turns, with BBR and then with Reno.
+
+| | Servers | Background |
+|---|---|---|
+| Redis | 0.18, 0.18; 0.20, 0.17 | 0.13, 0.13; 0.13, 0.12 |
+| Keelring | 0.13, 0.15; 0.15, 0.15 | 0.21, 0.24; 0.23, 0.25 |
+
 ## Two designs that lost
 
 These are shares of plain sockets, still with BBR, each the median of five rounds of 0.1 s on that machine. `--apart` is new: it keeps servers and callers on separate cores, as two machines would.

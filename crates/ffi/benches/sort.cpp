@@ -44,6 +44,7 @@ class Valkey {
   private:
     Valkey() {
         sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}, {}};
+        setsockopt(socket_, IPPROTO_TCP, TCP_CONGESTION, "reno", 4);  // As a channel does on loopback.
         require(connect(socket_, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0, "connecting");
         int on = 1;
         timeval patience{30, 0};
