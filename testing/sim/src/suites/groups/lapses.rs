@@ -34,6 +34,10 @@ play!(
 play!("groups/forgotten-lapse-without-a-trace", "3 servers, steady: a join 4s; a seal 0; [a seal 1; wardens saved|wardens saved; a seal 1]; a crash; down 0 14s;
     wait 10s; lost 1; c:other join 4s; c:other seal 1; c:other close; wait 2s; wardens restored 1s; wait 4s; b join 1h; b list");
 
+// Nor does any close show that the disks are old.
+play!("groups/forgotten-lapse-without-a-close", "3 servers, steady: a join 4s; a seal 0; [a seal 1; wardens saved|wardens saved; a seal 1]; a crash; down 0 20s;
+    wait 10s; lost 1; c:other join 4s; c:other seal 1; c:other leave; wait 8s; wardens restored 1s; wait 4s; b join 1h; b list");
+
 // A member has lost a home long ago. That says nothing to a new leader, which cannot see its other homes.
 play!(
     "groups/member-that-has-moved",
