@@ -102,3 +102,15 @@ Five clusters took 270 core-hours. About 60 of those were wasted, while we waite
 
 One of 32 small servers was drained, removed and added again, under 80 clients and 3 M pages/s on five busy cores. In 45 s, 0.10% of the grabs were missed, as before the drain, and 0.11% in the worst second. Four of 56 M were refused, and nothing was violated.
 `whole-fleet`, which has all 10,240 clients on one machine, has not been run.
+
+# A second series
+
+## The question and the rule, written before any machine was borrowed
+
+On one machine, [a stalled or overloaded client machine no longer drowns in its own dials](../650-overload-costs-no-lease.md). That machine had 200 clients and servers that were nearly idle.
+
+**With those changes, does the whole fleet keep its leases and meet the targets, through the same silence?**
+
+The shape and the workload stay as they were. A machine whose host takes half of its cores cannot carry its share with any allocator, so we start a few too many, and choose before any run.
+For 12 s, every machine runs threads that wake often and together ask for half of its cores. No allocator takes part. We keep the 32 servers and the 32 machines of clients from which the hosts stole the least time, and give up the rest.
+After that no machine is left out of any figure, and every run is reported. A lost lease counts even if the checker excuses it by starvation or by slow handshakes.

@@ -16,7 +16,8 @@ use crate::{Replies, WorkList};
 pub const KEEP_ALIVE: Duration = Duration::from_secs(3);
 
 /// A session ends when it has had verbs outstanding, and no progress, for this
-/// long. Time in which the client itself was not running does not count.
+/// long. Time in which the client itself was not running does not count. Over TCP, a session whose
+/// replies have lately been slow gets up to [`KEEP_ALIVE`], for as long as new connections are slow too.
 pub const SILENCE_MAX: Duration = Duration::from_secs(1);
 
 /// On RDMA with the keep-alive on, a verb succeeds only if it was posted at most this long after the node

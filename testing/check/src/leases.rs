@@ -18,6 +18,8 @@ struct Life {
 pub(crate) struct Leases {
     lives: BTreeMap<Lease, Life>,
     pub(crate) silences: Silences,
+    /// Those of the silences that are certain.
+    blows: Silences,
     crashes: HashMap<ClientId, Span>,
     evictions: HashMap<ClientId, Span>,
     wipes: Vec<(u32, Span)>,
@@ -50,7 +52,9 @@ impl Leases {
                 _ => {}
             }
         }
-        Self { lives, silences: Silences::of(history), crashes, evictions, wipes }
+        let faults = history.faults.iter().filter(|it| it.certain.is_some()).copied().collect();
+        let blows = Silences::of(&History { faults, ..History::default() });
+        Self { lives, silences: Silences::of(history), blows, crashes, evictions, wipes }
     }
 
     pub(crate) fn check(&self, ownership: &[Event], verdict: &mut Verdict) {
@@ -73,6 +77,8 @@ impl Leases {
             let was_ordered = self.eviction(lease.client).is_some_and(|it| it.from <= told.to);
             if was_ordered || self.is_excused(lease, told.to) {
                 verdict.excused.evictions += 1;
+                let was_struck = was_ordered || self.is_excused_by(&self.blows, lease, told.to);
+                verdict.excused.evictions_by_overload += u64::from(!was_struck);
             } else {
                 let finding = format_args!("at {:.3} s {lease:?} was lost", told.to);
                 verdict.found(Violation::Evicted, 1, finding);
@@ -88,13 +94,17 @@ impl Leases {
     /// Whether, after the lease was last seen to work and before `moment`, something happened that
     /// may cost a lease.
     pub(crate) fn is_excused(&self, lease: Lease, moment: f64) -> bool {
+        self.is_excused_by(&self.silences, lease, moment)
+    }
+
+    fn is_excused_by(&self, silences: &Silences, lease: Lease, moment: f64) -> bool {
         let served = self.lives.get(&lease).and_then(|life| life.served);
         // A success after the loss is a violation of its own, and proves no renewal.
         let served = served.filter(|served| served.to <= moment);
         // A success shows a renewal at most `OUTAGE` earlier.
         let unproven = Span::new(served.map_or(f64::MIN, |served| served.to - OUTAGE), moment);
         self.wipes(lease.server).any(|wipe| wipe.overlaps(unproven))
-            || !self.silences.long(lease.client, lease.server, unproven).is_empty()
+            || !silences.long(lease.client, lease.server, unproven).is_empty()
     }
 
     /// The lease had certainly not expired before this.

@@ -2,6 +2,7 @@
 
 mod crew;
 mod impostors;
+mod late_replies;
 mod nic;
 mod private_files;
 mod queueing;

@@ -141,6 +141,16 @@ pub const PROBE_AFTER: Duration = ms(30);
 /// How often the driver repeats a probe that has no answer.
 pub const PROBE_PERIOD: Duration = ms(40);
 
+/// The pause before the next probe, after so long without an answer. If the first few have not helped, the
+/// reply is probably in a queue, which each further probe makes longer.
+pub(crate) fn probe_gap(waited: Duration) -> Duration {
+    PROBE_PERIOD.max(if crate::planted!("probes-never-back-off") {
+        Duration::ZERO
+    } else {
+        waited.saturating_sub(2 * PROBE_PERIOD)
+    })
+}
+
 /// A server is silent when no connection has heard from it for this long since a transfer began to
 /// wait. TCP repeats a lost packet after 200 ms, so a lost probe is no silence either.
 pub const SILENT_AFTER: Duration = ms(250);
@@ -240,3 +250,15 @@ const _: () = assert!(sum(&[LINGER_MAX, EMPTY_AGE_MAX]) < 1_000);
 // Promise 5. An unreachable server's pages are refused within a second.
 // On RDMA, renewals still reach a server whose process has stopped for as long as it has vouched.
 const _: () = assert!(sum(&[VOUCHED, with_drift(VALIDITY_WINDOW)]) < 1_000);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn probes_come_quickly_at_first_and_seldom_in_a_queue() {
+        let times = std::iter::successors(Some(ms(0)), |&at| Some(at + probe_gap(at))).skip(1);
+        let within = |span| times.clone().take_while(|&at| at <= ms(span)).count();
+        assert_eq!([160, 1_000].map(within), [4, 7]);
+    }
+}

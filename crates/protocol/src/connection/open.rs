@@ -2,12 +2,13 @@
 
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::select;
 use keelring_verbs::{Fabric, Session, WorkList};
 
 use super::Connection;
-use crate::base::timing::PROBE_PERIOD;
+use crate::base::timing::probe_gap;
 use crate::layout::{FORMAT_WORD, FormatWord, HEADER_LEN, Header, Layout};
 use crate::{Fault, Runtime, Unusable};
 
@@ -36,7 +37,7 @@ impl Server {
         let dialled_at = self.runtime.now();
         let session = self.fabric.connect().await?;
         let (header, format_word) =
-            with_probes(&*session, &*self.runtime, read_header(&*session)).await?;
+            with_probes(&*session, &*self.runtime, Duration::ZERO, read_header(&*session)).await?;
         *named = Some(header.format_id);
         self.recognise(&header, format_word)?;
         let conn = Connection::new(session, self.runtime.clone(), &header)?;
@@ -70,14 +71,17 @@ pub(crate) fn probe() -> WorkList {
 
 /// Posts probes for as long as `call` waits. A packet that arrives behind a lost packet has that
 /// repeated at once. A new session has no other traffic, and may end before a timer repeats anything.
+/// Its `usual` round trip counts as waited for already.
 async fn with_probes<T>(
     session: &dyn Session,
     runtime: &dyn Runtime,
+    usual: Duration,
     call: impl Future<Output = T>,
 ) -> T {
     let probing = async {
+        let began = runtime.now();
         loop {
-            runtime.sleep_until(runtime.now() + PROBE_PERIOD).await;
+            runtime.sleep_until(runtime.now() + probe_gap(runtime.now() - began + usual)).await;
             drop(session.post(probe()));
         }
     };
@@ -121,6 +125,6 @@ pub(crate) fn decode_header(bytes: &[u8], word: FormatWord) -> Result<Header, Un
 impl Connection {
     /// Runs a step on the way back to a seat, during which the lease runs out. See [`with_probes`].
     pub(crate) async fn with_probes<T>(&self, call: impl Future<Output = T>) -> T {
-        with_probes(&*self.session, &*self.runtime, call).await
+        with_probes(&*self.session, &*self.runtime, self.round_trips.get().least, call).await
     }
 }

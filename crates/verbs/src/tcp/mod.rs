@@ -22,6 +22,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use futures_util::future::{AbortHandle, abortable};
 
@@ -35,6 +36,7 @@ use crate::{
 use channel::{Opener, SessionChannels};
 pub use fault::WireFault;
 use pipeline::Outstanding;
+use silence::SilenceTimer;
 
 /// The way to one memory node over TCP. It must be used inside an [`EventLoop`](crate::event_loop::EventLoop).
 pub struct TcpFabric(Dialer);
@@ -61,6 +63,7 @@ impl TcpFabric {
 impl Fabric for TcpFabric {
     fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
         Box::pin(async {
+            let began = Instant::now();
             let Dialed { stream, session: id, server_hello, token, signer } =
                 with_tokio(self.0.dial(Purpose::TcpControl, self.0.next_session())).await?;
             let channels = Arc::new(SessionChannels::new(
@@ -71,9 +74,10 @@ impl Fabric for TcpFabric {
             let (pipeline, ended) = (RefCell::new(Outstanding::new(signer)), RefCell::default());
             let shared =
                 Rc::new(TcpSessionCore { channels, pipeline, token: Cell::new(token), ended });
+            let silence = SilenceTimer::new(stream.peer_addr()?, began.elapsed());
             let (pumped, stream) = (shared.clone(), stream.watch()?);
             let (task, pump) = abortable(async move {
-                pumped.end(pump::run(stream, &pumped.pipeline, &pumped.token).await);
+                pumped.end(pump::run(stream, silence, &pumped.pipeline, &pumped.token).await);
             });
             spawn(task);
             let (ack, revocations_sent) = Default::default();

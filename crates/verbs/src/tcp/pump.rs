@@ -14,7 +14,7 @@ use super::pipeline::Outstanding;
 use super::silence::SilenceTimer;
 use crate::event_loop::{Watched, yield_now};
 use crate::handshake::kept_socket::BareSocket;
-use crate::{InDoubt, KeepAliveToken, SILENCE_MAX};
+use crate::{InDoubt, KeepAliveToken};
 
 type Socket = Watched<BareSocket>;
 
@@ -25,10 +25,11 @@ const TURN_PIECES: usize = 32;
 /// Runs until the connection breaks, and says why it did.
 pub(super) async fn run(
     stream: Socket,
+    silence: SilenceTimer,
     pipeline: &RefCell<Outstanding>,
     token: &Cell<KeepAliveToken>,
 ) -> InDoubt {
-    let mut pump = Pump { stream, token, silence: SilenceTimer::default() };
+    let mut pump = Pump { stream, token, silence };
     loop {
         if let Err(why) = poll_fn(|cx| pump.turn(&mut pipeline.borrow_mut(), cx)).await {
             return why;
@@ -57,10 +58,10 @@ impl Pump<'_> {
         }
         if pipeline.is_idle() {
             self.silence.reset();
-        } else if self.silence.is_too_long(cx) {
+        } else if let Some(silence) = self.silence.is_too_long(cx) {
             // Just after a pause the loop may not know yet what the socket holds.
             if recv(&self.stream, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT).is_err() {
-                return Poll::Ready(Err(InDoubt(format!("no answer within {SILENCE_MAX:?}"))));
+                return Poll::Ready(Err(InDoubt(format!("no answer within {silence:.0?}"))));
             }
             return Poll::Ready(Ok(()));
         }
@@ -98,7 +99,7 @@ impl Pump<'_> {
             if len == 0 {
                 return Err(InDoubt("the memory node hung up".into()));
             }
-            self.silence.reset();
+            self.silence.hear();
             pipeline.mark_received(len, self.token)?;
             total += len;
         }

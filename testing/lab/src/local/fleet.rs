@@ -119,8 +119,10 @@ impl Fleet {
         let line =
             self.lines.open(client).context("cannot reach another agent; see `ulimit -n`")?;
         command.arg(SUBCOMMAND).stdin(line).stdout(Stdio::null());
-        // Hundreds of clients that warn of faults which we caused would bury the report.
-        command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or("error".into()));
+        // Hundreds of clients that warn of faults which we caused would bury the report. A share
+        // has no report, and its run is hard to repeat, so its clients say how they lost each lease.
+        let log = if self.next.partial_table { "error,keelring::lease=warn" } else { "error" };
+        command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or(log.into()));
         if let (Role::Load(number), Some(jobs)) = (role, self.next.workload.clients.jobs) {
             command.env("KEELRING_JOB", format!("job-{}", number % jobs));
         }

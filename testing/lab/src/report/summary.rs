@@ -205,7 +205,8 @@ impl Report {
                 format_args!("some page's deadline for {all} of the time ({stalls} by stalls)"),
             )?;
             let counts = [
-                (excused.evictions, "evictions"),
+                (excused.evictions - excused.evictions_by_overload, "evictions"),
+                (excused.evictions_by_overload, "evictions on overloaded machines"),
                 (excused.slow_grabs, "slow grabs"),
                 (excused.queued_grabs, "grabs that waited for a core"),
                 (excused.late_pages, "late pages"),

@@ -14,7 +14,7 @@ use futures_util::future::select;
 use keelring_verbs::{KeepAliveToken, Silence};
 
 use crate::base::notify::Notify;
-use crate::base::timing::{PROBE_AFTER, PROBE_PERIOD, RESTART_WAIT, SILENT_AFTER};
+use crate::base::timing::{PROBE_AFTER, PROBE_PERIOD, RESTART_WAIT, SILENT_AFTER, probe_gap};
 use crate::client::cache::Refiller;
 use crate::client::transfer::{DataPath, Liveness};
 use crate::connection::probe;
@@ -68,6 +68,7 @@ impl Prober {
         let limit = SILENT_AFTER - PROBE_AFTER + slack;
         let mut silence = Silence::new(runtime.now(), PROBE_PERIOD + PROBE_PERIOD / 2);
         let (token, doubt) = (self.token(), path.doubts());
+        let (began, mut repeat_at) = (runtime.now(), runtime.now());
         self.answered.clear();
         self.probe_wanted.notify();
         loop {
@@ -93,8 +94,11 @@ impl Prober {
             match &*self.conn.borrow() {
                 _ if path.is_silent() && path.has_ended() => return,
                 // If a packet was lost, one that arrives behind it makes TCP repeat it at once.
-                Some(conn) => drop(conn.session.post(probe())),
-                None => {}
+                Some(conn) if runtime.now() >= repeat_at => {
+                    repeat_at = runtime.now() + (probe_gap(runtime.now() - began) - PROBE_PERIOD);
+                    drop(conn.session.post(probe()));
+                }
+                _ => {}
             }
             self.probe_wanted.notify();
         }

@@ -7,15 +7,15 @@
 use std::time::Duration;
 
 use super::HOMES;
-use super::hosts::{Appetite, Host, Hosts, Traffic, spare_share};
+use super::hosts::{Appetite, Host, Hosts, SEATS_MAX, Traffic, spare_share};
 use super::ranking::{Candidate, rank};
 use crate::{Instant, ServerId, planted};
 
 /// The lenders of a small job.
 const PAIR: usize = 2;
 
-/// The most homes that a client has. With as many seats, it opens only servers that are far richer than its own.
-pub(super) const SEATS_MAX: usize = 12;
+/// For so long after all homes were late and then answered, the client takes that for a fault of its own machine.
+const FALSE_ALARM_MEMORY: Duration = Duration::from_secs(30);
 
 /// A client whose lenders can spare less than this share of their pages is *low*. Its window has begun
 /// to shrink by then.
@@ -39,6 +39,9 @@ const SLOW: Duration = Duration::from_millis(12);
 /// network is often slow for a moment, and each page from another server pins a seat there.
 const SLOW_FOR: f64 = 0.15;
 
+/// It then waits this long before it opens other servers, which leaves time to keep promise 4.
+const CALM_FOR: Duration = Duration::from_millis(600);
+
 pub(super) struct Choice {
     own_key: u64,
     job_key: Option<u64>,
@@ -48,14 +51,29 @@ pub(super) struct Choice {
     /// How many homes lend.
     width: usize,
     busy_since: Option<Instant>,
+    /// Whether all homes were late at the last look, and until when that is no cause for haste.
+    /// It is none for a new client, which does not know yet how long a seat takes.
+    was_alarmed: bool,
+    calm_until: Instant,
 }
 
 impl Choice {
     /// A client without a job is a job of its own.
     pub fn new(own_key: u64, job_key: Option<u64>) -> Choice {
-        let (order, job_order) = Default::default();
+        let (order, job_order, was_alarmed) = Default::default();
+        let calm_until =
+            if planted!("slow-start-opens-more") { Instant::default() } else { Instant::NEVER };
         let width = if planted!("small-job-is-spread") { HOMES } else { PAIR };
-        Choice { own_key, job_key, order, job_order, width, busy_since: None }
+        Choice {
+            own_key,
+            job_key,
+            order,
+            job_order,
+            width,
+            busy_since: None,
+            was_alarmed,
+            calm_until,
+        }
     }
 
     pub fn rank(&mut self, candidates: &[Candidate]) {
@@ -89,8 +107,7 @@ impl Choice {
             .values_mut()
             .for_each(|host| (host.is_home, host.is_lender, host.stands_in) = Default::default());
         // A client that was cut off has been dialling every server, and must not take a seat on each that answers.
-        let was_cut_off = hosts.0.values().filter(|host| host.is_down).count() > SEATS_MAX
-            && !planted!("returning-client-joins-everywhere");
+        let was_cut_off = hosts.is_cut_off() && !planted!("returning-client-joins-everywhere");
         let (mut homes, mut seats) = (0, 0);
         let for_job = if self.width == PAIR { PAIR } else { 0 };
         for (order, wanted) in [(&self.job_order, for_job), (&self.order, self.width.max(HOMES))] {
@@ -127,7 +144,7 @@ impl Choice {
 
     /// Borrows elsewhere while lenders are late, and their sessions have yet to fail. The other homes
     /// will do, if they answer. An idle client does nothing, since its haste would only add to an overload.
-    fn stand_in(&self, hosts: &mut Hosts, Appetite { now, unserved_for, .. }: Appetite) {
+    fn stand_in(&mut self, hosts: &mut Hosts, Appetite { now, unserved_for, .. }: Appetite) {
         let is_late = |host: &Host| host.seen.is_none() && !host.is_pending(now);
         let late = hosts.homes().filter(|it| it.is_lender && !it.is_down && is_late(it)).count();
         let is_standby = |host: &&mut Host| host.is_home && !host.is_lender && host.seen.is_some();
@@ -143,7 +160,22 @@ impl Choice {
                 .take(late)
                 .for_each(|host| host.stands_in = true);
         }
-        if hosts.homes().all(is_late) {
+        // On an overloaded machine all homes are late, and more dials would make that worse.
+        let are_all_late = hosts.homes().all(is_late);
+        let has_failure = hosts.homes().filter(|it| it.is_down).count() >= HOMES;
+        if std::mem::replace(&mut self.was_alarmed, are_all_late && !has_failure) && !are_all_late {
+            self.calm_until = now + FALSE_ALARM_MEMORY;
+        } else if self.calm_until == Instant::NEVER && hosts.homes().any(|it| it.seen.is_some()) {
+            self.calm_until = now;
+        }
+        let is_calm = now < self.calm_until
+            && hosts.homes().any(|it| {
+                !it.is_down && it.troubled_since.is_some_and(|since| now < since + CALM_FOR)
+            })
+            && !planted!("false-alarms-are-forgotten");
+        let is_joining =
+            hosts.homes().any(|it| it.is_joining) && !planted!("joining-home-is-replaced");
+        if are_all_late && !is_calm && !is_joining {
             let mut lacking = HOMES;
             for &server in &self.order {
                 let host = hosts.entry(server);
@@ -155,7 +187,7 @@ impl Choice {
                 if planted!("stand-in-outstays-its-need") {
                     host.invite(now);
                 }
-                lacking -= usize::from(!host.is_down);
+                lacking -= usize::from(!host.is_down || host.is_returning);
                 if lacking == 0 {
                     break;
                 }

@@ -9,6 +9,9 @@ use crate::{Instant, ServerId};
 /// A server that is opening, or is suspect, is waited for this long before another stands in.
 pub(super) const LATE_MAX: Duration = Duration::from_millis(100);
 
+/// The most homes that a client has. With as many seats, it opens only servers that are far richer than its own.
+pub(super) const SEATS_MAX: usize = 12;
+
 /// A guest lends for this long after the last reason for it. That spans two ticks.
 const VISIT: Duration = Duration::from_secs(1);
 
@@ -44,6 +47,8 @@ pub(super) struct Host {
     pub is_down: bool,
     /// Whether it is down, but has a new session that has not failed.
     pub is_returning: bool,
+    /// Whether it is on its way to a seat, and has had no time to fail.
+    pub is_joining: bool,
     pub has_reserve: bool,
     pub has_returns: bool,
     pub traffic: Option<Traffic>,
@@ -97,6 +102,11 @@ impl Hosts {
 
     pub fn lenders(&self, now: Instant) -> impl Iterator<Item = &Host> + Clone {
         self.0.values().filter(move |host| host.lends(now))
+    }
+
+    /// Whether so many are down that the client itself is probably cut off.
+    pub fn is_cut_off(&self) -> bool {
+        self.0.values().filter(|host| host.is_down).count() > SEATS_MAX
     }
 
     pub fn homes(&self) -> impl Iterator<Item = &Host> + Clone {

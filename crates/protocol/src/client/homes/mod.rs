@@ -40,6 +40,9 @@ const HOMES: usize = SMALL_POOL;
 /// For how long a session or a seat outlasts its last use. A client counts as idle after as long.
 const LINGER: Duration = Duration::from_secs(2);
 
+/// About how many round trips a new session needs until it lends.
+const JOIN_TRIPS: u32 = 8;
+
 /// Decides on which servers a client has a session or a seat, and from which it borrows.
 pub(crate) struct Homes {
     pool: Rc<KnownPool>,
@@ -195,7 +198,9 @@ impl Homes {
             self.reader.is_hungry.set(findings.are_dry.is_some());
             review_at = review_at.min(self.reader.follow(sessions, servers, gap, now));
         }
-        if let Some(span) = appetite.unserved_for {
+        // Without a session there is nothing to look at, and the first one brings a review.
+        let has_session = || state.hosts.0.keys().any(|at| self.pool.session(at.get()).is_some());
+        if let Some(span) = appetite.unserved_for.filter(|_| has_session()) {
             review_at = review_at.min(now + (span / 2).clamp(LOOK / 8, LOOK));
         }
         let pending = state.hosts.0.values().filter(|it| it.is_pending(now) && !appetite.is_idle);
@@ -225,6 +230,11 @@ impl Homes {
             record.has_failed.update(|has| has && !answers);
             host.is_down = record.has_failed.get() || !lends;
             host.is_returning = lends && record.has_failed.get() && record.has_reopened.get();
+            let is_young = |conn: Rc<Connection>| {
+                now < conn.opened_at + JOIN_TRIPS * conn.round_trips.get().longest()
+            };
+            host.is_joining =
+                record.has_reopened.get() && self.pool.session(server.get()).is_some_and(is_young);
             let is_troubled = host.seen.is_none() && record.need.get() == Some(Need::Seat);
             host.troubled_since = is_troubled.then(|| host.troubled_since.unwrap_or(now));
             (host.has_reserve, host.has_returns) = (levels.reserved > 0, levels.outbox > 0);
@@ -265,7 +275,9 @@ impl Homes {
         let (now, refiller) = (appetite.now, &self.refiller);
         let is_pressed = appetite.unserved_for.is_some()
             || !state.hosts.0.values().any(|host| host.seen.is_some() && host.lends(now));
-        let mut lenders = 0;
+        let (mut lenders, is_cut_off) = (0, state.hosts.is_cut_off());
+        self.pool.is_coming_back.set(state.hosts.homes().any(|it| it.is_returning));
+        let favourites = &state.choice.order[..state.choice.order.len().min(HOMES)];
         state.hosts.0.retain(|&server, host| {
             let (record, is_listed) = (&self.pool.servers[server], self.pool.has(server.get()));
             let is_used = |need: Need| now < host.lingers_until[need as usize];
@@ -280,6 +292,13 @@ impl Homes {
                 () => is_called.then_some(Need::Session),
             };
             let is_urgent = is_called || is_pressed && host.lends(now) || !self.is_large.get();
+            let is_special = is_called || favourites.contains(&server);
+            record.is_long_shot.set(
+                is_cut_off
+                    && host.is_down
+                    && !is_special
+                    && !planted!("cut-off-client-dials-everywhere"),
+            );
             if need.is_some() && refiller.cache().lease(server).is_none() {
                 refiller.add_server(server);
             }

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use super::HOMES;
-use super::choice::{LOW, SEATS_MAX};
-use super::hosts::{Appetite, Host, Hosts, LATE_MAX, spare_share};
+use super::choice::LOW;
+use super::hosts::{Appetite, Host, Hosts, LATE_MAX, SEATS_MAX, spare_share};
 use crate::base::timing::{EMPTY_AGE_MAX, RENEWAL};
 use crate::client::board::{Board, Hint, LOOK, Sight};
 use crate::{Instant, ServerId, planted};
@@ -18,6 +18,9 @@ const fn ms(count: u64) -> Duration {
 
 /// A client that has got no page for this long looks elsewhere, whatever its rings show.
 const FRUITLESS: Duration = ms(150);
+
+/// It waits for so many of its round trips more. Opening another server would take twice as many.
+const TAKE_TRIPS: u32 = 6;
 
 /// A hungry client waits for up to this long for each waiter at its rings before it leaves them for a few
 /// pages elsewhere. A whole fleet would otherwise run to every batch that the board shows.
@@ -106,7 +109,9 @@ impl Search {
         let mut findings = Findings::default();
         let levels = Vec::from_iter(scope.hosts.lenders(now).filter_map(|it| Some(it.seen?.level)));
         let are_dry = levels.iter().all(|level| level.depth < level.waiters.max(1));
-        let is_starved = |&span: &Duration| !levels.is_empty() && (are_dry || span >= FRUITLESS);
+        let trips = scope.hosts.0.values().filter_map(|it| Some(it.seen?.round_trip));
+        let fruitless = FRUITLESS + TAKE_TRIPS * trips.min().unwrap_or_default();
+        let is_starved = |&span: &Duration| !levels.is_empty() && (are_dry || span >= fruitless);
         let starved_for = unserved_for.filter(is_starved);
 
         // A guest is of use while it is richer than low homes, or has pages that a grab is gathering.

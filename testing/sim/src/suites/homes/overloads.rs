@@ -1,0 +1,103 @@
+//! A client whose own machine is overloaded or cut off must not add to the trouble.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use crate::Outcome;
+use crate::actors::tenant::Tenant;
+use crate::actors::wardens;
+use crate::base::executor::ms;
+use crate::base::scenario::Scenario;
+use crate::checker::RETURN;
+use crate::run::faults::slow_link;
+use crate::suites::links::require;
+use crate::world::World;
+
+scene!("homes/cut-off", 0..24, run_cut_off);
+scene!("homes/stalls", 0..8, run_stalls);
+scene!("homes/slow-start", 0..4, run_slow_start);
+
+fn scenarios(seed: u64) -> Vec<Scenario> {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 8_192, 8, 2, 256) };
+    scenario.geometry.segment_len = 1_024;
+    vec![scenario; 32]
+}
+
+/// Grabs and returns a page every 10 ms. Says how long the first page took.
+async fn ask(tenant: &Tenant, span: Duration) -> Option<Duration> {
+    let world = tenant.facets[0].world();
+    let (began, mut first) = (world.now(), None);
+    while world.now() < began + span {
+        if tenant.grab(1, ms(5)).await.is_ok() {
+            first.get_or_insert(world.now() - began);
+            tenant.give_back(1, |_| true);
+        }
+        world.sleep(ms(10)).await;
+    }
+    first
+}
+
+fn dials(pool: &[Rc<World>]) -> u64 {
+    pool.iter().map(|host| host.node.dials.get()).sum()
+}
+
+/// A hungry client reaches no server. It sends few SYNs, and yet is served within a second by whichever server
+/// comes back. A distant one takes longer.
+fn run_cut_off(seed: u64, traced: bool) -> Outcome {
+    World::run_pool(scenarios(seed), traced, async move |pool| {
+        let (world, tenant) = (&pool[0], Tenant::start(None, pool));
+        wardens::adopt(pool).await;
+        ask(&tenant, ms(1_000)).await;
+        let (first, more) = (world.rng.within(0..=pool.len() - 1), world.rng.up_to(ms(1_600)));
+        let back_at = world.now() + ms(21_000) + more;
+        for host in pool {
+            let span = if host.index == first { back_at - world.now() } else { ms(400_000) };
+            host.node.away.begin(world.now(), span);
+        }
+        ask(&tenant, ms(12_000)).await;
+        let syns = || pool.iter().map(|host| host.node.syns.get()).sum::<u64>();
+        let before = syns();
+        ask(&tenant, ms(8_000)).await;
+        let rate = (syns() - before) / 8;
+        require(world, rate < 60, format!("it sends {rate} SYNs a second"));
+        ask(&tenant, back_at - world.now()).await;
+        let is_distant = seed.is_multiple_of(8);
+        if is_distant {
+            slow_link(&tenant.facets[first].process, ms(100), ms(300_000));
+        }
+        for _ in 0..if is_distant { 300 } else { 1 } {
+            if ask(&tenant, RETURN - ms(20)).await.is_some() {
+                return;
+            }
+        }
+        require(world, false, "the server that is back is not used".into());
+    })
+}
+
+/// All the client's links stall again and again. Only the first stall makes it open other servers.
+fn run_stalls(seed: u64, traced: bool) -> Outcome {
+    World::run_pool(scenarios(seed), traced, async move |pool| {
+        let (world, tenant) = (&pool[0], Tenant::start(None, pool));
+        wardens::adopt(pool).await;
+        ask(&tenant, ms(2_000)).await;
+        let before = dials(pool);
+        for _ in 0..7 {
+            tenant.facets.iter().for_each(|facet| slow_link(&facet.process, ms(500), ms(500)));
+            ask(&tenant, ms(3_500) + world.rng.up_to(ms(450))).await;
+        }
+        let made = dials(pool) - before;
+        require(world, made <= 4, format!("it has dialled {made} times"));
+    })
+}
+
+/// A client behind a slow link starts. It opens only its homes.
+fn run_slow_start(seed: u64, traced: bool) -> Outcome {
+    World::run_pool(scenarios(seed), traced, async move |pool| {
+        wardens::adopt(pool).await;
+        let (before, world, tenant) = (dials(pool), &pool[0], Tenant::start(None, pool));
+        tenant.facets.iter().for_each(|facet| slow_link(&facet.process, ms(80), ms(60_000)));
+        let is_served = ask(&tenant, ms(3_000)).await.is_some();
+        let made = dials(pool) - before;
+        require(world, is_served && made == 4, format!("it has dialled {made} times"));
+    })
+}
