@@ -3,6 +3,7 @@
 mod demands;
 mod runner;
 mod troubles;
+mod upgraded;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -70,7 +71,7 @@ pub(super) fn perform(
         Scenario { checked: false, drift: true, ..Scenario::calm(seed, 64, 2, 1, 16) };
     scenario.geometry.parcel_slots = 24;
     let (setting, steps) = text.split_once(':').expect("a play begins with its setting");
-    let (mut servers, steps) = (0, steps.to_owned());
+    let (mut servers, mut is_upgraded, steps) = (0, false, steps.to_owned());
     for item in setting.split(',').map(str::trim) {
         let (count, what) = item.split_once(' ').unwrap_or(("0", item));
         let count = count.parse().expect("a number");
@@ -84,6 +85,9 @@ pub(super) fn perform(
             "steady" => is_restless = false,
             "rdma" => scenario.rdma = true,
             "tcp" => {}
+            "upgraded" => {
+                (servers, scenario.geometry, is_upgraded) = (5, upgraded::geometry(), true)
+            }
             "checked" => scenario.checked = true,
             "no-keep-alive" => scenario.keep_alive = false,
             _ => panic!("no setting is called {item}"),
@@ -92,6 +96,9 @@ pub(super) fn perform(
     World::run_pool(vec![scenario; servers], traced, async move |pool| {
         let stage = Rc::new(Stage { pool: pool.to_vec(), ..Stage::default() });
         stage.is_restless.set(is_restless);
+        if is_upgraded {
+            upgraded::upgrade(pool).await;
+        }
         stage.open();
         let is_cast = |letter: &char| {
             let speaks = |word: &str| word.split(':').next() == Some(&letter.to_string());
@@ -99,6 +106,9 @@ pub(super) fn perform(
         };
         ('a'..='h').filter(is_cast).for_each(|letter| stage.start(letter));
         pool[0].sleep(ms(1_000)).await;
+        if is_upgraded {
+            stage.inherit().await;
+        }
         stage.play(&steps).await;
         more(&stage).await;
         stage.conclude().await;
@@ -230,8 +240,9 @@ impl Stage {
 async fn make_call(mut runner: Runner, text: &str) {
     let world = runner.stage.world().clone();
     let mut words = Words(text.split_whitespace(), &world.rng);
-    let mood =
-        ["may", "cannot", "too-late", "evicted", "insists"].into_iter().find(|it| words.has(it));
+    let mood = ["may", "cannot", "too-late", "evicted", "insists", "doubts"]
+        .into_iter()
+        .find(|it| words.has(it));
     runner.deadline = match words.has("within") {
         true => words.span(),
         false if mood == Some("cannot") => ms(3_000),
@@ -260,6 +271,7 @@ async fn make_call(mut runner: Runner, text: &str) {
         ) {
             ("join", ..) => runner.join(keep.expect("it was read")).await,
             ("visit", ..) => runner.join(keep.expect("it was read")).await.map(|()| runner.leave()),
+            ("fresh", ..) => runner.begin_afresh().await,
             ("leave", ..) => {
                 runner.leave();
                 Ok(())
@@ -282,6 +294,7 @@ async fn make_call(mut runner: Runner, text: &str) {
         (_, Err(Failure::Parcel(ParcelError::TooManyGroups { .. }))) => false,
         (None | Some("insists"), Ok(())) | (Some("may"), _) => true,
         (Some("too-late"), Err(Failure::Parcel(ParcelError::GroupEnded { .. }))) => true,
+        (Some("doubts"), Err(Failure::Parcel(ParcelError::PartlyLost { .. }))) => true,
         (Some("evicted"), Err(failure)) => *failure == Failure::Refused(Refusal::Evicted),
         (Some("cannot"), Err(failure)) => !matches!(failure, Failure::Parcel(_)),
         _ => false,
