@@ -123,6 +123,10 @@ impl Fleet {
         // has no report, and its run is hard to repeat, so its clients say how they lost each lease.
         let log = if self.next.partial_table { "error,keelring::lease=warn" } else { "error" };
         command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or(log.into()));
+        if self.next.partial_table {
+            // On full cores, background threads would wait for seconds for the lock of a shared file.
+            command.stderr(std::fs::File::create(self.log_of(client))?);
+        }
         if let (Role::Load(number), Some(jobs)) = (role, self.next.workload.clients.jobs) {
             command.env("KEELRING_JOB", format!("job-{}", number % jobs));
         }
@@ -146,6 +150,10 @@ impl Fleet {
         self.members.insert(client, member);
         self.next.client += 1;
         Ok(client)
+    }
+
+    fn log_of(&self, client: ClientId) -> PathBuf {
+        self.next.dir.join(format!("log-{client}"))
     }
 
     /// Gives an order to every agent.
@@ -285,5 +293,9 @@ impl Drop for Fleet {
     /// Kills all before waiting for any.
     fn drop(&mut self) {
         self.members.values_mut().for_each(|member| member.process.kill());
+        for client in self.started() {
+            let log = std::fs::read_to_string(self.log_of(client)).unwrap_or_default();
+            log.lines().for_each(|line| eprintln!("client {client}: {line}"));
+        }
     }
 }

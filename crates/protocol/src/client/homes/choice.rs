@@ -163,10 +163,14 @@ impl Choice {
         // On an overloaded machine all homes are late, and more dials would make that worse.
         let are_all_late = hosts.homes().all(is_late);
         let has_failure = hosts.homes().filter(|it| it.is_down).count() >= HOMES;
-        if std::mem::replace(&mut self.was_alarmed, are_all_late && !has_failure) && !are_all_late {
+        if self.calm_until == Instant::NEVER {
+            if let Some(seen) = hosts.homes().find_map(|it| it.seen) {
+                self.calm_until = now + FALSE_ALARM_MEMORY * u32::from(seen.round_trip > SLOW);
+            }
+        } else if std::mem::replace(&mut self.was_alarmed, are_all_late && !has_failure)
+            && !are_all_late
+        {
             self.calm_until = now + FALSE_ALARM_MEMORY;
-        } else if self.calm_until == Instant::NEVER && hosts.homes().any(|it| it.seen.is_some()) {
-            self.calm_until = now;
         }
         let is_calm = now < self.calm_until
             && hosts.homes().any(|it| {
