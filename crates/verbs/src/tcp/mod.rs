@@ -10,6 +10,7 @@ pub mod channel_wire;
 mod fault;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
+mod pacing;
 mod pipeline;
 mod pump;
 mod revocations;
@@ -35,6 +36,7 @@ use crate::{
 };
 use channel::{Opener, SessionChannels};
 pub use fault::WireFault;
+pub use pacing::unpace_loopback;
 use pipeline::Outstanding;
 use silence::SilenceTimer;
 
