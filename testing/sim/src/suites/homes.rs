@@ -3,6 +3,7 @@
 mod boards;
 mod loads;
 mod outages;
+mod overloads;
 mod partitions;
 
 use std::rc::Rc;

@@ -110,12 +110,21 @@ impl Runner {
     /// Grabs one page of each of these servers, in their order.
     pub async fn grab(&self, servers: &[usize]) -> Result<Vec<Handle>, Failure> {
         let (client, until, mut pages) = (self.client(), self.until(), Vec::new());
-        let mut held = vec![Vec::new(); self.shipper.0.len()];
+        let mut held = vec![Vec::<Handle>::new(); self.shipper.0.len()];
         for (at, &server) in servers.iter().enumerate() {
             while held[server].is_empty() && client.process.now() < until {
                 match client.grab_anywhere(1..=servers.len() - at, REFUSAL_LIMIT).await {
                     Ok(some) => some.into_iter().for_each(|it| held[it.server().get()].push(it)),
-                    Err(_) => client.world().sleep(ms(100)).await,
+                    Err(refusal) => {
+                        // Two players may each hold all the pages that the other is looking for.
+                        if matches!(refusal, crate::checker::client_view::Refusal::Empty) {
+                            for other in (0..held.len()).filter(|it| !servers.contains(it)) {
+                                held[other].retain(|page| client.cache.holds(page.lease()));
+                                client.give_back_anywhere(&std::mem::take(&mut held[other]));
+                            }
+                        }
+                        client.world().sleep(ms(100)).await;
+                    }
                 }
             }
             pages.extend(held[server].pop());
