@@ -34,7 +34,12 @@ impl ClientLine {
         let term = world.council.term.get();
         world.spawn(async move {
             line.0.sleep(delay).await;
+            let is_frozen = line.1.time() > line.0.now();
             line.travel(|it| it.requests_cut.until()).await;
+            // A process that dies in a pause has sent nothing since that began.
+            if is_frozen && line.1.life.is_dead() {
+                return;
+            }
             let Some((office, leader)) = wardens::any_leader(&line.0) else {
                 return raised.raise();
             };

@@ -36,6 +36,7 @@ scene!("homes/distant-burst", 0..60, |seed, traced| {
 });
 scene!("homes/shortage", 0..4, run_shortage);
 scene!("homes/stores", 0..8, |seed, traced| run(seed, traced, 12, stores));
+scene!("homes/page-at-a-seat", 0..8, |seed, traced| run(seed, traced, 12, page_at_a_seat));
 
 const PAGES: usize = 8;
 
@@ -136,6 +137,22 @@ async fn last_page(it: &Exhausted<'_>, world: &Rc<World>) {
     asker.give_back(usize::MAX, |_| true);
     world.sleep(ms(if it.pool.len() < 100 { 10_000 } else { 6_000 })).await;
     require(world, asker.open().len() == 4, format!("it stays on {:?}", asker.open()));
+}
+
+/// Pages pass through a client's home, and one has long been free on another server where it has a seat.
+async fn page_at_a_seat(it: &Exhausted<'_>, world: &Rc<World>) {
+    let asker = it.newcomer().await;
+    let (homes, server) = (asker.open(), it.stranger_to(&asker));
+    it.give_back(1, server);
+    keep_asking(&asker, Ok(()), RETURN).await;
+    world.sleep(ms(6_000)).await;
+    homes.iter().for_each(|&home| it.give_back(PAGES, home));
+    it.give_back(1, server);
+    world.sleep(RETURN + ms(500)).await;
+    for _ in 0..=homes.len() * PAGES {
+        let outcome = asker.grab(1, REFUSAL_LIMIT).await;
+        require(world, outcome.is_ok(), format!("{outcome:?} beside a free page"));
+    }
 }
 
 /// The warden dies, is held up with a board on its way, is cut off from the server that gets a page, or is far away.

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use keelring_protocol::admin::{self, Holder};
 use keelring_protocol::base::timing::LEASE;
-use keelring_protocol::map::groups::INDEXES;
+use keelring_protocol::map::groups::{Group, INDEXES};
 
 use super::{HOUR, Stage};
 use crate::actors::wardens;
 use crate::base::executor::{Time, ms};
 use crate::machines::direct::{Direct, at_once};
 use crate::run::lifecycle::snapshot;
+use crate::suites::groups::oracle::Run;
 use crate::suites::groups::script::Words;
 use crate::world::World;
 
@@ -246,6 +247,15 @@ impl Stage {
             self.oracle().run(group).may_have_expired |= !is_kept;
             let steps = "z join 4s; z list; z close; z join 4s; z list; z close; z leave";
             self.play(&steps.replace("z ", &format!("z:{name} "))).await;
+        }
+        // No join leads to a namesake whose close was never confirmed, and was then forgotten. An operator ends it.
+        let is_bygone = |(&id, run): (_, &Run)| {
+            let has_shares = |it: &Group| !it.shares.is_empty();
+            let lives = world.council.state.borrow().groups().get(id).is_some_and(has_shares);
+            lives && run.may_be_forgotten && run.closed_at == Time::MAX
+        };
+        if self.oracle().runs.iter().any(is_bygone) {
+            self.play("ends").await;
         }
         self.expect_back(world.now() + LEASE + RECLAIM, ms(0)).await;
         // Old disks may bring back a group that has neither a name nor a share.
