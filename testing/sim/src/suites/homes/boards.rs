@@ -5,10 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
+use keelring_protocol::Policy;
 use keelring_protocol::client::store::StoreOptions;
 
 use crate::Outcome;
-use crate::actors::client::Storer;
+use crate::actors::client::{Client, Storer};
 use crate::actors::fleet::start_pool_warden;
 use crate::actors::tenant::Tenant;
 use crate::base::executor::ms;
@@ -141,18 +142,22 @@ async fn last_page(it: &Exhausted<'_>, world: &Rc<World>) {
 
 /// Pages pass through a client's home, and one has long been free on another server where it has a seat.
 async fn page_at_a_seat(it: &Exhausted<'_>, world: &Rc<World>) {
-    let asker = it.newcomer().await;
+    // Without a reserve, it does not look elsewhere before it is hungry.
+    let asker =
+        Tenant { facets: Client::start_on(it.pool, Policy::PLAIN), held: Default::default() };
+    world.sleep(ms(3_000)).await;
     let (homes, server) = (asker.open(), it.stranger_to(&asker));
     it.give_back(1, server);
     keep_asking(&asker, Ok(()), RETURN).await;
-    world.sleep(ms(6_000)).await;
-    homes.iter().for_each(|&home| it.give_back(PAGES, home));
+    world.sleep(ms(8_000)).await;
+    let home = *homes.difference(&it.homes).next().or(homes.first()).expect("it has homes");
     it.give_back(1, server);
-    world.sleep(RETURN + ms(500)).await;
-    for _ in 0..=homes.len() * PAGES {
-        let outcome = asker.grab(1, REFUSAL_LIMIT).await;
-        require(world, outcome.is_ok(), format!("{outcome:?} beside a free page"));
-    }
+    let neighbour = Tenant::start(None, &it.pool[home..=home]);
+    world.sleep(2 * RETURN).await;
+    it.give_back(1, home);
+    keep_asking(&neighbour, Ok(()), RETURN).await;
+    let outcome = asker.grab(1, REFUSAL_LIMIT).await;
+    require(world, outcome.is_ok(), format!("{outcome:?} beside a free page"));
 }
 
 /// The warden dies, is held up with a board on its way, is cut off from the server that gets a page, or is far away.
