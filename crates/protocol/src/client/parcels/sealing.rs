@@ -231,6 +231,11 @@ impl Parcels {
             outcomes.iter().zip(&heads).filter_map(|(it, head)| Some(sought(head, it.ok()?.1)));
         seal.sealed.extend(made);
         let outcome: Result<Vec<_>, _> = outcomes.into_iter().collect();
+        // A part with one copy is named after its slot, and a drain may have emptied that for a later part.
+        let names = || BTreeSet::from_iter(seal.sealed.iter().map(|it| it.name)).len();
+        let has_namesakes =
+            !is_last && names() < seal.sealed.len() && !planted!("two-parts-share-a-name");
+        let outcome = if has_namesakes { outcome.and(Err(Failure::MOVING)) } else { outcome };
         // A root whose commit is in doubt must not turn up without its parts. They are in the care of the background.
         if outcome.as_ref().is_err_and(|why| !is_last || matches!(why, Failure::Parcel(_))) {
             self.runtime.report(crate::Event::Took(Branch::SealRolledBack));

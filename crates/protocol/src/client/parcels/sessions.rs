@@ -144,7 +144,9 @@ impl Sessions {
         let mut answers = FuturesUnordered::from_iter(others.map(|at| self.ask_about(conn, at)));
         let (asked, mut answered, mut witnesses) = (answers.len(), 0, 0);
         let reserved = self.settings().reservations();
-        while 2 * witnesses <= asked + reserved && answered < asked {
+        let all =
+            asked + if crate::planted!("reserved-server-is-not-asked") { 0 } else { reserved };
+        while 2 * witnesses <= asked + reserved && answered < all {
             let answer = answers.next().await.ok_or_else(|| self.refusal(conn.server))??;
             answered += usize::from(answer.is_some());
             witnesses += usize::from(answer == Some(true));
@@ -260,7 +262,10 @@ impl Remote for Sessions {
         }
         // The pool may have been founded from a file that lacks a healthy server.
         self.expect_undisputed(server)?;
-        if known.is_founded() && !known.has_heard_of(server) {
+        // They may all have missed the end of an addition.
+        let is_reserved =
+            known.reserved_for(server).is_some() && !crate::planted!("reserved-server-is-absent");
+        if known.is_founded() && !known.has_heard_of(server) || is_reserved {
             return Err(Failure::unreachable(server));
         }
         Ok(known.addresses(&[]).get(server).is_none_or(String::is_empty))

@@ -107,7 +107,8 @@ impl Remote for Visits<'_> {
     }
 
     async fn is_absent(&self, server: usize) -> Result<bool, Failure> {
-        Ok(server != self.own.server && self.map.server_state(server) == ServerState::Removed)
+        let is_removed = self.map.server_state(server) == ServerState::Removed;
+        Ok(server != self.own.server && is_removed && self.map.reserved_for(server).is_none())
     }
 
     async fn expect_current(&self, denial: &Denial) -> Result<(), Failure> {

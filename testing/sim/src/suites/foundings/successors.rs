@@ -1,5 +1,6 @@
 //! A node lacks a parcel of another format. That format may be an earlier one, or its successor's.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use keelring_protocol::Runtime;
@@ -9,13 +10,27 @@ use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError, ParcelR
 use keelring_protocol::layout::{CaughtUpWord, PAGE_SIZE, SETTINGS_WORD, SettingsWord};
 
 use super::{
-    Client, FOR_GOOD, NOTICE, PATIENCE, Policy, World, address, format, lifecycle, memory, ms,
-    pause, remove, restart_blank, serve, silence, start_client, until_done, wardens,
+    Client, FOR_GOOD, NOTICE, PATIENCE, Policy, Rng, Tapped, World, address, format, format_all,
+    lifecycle, memory, ms, operator, pause, power_cycle, remove, restart_blank, scenario, serve,
+    silence, start_client, until_done, wardens,
 };
 use crate::actors::shipper::Shipper;
 use crate::checker::REFUSAL_LIMIT;
 
 const GONE: Option<Failure> = Some(Failure::Parcel(ParcelError::Gone));
+
+scene!("foundings/successor-beside-a-reservation", 0..8, |seed, traced| {
+    let mut scenario = scenario(seed, &Rng::new(seed));
+    scenario.geometry.parcel_slots = 24;
+    World::run_pool(vec![scenario; 3], traced, async move |pool| {
+        power_cycle(pool);
+        format_all(pool, false).await;
+        match seed % 2 {
+            0 => ask_beside_a_reservation(pool).await,
+            _ => ask_for_a_reserved_number(pool).await,
+        }
+    })
+});
 
 pub(super) async fn run(pool: &[Rc<World>], script: u64) {
     match script {
@@ -27,7 +42,10 @@ pub(super) async fn run(pool: &[Rc<World>], script: u64) {
 
 /// A new client seals a parcel with one page on each of these servers. The first has the root.
 pub(super) async fn seal_on(pool: &[Rc<World>], servers: &[usize]) -> ParcelRef {
-    let facets = start_client(pool).await;
+    seal_by(&start_client(pool).await, pool, servers).await
+}
+
+async fn seal_by(facets: &[Rc<Client>], pool: &[Rc<World>], servers: &[usize]) -> ParcelRef {
     let (client, mut held) = (&facets[0], Vec::new());
     let member = client.join_group("job", ms(600_000)).await.expect("there is room");
     let mut pages = Vec::new();
@@ -92,6 +110,51 @@ async fn ask_a_paused_predecessor(pool: &[Rc<World>], is_drained: bool) {
     resume(pool, earlier);
     if finds_gone(&start_reader(pool).await, parcel).await.contains(&true) {
         pool[2].fail("parcel_gone", "a removed node speaks for its successor's parcel".into());
+    }
+}
+
+/// Replaces server 1. The `paused` servers hear only of its reservation. Gives server 2's memory of that time.
+async fn add_unheard(pool: &[Rc<World>], paused: &'static [usize]) -> Vec<u8> {
+    remove(pool, 1).await;
+    restart_blank(&pool[1], ms(0));
+    let (address, shape, worlds) = (address(&pool[1]), lifecycle::shape(&pool[1]), pool.to_vec());
+    let add = async move |it: &Operator| {
+        let earlier = Cell::default();
+        // The command reads the map, reserves the number, asks for the roll, and then adds the server.
+        let wardens = &Tapped::new(it.wardens, 6, async {
+            paused.iter().for_each(|&server| pause(&worlds[server]));
+            earlier.set(memory(&worlds[2]));
+        });
+        Operator { wardens, ..*it }.add(&address, &shape).await.map(|_| earlier.take())
+    };
+    operator::start(pool, add).outcome().await.expect("the number is reserved")
+}
+
+/// Only server 1 knows that it has joined, and it falls silent.
+async fn ask_for_a_reserved_number(pool: &[Rc<World>]) {
+    add_unheard(pool, &[0, 2]).await;
+    let parcel = seal_by(&Client::start_on(pool, Policy::PLAIN), pool, &[1]).await;
+    wardens::kill(&pool[1], FOR_GOOD);
+    expect_no_denial(pool, parcel).await;
+}
+
+/// Only server 1 hears that server 2 has moved to another machine. So all the servers that the old machine lists
+/// can answer, and none knows of the move.
+async fn ask_beside_a_reservation(pool: &[Rc<World>]) {
+    let earlier = add_unheard(pool, &[0]).await;
+    restart_blank(&pool[2], ms(0));
+    until_done(pool, format(&pool[2], false)).await;
+    let parcel = seal_by(&Client::start_on(pool, Policy::PLAIN), pool, &[2]).await;
+    resume(pool, earlier);
+    expect_no_denial(pool, parcel).await;
+}
+
+/// Asks for a parcel once the paused servers are back, and server 1 is paused in turn.
+async fn expect_no_denial(pool: &[Rc<World>], parcel: ParcelRef) {
+    pool[1].node.away.begin(pool[1].now(), ms(100_000));
+    pool[0].executor.sleep_until(pool[0].node.away.until()).await;
+    if finds_gone(&start_reader(pool).await, parcel).await.contains(&true) {
+        pool[2].fail("parcel_gone", "servers that have missed an addition deny a parcel".into());
     }
 }
 

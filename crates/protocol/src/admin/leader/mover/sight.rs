@@ -86,8 +86,7 @@ impl Sight {
             BTreeMap::from_iter(missed.map(|at| (at, *self.silent_at.get(&at).unwrap_or(&due))));
         let silent =
             BTreeSet::from_iter(silent_at.keys().copied().filter(|at| now >= silent_at[at]));
-        let is_same = !self.is_stale
-            && self.has_servers_of(&map)
+        let is_same = self.has_servers_of(&map)
             && silent == self.silent
             && conns.keys().eq(self.conns.keys());
         *self = Sight { map, conns, silent_at, silent, is_stale: false };
@@ -99,12 +98,13 @@ impl Sight {
         self.map = map;
     }
 
+    /// Whether this map's servers are those of the last look.
     pub fn has_servers_of(&self, other: &Map) -> bool {
         let [ours, theirs] = [&*self.map, other].map(|map| {
             map.members()
                 .map(move |at| (at, map.server_state(at), map.latest_format_id(at), map.rack(at)))
         });
-        ours.eq(theirs)
+        ours.eq(theirs) && (!self.is_stale || planted!("old-survey-mends"))
     }
 
     /// Whether the memory of a place is gone for good.
