@@ -683,5 +683,6 @@ These are records of runs, and the throwaway programs that made some of them.
 | [review-of-the-restore-and-lease-changes.md](runs/review-of-the-restore-and-lease-changes.md) | A review of the changes to restores, leases, the map and Dask |
 | [review-of-the-wardens-and-unwritten-bytes.md](runs/review-of-the-wardens-and-unwritten-bytes.md) | A review of the wardens, and of unwritten bytes |
 | [attack-on-open-takes-positions-and-homes.md](runs/attack-on-open-takes-positions-and-homes.md) | An attack on open takes, the ledger of positions, homes and the event loop |
+| [attack-on-the-final-design.md](runs/attack-on-the-final-design.md) | An attack on repairs, `Empty`, the cold start and errands |
 | [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |
 | [history-check-of-copies.md](runs/history-check-of-copies.md) | A check by history of two copies, drains and repairs |

@@ -264,7 +264,8 @@ impl Leader {
                 Some(id) => Vec::from_iter(groups.get(id).map(|group| record((id, group)))),
                 None => groups.living().map(record).collect(),
             };
-            Records { groups: records, unsurveyed: groups.unsurveyed().iter().copied().collect() }
+            let unsurveyed = groups.unsurveyed().iter().copied().collect();
+            Records { groups: records, unsurveyed, shelves: self.map().shelves().clone() }
         }))
     }
 }

@@ -159,6 +159,10 @@ impl Mover<'_> {
             ))
         });
         let surveys = BTreeMap::from_iter(join_all(surveys).await.into_iter().flatten());
+        // A copy under a format that the sight lacks has passed for a lost one.
+        if !self.sight.has_servers_of(&leader.map()) && !planted!("later-format-passes-for-lost") {
+            return Ok(());
+        }
         let (surveyed, rest) =
             (BTreeSet::from_iter(surveys.keys().copied()), 4 * (leader.now() - began));
         self.swept

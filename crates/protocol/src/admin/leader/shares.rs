@@ -240,6 +240,14 @@ impl Leader {
             let survey = Survey { server, format_id, found, proven, close_word };
             self.change_groups(Change::Survey(survey)).await?;
         }
+        // A repair's mark must outlast its server.
+        for at in places.iter().filter(|at| at.word.is_damaged && !planted!("loss-hides-a-repair"))
+        {
+            let group = at.word.group;
+            if self.read_groups(|it| it.get(group).is_some_and(|it| it.lost_on.is_none())) {
+                self.change_groups(Change::Damaged { group, server }).await?;
+            }
+        }
         self.mend_labels(conn, all).await
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Copies, GroupId, Label};
+use crate::layout::{Copies, GroupId, Label, Shelves};
 
 /// A client's change to its memberships. It has one of these under way at a time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +120,7 @@ pub(crate) struct Records {
     pub groups: Vec<GroupRecord>,
     /// The servers that may have shares which the wardens have forgotten.
     pub unsurveyed: Vec<usize>,
+    pub shelves: Shelves,
 }
 
 /// The group has ended. Its pages are back unless a server is named here.

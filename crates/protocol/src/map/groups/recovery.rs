@@ -86,7 +86,9 @@ impl Groups {
         }
         self.carry_keep_times(after);
         let has_joined_a_rack = |at| after.rack(at).is_some_and(|it| Some(it) != before.rack(at));
-        if after.members().any(has_joined_a_rack) {
+        // A lost server's rack is known only by its number, which a server of another rack may get.
+        let counts = |&at: &usize| before.lists(at) || !planted!("lost-number-changes-its-rack");
+        if after.members().filter(counts).any(has_joined_a_rack) {
             for Group { exposure, .. } in self.living.values_mut() {
                 exposure.may_share_racks |=
                     !exposure.pairs.is_empty() && !planted!("new-rack-goes-unchecked");

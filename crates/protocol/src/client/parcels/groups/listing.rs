@@ -1,6 +1,6 @@
 //! Listing and closing a group. The wardens say where it has shares, so no other server is asked.
 //!
-//! A list reads each share's roots, and keeps those that lie where their shelves say. A root that moved
+//! A list reads each share's roots, and keeps those that lie where the wardens' shelves say. A root that moved
 //! meanwhile could be missed at both places, so the list counts only if no server shows another index afterwards.
 
 use std::collections::BTreeSet;
@@ -61,8 +61,12 @@ fn unreachable(servers: Vec<usize>) -> Failure {
 
 impl Groups {
     pub async fn list(&self, member: &Member, until: Instant) -> Result<Listing, Failure> {
-        let lookup = Lookup::new(&*self.sessions, ServerSet::default());
-        let mut record = self.record(member, until).await?;
+        let mut lookup = Lookup::new(&*self.sessions, ServerSet::default());
+        let (mut record, shelves) = self.record(member, until).await?;
+        // Every server that still has a share may have missed a move.
+        if !planted!("list-trusts-its-own-shelves") {
+            lookup.shelves = shelves.into();
+        }
         self.sessions.expect_no_dispute().await?;
         let lists = record.shares.iter().map(async |&(share, _)| {
             let list = async |conn: &Rc<Connection>| {
@@ -99,7 +103,7 @@ impl Groups {
         }
         // A share that is not live was yet to be opened, unless it has ended since.
         if lists.iter().any(Option::is_none) && !planted!("list-passes-an-ended-share") {
-            record = self.record(member, until).await?;
+            (record, _) = self.record(member, until).await?;
         }
         let loss = record.lost_on.map(|server| ParcelError::PartlyLost { server });
         let (mut all, mut pairs) = (Listing { parcels: Vec::new(), loss }, BTreeSet::new());
@@ -139,14 +143,14 @@ impl Groups {
         &self,
         member: &Member,
         until: Instant,
-    ) -> Result<GroupRecord, Failure> {
-        let Records { mut groups, unsurveyed } =
+    ) -> Result<(GroupRecord, Shelves), Failure> {
+        let Records { mut groups, unsurveyed, shelves } =
             self.ask(&Request::Describe(Some(member.id)), until).await?;
         if !unsurveyed.is_empty() && !planted!("list-before-the-survey") {
             return Err(unreachable(unsurveyed));
         }
         let first = || member.shares.borrow().keys().copied().chain(self.sessions.pool()).next();
-        groups.pop().ok_or_else(|| member.ended(first().unwrap_or(0)))
+        Ok((groups.pop().ok_or_else(|| member.ended(first().unwrap_or(0)))?, shelves))
     }
 
     pub async fn close(&self, member: &Member, until: Instant) -> Result<(), Failure> {

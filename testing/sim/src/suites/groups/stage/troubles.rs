@@ -299,6 +299,15 @@ impl Stage {
                 world.is_removed.set(true);
             }
             "off" => operations::switch_off(world),
+            "add" if words.has("to") => {
+                let (address, rack) = (operator::address(world), words.word().to_owned());
+                world.is_removed.set(false);
+                insist(pool, async move |it: &Operator| {
+                    it.add_in_rack(&address, &rack, &shape).await
+                })
+                .await;
+                self.oracle().draining.remove(&server);
+            }
             "add" => {
                 operations::add(pool, world).await;
                 self.oracle().draining.remove(&server);
