@@ -40,6 +40,13 @@ The last two fixes have a cost. While a failed `server add` leaves its number re
 | Cuts of the leader and of a freer during a drain, and then a cold start on present or empty disks | 200 | No failure. |
 | A slow seal of a large pair during a drain | 100 | No failure. Those parts are named by their places in the tree. |
 | Three forced formats in a row, after a repair | 400 | No wrong answer. In 44 runs, a distant leader took longer to free the indexes than the plays' ending allows. With 90 s, all passed. |
+| Old disks, while a distant leader opens a group's first share | 400 | No group ended that had a parcel. |
+| Disks that were saved in the middle of an earlier cold start, and restored after a drain and a removal | 300 | The same. |
+| Six cold starts in a drain, three of them on old disks, beside a silent server | 400 | The same. |
+| Old disks at each message of a first seal | 400 | The same, but two runs failed. See below. |
+
+We traced one of those two. A duplicate of an old join arrived just after the disks had gone back, while the group's only server was silent. It made an empty namesake, which kept the name, as a real join would have.
+By the code, both groups are then `PartlyLost`, and the earlier keeps its parcels. The oracle knows of no such join, and so fails the run. We changed neither.
 
 These were only read, and showed no fault:
 
@@ -49,8 +56,9 @@ These were only read, and showed no fault:
 - **The growing table.** The closing of an annex beside a porter's claim, and a stale pointer in a survey.
 - **The latest rules.** Bygone names, the close word, doubted roots, the receipt of an orderly stop, streams' notices, knocks and patient sessions, and the C library's batches.
 
-## Doubts that were not tried
+## Doubts that remain
 
 - A mover keeps its indexes in memory if the wardens adopt a later map in mid-term. It would free the guests that only the later index has. That needs old disks while every server with the later map is silent, which is a stated limit.
 - After old disks, a group ends if its only servers were lost too. A job that joins again then finds a new, empty group, where it used to be told `PartlyLost`.
+- A dead leader's CAS could open a share after its server's survey. After old disks, that group would end with a parcel in it. The CAS would have to outlast the whole restore, and no run did that.
 - Two losses within 10 s of a repair can still take its mark.
