@@ -156,6 +156,8 @@ async fn page_at_a_seat(it: &Exhausted<'_>, world: &Rc<World>) {
     world.sleep(2 * RETURN).await;
     it.give_back(1, home);
     keep_asking(&neighbour, Ok(()), RETURN).await;
+    // By then, the board shows that a page has passed there.
+    world.sleep(ms(150)).await;
     let outcome = asker.grab(1, REFUSAL_LIMIT).await;
     require(world, outcome.is_ok(), format!("{outcome:?} beside a free page"));
 }
