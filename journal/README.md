@@ -284,6 +284,9 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 640 | [A Dask barrier may run twice](640-a-barrier-may-run-twice.md) | stands |
 | 680 | [Spark on separate machines](680-spark-on-separate-machines.md) | stands |
 | 681 | [A review of the scratch directory](681-a-review-of-the-scratch-directory.md) | stands |
+| 682 | [TPC-H on Spark, and Spark's versions](682-tpch-on-spark.md) | stands |
+| 683 | [The scratch directory's times](683-the-scratch-directorys-times.md) | aims mostly missed |
+| 684 | [The guides, from installed packages](684-the-guides-from-installed-packages.md) | stands |
 
 ## Testing
 
