@@ -50,6 +50,25 @@ A leftover took the slow path, at 160 ns, and looked at every server for another
 - A restore that undoes only an errand's claim is now noticed at the next renewal, and not within a millisecond. That is the same as for the session's own takes.
   The old check ran once, some 50 us after the claim, so it caught only a restore within that moment.
 
+## In turn with 325c1a76
+
+These are three turns on 32 cores, whose host was not quiet. 325c1a76's benchmark was given four servers too. Times are in us.
+
+| | Median | p99 |
+|---|---|---|
+| 325c1a76, `cold-grab --rdma --grabs 2000` | 165, 168, 153 | 296, 322, 308 |
+| f8412d80 | 10.3, 10.0, 9.3 | **141, 162, 167** |
+| The same with `--run 256 --pages 4000000` | 58, 54, 50 | 163, 171, 105 |
+| The same with `--run 1024` | 196, 185, 180 | 536, 367, 331 |
+| The first draft with `--pages 8000000`, on a quiet host | 7.9, 8.2 | 22, 28 |
+| `scripts/c-bench idle`: a C grab after a second of sleep, at f8412d80 | 3.5, 3.4, 3.5 | 5.2, 4.9, 4.9 |
+
+**The median meets its target, and the p99 does not.** In those three runs, a few percent of the grabs waited for the background thread. That happened in 2 of 14 runs on another machine, where most of the rest had a p99 of 19 to 40 us.
+We saw it only with servers of full size. We suspect the start: the stand-in holds one lock while it maps a server's 1.3 GB, and no work channel can connect meanwhile. That is not confirmed.
+
+Within an errand, the post takes 4.0 us, the wait 1.6, the checksum and the ids 1.5, and the rest 0.7. The post has most of the tail, with a p99 of 8.9 us, since the stand-in's caller misses the caches for the NIC.
+**A run of 1,024 single grabs is probably still slower than at 24c1a698,** since its wake-up comes later and its pages take the slow path.
+
 ## Tests
 
 `grabs/errand-leftovers` has a sleeping grab, a renewal, a restore, a freeze, a reset, a close and a crash, each before the adoption. Loom and [Spin](../testing/models/errands.pml) check that a leftover goes to a worker or to the driver, and never to both.
@@ -57,3 +76,7 @@ A leftover took the slow path, at 160 ns, and looked at every server for another
 
 The RDMA work channel had never met a fault. [Five tests](../crates/node/tests/device/stand_in/work_channels.rs) now lose its packets, replace its session, freeze its client, stop its node and reset both devices.
 [A workload](../testing/stand-in/errands.toml) kills and pauses clients and servers while packets are lost. In its first run, 29,696 errands were adopted and 90 cancelled, with no violation. None of these found a bug.
+
+That workload at first lost one verb in 5,000 throughout, and then failed in continuous integration with three returns of 1.4 to 1.9 s. The checker reports such short delays only in the drain, where the ring is empty and no errand is offered.
+A loss cuts a queue pair off for 537 ms, and the checker was not told. The longest return in a dry pool took 0.16 to 0.45 s without loss, 0.56 to 0.87 s with loss and no errands, and 0.95 to 1.11 s with both. The format failed by chance too.
+So [a script](../testing/stand-in/errands.py) now loses packets only while the other faults strike.

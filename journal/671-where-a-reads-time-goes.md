@@ -11,7 +11,7 @@ We traced every system call of `keelring-lab data --cases 256KiB-x8`, on 32 quie
 | The caller prepares its request | 6 | 14 | 64 extents, and each page's written length |
 | It sends that | 22 | 31 | It interrupts another core in 0.94 of its reads, against 0.45. |
 | The server has woken, and begins its reply | 4 | 27 | Two receives, and 15 us for the page tables of 64 scattered pages |
-| The server's send | 100 | 143 | [Pacing](#the-kernel-paced-our-reads) |
+| The server's send | 100 | 143 | Partly [pacing](#the-kernel-paced-our-reads) |
 | The caller's system calls for the reply, as a count | 1.7 | 4.7 | It polls before each receive. |
 
 Neither side copies a byte outside the kernel, and the check behind a read is 256 bytes of the same reply.
@@ -59,6 +59,23 @@ These are shares of plain sockets, still with BBR, each the median of five round
 
 All rows had one harmful part of the first patch. It looked each page up right after its prefetch, so the walks of the page tables no longer overlapped, which cost 7 us. Sizing the caller's vectors ahead gained nothing.
 The last row gains where a server's thread can settle on its caller's core, which only loopback allows.
+
+## In turn with 325c1a76
+
+These are three turns of `keelring-lab data --rounds 3 --seconds 0.15` on 32 cores, whose host was not quiet. Each commit is a share of its own plain sockets, and f8412d80's have Reno.
+
+| Case | Reads, 325c1a76 | Reads, f8412d80 | The same, apart | Writes, 325c1a76 | Writes, f8412d80 |
+|---|---|---|---|---|---|
+| `4KiB-x1` | 0.99, 0.85, 0.68 | 1.12, 1.13, 0.79 | 0.96, 0.79, 1.10 | 1.83, 1.98, 1.95 | 1.91, 2.25, 1.74 |
+| `4KiB-x16` | 1.02, 0.75, 0.67 | 0.90, 1.28, 0.84 | 1.00, 0.84, 0.81 | 1.09, 0.86, 1.22 | 1.12, 1.23, 1.06 |
+| `4KiB-x1-depth64` | 2.27, 2.57, 2.03 | 2.10, 3.26, 1.68 | | 3.01, 3.26, 3.90 | 3.89, 4.49, 2.77 |
+| `256KiB-x1` | 0.59, 0.48, 0.66 | 0.67, 0.57, 0.62 | 0.85, 0.74, 0.75 | 1.17, 1.38, 1.22 | 1.43, 1.30, 1.34 |
+| `256KiB-x8` | 0.58, 0.65, 0.73 | 0.72, 0.58, 0.70 | 0.56, 0.69, 0.70 | 1.00, 1.10, 1.48 | 0.89, 0.69, 0.97 |
+| `8MiB-x8` | 0.90, 0.90, 1.34 | 0.81, 0.81, 0.82 | | 1.08, 1.09, 1.36 | 0.97, 0.95, 0.95 |
+| `4KiB-x1-beside-bulk` | 1.28, 1.35, 1.30 | 1.57, 1.32, 1.13 | | 2.08, 2.13, 2.10 | 1.96, 2.33, 2.14 |
+
+Reads of 8 MiB rose from 9.1-9.5 GB/s to 11.0-11.2, and writes from 10.8-11.8 to 12.9-13.4. Plain sockets gained more, so our share fell.
+**At 256 KiB, the gain on four cores did not carry over.** Reads stayed at 0.8 to 1.0 GB/s from one thread, and 5.3 to 6.5 from eight. So pacing was not the main cause on this machine, and the server's longer send is unexplained.
 
 ## Python
 
