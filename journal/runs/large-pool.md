@@ -114,3 +114,6 @@ On one machine, [a stalled or overloaded client machine no longer drowns in its 
 The shape and the workload stay as they were. A machine whose host takes half of its cores cannot carry its share with any allocator, so we start a few too many, and choose before any run.
 For 12 s, every machine runs threads that wake often and together ask for half of its cores. No allocator takes part. We keep the 32 servers and the 32 machines of clients from which the hosts stole the least time, and give up the rest.
 After that no machine is left out of any figure, and every run is reported. A lost lease counts even if the checker excuses it by starvation or by slow handshakes.
+
+**A further question, written after run 7:** its clients' machines were three quarters full, and a client's pages spread from two servers to four within seconds, which one machine does not show.
+Which rule spreads them, and do 48 machines of clients, with servers of 4 cores, leave enough slack? The choice of machines is made in the same way.

@@ -86,6 +86,11 @@ impl Choice {
         self.job_key.is_some() && self.width == PAIR
     }
 
+    /// For how long the client now waits for a home, before it suspects the home and not its own machine.
+    pub fn calm(&self, now: Instant) -> Duration {
+        CALM_FOR * u32::from(now < self.calm_until && !planted!("false-alarms-are-forgotten"))
+    }
+
     /// Marks the homes and their lenders.
     pub fn choose(&mut self, hosts: &mut Hosts, appetite: Appetite, is_crowded: bool) {
         hosts.0.values_mut().for_each(|host| measure(host, appetite.now));
@@ -147,9 +152,18 @@ impl Choice {
     fn stand_in(&mut self, hosts: &mut Hosts, Appetite { now, unserved_for, .. }: Appetite) {
         let is_late = |host: &Host| host.seen.is_none() && !host.is_pending(now);
         let late = hosts.homes().filter(|it| it.is_lender && !it.is_down && is_late(it)).count();
-        let is_standby = |host: &&mut Host| host.is_home && !host.is_lender && host.seen.is_some();
+        // After a stall of our own, a standby may only have been the first to answer.
+        let calm = self.calm(now);
+        let lead = if planted!("first-answer-after-a-stall-lends") {
+            Duration::ZERO
+        } else {
+            calm.min(LATE_MAX)
+        };
+        let is_standby = |host: &&mut Host| {
+            host.is_home && !host.is_lender && host.seen.is_some() && now >= host.troubled_at + lead
+        };
         // One lender that answers is enough, unless workers go without.
-        if unserved_for.is_some()
+        if unserved_for >= Some(lead)
             || hosts.homes().filter(|it| it.is_lender).all(is_late)
             || planted!("one-late-lender-is-replaced")
         {
@@ -162,21 +176,20 @@ impl Choice {
         }
         // On an overloaded machine all homes are late, and more dials would make that worse.
         let are_all_late = hosts.homes().all(is_late);
+        let are_all_silent = hosts.homes().all(|it| it.seen.is_none());
         let has_failure = hosts.homes().filter(|it| it.is_down).count() >= HOMES;
         if self.calm_until == Instant::NEVER {
             if let Some(seen) = hosts.homes().find_map(|it| it.seen) {
                 self.calm_until = now + FALSE_ALARM_MEMORY * u32::from(seen.round_trip > SLOW);
             }
-        } else if std::mem::replace(&mut self.was_alarmed, are_all_late && !has_failure)
-            && !are_all_late
+        } else if std::mem::replace(&mut self.was_alarmed, are_all_silent && !has_failure)
+            && !are_all_silent
         {
             self.calm_until = now + FALSE_ALARM_MEMORY;
         }
-        let is_calm = now < self.calm_until
-            && hosts.homes().any(|it| {
-                !it.is_down && it.troubled_since.is_some_and(|since| now < since + CALM_FOR)
-            })
-            && !planted!("false-alarms-are-forgotten");
+        let is_calm = hosts
+            .homes()
+            .any(|it| !it.is_down && it.troubled_since.is_some_and(|since| now < since + calm));
         let is_joining =
             hosts.homes().any(|it| it.is_joining) && !planted!("joining-home-is-replaced");
         if are_all_late && !is_calm && !is_joining {

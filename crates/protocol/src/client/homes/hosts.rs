@@ -41,6 +41,8 @@ pub(super) struct Host {
     pub seen: Option<Seen>,
     /// Since when that has not been so.
     pub troubled_since: Option<Instant>,
+    /// When it was last not so.
+    pub troubled_at: Instant,
     /// Since when it has been much slower than another home.
     pub slow_since: Option<Instant>,
     /// Whether the server refuses us, or its session has failed.

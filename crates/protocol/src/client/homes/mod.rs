@@ -179,7 +179,7 @@ impl Homes {
             choice.choose(hosts, appetite, self.crowd.is_found.get());
             let (order, sight, temper) = (&choice.order[..], self.reader.sight(now), self.temper);
             let sight = sight.as_ref();
-            search.run(&mut Scope { hosts, order, appetite, sight, temper })
+            search.run(&mut Scope { hosts, order, appetite, sight, temper, calm: choice.calm(now) })
         } else {
             for &server in listed.iter() {
                 let host = hosts.entry(server);
@@ -236,6 +236,7 @@ impl Homes {
             host.is_joining =
                 record.has_reopened.get() && self.pool.session(server.get()).is_some_and(is_young);
             let is_troubled = host.seen.is_none() && record.need.get() == Some(Need::Seat);
+            host.troubled_at = if host.troubled_since.is_some() { now } else { host.troubled_at };
             host.troubled_since = is_troubled.then(|| host.troubled_since.unwrap_or(now));
             (host.has_reserve, host.has_returns) = (levels.reserved > 0, levels.outbox > 0);
             if self.refiller.is_awaited(server) {

@@ -74,6 +74,8 @@ pub(super) struct Scope<'a> {
     pub sight: Sight<'a>,
     /// A number from 0 to 1 that is drawn for each client.
     pub temper: f64,
+    /// How much longer the client waits for rich lenders, because its own machine has been slow.
+    pub calm: Duration,
 }
 
 impl Scope<'_> {
@@ -110,7 +112,9 @@ impl Search {
         let levels = Vec::from_iter(scope.hosts.lenders(now).filter_map(|it| Some(it.seen?.level)));
         let are_dry = levels.iter().all(|level| level.depth < level.waiters.max(1));
         let trips = scope.hosts.0.values().filter_map(|it| Some(it.seen?.round_trip));
-        let fruitless = FRUITLESS + TAKE_TRIPS * trips.min().unwrap_or_default();
+        let is_rich = spare_share(scope.hosts.lenders(now)) >= Some(LOW);
+        let fruitless = FRUITLESS.max(scope.calm * u32::from(is_rich))
+            + TAKE_TRIPS * trips.min().unwrap_or_default();
         let is_starved = |&span: &Duration| !levels.is_empty() && (are_dry || span >= fruitless);
         let starved_for = unserved_for.filter(is_starved);
 
@@ -305,7 +309,8 @@ mod tests {
         for (span, lenders) in [(LATE_MAX / 2, &[][..]), (LATE_MAX, &[order[3]])] {
             let (hosts, sight) = (&mut Hosts::default(), Sight::Fresh(&board));
             let appetite = Appetite { now, is_idle: false, unserved_for: Some(span) };
-            let mut scope = Scope { hosts, order: &order, appetite, sight, temper: 0.0 };
+            let mut scope =
+                Scope { hosts, order: &order, appetite, sight, temper: 0.0, calm: Duration::ZERO };
             Search::default().feed(&mut scope, span, Duration::ZERO);
             assert_eq!(
                 Vec::from_iter(order.into_iter().filter(|&at| hosts.lends(at, now))),

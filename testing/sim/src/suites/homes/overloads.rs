@@ -15,6 +15,7 @@ use crate::world::World;
 
 scene!("homes/cut-off", 0..24, run_cut_off);
 scene!("homes/stalls", 0..8, run_stalls);
+scene!("homes/uneven-stalls", 0..8, run_uneven_stalls);
 scene!("homes/slow-start", 0..4, run_slow_start);
 
 fn scenarios(seed: u64) -> Vec<Scenario> {
@@ -87,6 +88,29 @@ fn run_stalls(seed: u64, traced: bool) -> Outcome {
         }
         let made = dials(pool) - before;
         require(world, made <= 4, format!("it has dialled {made} times"));
+    })
+}
+
+/// The standbys are the first to answer after each stall. The client's pages stay on its two lenders.
+fn run_uneven_stalls(seed: u64, traced: bool) -> Outcome {
+    World::run_pool(scenarios(seed), traced, async move |pool| {
+        let (world, tenant) = (&pool[0], Tenant::start(None, pool));
+        wardens::adopt(pool).await;
+        tenant.fill(400).await;
+        let lenders = tenant.lenders();
+        let standbys = &tenant.open() - &lenders;
+        for _ in 0..4 {
+            for host in pool {
+                let span = if standbys.contains(&host.index) { 600 } else { 640 };
+                host.node.away.begin(world.now(), ms(span));
+            }
+            for _ in 0..200 {
+                _ = tenant.grab(4, ms(5)).await;
+                world.sleep(ms(10)).await;
+            }
+        }
+        let after = tenant.lenders();
+        require(world, after == lenders, format!("its pages spread from {lenders:?} to {after:?}"));
     })
 }
 
