@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::HOMES;
-use super::hosts::{Appetite, Host, Hosts, SEATS_MAX, Traffic, spare_share};
+use super::hosts::{Appetite, Host, Hosts, LATE_MAX, SEATS_MAX, Traffic, spare_share};
 use super::ranking::{Candidate, rank};
 use crate::{Instant, ServerId, planted};
 
