@@ -284,6 +284,9 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 640 | [A Dask barrier may run twice](640-a-barrier-may-run-twice.md) | stands |
 | 680 | [Spark on separate machines](680-spark-on-separate-machines.md) | stands |
 | 681 | [A review of the scratch directory](681-a-review-of-the-scratch-directory.md) | stands |
+| 682 | [TPC-H on Spark, and Spark's versions](682-tpch-on-spark.md) | stands |
+| 683 | [The scratch directory's times](683-the-scratch-directorys-times.md) | aims mostly missed |
+| 684 | [The guides, from installed packages](684-the-guides-from-installed-packages.md) | stands |
 
 ## Testing
 
@@ -683,5 +686,6 @@ These are records of runs, and the throwaway programs that made some of them.
 | [review-of-the-restore-and-lease-changes.md](runs/review-of-the-restore-and-lease-changes.md) | A review of the changes to restores, leases, the map and Dask |
 | [review-of-the-wardens-and-unwritten-bytes.md](runs/review-of-the-wardens-and-unwritten-bytes.md) | A review of the wardens, and of unwritten bytes |
 | [attack-on-open-takes-positions-and-homes.md](runs/attack-on-open-takes-positions-and-homes.md) | An attack on open takes, the ledger of positions, homes and the event loop |
+| [attack-on-the-final-design.md](runs/attack-on-the-final-design.md) | An attack on repairs, `Empty`, the cold start and errands |
 | [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |
 | [history-check-of-copies.md](runs/history-check-of-copies.md) | A check by history of two copies, drains and repairs |
