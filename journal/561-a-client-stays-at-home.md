@@ -28,5 +28,7 @@ The trace showed one client joining 20 servers in 5 ms. The pool had run dry jus
 
 ## What is open
 
+[650](650-overload-costs-no-lease.md) has since changed this.
+
 A hungry client that reaches no server dials all of them four times a second, so that it is served within a second of any one's return. With 32 servers and 320 such clients, that fills a machine of 8 cores.
 Those machines need about 15 s after the cut to reach their rate again, and a few of their clients lost a new lease meanwhile in two runs.

@@ -97,7 +97,9 @@ impl SilenceTimer {
             let limit = if wait.rival.is_some() { most } else { SILENCE_MAX };
             wait.nap = nap(now + wait.silence.nap(limit));
         }
-        wait.rival.as_mut()?.as_mut().poll(cx).is_ready().then(|| wait.silence.counted())
+        wait.rival
+            .take_if(|rival| rival.as_mut().poll(cx).is_ready())
+            .map(|_| wait.silence.counted())
     }
 }
 

@@ -51,7 +51,7 @@ pub(super) struct Choice {
     /// How many homes lend.
     width: usize,
     busy_since: Option<Instant>,
-    /// Whether all homes were late at the last look, and until when that is no cause for haste.
+    /// Whether all homes were silent at the last look, and until when that is no cause for haste.
     /// It is none for a new client, which does not know yet how long a seat takes.
     was_alarmed: bool,
     calm_until: Instant,
@@ -143,13 +143,29 @@ impl Choice {
             }
         }
         if !appetite.is_idle && !planted!("nobody-stands-in") {
+            self.note_false_alarm(hosts, now);
             self.stand_in(hosts, appetite);
+        }
+    }
+
+    /// Notices when all homes have been silent together, and then answer.
+    fn note_false_alarm(&mut self, hosts: &Hosts, now: Instant) {
+        let are_all_silent = hosts.homes().all(|it| it.seen.is_none());
+        let has_failure = hosts.homes().filter(|it| it.is_down).count() >= HOMES;
+        if self.calm_until == Instant::NEVER {
+            if let Some(seen) = hosts.homes().find_map(|it| it.seen) {
+                self.calm_until = now + FALSE_ALARM_MEMORY * u32::from(seen.round_trip > SLOW);
+            }
+        } else if std::mem::replace(&mut self.was_alarmed, are_all_silent && !has_failure)
+            && !are_all_silent
+        {
+            self.calm_until = now + FALSE_ALARM_MEMORY;
         }
     }
 
     /// Borrows elsewhere while lenders are late, and their sessions have yet to fail. The other homes
     /// will do, if they answer. An idle client does nothing, since its haste would only add to an overload.
-    fn stand_in(&mut self, hosts: &mut Hosts, Appetite { now, unserved_for, .. }: Appetite) {
+    fn stand_in(&self, hosts: &mut Hosts, Appetite { now, unserved_for, .. }: Appetite) {
         let is_late = |host: &Host| host.seen.is_none() && !host.is_pending(now);
         let late = hosts.homes().filter(|it| it.is_lender && !it.is_down && is_late(it)).count();
         // After a stall of our own, a standby may only have been the first to answer.
@@ -176,17 +192,6 @@ impl Choice {
         }
         // On an overloaded machine all homes are late, and more dials would make that worse.
         let are_all_late = hosts.homes().all(is_late);
-        let are_all_silent = hosts.homes().all(|it| it.seen.is_none());
-        let has_failure = hosts.homes().filter(|it| it.is_down).count() >= HOMES;
-        if self.calm_until == Instant::NEVER {
-            if let Some(seen) = hosts.homes().find_map(|it| it.seen) {
-                self.calm_until = now + FALSE_ALARM_MEMORY * u32::from(seen.round_trip > SLOW);
-            }
-        } else if std::mem::replace(&mut self.was_alarmed, are_all_silent && !has_failure)
-            && !are_all_silent
-        {
-            self.calm_until = now + FALSE_ALARM_MEMORY;
-        }
         let is_calm = hosts
             .homes()
             .any(|it| !it.is_down && it.troubled_since.is_some_and(|since| now < since + calm));

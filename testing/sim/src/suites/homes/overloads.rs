@@ -96,7 +96,13 @@ fn run_uneven_stalls(seed: u64, traced: bool) -> Outcome {
     World::run_pool(scenarios(seed), traced, async move |pool| {
         let (world, tenant) = (&pool[0], Tenant::start(None, pool));
         wardens::adopt(pool).await;
-        tenant.fill(400).await;
+        let hold_more = async || {
+            for _ in 0..200 {
+                _ = tenant.grab(4, ms(5)).await;
+                world.sleep(ms(10)).await;
+            }
+        };
+        hold_more().await;
         let lenders = tenant.lenders();
         let standbys = &tenant.open() - &lenders;
         for _ in 0..4 {
@@ -104,10 +110,7 @@ fn run_uneven_stalls(seed: u64, traced: bool) -> Outcome {
                 let span = if standbys.contains(&host.index) { 600 } else { 640 };
                 host.node.away.begin(world.now(), ms(span));
             }
-            for _ in 0..200 {
-                _ = tenant.grab(4, ms(5)).await;
-                world.sleep(ms(10)).await;
-            }
+            hold_more().await;
         }
         let after = tenant.lenders();
         require(world, after == lenders, format!("its pages spread from {lenders:?} to {after:?}"));
