@@ -53,6 +53,8 @@ pub(super) struct Worker<'a, A: Allocator> {
     worker_pool: &'a WorkerPool<A::Page>,
     /// Where this thread is in the worker pool's deck of sizes.
     card: usize,
+    /// Room for the sizes of one run.
+    drawn: Vec<usize>,
     /// The first `load.long_lived_share` of these are the long-lived pages.
     held: Vec<A::Page>,
     /// When the worker last returned pages, in measured seconds.
@@ -84,6 +86,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
             is_busy: workload.clients.busy.is_some_and(|busy| worker_pool.number < busy.clients),
             worker_pool,
             card: rng.usize(..worker_pool.deck.len()),
+            drawn: Vec::new(),
             last_return: -workload.warm_up_s,
             held: list_for(pace.holding(0.0) * 3 / 2),
             moving: Vec::with_capacity(2 * workload.load.run as usize),
@@ -285,23 +288,23 @@ impl<'a, A: Allocator> Worker<'a, A> {
     fn grab(&mut self, calls: usize, due: f64, first_call: Timed) {
         let [late_at_ns, miss_at_ns, drop_at_ns] =
             [LATE_S, self.workload.load.miss_after_s, LATE_S_MAX].map(|s| ((due + s) * 1e9) as i64);
-        // Each size waits where its call's time will be, so that no time includes a miss on the deck.
-        let (sizes, first) = (self.sizes().take(calls), self.notes.grab_ns.len());
-        self.notes.grab_ns.extend(sizes.map(|size| size as u64));
+        // The deck is read here, so that no call's time includes a cache miss on it.
+        let (mut sizes, first) = (std::mem::take(&mut self.drawn), self.notes.grab_ns.len());
+        sizes.extend(self.sizes().take(calls));
         self.card = (self.card + calls) % self.worker_pool.deck.len();
         self.notes.calls.scheduled += calls as u64;
-        let (mut next, mut before) = (first, self.clock.nanos());
-        for _ in 0..calls {
+        self.notes.grab_ns.reserve(calls);
+        let mut before = self.clock.nanos();
+        for size in sizes.drain(..) {
             self.notes.calls.late += u64::from(before > late_at_ns);
             if before > drop_at_ns {
                 self.notes.calls.dropped += 1;
                 continue;
             }
-            let (size, had) = (self.notes.grab_ns[next] as usize, self.moving.len());
+            let had = self.moving.len();
             let result = self.site.allocator.grab(size, self.deadline, &mut self.moving);
             let after = self.clock.nanos();
-            self.notes.grab_ns[next] = (after - before) as u64;
-            next += 1;
+            self.notes.grab_ns.push((after - before) as u64);
             let got = self.moving.len() - had;
             if result.is_ok() && got == size && after - before <= MISS_NS * size.div_ceil(64) as i64
             {
@@ -322,7 +325,7 @@ impl<'a, A: Allocator> Worker<'a, A> {
                 before = self.clock.nanos();
             }
         }
-        self.notes.grab_ns.truncate(next);
+        self.drawn = sizes;
         self.notes.times.extend(self.notes.grab_ns.get(first).map(|&nanos| (first_call, nanos)));
     }
 
