@@ -24,7 +24,7 @@ We reproduced that with 200 clients on four cores, and 32 small servers on two o
 | [A TCP session without a reply](../crates/verbs/src/tcp/silence.rs) | ends after 1 s | If it has lately been slow, or no other node answers either, it gets up to 3 s. It ends as soon as a trial connection takes under 0.25 s. | A reply that takes 1.8 s ends it. |
 | Probes in a second without a reply | 25 | 7, of which four come as early as before | |
 | All homes are late | Four more are opened at 0.15 s. | For 30 s after a false alarm, that waits for 0.6 s. So does a new client, and one that is joining a home. | `homes/stalls` and `homes/slow-start` dial at each stall, and at the start. |
-| A standby answers first after a stall | It lends. | After a false alarm, it must lead by 0.1 s. | `homes/uneven-stalls` spreads its pages. |
+| A standby answers first after a stall | It lends. | After a false alarm, it must lead by 0.1 s. | In `homes/uneven-stalls`, 13 to 18 of 24 standbys lend, in place of 0 to 2. |
 | A hungry client with rich lenders looks elsewhere | after 0.15 s | six round trips later, and from 0.6 s after a false alarm | Not measured, and it has no planted bug. |
 | Over twelve servers are down | Each gets four SYNs a second. | Those with no seat, beyond the first four, get one *knock* in 0.8 s, all in one wake-up. None is made while a home is coming back. | `homes/cut-off` sends about 120 SYNs a second in place of under 60. |
 

@@ -3,6 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
+
 use crate::Outcome;
 use crate::actors::tenant::Tenant;
 use crate::actors::wardens;
@@ -12,6 +14,7 @@ use crate::checker::RETURN;
 use crate::run::faults::slow_link;
 use crate::suites::links::require;
 use crate::world::World;
+use crate::world::injection::{Injection, Kind};
 
 scene!("homes/cut-off", 0..24, run_cut_off);
 scene!("homes/stalls", 0..8, run_stalls);
@@ -91,29 +94,33 @@ fn run_stalls(seed: u64, traced: bool) -> Outcome {
     })
 }
 
-/// The standbys are the first to answer after each stall. The client's pages stay on its two lenders.
+/// The standbys are the first to answer after each stall. One may have been asked for pages just before, but
+/// most clients' pages stay on their two lenders.
 fn run_uneven_stalls(seed: u64, traced: bool) -> Outcome {
     World::run_pool(scenarios(seed), traced, async move |pool| {
-        let (world, tenant) = (&pool[0], Tenant::start(None, pool));
+        let (world, tenants) = (&pool[0], [(); 12].map(|()| Tenant::start(None, pool)));
         wardens::adopt(pool).await;
-        let hold_more = async || {
-            for _ in 0..200 {
-                _ = tenant.grab(4, ms(5)).await;
-                world.sleep(ms(10)).await;
-            }
-        };
-        hold_more().await;
-        let lenders = tenant.lenders();
-        let standbys = &tenant.open() - &lenders;
-        for _ in 0..4 {
-            for host in pool {
-                let span = if standbys.contains(&host.index) { 600 } else { 640 };
-                host.node.away.begin(world.now(), ms(span));
-            }
+        let further_servers = async |tenant: &Tenant| {
+            let hold_more = async || {
+                for _ in 0..100 {
+                    _ = tenant.grab(2, ms(5)).await;
+                    world.sleep(ms(20)).await;
+                }
+            };
             hold_more().await;
-        }
-        let after = tenant.lenders();
-        require(world, after == lenders, format!("its pages spread from {lenders:?} to {after:?}"));
+            let lenders = tenant.lenders();
+            let standbys = &tenant.open() - &lenders;
+            for _ in 0..4 {
+                for (server, facet) in tenant.facets.iter().enumerate() {
+                    let span = ms(if standbys.contains(&server) { 600 } else { 640 });
+                    world.inject(Injection { kind: Kind::Stall, span }, &facet.process);
+                }
+                hold_more().await;
+            }
+            (&tenant.lenders() & &standbys).len()
+        };
+        let used: usize = join_all(tenants.iter().map(further_servers)).await.into_iter().sum();
+        require(world, used <= 8, format!("{used} of 24 standbys have lent pages"));
     })
 }
 
