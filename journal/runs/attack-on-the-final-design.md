@@ -4,13 +4,14 @@ By a reviewer who wrote none of the code, from commit b184b3b6 on. Each suspicio
 
 ## What broke
 
-All eight are fixed. Each has a planted bug in [`overlaps.toml`](../../testing/planted/overlaps.toml), which names its scene.
+All nine are fixed. Each has a planted bug in [`overlaps.toml`](../../testing/planted/overlaps.toml), which names its scene.
 
 | What a client saw | How | The fix |
 |---|---|---|
 | **A confirmed parcel was `Corrupt`, after a drain and no fault at all.** | A part with one copy is named after its slot. The leader moved the first leaves of a slow seal, and a later leaf got a slot that had become empty. The index had that name elsewhere, so the leader freed the new leaf as garbage. | The seal notices two parts of one name, and fails with `Busy`. |
 | **An empty list, without an error.** | A guest's host missed the map with the index, and the drained server was removed. The client had only the host's map, by which the guest was garbage. | A list uses the wardens' shelves, which come with the group's record. |
 | **A freed parcel could be read.** | A slow survey met a new pair, whose twin lay under a later format than the survey's map had. It took the twin for lost, and replaced it. No sweep was due for a lost copy, and a free follows the index. | A survey counts for nothing if the servers have changed meanwhile. |
+| **A running job was split into two groups, without an error.** | The pool had been founded anew without its wardens' disks, so births began again. A client then closed its old group, which seemed the later one, and so made the new job's group bygone. | A close speaks for a name only within its own founding. |
 | A list hid the loss of both copies. | A new leader surveyed the pairs, and then spent a second on ending its predecessor's hold. That fetched a newer map, and the old survey then vouched for a rack that had been declared meanwhile. A loss would have done as well. | Such a survey mends nothing. |
 | The same. | A lost server's number went to a new server in the rack of the last copy. The second loss then seemed to be in the first one's rack. `server add --rack` had just brought that about. | A number that changes its rack has the pairs checked again. |
 | The same. | A repair had discarded one copy, and the other was lost. Only a word on the first server said so, and that server was then lost or skipped. | The leader commits that mark at its next check, within 10 s. |
@@ -40,6 +41,9 @@ The last two fixes have a cost. While a failed `server add` leaves its number re
 | Cuts of the leader and of a freer during a drain, and then a cold start on present or empty disks | 200 | No failure. |
 | A slow seal of a large pair during a drain | 100 | No failure. Those parts are named by their places in the tree. |
 | Three forced formats in a row, after a repair | 400 | No wrong answer. In 44 runs, a distant leader took longer to free the indexes than the plays' ending allows. With 90 s, all passed. |
+| A new job after all servers were formatted behind the wardens' backs, and then a cold start | 200 | No failure. |
+| Reads and lists of freed parcels, while their strays return and two indexes in turn lose hosts | 300 | No failure. |
+| Both servers of a pair fall silent in turn and return, beside a cut leader and brand-new readers | 300 | No failure. |
 | Old disks, while a distant leader opens a group's first share | 400 | No group ended that had a parcel. |
 | Disks that were saved in the middle of an earlier cold start, and restored after a drain and a removal | 300 | The same. |
 | Six cold starts in a drain, three of them on old disks, beside a silent server | 400 | The same. |

@@ -1,4 +1,4 @@
-//! A move or a repair overlaps with something else: a long seal, a server that misses the map, or a further loss.
+//! A move, a repair or a close overlaps with something else: a long seal, a server that misses the map, or a further loss.
 
 // A leaf leaves its slot while the seal goes on, and a later leaf of the parcel gets that slot.
 play!(
@@ -27,3 +27,7 @@ play!("moves/twin-of-a-later-format", "6 servers, steady: a:other join 1h; a:oth
 // A lost server's number goes to a server in the rack of the last copy.
 play!("moves/lost-number-in-another-rack", "3 servers, steady: rack 0,2 west; rack 1 east; wait 1s; a join 1h; a pair 0,1; risky; abandon 1; add 1 to west;
     [wipe 0|down 0 40s; wait 20s; a cannot list; wait 25s]; a list");
+
+// The pool is founded anew, without its wardens' disks. A member of the old pool's job closes that while a new job runs.
+play!("groups/close-from-an-earlier-pool", "steady, [1 server: let S 0|2 servers: let S 0,1]; 9 times a:other visit 1s; a join 1h; wardens restored 5s;
+    blank $S 100ms; wipe $S; wait 25s; b start; b join 1h; [wait 0s|b seal 0]; a may close; c start; c join 1h; b seal 0; c list");
