@@ -689,3 +689,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [attack-on-the-final-design.md](runs/attack-on-the-final-design.md) | An attack on repairs, `Empty`, the cold start and errands |
 | [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |
 | [history-check-of-copies.md](runs/history-check-of-copies.md) | A check by history of two copies, drains and repairs |
+| [the-29-known-issues.md](runs/the-29-known-issues.md) | What became of each known issue of 325c1a76 |
