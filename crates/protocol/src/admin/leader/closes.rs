@@ -13,8 +13,11 @@ use crate::map::groups::{Change, Closed, Closing, Groups};
 use crate::planted;
 
 impl Leader {
-    pub(super) async fn close(&self, closing: Closing) -> Result<Closed, Deposed> {
+    pub(super) async fn close(&self, mut closing: Closing) -> Result<Closed, Deposed> {
         self.await_surveys().await;
+        if closing.founding != self.map().founding && !planted!("close-reaches-a-later-pool") {
+            closing.name.clear();
+        }
         let closing = self.read_groups(|it| it.describe(closing));
         // A survey that ends later may find another namesake.
         let unsurveyed = self.read_groups(|it| it.unsurveyed().clone());

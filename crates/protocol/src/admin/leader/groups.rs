@@ -115,6 +115,7 @@ impl Leader {
             let (joined, digest) = (attendance.joins.iter().map(joined).collect(), digest(own));
             Ok(Attended {
                 joined,
+                founding: self.map().founding,
                 is_full: groups.living().len() >= GROUPS_MAX,
                 ended,
                 digest,

@@ -42,6 +42,8 @@ pub enum Stay {
 pub(crate) struct Attended {
     /// The group for each join, and its [`Label::born`]. It is `None` if that has ended already, or if the wardens are full.
     pub joined: Vec<Option<(GroupId, u64)>>,
+    /// The pool's founding, within which those births count.
+    pub founding: u64,
     pub is_full: bool,
     /// Those of [`Stay::Only`] that have ended.
     pub ended: Vec<GroupId>,

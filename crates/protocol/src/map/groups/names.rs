@@ -19,6 +19,8 @@ pub struct Closing {
     pub name: String,
     /// Its [`Label::born`].
     pub born: u64,
+    /// The pool's founding at that time. Births begin again in a pool that is founded anew.
+    pub founding: u64,
 }
 
 impl Groups {
@@ -59,14 +61,14 @@ impl Groups {
         let Closing { group, .. } = closing;
         match self.get(group).map(|it| &it.label).or(self.remnants.get(&group)) {
             Some(Label { name, born, .. }) if closing.name.is_empty() => {
-                Closing { group, name: name.clone(), born: *born }
+                Closing { name: name.clone(), born: *born, ..closing }
             }
             _ => closing,
         }
     }
 
     /// The other groups that a close must make bygone.
-    pub(crate) fn outdated_by(&self, Closing { group, name, born }: &Closing) -> Vec<GroupId> {
+    pub(crate) fn outdated_by(&self, Closing { group, name, born, .. }: &Closing) -> Vec<GroupId> {
         if ["", INDEXES].contains(&name.as_str()) {
             return Vec::new();
         }

@@ -215,7 +215,7 @@ impl Groups {
         let Request::Attend(Attendance { joins, .. }) = request else { unreachable!() };
         for ((wish, (name, _)), id) in wishes.into_iter().zip(joins).zip(reply.joined) {
             let outcome = match id {
-                Some(id) => Ok(self.admit(id, &name)),
+                Some(id) => Ok(self.admit(id, reply.founding, &name)),
                 None if reply.is_full => Err(ParcelError::TooManyGroups { server: 0 }.into()),
                 None => {
                     clerk.wishes.borrow_mut().push(wish);
@@ -237,8 +237,9 @@ impl Groups {
         Some(reply.seen_on)
     }
 
-    fn admit(&self, (id, born): (GroupId, u64), name: &str) -> Rc<Member> {
-        let new = || Rc::new(Member::new((id, born), name, self.clerk.departures.clone()));
+    fn admit(&self, (id, born): (GroupId, u64), founding: u64, name: &str) -> Rc<Member> {
+        let new =
+            || Rc::new(Member::new((id, born), founding, name, self.clerk.departures.clone()));
         let member = self.clerk.member(id).unwrap_or_else(new);
         self.clerk.members.borrow_mut().insert(id, Rc::downgrade(&member));
         member

@@ -154,7 +154,8 @@ impl Groups {
     }
 
     pub async fn close(&self, member: &Member, until: Instant) -> Result<(), Failure> {
-        let closing = Closing { group: member.id, name: member.name.clone(), born: member.born };
+        let &Member { id: group, born, founding, .. } = member;
+        let closing = Closing { group, name: member.name.clone(), born, founding };
         let (request, mut waited) = (Request::Close(closing), self.sessions.silence());
         let mut late = None;
         loop {

@@ -18,6 +18,7 @@ pub struct Member {
     pub id: GroupId,
     pub(crate) name: String,
     pub(super) born: u64,
+    pub(super) founding: u64,
     /// Whether the wardens have said that the group has ended.
     pub(super) has_ended: Cell<bool>,
     /// The shares that were open when we last saw them, by server.
@@ -41,6 +42,7 @@ pub(super) struct Departures {
 impl Member {
     pub(super) fn new(
         (id, born): (GroupId, u64),
+        founding: u64,
         name: &str,
         departures: Rc<Departures>,
     ) -> Member {
@@ -49,6 +51,7 @@ impl Member {
             id,
             name: name.into(),
             born,
+            founding,
             has_ended,
             shares,
             lookups,
