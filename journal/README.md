@@ -138,6 +138,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 560 | [A storm of reclaims](560-a-storm-of-reclaims.md) | stands |
 | 561 | [A client stays at home through jitter](561-a-client-stays-at-home.md) | stands |
 | 562 | [Counting and watching four billion pages](562-counting-and-watching-a-large-pool.md) | stands |
+| 650 | [An overloaded machine must not drown in its own dials](650-overload-costs-no-lease.md) | stands |
 | 630 | [A close outlasts the wardens' disks](630-a-close-outlasts-the-wardens-disks.md) | stands |
 | 631 | [Strays without an index are doubted](631-strays-without-an-index-are-doubted.md) | stands |
 | 632 | [A dead job's pairs wait for an operator](632-a-dead-jobs-pairs-wait-for-an-operator.md) | stands |
