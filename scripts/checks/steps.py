@@ -95,7 +95,7 @@ SLOW = [
         for link in infiniband infiniband-grh; do STAND_IN_LINK=$link run device --quiet preflight registered; done
         run keelring-lab restart --rdma --clients 32 --outage-ms 100
         run keelring-lab cold-grab --rdma --pages 262144 --grabs 100
-        STAND_IN_LOSS=0.0002 run keelring-lab bench testing/stand-in/errands.toml
+        scripts/stand-in --no-build python3 testing/stand-in/errands.py target/soft-roce/job/keelring-lab
         STAND_IN_ROUND_TRIP_US=20000 scripts/stand-in --no-build \
             python3 testing/stand-in/trains.py target/soft-roce/job/keelring-lab
         """,
