@@ -138,6 +138,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 560 | [A storm of reclaims](560-a-storm-of-reclaims.md) | stands |
 | 561 | [A client stays at home through jitter](561-a-client-stays-at-home.md) | stands |
 | 562 | [Counting and watching four billion pages](562-counting-and-watching-a-large-pool.md) | stands |
+| 650 | [An overloaded machine must not drown in its own dials](650-overload-costs-no-lease.md) | stands |
 | 630 | [A close outlasts the wardens' disks](630-a-close-outlasts-the-wardens-disks.md) | stands |
 | 631 | [Strays without an index are doubted](631-strays-without-an-index-are-doubted.md) | stands |
 | 632 | [A dead job's pairs wait for an operator](632-a-dead-jobs-pairs-wait-for-an-operator.md) | stands |
@@ -284,6 +285,9 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 640 | [A Dask barrier may run twice](640-a-barrier-may-run-twice.md) | stands |
 | 680 | [Spark on separate machines](680-spark-on-separate-machines.md) | stands |
 | 681 | [A review of the scratch directory](681-a-review-of-the-scratch-directory.md) | stands |
+| 682 | [TPC-H on Spark, and Spark's versions](682-tpch-on-spark.md) | stands |
+| 683 | [The scratch directory's times](683-the-scratch-directorys-times.md) | aims mostly missed |
+| 684 | [The guides, from installed packages](684-the-guides-from-installed-packages.md) | stands |
 
 ## Testing
 
@@ -686,3 +690,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [attack-on-the-final-design.md](runs/attack-on-the-final-design.md) | An attack on repairs, `Empty`, the cold start and errands |
 | [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |
 | [history-check-of-copies.md](runs/history-check-of-copies.md) | A check by history of two copies, drains and repairs |
+| [the-29-known-issues.md](runs/the-29-known-issues.md) | What became of each known issue of 325c1a76 |

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::HOMES;
-use super::hosts::{Appetite, Host, Hosts, SEATS_MAX, Traffic, spare_share};
+use super::hosts::{Appetite, Host, Hosts, LATE_MAX, SEATS_MAX, Traffic, spare_share};
 use super::ranking::{Candidate, rank};
 use crate::{Instant, ServerId, planted};
 
@@ -51,7 +51,7 @@ pub(super) struct Choice {
     /// How many homes lend.
     width: usize,
     busy_since: Option<Instant>,
-    /// Whether all homes were late at the last look, and until when that is no cause for haste.
+    /// Whether all homes were silent at the last look, and until when that is no cause for haste.
     /// It is none for a new client, which does not know yet how long a seat takes.
     was_alarmed: bool,
     calm_until: Instant,
@@ -84,6 +84,11 @@ impl Choice {
     /// Whether the client keeps to the servers of a job that it shares with others.
     pub fn follows_job(&self) -> bool {
         self.job_key.is_some() && self.width == PAIR
+    }
+
+    /// For how long the client now waits for a home, before it suspects the home and not its own machine.
+    pub fn calm(&self, now: Instant) -> Duration {
+        CALM_FOR * u32::from(now < self.calm_until && !planted!("false-alarms-are-forgotten"))
     }
 
     /// Marks the homes and their lenders.
@@ -138,18 +143,43 @@ impl Choice {
             }
         }
         if !appetite.is_idle && !planted!("nobody-stands-in") {
+            self.note_false_alarm(hosts, now);
             self.stand_in(hosts, appetite);
+        }
+    }
+
+    /// Notices when all homes have been silent together, and then answer.
+    fn note_false_alarm(&mut self, hosts: &Hosts, now: Instant) {
+        let are_all_silent = hosts.homes().all(|it| it.seen.is_none());
+        let has_failure = hosts.homes().filter(|it| it.is_down).count() >= HOMES;
+        if self.calm_until == Instant::NEVER {
+            if let Some(seen) = hosts.homes().find_map(|it| it.seen) {
+                self.calm_until = now + FALSE_ALARM_MEMORY * u32::from(seen.round_trip > SLOW);
+            }
+        } else if std::mem::replace(&mut self.was_alarmed, are_all_silent && !has_failure)
+            && !are_all_silent
+        {
+            self.calm_until = now + FALSE_ALARM_MEMORY;
         }
     }
 
     /// Borrows elsewhere while lenders are late, and their sessions have yet to fail. The other homes
     /// will do, if they answer. An idle client does nothing, since its haste would only add to an overload.
-    fn stand_in(&mut self, hosts: &mut Hosts, Appetite { now, unserved_for, .. }: Appetite) {
+    fn stand_in(&self, hosts: &mut Hosts, Appetite { now, unserved_for, .. }: Appetite) {
         let is_late = |host: &Host| host.seen.is_none() && !host.is_pending(now);
         let late = hosts.homes().filter(|it| it.is_lender && !it.is_down && is_late(it)).count();
-        let is_standby = |host: &&mut Host| host.is_home && !host.is_lender && host.seen.is_some();
+        // After a stall of our own, a standby may only have been the first to answer.
+        let calm = self.calm(now);
+        let lead = if planted!("first-answer-after-a-stall-lends") {
+            Duration::ZERO
+        } else {
+            calm.min(LATE_MAX)
+        };
+        let is_standby = |host: &&mut Host| {
+            host.is_home && !host.is_lender && host.seen.is_some() && now >= host.troubled_at + lead
+        };
         // One lender that answers is enough, unless workers go without.
-        if unserved_for.is_some()
+        if unserved_for >= Some(lead)
             || hosts.homes().filter(|it| it.is_lender).all(is_late)
             || planted!("one-late-lender-is-replaced")
         {
@@ -162,21 +192,9 @@ impl Choice {
         }
         // On an overloaded machine all homes are late, and more dials would make that worse.
         let are_all_late = hosts.homes().all(is_late);
-        let has_failure = hosts.homes().filter(|it| it.is_down).count() >= HOMES;
-        if self.calm_until == Instant::NEVER {
-            if let Some(seen) = hosts.homes().find_map(|it| it.seen) {
-                self.calm_until = now + FALSE_ALARM_MEMORY * u32::from(seen.round_trip > SLOW);
-            }
-        } else if std::mem::replace(&mut self.was_alarmed, are_all_late && !has_failure)
-            && !are_all_late
-        {
-            self.calm_until = now + FALSE_ALARM_MEMORY;
-        }
-        let is_calm = now < self.calm_until
-            && hosts.homes().any(|it| {
-                !it.is_down && it.troubled_since.is_some_and(|since| now < since + CALM_FOR)
-            })
-            && !planted!("false-alarms-are-forgotten");
+        let is_calm = hosts
+            .homes()
+            .any(|it| !it.is_down && it.troubled_since.is_some_and(|since| now < since + calm));
         let is_joining =
             hosts.homes().any(|it| it.is_joining) && !planted!("joining-home-is-replaced");
         if are_all_late && !is_calm && !is_joining {
