@@ -318,6 +318,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 252 | [Fault runs with few excuses](252-runs-with-few-excuses.md) | stands |
 | 253 | [A campaign of seeds, and one script for the release](253-a-campaign-of-seeds-and-one-release-script.md) | stands |
 | 254 | [What two million seeds found in returns, lossy links and crowds](254-what-two-million-seeds-found.md) | stands |
+| 690 | [A campaign covers every scene, and what it found](690-a-million-seeds.md) | stands |
 | 410 | [Plays replay the groups' faults](410-plays-replay-the-groups-faults.md) | stands |
 | 550 | [The full check waits for its wardens, and a flood of returns is gathered in turns](550-the-full-check-and-a-flood-of-returns.md) | stands |
 | 620 | [Planted bugs that needed luck](620-planted-bugs-that-needed-luck.md) | stands |

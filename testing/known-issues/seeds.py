@@ -83,3 +83,9 @@ def far_caller_that_gives_first():
 def pairs_outlast_their_job_beside_a_silent_server() -> None:
     """A job with two copies dies together with one of its servers. The other copy must be back 5 s after the keep time."""
     require_seed("groups/death-beside-a-silent-twin", 2000000000)
+
+@expected_to_fail(r"large grabs have starved")
+def small_grab_is_not_counted_as_waiting() -> None:
+    """Two clients each want more pages than the pool has. One of them leaves the wait list before it sees that a third
+    has skipped it, so the list is one short. That third client wants one page, and must get it within 2 s."""
+    require_seed("grabs", 600001489)

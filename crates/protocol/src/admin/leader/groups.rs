@@ -167,6 +167,10 @@ impl Leader {
                 self.wait(PATIENCE, || false).await;
                 return Ok(Entered::Waits(server));
             }
+            // The place may have gone with the server's memory.
+            (Some(post), Some(None))
+                if self.expect_current(&post.conn).is_err()
+                    && !planted!("replaced-server-is-full") => {}
             (Some(_), Some(None)) if !has_ended_shares() && self.post(server).is_some() => {
                 return Ok(Entered::Full);
             }

@@ -240,7 +240,17 @@ impl Search {
         let patience = patience + if stays { PATIENCE_AT_A_FLOW } else { Duration::ZERO };
         if scope.is_pending() || invite_richest(scope, board, count, PLENTY) && lost == 0 {
             return false;
-        } else if span < patience || scope.invite(count, has_pages) {
+        } else if span < patience {
+            // A page from a server on which we have a seat pins no further one, so half of the wait is enough.
+            if stays
+                && span + PATIENCE_AT_A_FLOW / 2 >= patience
+                && !planted!("seated-client-stays-at-home")
+            {
+                let seated = Vec::from_iter(scope.others().filter(|&at| scope.hosts.answers(at)));
+                scope.invite(count, |at| seated.contains(&at) && has_pages(at));
+            }
+            return are_dry;
+        } else if scope.invite(count, has_pages) {
             return are_dry;
         }
         if span >= patience + LATE_MAX && now >= self.doubled_at + LATE_MAX + patience {
