@@ -59,6 +59,8 @@ Each demanded more than [the promises](../docs/promises.md) say. We changed only
 | `parcels` 600007032 | `late_reclaim` | The simulator delivered a call of a process that had died in a pause, when that pause would have ended. | Drops that call. |
 | `groups` 700000804 | `parcel_gone` | The wardens' disks went back between a join's commit and its answer. | Knows that such a group may be forgotten. |
 | `groups` 800006624, at 84b7ad4f | `late_reclaim` | The wardens forgot a close that was never confirmed, so that group lived on as a [bygone](630-a-close-outlasts-the-wardens-disks.md) one. | Lets an operator end it before the last demand. |
+| `hazards` 600004781 | `evicted` | The wardens formatted a blank server just before the simulated operator's forced format reached it. | Knows that this format ends leases. |
+| `parcels/annexes` 900000412, at 84b7ad4f | `unsound` | A repair was refused, since the leader was freeing a group's parts. | Tries once more. |
 
 `groups` 700026749 and 700029427 each had a confirmed close that old disks undid. [630](630-a-close-outlasts-the-wardens-disks.md) deals with those.
 
@@ -76,4 +78,5 @@ Each demanded more than [the promises](../docs/promises.md) say. We changed only
 | `moves/leader-sleeps-in-a-copy` | 500000000 | The script needs nearly every page of a server, and the leader had taken some before its pause. |
 | `moves/returning-server` | 700000140 | No leader lasted for the 3 s after which it repairs, for 30 s. The promise is 60 s. |
 | `pairs/stray-copy` | 600000000 | The script looks 1 s after the leader's cut has healed, and the leader needed 0.6 s to connect. |
+| `storms/no-ledger-space` | 900000185, at 84b7ad4f | After a restart a client waits 0.7 s, and the script then took every segment for 0.3 s. The message is that of any late return, so the campaign does not list it. |
 | `storms/errand-steps` | 600000128 | The script asks for an errand during a renewal, when none is on offer. |

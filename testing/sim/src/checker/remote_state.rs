@@ -26,7 +26,9 @@ impl Checker {
         if word == FormatWord::POISONED && !self.rolled_back && !self.corruptible {
             return Err(("evicted", "a format that never went back in time is poisoned".into()));
         }
-        if word.is_claim() && self.is_formatted() && env.orders.is_format_forced.get() {
+        let is_forced =
+            env.orders.is_format_forced.get() || env.is_being_forced.get() && self.is_usable();
+        if word.is_claim() && self.is_formatted() && is_forced {
             self.replaced(env.now(), false)?;
         }
         if self.remote_state.as_ref().is_none_or(|at| word.admits(at.layout.format_id).is_err()) {
