@@ -43,6 +43,9 @@ The list is then one short until it is empty, and the two large grabs overlap so
 
 A waiter could join again once many have passed it. But waiters leave from any place, so that would also count healthy ones twice. No worker returns a page here, so promise 4 does not apply.
 
+In `homes/early-return` 16, a hungry client is cut off for about 5 s, and its 32 servers then answer from 100 ms away. It takes a seat on each, where the scene allows 16. That happened in 2 of 96 seeds, and in 5 of 48 with cuts of 1 to 4.75 s.
+It is probably still doubling its lenders when they return; we did not trace it. No promise is broken. We added that scene because `homes/return` no longer caught `returning-client-joins-everywhere`, with which 20 of those 96 seeds fail.
+
 ## Faults of the checkers
 
 Each demanded more than [the promises](../docs/promises.md) say. We changed only that case.

@@ -16,7 +16,12 @@ use crate::world::World;
 scene!("homes/silence", 0..16, run_silence);
 scene!("homes/jitter", 0..18, run_jitter);
 scene!("homes/blank-stand-ins", 0..4, run_blank_stand_ins);
-scene!("homes/return", 0..6, run_return);
+scene!("homes/return", 0..6, |seed, traced| run_return(seed, traced, 15_000));
+scene!("homes/early-return", 0..16, |seed, traced| run_return(
+    seed,
+    traced,
+    4_750 + seed % 8 * 125
+));
 scene!("homes/restart", 0..12, |seed, traced| run_restart(seed, traced, 24, 2));
 scene!("homes/restart-in-a-crowd", 0..24, |seed, traced| run_restart(2 * seed + 1, traced, 120, 1));
 
@@ -129,12 +134,12 @@ fn run_blank_stand_ins(seed: u64, traced: bool) -> Outcome {
 }
 
 /// A hungry client reaches no server for long, and then all of them, slowly. It takes seats on only a few.
-fn run_return(seed: u64, traced: bool) -> Outcome {
+fn run_return(seed: u64, traced: bool, millis: u64) -> Outcome {
     World::run_pool([scenarios(seed), scenarios(seed)].concat(), traced, async move |pool| {
         let (world, tenant) = (&pool[0], Tenant::start(None, pool));
         wardens::adopt(pool).await;
         work(&tenant, ms(1_000)).await;
-        pool.iter().for_each(|host| host.node.away.begin(world.now(), ms(15_000)));
+        pool.iter().for_each(|host| host.node.away.begin(world.now(), ms(millis)));
         tenant.facets.iter().for_each(|facet| slow_link(&facet.process, ms(100), ms(20_000)));
         let (until, mut seats) = (world.now() + ms(20_000), BTreeSet::new());
         while world.now() < until {
