@@ -89,3 +89,8 @@ def small_grab_is_not_counted_as_waiting() -> None:
     """Two clients each want more pages than the pool has. One of them leaves the wait list before it sees that a third
     has skipped it, so the list is one short. That third client wants one page, and must get it within 2 s."""
     require_seed("grabs", 600001489)
+
+@expected_to_fail(r"it has taken \d+ seats")
+def client_joins_every_server_after_a_short_cut() -> None:
+    """A hungry client reaches none of 32 servers for 5 s, and then all of them. It must take seats on at most half."""
+    require_seed("homes/early-return", 16)

@@ -42,6 +42,8 @@ pub(crate) struct Environment {
     pub lends_since: Cell<Option<Time>>,
     /// Whether the server is out of the pool, and nobody is yet adding it.
     pub is_removed: Cell<bool>,
+    /// Whether the supervising operator's forced format is under way. The wardens may have been quicker.
+    pub is_being_forced: Cell<bool>,
     pub counts: Rc<RefCell<Counts>>,
     pub trace: Option<Rc<RefCell<Vec<String>>>>,
     /// How many more steps the run may take. A script that could wait for ever lowers this.
@@ -71,6 +73,7 @@ impl Environment {
             orders: Rc::clone(&orders),
             lends_since: Cell::new(None),
             is_removed: Cell::new(false),
+            is_being_forced: Cell::new(false),
             counts: Rc::clone(&counts),
             trace: trace.clone(),
             steps_left: Cell::new(u64::MAX),
