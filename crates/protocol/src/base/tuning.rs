@@ -44,7 +44,7 @@ pub const EQUAL_BATCHES_MAX: usize = 8;
 /// client's timer aims at the middle of that band. Grabs come at random, so a narrow band is missed.
 pub const TIMER_SHARE_OF_REFILL: f64 = 0.375;
 
-/// A window has room for so many of the client's largest recent grab.
+/// A window is refilled when it has fewer of the client's largest recent grab. It has room for one more.
 pub const LARGE_GRABS_AT_HAND: usize = 3;
 
 /// For how long a grab counts as recent.
@@ -52,6 +52,13 @@ pub const LARGEST_MEMORY: Duration = Duration::from_secs(2);
 
 /// The time constant of the estimates of demand. It spans a few ticks of a busy client.
 pub const RATE_MEMORY: Duration = Duration::from_millis(300);
+
+/// That of the estimate which notices a surge. An idle client's window lasts for about two of these,
+/// at four times the peak's rate.
+pub const SURGE_MEMORY: Duration = Duration::from_micros(37_500);
+
+/// So many batches of one server are a flood, if their client does not grab as much as it returns.
+pub const FLOOD_BATCHES: usize = 4;
 
 /// A reserved page may be trimmed once it has lain unused for this long. With a shorter time, pages
 /// pass from reserve to reserve at a dry ring, and reach no worker.

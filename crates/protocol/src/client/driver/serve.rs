@@ -145,6 +145,7 @@ impl<'a> Service<'a> {
             self.renew_if_held_up().await?;
             if self.errands.has_claims() {
                 self.hand_over();
+                self.refiller.expect_detour(self.server);
                 self.errands.tend(self.seat).await?;
             }
             if self.has_parts_to_move() && !self.must_give_first() {
@@ -192,6 +193,7 @@ impl<'a> Service<'a> {
     /// Seals or frees some parts of parcels. Freed pages serve the workers, unless they are many.
     async fn move_parts(&mut self) -> Result<(), Fault> {
         self.refiller.expect_reply(self.server, self.conn.now());
+        self.refiller.expect_detour(self.server);
         self.parcel_queue.serve(self.conn, self.seat, self.refiller).await?;
         let is_batch = self.seat.arrived.len() >= self.conn.layout.geometry.batch as usize;
         if is_batch || !self.driver.membership.pool.borrows(self.server) {

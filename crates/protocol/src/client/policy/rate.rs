@@ -16,11 +16,16 @@ pub(super) struct Rate {
 impl Rate {
     /// Hears the count. A count that has fallen counts as unchanged.
     pub fn observe(&mut self, now: Instant, count: u64) {
+        self.observe_over(RATE_MEMORY, now, count);
+    }
+
+    /// The same, with another time constant.
+    pub fn observe_over(&mut self, memory: Duration, now: Instant, count: u64) {
         let Some((at, before)) = self.last.replace((now, count)) else { return };
         let risen = (count.wrapping_sub(before) as i64).max(0) as f64;
-        let elapsed = (now - at).div_duration_f64(RATE_MEMORY).max(f64::EPSILON);
+        let elapsed = (now - at).div_duration_f64(memory).max(f64::EPSILON);
         let forgotten = -(-elapsed).exp_m1();
-        let latest = risen / elapsed / RATE_MEMORY.as_secs_f64();
+        let latest = risen / elapsed / memory.as_secs_f64();
         self.per_second += (latest - self.per_second) * forgotten;
     }
 

@@ -133,9 +133,11 @@ impl Window {
         let equal = if has_batch_for_all { equal_budget as usize / clients } else { 0 };
         let equal = equal.min(EQUAL_BATCHES_MAX * batch * servers);
         // Large grabs come at random, so several can fall within the time of one refill.
-        let large = (LARGE_GRABS_AT_HAND * load.largest).min(equal_budget as usize);
+        let grabs = |count: usize| (count * load.largest).min(equal_budget as usize);
+        let large = grabs(LARGE_GRABS_AT_HAND);
 
-        let size = (equal + busy).max(large);
+        // With one more, only a third grab before the timer must wake the client.
+        let size = (equal + busy).max(grabs(LARGE_GRABS_AT_HAND + 1));
         // A client that grabs little can afford to keep its window nearly full, ready for a step.
         let cycle = pages_in(RENEWAL.as_secs_f64() / 2.0).max(batch).min(size / 2);
         let (mut size, mut least, mut band) = (size, size - cycle, cycle.min(size - large));

@@ -75,6 +75,20 @@ impl Refiller {
         }
     }
 
+    /// Hears that the driver posts verbs before it looks at its plan. The last review may have given it
+    /// takes while it slept, so the next must come by the time that the server is suspect.
+    pub(crate) fn expect_detour(&self, server: ServerId) {
+        let until = self.servers[server].answers_until.get();
+        let mut planner = self.planner.borrow_mut();
+        if planner.source(server.get()).is_some_and(|source| source.is_fetching())
+            && until < self.review_at.get()
+            && !crate::planted!("detour-hides-a-silent-server")
+        {
+            self.review_at.set(until);
+            self.timer.notify();
+        }
+    }
+
     /// Hears when a probe should have been answered, or that none is outstanding any more.
     pub(crate) fn expect_probe(&self, server: ServerId, due: Option<Instant>) {
         self.servers[server].probe_due.set(due);

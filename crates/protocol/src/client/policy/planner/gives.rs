@@ -1,6 +1,8 @@
 //! When returned pages go to the rings.
 
 use super::{Outlook, Planner, Review};
+use crate::base::timing::RENEWAL;
+use crate::base::tuning::FLOOD_BATCHES;
 use crate::client::policy::backoff::visit_period;
 use crate::client::policy::source::Source;
 use crate::layout::MOVES_MAX;
@@ -10,17 +12,26 @@ impl Planner {
     ///
     /// Returns wait for the tick if they can. A stage of a job ends on many clients at once, and
     /// their ticks spread the gives out, so that those do not hold up the takes of the next stage.
+    /// That stage often begins at once, so such a *flood* leaves in the second half of its linger.
     pub(super) fn plan_gives(&mut self, review: &Review, outlook: &mut Outlook) {
         let Review { now, is_tick, window, .. } = *review;
         // At dry rings others may be waiting for our returns, but each give is a visit too.
         let dry_linger = (window.spare == 0).then(|| visit_period(window.clients));
         let linger = self.policy.linger.min(dry_linger.unwrap_or(self.policy.linger));
-        let (tick_at, mut has_returns) = (self.tick_at, false);
-        let large = 2 * MOVES_MAX * window.batch;
+        let (tick_at, phase, mut has_returns) = (self.tick_at, self.phase, false);
+        let (large, flood) = (2 * MOVES_MAX * window.batch, FLOOD_BATCHES * window.batch);
+        let is_trading = 2.0 * self.turnover.per_second() > self.demand.per_second();
+        let floods_wait = !is_trading && window.spare >= window.clients * flood;
         for source in self.sources_mut() {
             let Source { stock, work, .. } = source;
-            let due_at = stock.outbox_since + linger;
-            let joins_tick = is_tick && (due_at <= tick_at || stock.outbox >= window.batch);
+            let is_flood = floods_wait && stock.outbox >= flood;
+            let mut due_at = stock.outbox_since + linger;
+            if is_flood {
+                let settled_at = stock.outbox_since + RENEWAL / 2;
+                due_at = due_at.min(settled_at.next_tick(RENEWAL / 2, phase));
+            }
+            let joins_tick =
+                is_tick && !is_flood && (due_at <= tick_at || stock.outbox >= window.batch);
             let is_due = stock.is_flushing || now >= due_at || joins_tick || stock.outbox >= large;
             work.gives = stock.outbox > 0 && (work.gives || is_due);
             if stock.outbox > 0 && !work.gives {

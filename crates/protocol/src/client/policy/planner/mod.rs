@@ -22,7 +22,9 @@ use super::source::{RingView, Source};
 use super::window::{Load, Window};
 use crate::Instant;
 use crate::base::timing::RENEWAL;
-use crate::base::tuning::{AFTERMATH, LARGEST_MEMORY, OVERDUE_AFTER, PART_BY_SIZE_MAX, UNUSED_AGE};
+use crate::base::tuning::{
+    AFTERMATH, LARGEST_MEMORY, OVERDUE_AFTER, PART_BY_SIZE_MAX, SURGE_MEMORY, UNUSED_AGE,
+};
 
 /// What the workers have asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -110,6 +112,8 @@ pub(crate) struct Planner {
     /// The servers that have a session, in the order of their numbers.
     sources: Vec<Source>,
     demand: Rate,
+    /// The same over a much shorter time.
+    surge: Rate,
     turnover: Turnover,
     /// The pages that workers had ever asked for when a review last found them asking, and that time.
     asked: (u64, Instant),
@@ -148,6 +152,7 @@ impl Planner {
             random: fastrand::Rng::with_seed(seed),
             sources: Vec::new(),
             demand: Rate::default(),
+            surge: Rate::default(),
             turnover: Turnover::default(),
             asked: Default::default(),
             short_at: None,
@@ -214,6 +219,7 @@ impl Planner {
         mut reuse: impl FnMut(usize, usize) -> Instant,
     ) -> Outlook {
         self.demand.observe(now, demand.asked);
+        self.surge.observe_over(SURGE_MEMORY, now, demand.asked);
         self.turnover.observe(now, [demand.served, demand.returned]);
         if demand.largest >= self.largest.pages || now >= self.largest.until {
             self.largest = Remembered { pages: demand.largest, until: now + LARGEST_MEMORY };
@@ -271,7 +277,7 @@ impl Planner {
     }
 
     fn window(&self, now: Instant, allowance: usize) -> Window {
-        let (pages_per_s, largest) = (self.demand.per_second(), self.largest.pages);
+        let (pages_per_s, largest) = (self.expected_per_s(), self.largest.pages);
         let is_after_shortage = self.short_at.is_some_and(|at| self.asked.1 < at + AFTERMATH);
         let is_idle = self.is_idle(now);
         // A slow server's reserve is beside the window, so the window must stay small.
@@ -280,6 +286,15 @@ impl Planner {
         let load =
             Load { pages_per_s, turnover_per_s, largest, allowance, is_idle, is_after_shortage };
         Window::new(&self.policy, load, self.sources())
+    }
+
+    /// The demand that the window is for. A client that only grabs has no returns to fall back on,
+    /// so its window follows a surge at once. One large grab is no surge.
+    fn expected_per_s(&self) -> f64 {
+        let usual = self.demand.per_second();
+        let surge =
+            self.surge.per_second() - self.largest.pages as f64 / SURGE_MEMORY.as_secs_f64();
+        if 8.0 * self.turnover.per_second() < usual { usual.max(surge) } else { usual }
     }
 
     /// Workers keep to one reserve until it is empty. A light client's never is, so all of that client's

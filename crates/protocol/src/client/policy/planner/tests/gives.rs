@@ -36,6 +36,17 @@ fn the_tick_gives_a_whole_batch_or_a_return_that_cannot_wait_for_the_next() {
 }
 
 #[test]
+fn a_flood_leaves_in_the_second_half_of_its_linger_unless_pages_are_scarce() {
+    for (depth, waits) in [(STOCKED, true), (SCARCE / 2, false)] {
+        let mut client = Client::new(depth);
+        client.reserve(client.window().size);
+        client.after(RENEWAL - ms(50)).returns(0, 10 * BATCH);
+        assert_eq!(gives(client.after(ms(50))), !waits);
+        assert!(gives(client.after(RENEWAL / 2)));
+    }
+}
+
+#[test]
 fn between_ticks_only_a_flush_or_a_large_outbox_starts_a_give() {
     let mut client = Client::full();
     let large = client.review().wake_after_returns;

@@ -90,12 +90,26 @@ fn a_large_grab_widens_the_window_for_a_while_but_not_beyond_the_budget() {
 }
 
 #[test]
-fn the_timer_replaces_one_of_many_large_grabs_and_only_the_second_wakes_the_client() {
-    let (mut client, large) = (busy(STOCKED, PEAK), 8 * BATCH);
+fn the_timer_replaces_one_of_many_large_grabs_and_only_the_third_wakes_the_client() {
+    let (mut client, large) = (busy(STOCKED, 2 * PEAK), 8 * BATCH + 512);
     client.demand.largest = large;
     client.review();
-    let Window { timer_aim, wake_below, reuse_below, .. } = client.window();
-    assert_eq!([timer_aim, wake_below, reuse_below], [3 * large, 2 * large, large]);
+    let Window { size, timer_aim, wake_below, reuse_below, .. } = client.window();
+    assert!(timer_aim > size - large);
+    assert_eq!([size, wake_below, reuse_below], [4 * large, 2 * large, large]);
+}
+
+#[test]
+fn a_surge_of_grabs_widens_the_window_at_once_unless_it_is_one_grab_or_has_returns() {
+    let growth = |largest, returned| {
+        let mut client = Client::new(STOCKED);
+        let before = client.window().size;
+        client.demand = Demand { asked: 2_000, served: 2_000, returned, largest, ..client.demand };
+        client.after(ms(10)).review();
+        client.window().size - before
+    };
+    assert!(growth(1, 0) > 10_000);
+    assert!(growth(2_000, 0) <= 2_000 && growth(1, 1_000) <= 2_000);
 }
 
 #[test]
