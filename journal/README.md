@@ -126,6 +126,9 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |
 | 571 | [Where the lists beyond two a visit come from](571-the-lists-beyond-two-a-visit.md) | stands |
 | 573 | [What the main job still misses, and why](573-what-the-main-job-still-misses.md) | open |
+| 660 | [Where the workers' time goes](660-where-the-workers-time-goes.md) | stands; three targets are missed |
+| 661 | [A flood waits, a surge is followed, and a window has four large grabs](661-bursts-and-large-grabs.md) | stands |
+| 662 | [Small cuts do not halve the background](662-small-cuts-in-the-background.md) | open |
 
 ## Large pools
 
@@ -369,6 +372,7 @@ The bugs that are still open, in whole or in part, are the [known issues](../doc
 - [A format founded the pool beside a healthy server](bug-founding-beside-a-healthy-server.md)
 - [A full tmpfs stopped grabs, returns and reads](bug-full-tmpfs-stops-the-allocator.md)
 - [A grab waited for a far server although a near one had pages](bug-grab-waited-for-the-far-server.md)
+- [A driver's detour hid a silent server](bug-detour-hid-a-silent-server.md)
 - [A group did not end while every seat was held](bug-group-ends-without-a-seat.md)
 - [A client's transfers on many channels starved its renewals](bug-many-channels-starved-renewals.md)
 - [A key was retired while a client that needed it was away](bug-key-retired-while-a-client-was-away.md)
