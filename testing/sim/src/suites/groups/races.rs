@@ -9,6 +9,13 @@ use crate::base::rng::Rng;
 
 scene!("moves/races", 0..40, run);
 
+// A full server cannot take a copy of a drain's index. The only other host is then lost.
+play!(
+    "moves/index-without-room",
+    "3 servers, steady: a join 1h; a pair 0,1; b grab 1*63; drain 0; wait 5s;
+    leader killed 1s; wipe 2; wait 10s; a list; b exit; whole 30s; remove 0; a list"
+);
+
 /// `R` stands for any server, `N` for a number, and `X` for a client.
 const FAULTS: [&str; 12] = [
     "X pause 0s~2s",
