@@ -16,7 +16,10 @@ The decisions of the losing map are lost, as those of any history that is set as
 | Take all servers over in one commit | They are formatted at different times, and one may be silent. |
 | Always overwrite the other map | A client that had read it would never accept ours. |
 
-The scene `foundings/rival-wardens` has both orders of revisions.
+**That fix was not enough.** Its scene passed, but 2 of 144 real pools still split. By the code, formats that run side by side can leave a map that lacks the other server's format, so the two maps share none.
+The leader now also takes a region over if it has taken another whose header names the same founding.
+
+The scene `foundings/rival-wardens` has both cases, each with both orders of revisions.
 
 ## A warden lost its directory
 

@@ -92,6 +92,7 @@ fn this_machine(pool: &Pool, file: &Path) -> Result<Report> {
         &format!("every user can take its key; run `chmod o= {file}`"),
     );
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    crate::parallel::allow_all_files();
     let needed = 64 + 4 * pool.numbers().count() as u64;
     report.check(
         files >= needed,

@@ -9,7 +9,7 @@ use keelring::{Error, Pool, Unusable};
 use crate::flags::{ChosenServers, not_a_member};
 use crate::nodes::check_distinct_nodes;
 use crate::output::{pages_text, say, warn_of_missed};
-use crate::parallel::at_once;
+use crate::parallel::in_waves;
 use crate::shape::{Reference, Shape, reference_geometry};
 
 const TAKEOVER_TIME: Duration = Duration::from_secs(5);
@@ -38,10 +38,12 @@ pub fn run(args: Args) -> Result<()> {
     check_distinct_nodes(&file).map_err(|error| anyhow!("nothing was formatted: {error}"))?;
     let (Configuration { pool, .. }, servers) = args.servers.load()?;
     let reference = reference_geometry(&pool, &servers);
-    let plans = at_once(servers, |server| Ok((server, args.plan(&pool, server, reference)?)));
+    let size = pool.numbers().count();
+    let plans =
+        in_waves(&servers, size, |server| Ok((server, args.plan(&pool, server, reference)?)));
     let plans = all(plans, "nothing was formatted")?;
 
-    let outcomes = at_once(plans, |(server, format)| {
+    let outcomes = in_waves(&plans, size, |(server, format)| {
         admin::format(&pool, server, &format)?;
         let Geometry { pages, seats, .. } = format.geometry;
         say(format!("server {server}: {}, {seats} seats", pages_text(pages.into())));

@@ -88,6 +88,10 @@ pub enum Command {
 impl Command {
     /// Does what the command line asked for.
     pub fn run(self) -> Result<()> {
+        // `doctor` first reports the limit that a client would have.
+        if !matches!(self, Command::Doctor(_)) {
+            parallel::allow_all_files();
+        }
         match self {
             Command::Up(args) => up::run(args),
             Command::Init(args) => init::run(args),

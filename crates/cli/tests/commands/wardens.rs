@@ -213,3 +213,24 @@ fn a_pool_without_an_id_keeps_its_wardens_directory_when_its_first_server_is_rep
     doctor_says(&file, &["voters up: 1 of 1"]);
     assert_eq!(state(&file).read_dir().unwrap().count(), 1);
 }
+
+#[test]
+fn a_large_pool_is_formatted_with_fewer_files_than_it_has_pairs_of_servers() {
+    let mut cluster = cluster(&spec(16));
+    for server in 0..16 {
+        cluster.kill(server);
+        std::fs::remove_file(cluster.region(server)).unwrap();
+    }
+    let file = cluster.pool_file();
+    let node = |at| {
+        format!("memnode --server {at} --size 64MiB --region {}", cluster.region(at).display())
+    };
+    let _nodes = Vec::from_iter((0..16).map(|at| start(command(&file, &node(at)))));
+    let line = "ulimit -n 200; ulimit -Sn 20; $0 format --pages 1024 --seats 16 --pool $1 && $0 audit --pool $1";
+    let output = std::process::Command::new("sh")
+        .args(["-c", line, crate::KEELRING])
+        .arg(&file)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+}

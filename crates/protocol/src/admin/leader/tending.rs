@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures_util::future::try_join;
 
 use super::Leader;
+use super::shares::Post;
 use crate::admin::census::{is_majority_beside, is_silence};
 use crate::admin::error::ChangeError;
 use crate::base::timing::RENEWAL;
@@ -135,7 +136,14 @@ impl Leader {
         } else if !map.lists(server) {
             None
         } else if replaces != Some(format.id) {
-            is_successor(conn, map, &stored).then_some(Command::Formatted {
+            let is_sibling = |it: &Rc<Post>| {
+                it.conn.server != server && it.conn.standing.founding == conn.standing.founding
+            };
+            // A map from formats that ran side by side may lack the one that we have taken over.
+            let has_sibling = self.posts.borrow().values().any(is_sibling)
+                && !planted!("sibling-region-is-refused");
+            let is_half_ours = is_foreign && (has_sibling || map.shares_a_region(&stored.map));
+            is_successor(conn, map, &stored, is_half_ours).then_some(Command::Formatted {
                 server,
                 replaces,
                 format,
@@ -177,9 +185,8 @@ impl Leader {
 
 /// Whether a format that the map lacks has taken the place of the server's latest. Its formatter has
 /// died, or could not know of the wardens.
-fn is_successor(conn: &Connection, map: &Map, stored: &Stored) -> bool {
+fn is_successor(conn: &Connection, map: &Map, stored: &Stored, is_half_ours: bool) -> bool {
     let (format, is_ours) = (FormatRecord::of(conn), conn.standing.founding == map.founding);
-    let is_half_ours = map.is_foreign_to(&stored.map) && map.shares_a_region(&stored.map);
     let is_wardenless = (stored.map.is_fixed() || is_half_ours) && !stored.is_corrupt;
     match map.latest_format(conn.server) {
         None => is_ours || is_wardenless,

@@ -340,7 +340,21 @@ async fn split_a_new_pool(pool: &[Rc<World>], seed: u64) {
     power_cycle(pool);
     format_all(pool, false).await;
     let (mut rival, found) = (State::default(), read(pool).await.map);
-    let changes = (0..seed / 2 % 2 * 20).map(|_| Command::ReloadKeys);
+    // From seed 4 on, the formats ran side by side, and the new wardens never heard of ours.
+    let unheard = ours.iter().filter(|_| seed >= 4).map(|it| Command::Formatted {
+        server: it.index,
+        replaces: found.latest_format_id(it.index),
+        format: map::FormatRecord {
+            revision: Default::default(),
+            id: 1,
+            place: 1,
+            pages: 1,
+            earlier: Vec::new(),
+        },
+        geometry: it.scenario.geometry,
+    });
+    let unheard = Vec::from_iter(unheard);
+    let changes = (0..seed / 2 % 2 * 20).map(|_| Command::ReloadKeys).chain(unheard);
     for (nonce, command) in (0..).zip([Command::Adopt { found, era }].into_iter().chain(changes)) {
         rival.apply(Order { nonce, command }).expect("nothing stands in its way");
     }
@@ -350,10 +364,10 @@ async fn split_a_new_pool(pool: &[Rc<World>], seed: u64) {
     }
     wardens::depose(world, ms(0));
     world.sleep(NOTICE).await;
-    assert!(
-        ours.iter().all(|it| wardens::map(it).latest_format_id(it.index)
-            == rival.map().latest_format_id(it.index))
-    );
     set_limit(pool, "later").await;
     expect_limits(pool, &["later"]).await;
+    if !rival.map().clone().advance(&wardens::map(world)) {
+        world
+            .fail("over_limit", "a client that has read the rivals' map hears of no change".into());
+    }
 }
