@@ -126,6 +126,9 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 570 | [A grab of several pages has a fast path too](570-several-pages-have-a-fast-path.md) | stands |
 | 571 | [Where the lists beyond two a visit come from](571-the-lists-beyond-two-a-visit.md) | stands |
 | 573 | [What the main job still misses, and why](573-what-the-main-job-still-misses.md) | open |
+| 660 | [Where the workers' time goes](660-where-the-workers-time-goes.md) | stands; three targets are missed |
+| 661 | [A flood waits, a surge is followed, and a window has four large grabs](661-bursts-and-large-grabs.md) | stands |
+| 662 | [Small cuts do not halve the background](662-small-cuts-in-the-background.md) | open |
 
 ## Large pools
 
@@ -138,6 +141,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 560 | [A storm of reclaims](560-a-storm-of-reclaims.md) | stands |
 | 561 | [A client stays at home through jitter](561-a-client-stays-at-home.md) | stands |
 | 562 | [Counting and watching four billion pages](562-counting-and-watching-a-large-pool.md) | stands |
+| 650 | [An overloaded machine must not drown in its own dials](650-overload-costs-no-lease.md) | stands |
 | 630 | [A close outlasts the wardens' disks](630-a-close-outlasts-the-wardens-disks.md) | stands |
 | 631 | [Strays without an index are doubted](631-strays-without-an-index-are-doubted.md) | stands |
 | 632 | [A dead job's pairs wait for an operator](632-a-dead-jobs-pairs-wait-for-an-operator.md) | stands |
@@ -317,6 +321,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 252 | [Fault runs with few excuses](252-runs-with-few-excuses.md) | stands |
 | 253 | [A campaign of seeds, and one script for the release](253-a-campaign-of-seeds-and-one-release-script.md) | stands |
 | 254 | [What two million seeds found in returns, lossy links and crowds](254-what-two-million-seeds-found.md) | stands |
+| 690 | [A campaign covers every scene, and what it found](690-a-million-seeds.md) | stands |
 | 410 | [Plays replay the groups' faults](410-plays-replay-the-groups-faults.md) | stands |
 | 550 | [The full check waits for its wardens, and a flood of returns is gathered in turns](550-the-full-check-and-a-flood-of-returns.md) | stands |
 | 620 | [Planted bugs that needed luck](620-planted-bugs-that-needed-luck.md) | stands |
@@ -367,6 +372,7 @@ The bugs that are still open, in whole or in part, are the [known issues](../doc
 - [A format founded the pool beside a healthy server](bug-founding-beside-a-healthy-server.md)
 - [A full tmpfs stopped grabs, returns and reads](bug-full-tmpfs-stops-the-allocator.md)
 - [A grab waited for a far server although a near one had pages](bug-grab-waited-for-the-far-server.md)
+- [A driver's detour hid a silent server](bug-detour-hid-a-silent-server.md)
 - [A group did not end while every seat was held](bug-group-ends-without-a-seat.md)
 - [A client's transfers on many channels starved its renewals](bug-many-channels-starved-renewals.md)
 - [A key was retired while a client that needed it was away](bug-key-retired-while-a-client-was-away.md)
@@ -689,3 +695,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [attack-on-the-final-design.md](runs/attack-on-the-final-design.md) | An attack on repairs, `Empty`, the cold start and errands |
 | [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |
 | [history-check-of-copies.md](runs/history-check-of-copies.md) | A check by history of two copies, drains and repairs |
+| [the-29-known-issues.md](runs/the-29-known-issues.md) | What became of each known issue of 325c1a76 |

@@ -74,6 +74,8 @@ pub(super) struct Scope<'a> {
     pub sight: Sight<'a>,
     /// A number from 0 to 1 that is drawn for each client.
     pub temper: f64,
+    /// How much longer the client waits for rich lenders, because its own machine has been slow.
+    pub calm: Duration,
 }
 
 impl Scope<'_> {
@@ -110,7 +112,9 @@ impl Search {
         let levels = Vec::from_iter(scope.hosts.lenders(now).filter_map(|it| Some(it.seen?.level)));
         let are_dry = levels.iter().all(|level| level.depth < level.waiters.max(1));
         let trips = scope.hosts.0.values().filter_map(|it| Some(it.seen?.round_trip));
-        let fruitless = FRUITLESS + TAKE_TRIPS * trips.min().unwrap_or_default();
+        let is_rich = spare_share(scope.hosts.lenders(now)) >= Some(LOW);
+        let fruitless = FRUITLESS.max(scope.calm * u32::from(is_rich))
+            + TAKE_TRIPS * trips.min().unwrap_or_default();
         let is_starved = |&span: &Duration| !levels.is_empty() && (are_dry || span >= fruitless);
         let starved_for = unserved_for.filter(is_starved);
 
@@ -236,7 +240,17 @@ impl Search {
         let patience = patience + if stays { PATIENCE_AT_A_FLOW } else { Duration::ZERO };
         if scope.is_pending() || invite_richest(scope, board, count, PLENTY) && lost == 0 {
             return false;
-        } else if span < patience || scope.invite(count, has_pages) {
+        } else if span < patience {
+            // A page from a server on which we have a seat pins no further one, so half of the wait is enough.
+            if stays
+                && span + PATIENCE_AT_A_FLOW / 2 >= patience
+                && !planted!("seated-client-stays-at-home")
+            {
+                let seated = Vec::from_iter(scope.others().filter(|&at| scope.hosts.answers(at)));
+                scope.invite(count, |at| seated.contains(&at) && has_pages(at));
+            }
+            return are_dry;
+        } else if scope.invite(count, has_pages) {
             return are_dry;
         }
         if span >= patience + LATE_MAX && now >= self.doubled_at + LATE_MAX + patience {
@@ -305,7 +319,8 @@ mod tests {
         for (span, lenders) in [(LATE_MAX / 2, &[][..]), (LATE_MAX, &[order[3]])] {
             let (hosts, sight) = (&mut Hosts::default(), Sight::Fresh(&board));
             let appetite = Appetite { now, is_idle: false, unserved_for: Some(span) };
-            let mut scope = Scope { hosts, order: &order, appetite, sight, temper: 0.0 };
+            let mut scope =
+                Scope { hosts, order: &order, appetite, sight, temper: 0.0, calm: Duration::ZERO };
             Search::default().feed(&mut scope, span, Duration::ZERO);
             assert_eq!(
                 Vec::from_iter(order.into_iter().filter(|&at| hosts.lends(at, now))),

@@ -5,10 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
+use keelring_protocol::Policy;
 use keelring_protocol::client::store::StoreOptions;
 
 use crate::Outcome;
-use crate::actors::client::Storer;
+use crate::actors::client::{Client, Storer};
 use crate::actors::fleet::start_pool_warden;
 use crate::actors::tenant::Tenant;
 use crate::base::executor::ms;
@@ -36,6 +37,7 @@ scene!("homes/distant-burst", 0..60, |seed, traced| {
 });
 scene!("homes/shortage", 0..4, run_shortage);
 scene!("homes/stores", 0..8, |seed, traced| run(seed, traced, 12, stores));
+scene!("homes/page-at-a-seat", 0..8, |seed, traced| run(seed, traced, 12, page_at_a_seat));
 
 const PAGES: usize = 8;
 
@@ -136,6 +138,28 @@ async fn last_page(it: &Exhausted<'_>, world: &Rc<World>) {
     asker.give_back(usize::MAX, |_| true);
     world.sleep(ms(if it.pool.len() < 100 { 10_000 } else { 6_000 })).await;
     require(world, asker.open().len() == 4, format!("it stays on {:?}", asker.open()));
+}
+
+/// Pages pass through a client's home, and one has long been free on another server where it has a seat.
+async fn page_at_a_seat(it: &Exhausted<'_>, world: &Rc<World>) {
+    // Without a reserve, it does not look elsewhere before it is hungry.
+    let asker =
+        Tenant { facets: Client::start_on(it.pool, Policy::PLAIN), held: Default::default() };
+    world.sleep(ms(3_000)).await;
+    let (homes, server) = (asker.open(), it.stranger_to(&asker));
+    it.give_back(1, server);
+    keep_asking(&asker, Ok(()), RETURN).await;
+    world.sleep(ms(8_000)).await;
+    let home = *homes.difference(&it.homes).next().or(homes.first()).expect("it has homes");
+    it.give_back(1, server);
+    let neighbour = Tenant::start(None, &it.pool[home..=home]);
+    world.sleep(2 * RETURN).await;
+    it.give_back(1, home);
+    keep_asking(&neighbour, Ok(()), RETURN).await;
+    // By then, the board shows that a page has passed there.
+    world.sleep(ms(150)).await;
+    let outcome = asker.grab(1, REFUSAL_LIMIT).await;
+    require(world, outcome.is_ok(), format!("{outcome:?} beside a free page"));
 }
 
 /// The warden dies, is held up with a board on its way, is cut off from the server that gets a page, or is far away.
