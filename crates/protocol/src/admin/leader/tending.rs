@@ -139,10 +139,11 @@ impl Leader {
             let is_sibling = |it: &Rc<Post>| {
                 it.conn.server != server && it.conn.standing.founding == conn.standing.founding
             };
-            // A map from formats that ran side by side may lack the one that we have taken over.
+            // Rival wardens may have left any map here, even a branch of ours. Only the headers stay.
             let has_sibling = self.posts.borrow().values().any(is_sibling)
                 && !planted!("sibling-region-is-refused");
-            let is_half_ours = is_foreign && (has_sibling || map.shares_a_region(&stored.map));
+            let is_half_ours = has_sibling && conn.standing.founding != map.founding
+                || is_foreign && map.shares_a_region(&stored.map);
             is_successor(conn, map, &stored, is_half_ours).then_some(Command::Formatted {
                 server,
                 replaces,
