@@ -12,7 +12,7 @@ use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 
 use keelring::Pool;
-use keelring::parts::{PoolReach, run_event_loop};
+use keelring::parts::{PoolReach, outrank_workers, run_event_loop};
 use keelring_protocol::council::{Leadership, Office, Reach, Replicated};
 use keelring_verbs::Pending;
 use tokio::sync::oneshot;
@@ -108,6 +108,11 @@ impl Running {
     fn add_thread(&mut self, name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
         // Large futures are copied on the stack: 1.4 MiB in a release, and 3.6 MiB without optimisation.
         let builder = thread::Builder::new().name(name.into()).stack_size(16 << 20);
+        // Otherwise the threads that reclaim would outrun the leader, and take its short leases.
+        let body = || {
+            outrank_workers();
+            body();
+        };
         builder.spawn(body).map(|thread| self.threads.push(thread))
     }
 }
