@@ -96,12 +96,12 @@ pub mod parts {
         os::platform::{prefetch, thread_hint},
         page::check_lease,
         page::return_if,
+        runtime::outrank_workers,
     };
     #[cfg(feature = "testing")]
     pub use crate::{
         os::clock::{CycleCounter, now},
         os::platform::block_on,
         os::sync::EventCount,
-        runtime::outrank_workers,
     };
 }
