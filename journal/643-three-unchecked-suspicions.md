@@ -16,7 +16,7 @@ It starts and joins threads, and leaves the last one parked with a vector on its
 The machine has 32,768 ids for all its processes. So `scripts/sanitize` now runs each program in a PID namespace, and suppresses nothing.
 The suppression had hidden real leaks under the relays, and had protected no other lasting thread. Ending the relays' threads would not have done so either.
 
-Of two whole runs, neither reported a leak. In the first, the test of 1,500 writers got `Unreachable`, while the machine was otherwise full. We did not trace that.
+Of two whole runs, neither reported a leak. In the first, the test of 1,500 writers got `Unreachable`, while the machine was otherwise full. [That test was wrong](runs/second-reading-of-the-final-changes.md#the-failures).
 By itself the test passed 8 runs of 8 with the namespace, and 8 of 8 without.
 
 ## An unoptimised `LocalPool` crashed

@@ -106,3 +106,5 @@ Workers now have a batch at its claim, one round trip sooner, and three of the t
 | One rival, in the simulator | 0 of 300 at each of 160, 200, 230 and 260 ms; 18 of 300 at 300 ms | 250 ms is now the scene `turns/far-caller-beside-one-rival`, which passed 1,500 seeds. The expected failure stays at 300 ms, and searches 200 seeds. |
 | A crowd at 300 ms, with real processes | 0 of 3 with eight callers, whose longest measured wait was 2.8 s | It must now pass, unchanged. Five runs with 24 to 96 callers broke nothing either, but their waits neared 5 s, and too few pages may have come back for the promise to bind. |
 | Seldom returns, with real processes | Every 1.7 s: 0 of 3 at 200 ms, and 1 of 3 at 300 ms. Every 2 s: 3 of 7 at 200 ms, all on full cores, and 6 of 9 at 300 ms. Every 2.4 s: 3 of 8 at 300 ms. | The fault remains. Its test now has 2 s and 300 ms, and still misses it now and then. The simulator's `far_caller_that_gives_first` shows it every time. |
+
+The crowd then starved in its first run of CI, on full cores. It is [an expected failure again](runs/second-reading-of-the-final-changes.md#a-crowd-of-distant-callers-starves).

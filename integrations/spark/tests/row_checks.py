@@ -330,7 +330,9 @@ def wardens() -> None:
         pool.start()
         with sql_on(pool, "local[2]", {}) as app:
             eventually(pool.groups, "the driver has joined its group")
-            # The driver's tasks have a client of their own, which joins for its first map task.
+            # The driver's tasks have a client of their own, which joins for its first map task of SQL.
+            # That task has no rows, so the first seal on each server still needs the warden.
+            app.spark.range(1).where("id < 0").repartition(2, "id").collect()
             app.sc.parallelize([], 1).repartition(2).count()
             time.sleep(2)
             pool.kill("warden")

@@ -73,14 +73,20 @@ impl Fixture {
 
     /// A client that reaches the first server through a relay.
     pub fn relayed_client(&self, intercept: Option<Intercept>) -> (Relay, Client) {
+        let (relay, pool) = self.relayed_pool();
+        let options = Options::default().with_deadline(TIMEOUT).with_intercept(intercept);
+        (relay, Client::connect(&pool, options).unwrap())
+    }
+
+    /// The pool of such a client.
+    pub fn relayed_pool(&self) -> (Relay, Pool) {
         // Tests count the relay's connections, and a client dials twice if the node's answer takes
         // longer than the node has run. So young a node would lend nothing yet anyway.
         let uptime = admin::greet(&self.pool, 0).unwrap().uptime;
         std::thread::sleep(Duration::from_millis(700).saturating_sub(uptime));
         let (relay, mut pool) = (Relay::start(&self.pool.servers[0]), self.pool.clone());
         pool.servers[0] = relay.address().into();
-        let options = Options::default().with_deadline(TIMEOUT).with_intercept(intercept);
-        (relay, Client::connect(&pool, options).unwrap())
+        (relay, pool)
     }
 
     /// Ends a server's node. Its region stays.

@@ -1,9 +1,12 @@
 //! Reads and writes on a healthy pool: scatter and gather, futures, and many threads.
 
+use std::process::Command;
 use std::sync::{Arc, Barrier};
 
 use futures_util::future::join_all;
-use keelring::{Buffer, Error, Invalid, PAGE_SIZE, Page, ReadRange, WriteRange};
+use keelring::{
+    Buffer, Client, Error, Invalid, Options, PAGE_SIZE, Page, Pool, ReadRange, WriteRange,
+};
 
 use crate::small;
 use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
@@ -119,10 +122,26 @@ fn a_refused_transfer_gives_its_pages_back_unchanged() {
     assert_eq!((result.unwrap(), bytes), ((), [1; 8]));
 }
 
+/// The writers have their own process. One that is preempted while it maps memory would otherwise stop the node too.
 #[test]
 fn fifteen_hundred_writers_share_a_few_channels_and_leave_the_lease_alone() {
-    let fixture = Fixture::new(1, small(256));
-    let (relay, client) = fixture.relayed_client(None);
+    const POOL_VARIABLE: &str = "POOL_OF_THE_WRITERS";
+    if let Some(file) = std::env::var_os(POOL_VARIABLE) {
+        return write_from_fifteen_hundred_threads(&Pool::load(file).unwrap());
+    }
+    let (fixture, folder) = (Fixture::new(1, small(256)), tempfile::tempdir().unwrap());
+    let ((relay, pool), file) = (fixture.relayed_pool(), folder.path().join("pool.toml"));
+    pool.save(&file).unwrap();
+    let mut writers = Command::new(std::env::current_exe().unwrap());
+    writers.args(["--exact", std::thread::current().name().unwrap()]).env(POOL_VARIABLE, file);
+    let run = writers.output().unwrap();
+    let said = String::from_utf8([run.stdout, run.stderr].concat()).unwrap();
+    assert!(run.status.success() && said.contains("ok. 1 passed"), "{said}");
+    assert!(relay.connections() <= 1 + 4, "the session ended, or there are too many channels");
+}
+
+fn write_from_fifteen_hundred_threads(pool: &Pool) {
+    let client = Client::connect(pool, Options::default().with_deadline(TIMEOUT)).unwrap();
     let (pages, bytes, together) = (drain(&client), vec![7; PAGE_SIZE], Barrier::new(1_500));
     let mebibyte: Vec<_> = pages.iter().map(|page| WriteRange::new(page, 0, &bytes)).collect();
     let write = || {
@@ -134,7 +153,6 @@ fn fifteen_hundred_writers_share_a_few_channels_and_leave_the_lease_alone() {
             std::thread::Builder::new().stack_size(128 << 10).spawn_scoped(scope, write).unwrap();
         }
     });
-    assert!(relay.connections() <= 1 + 4, "the session ended, or there are too many channels");
     assert_eq!(client.stats().leases_lost, 0);
     eventually(|| client.stats().servers[0].reachable.then_some(()));
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use keelring::{
     Client, Error, Group, Options, PAGE_SIZE, Parcel, ParcelError, ParcelRef, ParcelWriter, Pool,
-    StoreOptions,
+    ServerStats, StoreOptions,
 };
 use quick_cache::{Weighter, sync::Cache};
 pub use read::Range;
@@ -143,12 +143,11 @@ impl Session {
         self.answered_within(self.settings.read_timeout / 2)
     }
 
-    /// The servers that answer, as long as one that has failed a read does not. A client has no session
-    /// with a server that it does not need, and such a server counts as answering.
+    /// The servers that answer, as long as one that has failed a read does not.
     pub fn answering_despite_failure(&self) -> Option<HashSet<usize>> {
         let servers = self.client.get().map(|client| client.stats().servers).unwrap_or_default();
-        let is_well = |&at: &usize| servers[at].reachable || servers[at].problem.is_none();
-        let answering: HashSet<usize> = (0..servers.len()).filter(is_well).collect();
+        let answering: HashSet<usize> =
+            (0..servers.len()).filter(|&at| is_well(&servers[at])).collect();
         let mut failed = self.failed.lock().unwrap();
         failed.retain(|server| !answering.contains(server));
         (!failed.is_empty()).then_some(answering)
@@ -190,6 +189,11 @@ impl Session {
         }
         Ok(outcome?)
     }
+}
+
+/// A client has no session with a server that it does not need, and such a server counts as answering.
+fn is_well(server: &ServerStats) -> bool {
+    server.reachable || server.problem.is_none()
 }
 
 /// Calls again after each report of a lost lease, which is old news to a call that holds no pages.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use keelring::{Busy, Error, Group, ParcelRef, ParcelWriter};
 
-use super::{Session, past_losses};
+use super::{Session, is_well, past_losses};
 
 /// A large file is stored in pieces of this size, and each piece has the whole write timeout. A piece
 /// is written only once it has all its pages, so a full pool refuses most outputs before any is sent.
@@ -41,9 +41,13 @@ impl Session {
         // One call is told of each lease that was lost, however long ago, and can then begin again.
         // If the parcel's server has stayed silent, one of the others gets the parcel.
         let mut outcome = past_losses(store);
-        if matches!(outcome, Err(Error::Busy(Busy::Unreachable(_) | Busy::TimedOut)))
-            && !self.answered_within(Duration::ZERO).is_empty()
-        {
+        let met_silence = match outcome {
+            Err(Error::Busy(Busy::Unreachable(_))) => true,
+            // A seal that has waited for the wardens would only wait again.
+            Err(Error::Busy(Busy::TimedOut)) => !self.client()?.stats().servers.iter().all(is_well),
+            _ => false,
+        };
+        if met_silence && !self.answered_within(Duration::ZERO).is_empty() {
             outcome = past_losses(store);
         }
         if outcome.as_ref().is_err_and(|error| error.is_full() || matches!(error, Error::Busy(_))) {
