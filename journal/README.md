@@ -696,3 +696,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |
 | [history-check-of-copies.md](runs/history-check-of-copies.md) | A check by history of two copies, drains and repairs |
 | [the-29-known-issues.md](runs/the-29-known-issues.md) | What became of each known issue of 325c1a76 |
+| [second-reading-of-the-final-changes.md](runs/second-reading-of-the-final-changes.md) | Three failures of CI, and a review of the fault tests that changed after 24c1a698 |

@@ -249,13 +249,14 @@ impl Stage {
             self.play(&steps.replace("z ", &format!("z:{name} "))).await;
         }
         // No join leads to a namesake whose close was never confirmed, and was then forgotten. An operator ends it.
-        let is_bygone = |(&id, run): (_, &Run)| {
+        let is_bygone = |(&id, run): (&_, &Run)| {
             let has_shares = |it: &Group| !it.shares.is_empty();
             let lives = world.council.state.borrow().groups().get(id).is_some_and(has_shares);
-            lives && run.may_be_forgotten && run.closed_at == Time::MAX
+            (lives && run.may_be_forgotten && run.closed_at == Time::MAX).then_some(id)
         };
-        if self.oracle().runs.iter().any(is_bygone) {
-            self.play("ends").await;
+        let bygone = Vec::from_iter(self.oracle().runs.iter().filter_map(is_bygone));
+        for group in bygone {
+            self.end_group(group).await;
         }
         self.expect_back(world.now() + LEASE + RECLAIM, ms(0)).await;
         // Old disks may bring back a group that has neither a name nor a share.

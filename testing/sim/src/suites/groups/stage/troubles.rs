@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use keelring_protocol::admin::{self, Format, Operator};
-use keelring_protocol::layout::{Slot, SlotState};
+use keelring_protocol::layout::{GroupId, Slot, SlotState};
 use keelring_protocol::map::State;
 
 use super::runner::Runner;
@@ -65,6 +65,14 @@ fn strike(world: &World, facets: &[Rc<Process>], verb: &str, words: &mut Words) 
 }
 
 impl Stage {
+    /// An operator ends a group.
+    pub(super) async fn end_group(&self, group: GroupId) {
+        self.oracle().run(group).end.begin(self.world().now());
+        let end = async move |it: &Operator| it.end_group(group).await.is_ok();
+        while !operator::start(&self.pool, end).outcome().await {}
+        self.closed(group, self.world().now());
+    }
+
     /// Starts the wardens, and their restlessness.
     pub fn open(self: &Rc<Self>) {
         self.saved.borrow_mut().reclaimers = self.pool.iter().map(fleet::start_warden).collect();
@@ -207,10 +215,7 @@ impl Stage {
                 let mut groups = Vec::from_iter(self.oracle().runs.keys().copied());
                 groups.retain(|&it| verb == "ends" || it == self.oracle().named["job"]);
                 for group in groups {
-                    self.oracle().run(group).end.begin(world.now());
-                    let end = async move |it: &Operator| it.end_group(group).await.is_ok();
-                    while !operator::start(&self.pool, end).outcome().await {}
-                    self.closed(group, world.now());
+                    self.end_group(group).await;
                 }
             }
             _ => {
