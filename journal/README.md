@@ -144,6 +144,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 650 | [An overloaded machine must not drown in its own dials](650-overload-costs-no-lease.md) | stands |
 | 630 | [A close outlasts the wardens' disks](630-a-close-outlasts-the-wardens-disks.md) | stands |
 | 631 | [Strays without an index are doubted](631-strays-without-an-index-are-doubted.md) | stands |
+| 692 | [A pair never hangs on one copy of an index](692-a-pair-never-hangs-on-one-index.md) | stands |
 | 632 | [A dead job's pairs wait for an operator](632-a-dead-jobs-pairs-wait-for-an-operator.md) | stands |
 
 ## Reading and writing pages

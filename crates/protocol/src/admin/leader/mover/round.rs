@@ -124,7 +124,10 @@ impl Mover<'_> {
                 (self.store(nonce, &bytes).await?, (bytes.len() / Shelf::BUCKET_LEN) as u32);
             next.insert(number, Shelf { index, buckets, is_moving, ..shelf });
         }
-        if next.values().all(|it| it.buckets == 0 || !it.index.is_empty()) {
+        let is_stored = |(&number, shelf): (&usize, &Shelf)| {
+            shelf.buckets == 0 || self.sight.spread(shelf).0 >= self.racks_needed(number, guests)
+        };
+        if next.iter().all(is_stored) {
             self.change_shelves(|at, shelf| {
                 if shelves.contains(&at) { next.get(&at) } else { shelf }.cloned()
             })
@@ -156,6 +159,19 @@ impl Mover<'_> {
         }
         self.discard(garbage).await;
         Ok(is_done)
+    }
+
+    /// In how many racks a shelf's next index must lie. A pair that can bear the loss of a rack now must
+    /// still do so afterwards, so its move waits for room. A repair takes what it can get.
+    fn racks_needed(&self, number: usize, guests: &[Guest]) -> usize {
+        let sight = &self.sight;
+        let moves_a_pair =
+            guests.iter().any(|it| it.kind.replaces_source && it.kind.copies == Copies::Two);
+        let guards_pairs =
+            sight.map.shelves().get(&number).is_some_and(|it| sight.spread(it).0 > 1)
+                && sight.spread_of(&sight.hosts()).0 > 1
+                && !self.groups(|it| !it.exposure.pairs.is_empty()).is_empty();
+        1 + usize::from((moves_a_pair || guards_pairs) && !planted!("pairs-hang-on-one-index"))
     }
 
     /// Writes an index in as many racks as it needs and can have.
