@@ -16,6 +16,12 @@ play!(
     leader killed 1s; wipe 2; wait 10s; a list; b exit; whole 30s; remove 0; a list"
 );
 
+// The last copy of a part is on a draining server, and only its lost twin's server can take another.
+play!(
+    "moves/last-copy-is-repaired",
+    "2 servers, steady: a join 1h; a pair 0,1; drain 1; wipe 0; wait 10s; whole 0s; a list"
+);
+
 /// `R` stands for any server, `N` for a number, and `X` for a client.
 const FAULTS: [&str; 12] = [
     "X pause 0s~2s",
