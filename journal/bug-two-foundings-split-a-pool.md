@@ -19,7 +19,10 @@ The decisions of the losing map are lost, as those of any history that is set as
 **That fix was not enough.** Its scene passed, but 2 of 144 real pools still split. By the code, formats that run side by side can leave a map that lacks the other server's format, so the two maps share none.
 The leader now also takes a region over if it has taken another whose header names the same founding.
 
-The scene `foundings/rival-wardens` has both cases, each with both orders of revisions.
+At first that rule asked for a foreign map on the region, and 10 of 288 pools split beside a build, and then 2 of 144. The new wardens can adopt the *old* leader's half-finished map, and leave a branch of that.
+With the headers alone deciding, none of 144 pools split beside those last ones, and 0 of 288 more. Both later causes are inferred, since we kept no failed region.
+
+The scene `foundings/rival-wardens` has the first two cases, each with both orders of revisions. The third has no scene.
 
 ## A warden lost its directory
 
