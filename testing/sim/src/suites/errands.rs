@@ -1,5 +1,7 @@
 //! Workers that claim a batch themselves, and that stall or die at each step of that.
 
+mod leftovers;
+
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;

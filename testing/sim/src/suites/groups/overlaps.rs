@@ -1,5 +1,12 @@
 //! A move, a repair or a close overlaps with something else: a long seal, a server that misses the map, or a further loss.
 
+use std::rc::Rc;
+
+use keelring_protocol::client::parcels::Listing;
+
+use super::script::variant;
+use super::stage::{Stage, perform};
+
 // A leaf leaves its slot while the seal goes on, and a later leaf of the parcel gets that slot.
 play!(
     "moves/slot-reused-in-a-seal",
@@ -19,6 +26,10 @@ play!("moves/change-after-a-survey", "5 servers, steady: a join 1h; a pair 0*9,1
 play!("moves/mark-of-a-repair-is-lost", "3 servers, steady: a join 1h; a pair 0,1; a exit; wait 1s; damage 1 root; repair 1; risky; wipe 0; wait 15s;
     [wipe 1|down 1 40s; wait 20s]; b start; b join 1h; b list; wait 30s");
 
+// The same before the leader's next check, or with damage that nobody has found. The pair must not pass for mended.
+play!("moves/last-copy-is-damaged", "3 servers, steady: a join 1h; a pair [0,1|1,0]; a exit; wait 1s; damage 1 root; [wait 0s|repair 1]; risky;
+    wipe 0; wait 3s; [wipe 1|abandon 1]; b start; b join 1h; b list");
+
 // A slow survey meets a pair whose twin has a later format than the map with which the survey began.
 play!("moves/twin-of-a-later-format", "6 servers, steady: a:other join 1h; a:other seal 0*30; a join 1h; a pair 1,3; down 3 60s; wait 30s;
     leader far 800ms from 1 for 5s; rack 2 east; wait 500ms; wipe 0; a insists pair 0,1; wait 2s; leader cut 0 9s; wait 6s;
@@ -31,3 +42,77 @@ play!("moves/lost-number-in-another-rack", "3 servers, steady: rack 0,2 west; ra
 // The pool is founded anew, without its wardens' disks. A member of the old pool's job closes that while a new job runs.
 play!("groups/close-from-an-earlier-pool", "steady, [1 server: let S 0|2 servers: let S 0,1]; 9 times a:other visit 1s; a join 1h; wardens restored 5s;
     blank $S 100ms; wipe $S; wait 25s; b start; b join 1h; [wait 0s|b seal 0]; a may close; c start; c join 1h; b seal 0; c list");
+
+// A group's only servers are lost, before or after the wardens' disks go back. Its job joins again, and must be told.
+// From the large seed on, those disks are older than the group, which is a known issue.
+scene!("groups/old-disks-and-no-share", 0..36, |seed, traced| {
+    let text = "3 servers, steady: [a join 1h; wardens saved; a $P; $L|a join 1h; a $P; wardens saved; $L|a join 1h; a $P; $L; wardens saved];
+        b:other join 1h; b:other close; [wait 0s|a exit]; wait 4s; $D; wardens restored 1s; wait 3s; $E; wait 8s; c start";
+    let text = variant(text, seed);
+    let text = if seed < 2_000_000_000 { text } else { text.replace("wardens saved", "") };
+    let (seal, lost) = [("seal 0", "0"), ("pair 0,1", "0,1")][seed as usize / 6 % 2];
+    let [early, down, late] = match seed / 12 % 3 {
+        0 => ["wipe $S", "", ""],
+        1 => ["abandon $S", "", "wardens restarted 1s"],
+        _ => ["", "down $S 4s", "wipe $S"],
+    };
+    let words = [("$P", seal), ("$L", early), ("$D", down), ("$E", late), ("$S", lost)];
+    let text = words.into_iter().fold(text, |text, (word, steps)| text.replace(word, steps));
+    perform(text + "; risky", seed, traced, false, async |stage| rejoin(stage).await)
+});
+
+// A join reaches wardens that have forgotten the group, while its only server is silent. It may be a late duplicate
+// of the first join. The job then has two groups. Both must say so, and the first must keep its parcel.
+scene!("groups/join-before-the-survey", 0..100, |seed, traced| {
+    let text =
+        "2 servers: wardens saved; a join 1h; a seal 0; down 0 6s; wardens restored 0s; lapsing;
+        [wait 0s|wait 0s|wait 0s|b join 1h]; wait 12s; c start";
+    perform(variant(text, seed), seed, traced, false, async |stage| {
+        rejoin(stage).await;
+        let listing = list(stage, "a").await;
+        if listing.loss.is_none() || listing.parcels.len() != 1 {
+            stage.world().fail("parcel_gone", format!("the first member gets {listing:?}"));
+        }
+        stage.play("sealed 1; ends; sealed 0").await;
+    })
+});
+
+// A leader sleeps as it opens a group's first share, while the others start on old disks. From the large seed on
+// it wakes, and its client seals a parcel of which they know nothing. That is a known issue.
+scene!("groups/leader-outlives-a-cold-start", 0..4, |seed, traced| {
+    perform(
+        "2 servers: a join 1h; b:other join 1h; c start".into(),
+        seed,
+        traced,
+        false,
+        async move |stage| {
+            let (world, disks) = (stage.world(), stage.world().council.state.borrow().clone());
+            stage.play("b:other close; wait 4s; a grab 0; lapsing; & at verb leader 0 0 pause 900ms share; & a may seal; wait 100ms").await;
+            let sleepers =
+                if seed < 2_000_000_000 { Vec::new() } else { world.council.leaders.take() };
+            stage.play("wardens restored 0s").await;
+            world.council.state.replace(disks);
+            world.council.leaders.borrow_mut().extend(sleepers);
+            stage.play("await; wait 1s").await;
+            if stage.runner("a").newest().is_some() {
+                rejoin(stage).await;
+            }
+        },
+    )
+});
+
+/// A list that no oracle judges.
+async fn list(stage: &Rc<Stage>, client: &str) -> Listing {
+    let runner = stage.runner(client);
+    let member = runner.member().expect("it has joined");
+    runner.client().list_group(&member).await.expect("every server answers")
+}
+
+/// The job has sealed a parcel, so `c` must find that or be warned.
+async fn rejoin(stage: &Rc<Stage>) {
+    stage.play("c join 1h").await;
+    let listing = list(stage, "c").await;
+    if listing.loss.is_none() && listing.parcels.is_empty() {
+        stage.world().fail("parcel_gone", "a job gets an empty group, and no warning".into());
+    }
+}
