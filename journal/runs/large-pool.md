@@ -117,3 +117,6 @@ After that no machine is left out of any figure, and every run is reported. A lo
 
 **A further question, written after run 7:** its clients' machines were three quarters full, and a client's pages spread from two servers to four within seconds, which one machine does not show.
 Which rule spreads them, and do 48 machines of clients, with servers of 4 cores, leave enough slack? The choice of machines is made in the same way.
+
+**The last question, written after run 8:** does the final build repeat that run, with seeds 1 to 3 on one cluster of the same shape, and with the final count?
+We start 38 servers and 56 machines of clients, and keep 32 and 48 by the same rule.
