@@ -694,6 +694,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [review-of-the-wardens-and-unwritten-bytes.md](runs/review-of-the-wardens-and-unwritten-bytes.md) | A review of the wardens, and of unwritten bytes |
 | [attack-on-open-takes-positions-and-homes.md](runs/attack-on-open-takes-positions-and-homes.md) | An attack on open takes, the ledger of positions, homes and the event loop |
 | [attack-on-the-final-design.md](runs/attack-on-the-final-design.md) | An attack on repairs, `Empty`, the cold start and errands |
+| [second-attack-on-the-final-design.md](runs/second-attack-on-the-final-design.md) | A second attack: old disks, damaged copies, knocks and leftovers |
 | [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |
 | [history-check-of-copies.md](runs/history-check-of-copies.md) | A check by history of two copies, drains and repairs |
 | [the-29-known-issues.md](runs/the-29-known-issues.md) | What became of each known issue of 325c1a76 |

@@ -87,11 +87,11 @@ impl State {
         if let Command::Adopt { found, .. } = &command
             && !(self.map.is_fixed() && found.is_fixed())
         {
-            self.groups.start_cold(&next, found.revision > self.map.revision);
             // Within an era, a share may be opened just after its server's survey.
             if self.era != era_before {
-                self.groups.demand_proofs();
+                self.groups.demand_proofs(&self.map, &next);
             }
+            self.groups.start_cold(&next, found.revision > self.map.revision);
             if found.is_inherited() && (self.map.is_fixed() || self.map.is_foreign_to(found)) {
                 self.groups.begin_to_inherit();
             }

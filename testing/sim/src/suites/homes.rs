@@ -1,6 +1,7 @@
 //! Pools with more servers than a client has homes.
 
 mod boards;
+mod comebacks;
 mod loads;
 mod outages;
 mod overloads;

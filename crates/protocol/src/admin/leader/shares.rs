@@ -240,7 +240,12 @@ impl Leader {
             let survey = Survey { server, format_id, found, proven, close_word };
             self.change_groups(Change::Survey(survey)).await?;
         }
-        // A repair's mark must outlast its server.
+        self.note_repairs(server, &places).await?;
+        self.mend_labels(conn, all).await
+    }
+
+    /// A repair's mark must outlast its server.
+    pub(super) async fn note_repairs(&self, server: usize, places: &[Place]) -> Result<(), Fault> {
         for at in places.iter().filter(|at| at.word.is_damaged && !planted!("loss-hides-a-repair"))
         {
             let group = at.word.group;
@@ -248,6 +253,6 @@ impl Leader {
                 self.change_groups(Change::Damaged { group, server }).await?;
             }
         }
-        self.mend_labels(conn, all).await
+        Ok(())
     }
 }

@@ -30,7 +30,7 @@ use self::search::{Findings, Scope, Search};
 use super::board::{LOOK, Level, Reader, SMALL_POOL};
 use super::cache::Refiller;
 use super::servers::{KnownPool, Need};
-use crate::base::timing::{RENEWAL, TICK};
+use crate::base::timing::{LEASE, RENEWAL, TICK};
 use crate::layout::{ClientId, ServerState};
 use crate::{Connection, Instant, Runtime, ServerId, planted};
 
@@ -69,6 +69,8 @@ struct State {
     unserved_since: Option<Instant>,
     /// Until when the other servers count as dry.
     dry_until: Instant,
+    /// When a home first answered, since the client was cut off.
+    heard_at: Option<Instant>,
 }
 
 impl Homes {
@@ -92,6 +94,7 @@ impl Homes {
             asked,
             unserved_since,
             dry_until,
+            heard_at: None,
         });
         let ((reader, crowd), temper) = (Default::default(), fastrand::Rng::with_seed(id.0).f64());
         Homes { pool, refiller, runtime, reader, crowd, temper, is_large: Cell::new(false), state }
@@ -277,7 +280,11 @@ impl Homes {
         let is_pressed = appetite.unserved_for.is_some()
             || !state.hosts.0.values().any(|host| host.seen.is_some() && host.lends(now));
         let (mut lenders, is_cut_off) = (0, state.hosts.is_cut_off());
-        self.pool.is_coming_back.set(state.hosts.homes().any(|it| it.is_returning));
+        // A home that needs over a lease to come back is too slow to lend.
+        let is_returning = state.hosts.homes().any(|it| it.is_returning);
+        state.heard_at = state.heard_at.or(is_returning.then_some(now)).filter(|_| is_cut_off);
+        let is_early = |at| now < at + LEASE || planted!("slow-home-stops-the-knocks");
+        self.pool.is_coming_back.set(is_returning && state.heard_at.is_some_and(is_early));
         let favourites = &state.choice.order[..state.choice.order.len().min(HOMES)];
         state.hosts.0.retain(|&server, host| {
             let (record, is_listed) = (&self.pool.servers[server], self.pool.has(server.get()));
@@ -293,7 +300,8 @@ impl Homes {
                 () => is_called.then_some(Need::Session),
             };
             let is_urgent = is_called || is_pressed && host.lends(now) || !self.is_large.get();
-            let is_special = is_called || favourites.contains(&server);
+            let has_answered = host.is_returning && !planted!("fenced-client-only-knocks");
+            let is_special = is_called || has_answered || favourites.contains(&server);
             record.is_long_shot.set(
                 is_cut_off
                     && host.is_down

@@ -160,7 +160,7 @@ impl Groups {
         self.clients.insert(id, client);
     }
 
-    fn find_or_make(&mut self, label: Label, random: u64) -> Option<GroupId> {
+    pub(super) fn find_or_make(&mut self, label: Label, random: u64) -> Option<GroupId> {
         if let Some(id) = self.named(&label.name) {
             let group = self.living.get_mut(&id)?;
             if label.keep > group.label.keep && !planted!("longer-keep-time-ignored") {

@@ -60,8 +60,8 @@ pub struct Groups {
     /// The last serial that the disks had then, and whether a server has shown them to be old.
     remembered: u64,
     has_forgotten: bool,
-    /// The groups on those disks of which no live share has been found yet.
-    unproven: BTreeSet<GroupId>,
+    /// The groups on those disks of which no live share has been found yet, and whether a loss could explain that.
+    unproven: BTreeMap<GroupId, bool>,
     /// Until an upgraded pool has been surveyed, the groups that were found so far.
     inherited: Option<BTreeSet<GroupId>>,
     /// The servers and groups of the shares that would have lapsed at the last tick, had they been shut.

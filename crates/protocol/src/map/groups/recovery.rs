@@ -4,6 +4,7 @@
 //! leader has read its shares, and no list is given meanwhile. A share that the wardens do not know proves
 //! that they have forgotten something. They take it in, and flag every group as partly lost. So they do if
 //! a server has a later map or close word. A group of theirs that has no live share may then have been closed, so it ends.
+//! If it may have lost its shares instead, an empty group that is partly lost takes its name.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -63,7 +64,7 @@ impl Groups {
             if was_unsurveyed && self.inherited.is_some() {
                 self.doubt_all(server);
             }
-            for group in self.living.values_mut() {
+            for (id, group) in &mut self.living {
                 let is_unknown = was_unsurveyed && group.label.born <= self.started_at;
                 let is_lost = !is_orderly || planted!("retired-is-lost");
                 if is_lost
@@ -71,6 +72,7 @@ impl Groups {
                     && !planted!("lost-share-goes-unnoted")
                 {
                     group.lost_on = Some(server);
+                    self.unproven.entry(*id).and_modify(|may_be_lost| *may_be_lost = true);
                 }
                 group.shares.remove(&server);
                 group.exposure.retire(server);
@@ -117,10 +119,12 @@ impl Groups {
         }
     }
 
-    /// Hears that the groups come from disks.
-    pub(in crate::map) fn demand_proofs(&mut self) {
-        self.unproven =
-            self.living().filter(|it| it.1.label.name != INDEXES).map(|it| it.0).collect();
+    /// Hears that the groups come from disks, which had the map from `before`.
+    pub(in crate::map) fn demand_proofs(&mut self, before: &Map, after: &Map) {
+        let memory = |map: &Map, at| (map.lists(at), map.latest_format_id(at));
+        let has_changed = after.servers.keys().any(|&at| memory(before, at) != memory(after, at));
+        let groups = self.living().filter(|it| it.1.label.name != INDEXES);
+        self.unproven = groups.map(|(id, it)| (id, has_changed || it.lost_on.is_some())).collect();
     }
 
     /// Makes all later serials higher than one that a server has. Garbage must leave room above it.
@@ -130,7 +134,7 @@ impl Groups {
 
     /// Whether a group is known only from disks that may be old.
     pub(crate) fn is_unproven(&self, id: GroupId) -> bool {
-        self.unproven.contains(&id)
+        self.unproven.contains_key(&id)
     }
 
     /// Whether those disks are old. The group gets no parcel then, since a later job may have joined it.
@@ -143,10 +147,24 @@ impl Groups {
         if self.unsurveyed.is_empty() {
             let unproven = std::mem::take(&mut self.unproven);
             if std::mem::take(&mut self.has_forgotten) && !planted!("closed-group-lives-again") {
-                unproven.into_iter().for_each(|id| self.end(id));
+                unproven.into_iter().for_each(|(id, may_be_lost)| self.give_up(id, may_be_lost));
             }
         }
         self.forget(Vec::from_iter(self.remnants.keys().chain(self.bygones.keys()).copied()));
+    }
+
+    /// Ends a group that has no live share. A job that comes back for its parcels must hear if they `may_be_lost`.
+    fn give_up(&mut self, id: GroupId, may_be_lost: bool) {
+        let Some(Group { label, lost_on, .. }) = self.get(id).cloned() else { return };
+        let had_the_name = self.named(&label.name) == Some(id);
+        self.end(id);
+        if may_be_lost && had_the_name && !planted!("lost-group-passes-for-closed") {
+            let random = (id.0 ^ self.serial).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
+            let heir = self.find_or_make(Label { born: self.serial, ..label }, random);
+            if let Some(heir) = heir.and_then(|it| self.living.get_mut(&it)) {
+                (heir.lost_on, heir.left) = (heir.lost_on.or(lost_on), Left::Lately(self.serial));
+            }
+        }
     }
 
     /// Whether a place says something that the wardens do not know.

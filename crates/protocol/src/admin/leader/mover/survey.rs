@@ -9,7 +9,7 @@ use super::indexes::{Indexes, Unread};
 use super::porter::has_porter;
 use super::sight::{PARTS_AT_ONCE, Sight, spot_of};
 use crate::admin::leader::Leader;
-use crate::client::parcels::heads;
+use crate::client::parcels::{heads, read_places};
 use crate::connection::steps;
 use crate::layout::{Copies, GroupId, Head, Name, ServerState, SlotState, Spot};
 use crate::map::Map;
@@ -148,6 +148,10 @@ pub(super) async fn survey(
                 found.garbage.extend((!is_used).then_some(source));
                 continue;
             }
+            // A damaged head names no twin, and may be the last copy.
+            if head.nonce == 0 && !planted!("damaged-copy-is-whole") {
+                found.unsettled.insert(group);
+            }
             let has_name =
                 |spot: Option<Spot>| spot.map_or(head.birth.is_none(), |it| it == source);
             match indexes.find(sight, head.name(source)).map(has_name) {
@@ -164,6 +168,10 @@ pub(super) async fn survey(
                 },
             }
         }
+    }
+    // A copy that a repair has discarded names no twin either.
+    if has_pairs && !planted!("discarded-copy-is-whole") {
+        leader.note_repairs(server, &read_places(conn).await?).await?;
     }
     Ok(found)
 }
