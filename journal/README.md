@@ -144,6 +144,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 650 | [An overloaded machine must not drown in its own dials](650-overload-costs-no-lease.md) | stands |
 | 630 | [A close outlasts the wardens' disks](630-a-close-outlasts-the-wardens-disks.md) | stands |
 | 631 | [Strays without an index are doubted](631-strays-without-an-index-are-doubted.md) | stands |
+| 692 | [A pair never hangs on one copy of an index](692-a-pair-never-hangs-on-one-index.md) | stands |
 | 632 | [A dead job's pairs wait for an operator](632-a-dead-jobs-pairs-wait-for-an-operator.md) | stands |
 
 ## Reading and writing pages
@@ -693,6 +694,8 @@ These are records of runs, and the throwaway programs that made some of them.
 | [review-of-the-wardens-and-unwritten-bytes.md](runs/review-of-the-wardens-and-unwritten-bytes.md) | A review of the wardens, and of unwritten bytes |
 | [attack-on-open-takes-positions-and-homes.md](runs/attack-on-open-takes-positions-and-homes.md) | An attack on open takes, the ledger of positions, homes and the event loop |
 | [attack-on-the-final-design.md](runs/attack-on-the-final-design.md) | An attack on repairs, `Empty`, the cold start and errands |
+| [second-attack-on-the-final-design.md](runs/second-attack-on-the-final-design.md) | A second attack: old disks, damaged copies, knocks and leftovers |
 | [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |
 | [history-check-of-copies.md](runs/history-check-of-copies.md) | A check by history of two copies, drains and repairs |
 | [the-29-known-issues.md](runs/the-29-known-issues.md) | What became of each known issue of 325c1a76 |
+| [second-reading-of-the-final-changes.md](runs/second-reading-of-the-final-changes.md) | Three failures of CI, and a review of the fault tests that changed after 24c1a698 |
