@@ -65,3 +65,8 @@ A put that had timed out was tried again in case its server was silent, although
 `MapOutput.staggered` rotates the list of outputs, so each is read once, and each frame is checked against its own map's id.
 A retry can see another order, if outputs have moved to files or their compressed sizes have changed. Spark's own reader promises no order either: it sorts after the read, and before it deals rows in turn.
 A shuffle to one partition, as for a limit, begins at the first map. Shuffles of RDDs are not rotated. This was read from the code, and no trial forced another order.
+
+## A third reading
+
+Somebody else read this review's own three changes. The 1,500 writers keep their load and all their assertions, and the parent demands that exactly one test ran.
+Spark's check now makes the join that it had only claimed. The plays' clean-up ends fewer groups than before. None is weaker.
