@@ -56,6 +56,6 @@ Each has a row in [the known issues](../../docs/known-issues.md), and a test tha
 | What happens | Why it is not fixed |
 |---|---|
 | The wardens' disks are older than a group, and all its servers are lost. Its job finds an empty group, with no warning. | Nothing is left that knows the name. Every new group would have to be `PartlyLost` for a week. |
-| A leader is paused as it opens a group's first share, while the others start on old disks. It wakes, and its client seals a parcel. A joiner gets an empty group, until the next check finds the share within 10 s. | It needs a cold start and a survey before the client gives up on the old leader. That failed in 16 of 16 runs with an instant start and a pause of 0.9 s, and not in one with a pause of 2 s. A *dead* leader's late CAS only opens an empty share. A fence on each free place would end it. |
+| A leader is paused as it opens a group's first share, while the others start on old disks. It wakes, and its client seals a parcel. A joiner gets an empty group, until the next check finds the share within 10 s. | It needs a cold start and a survey before the client gives up on the old leader. That failed in 16 of 16 runs with an instant start and a pause of 0.9 s, and not in one with a pause of 2 s. A *dead* leader's late CAS only opens an empty share. A fence on each free place would end it. Asking the majority again after the CAS would not, because a client also finds an open share by itself. |
 | A client that has lost over twelve servers, and is 40 ms away, needed 12 s to over 20 s to use one that was back. A slow home delays a near client by up to 5 s. | [650](../650-overload-costs-no-lease.md) chose brief knocks and their pause, to save leases. Knocks could last as long as the client's last handshakes. |
 | When a client's homes and stand-ins all fall silent, it tries eight further servers a second. The last of 20 took up to 1.9 s. | More dials at once are what drowned the overloaded machines. |
