@@ -119,3 +119,9 @@ def slow_home_pauses_the_knocks() -> None:
 def last_server_is_tried_late() -> None:
     """The same for a near client, if that server is back after under 0.7 s."""
     require_seed("homes/comeback", 2000000002)
+
+@expected_to_fail(r"is still in job 1")
+def joiner_passes_for_a_dead_member() -> None:
+    """The leader reads the seats between a join's two steps, while the holder word still names a dead member.
+    That member's group must still end 5 s after its keep time."""
+    require_seed("hazards", 1100006076)

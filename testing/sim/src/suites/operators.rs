@@ -21,6 +21,7 @@ use crate::checker::Checker;
 use crate::run::faults::{restart_blank, slow_link};
 use crate::run::lifecycle::{self, expect};
 use crate::world::World;
+use crate::world::council::Trap;
 use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
@@ -43,6 +44,11 @@ scene!(
     |seed, traced| play(SCRIPTED.start + seed % 20, traced, Kind::CutBoth),
     reaches["add_repeated"]
 );
+
+scene!("operators/overtaken-addition", 0..8, |seed, traced| {
+    let pool = vec![Scenario::calm(seed, 24, 2, 1, 8); 3];
+    World::run_pool(pool, traced, overtake_an_addition)
+});
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     play(seed, traced, Kind::Reset)
@@ -284,6 +290,40 @@ async fn add_a_server_that_has_become_a_member(pool: &[Rc<World>]) {
     if let Err(error) = outcome {
         world.fail("stuck", format!("a second addition fails: {error:?}"));
     }
+}
+
+/// The leader is held up between a forced addition's reservation and its answer. Meanwhile an earlier addition
+/// of that node ends, and a client begins to use it. The checker objects if that client loses its lease.
+async fn overtake_an_addition(pool: &[Rc<World>]) {
+    let world = found_without_the_last(pool).await;
+    let (address, format) = (address(world), Format { force: true, ..lifecycle::shape(world) });
+    world.sleep(ms(4_000)).await;
+    world.is_removed.set(false);
+    let add = async move |it: &Operator| it.add(&address, &format).await;
+    let trap = Rc::new(Trap { points_left: 1.into(), ..Trap::default() });
+    let has_formatted = Rc::<Signal>::default();
+    let (signal, awaited, own) = (has_formatted.clone(), trap.clone(), add.clone());
+    let early = operator::start(pool, async move |it: &Operator| {
+        let wait = async {
+            signal.raise();
+            awaited.sprung.wait().await;
+        };
+        own(&Operator { wardens: &wardens::Tapped::new(it.wardens, 6, wait), ..*it }).await
+    });
+    has_formatted.wait().await;
+    let (council, armed) = (world.council.clone(), trap.clone());
+    let late = operator::start(pool, async move |it: &Operator| {
+        let arm = async { _ = council.trap.replace(Some(armed)) };
+        add(&Operator { wardens: &wardens::Tapped::new(it.wardens, 2, arm), ..*it }).await
+    });
+    _ = early.outcome().await;
+    world.lends_since.set(Some(world.now()));
+    expect_seats(world, &[Client::start_on(pool, Policy::PLAIN).remove(world.index)]).await;
+    trap.released.raise();
+    if let Err(error) = late.outcome().await {
+        world.fail("stuck", format!("a second addition fails: {error:?}"));
+    }
+    world.sleep(NOTICE).await;
 }
 
 /// Several operators add one server. Some clients' files list that server too early.

@@ -102,3 +102,7 @@ play!(
     "3 servers, steady: a join 1h; a grab 2;
     & at point [#4] 8s then abandon 2 then add 2 then wait 2s; a may seal; await; a list"
 );
+
+// A server is repaired and removed while the leader cannot see the repair's mark.
+play!("groups/unseen-repair", "2 servers, steady: a join 1h; a seal 0; a seal 1; damage 1 root; a exit; wait 1s; leader cut 1 1h;
+    repair 1; drain 1; remove 1; off 1; b start; b join 1h; b list");
