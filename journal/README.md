@@ -697,5 +697,6 @@ These are records of runs, and the throwaway programs that made some of them.
 | [second-attack-on-the-final-design.md](runs/second-attack-on-the-final-design.md) | A second attack: old disks, damaged copies, knocks and leftovers |
 | [second-reading-of-copies-and-leases.md](runs/second-reading-of-copies-and-leases.md) | A review of the fault tests that changed after 916cbd94, and of the chosen lease |
 | [history-check-of-copies.md](runs/history-check-of-copies.md) | A check by history of two copies, drains and repairs |
+| [history-check-of-the-final-design.md](runs/history-check-of-the-final-design.md) | A check of commit 35f86110 by its history, on 4 and 32 servers |
 | [the-29-known-issues.md](runs/the-29-known-issues.md) | What became of each known issue of 325c1a76 |
 | [second-reading-of-the-final-changes.md](runs/second-reading-of-the-final-changes.md) | Three failures of CI, and a review of the fault tests that changed after 24c1a698 |
