@@ -619,7 +619,8 @@ These are records of runs, and the throwaway programs that made some of them.
 | [review-of-changed-tests.md](runs/review-of-changed-tests.md) | The same review for the tests and checkers that changed after f0d1979 |
 | [window-on-32-machines.md](runs/window-on-32-machines.md) | Every run of the new refill policy on real machines |
 | [timer-on-32-machines.md](runs/timer-on-32-machines.md) | The same workloads after the timer and the rotation |
-| [nine-million-seeds.md](runs/nine-million-seeds.md) | The last campaign of fresh seeds, and each seed that failed |
+| [a-million-seeds.md](runs/a-million-seeds.md) | The last campaign of fresh seeds, and the cause of each failure |
+| [nine-million-seeds.md](runs/nine-million-seeds.md) | An earlier campaign of fresh seeds, and each seed that failed |
 | [simulator.md](runs/simulator.md) | Millions of seeds, and cold grabs in simulated time |
 | [charts/](runs/charts/), [readme-demo.txt](runs/readme-demo.txt) | The reports behind the charts of the page on performance, and behind the README's demonstration |
 | [links/](runs/links/) | Transfers over real TCP on full and lossy links, and the program of decision 134 |
