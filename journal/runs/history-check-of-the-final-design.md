@@ -6,7 +6,7 @@ The checker wrote none of the product, and read its code only to explain failure
 
 ## What was found
 
-The first two were found before 35f86110, and are fixed there. The next three remain, and the manual now states them.
+The first two were found before 35f86110, and are fixed there. The next three remain, and are [known issues](#the-open-bugs-have-tests).
 
 | What users see | Cause | Outcome |
 |---|---|---|
@@ -21,6 +21,17 @@ Three kinds of lateness in the earlier trials are **not traced**. None came back
 - Seven confirmed pages reached no thread for at least 1.5 s, in an exhausted pool of 32 on a machine that did not stall. The asking client got other pages meanwhile, and the record cannot show whether another had claimed these.
 - In two runs, eight calls on healthy servers failed, and the four that we looked at were writes. The machine's load was over 60, and our relay had no priority yet.
 - One grab was 131 ms past its deadline, on full cores.
+
+### The open bugs have tests
+
+The checker first stated these three as limits in the manual. A second reader moved them to [the known issues](../../docs/known-issues.md), with tests that are expected to fail.
+
+- **`Gone`, and then read.** The scene `pairs/reads-while-a-group-ends` confirms the inferred cause, for a close and for an expiry. In each case the leader is cut off from one server, so the group ends there last.
+  The bug needs a third condition: the reader cannot promptly reach the copy that is left. [It then takes the missing root for a free](../../crates/protocol/src/client/parcels/lookup.rs), since a free marks both roots first. A group's end does not.
+  All of 40 such seeds failed. All of 200 passed that had one copy, or a reader that reaches both servers.
+- **The blank node.** In [its test](../../testing/known-issues/blank_stop.py), it is still out after 25 s. When we ran the same steps in the old IPC namespace, the wardens formatted it.
+- **The stream's read.** The manual of 325c1a76 said of parcels and streams that the `deadline` is "how long a call may take in all", and the C header still says so. So this breaks a promise.
+  In [its test](../../testing/known-issues/long_stream_read.py), a read of 64 MiB succeeds after 5 s, with a deadline of 2 s. It is no regression, since that commit's reader also began a deadline for each chunk.
 
 ## The histories
 
@@ -84,7 +95,17 @@ These rules became looser after a run had broken them.
 | A change of leader within 4 s of a group's last member costs 6 s, and not 3. | They allow an election, and the lease that had passed. |
 | A seal may give `PartlyLost` after three racks were lost. | [Strays are then doubted](../631-strays-without-an-index-are-doubted.md). |
 | A format is repeated while half of the other servers are down. | Its refusal is documented. |
-| Two copies may be `Gone` and then read, while their group is ending. | This is the new limit above. The count of 31 is by the stricter rule. |
+| Two copies may be `Gone` and then read, while their group is ending. | This is the open bug above. The count of 31 is by the stricter rule. |
+
+A second reader compared the code of those five rules with [the promises](../../docs/promises.md). The histories were not judged again.
+
+| The rule | Do the promises allow it? |
+|---|---|
+| A cold start | **Yes.** They said so at 24c1a698, before this check. The judge adds 3 s for the election to their 3 or 30 s. |
+| A change of leader | **Yes, but the rule is wider.** They allow the time without a leader, and only as much of the lease as had passed. The judge always gives 6 s, so it can excuse up to 3 s too much after an early change. |
+| A seal's `PartlyLost` | **Yes, but the rule is wider.** They need all copies of an index to be lost along with the leader, and [the guide](../../docs/parcels.md#how-it-works) names only seals on a server that was silent meanwhile. The judge checks neither. It excuses every seal once three racks have been wiped, however far apart. |
+| A repeated format | **They say nothing of it,** so no promise is weakened. The refusal is deliberate, but the manual stated it only for `remove --force`. It now does for a format too. The judge repeats up to 12 times on that message, without checking that half of the servers were down. |
+| `Gone`, and then read | **No.** The only sentence that allowed it was added at 89148063, after 24c1a698, and is now a known issue. Promises 6 and 7 do not forbid it in so many words, but every documented cause of `Gone` is final. The stricter rule is the right one, and one history of 32 fails. |
 
 **Our own mistakes** spoiled several trials. Wiping server 2 also deleted the files of servers 20 to 29. Relayed nodes lacked `--relayed`, our formats raced those of the wardens, and a client's wait for a completion ran out during a pause of 35 s.
 

@@ -168,3 +168,33 @@ play!(
     "pairs/expiry-beside-silence",
     "3 servers, steady: a join 4s; a pair 0,1; [wait 0s|a seal 1]; down 1 20s; a crash; lapsing; wait 14s; b may within 3s free 0; wait 7s; b read 0"
 );
+
+// A group ends on server 1 before it ends on server 0, and what was `Gone` must stay so. From the large seed on,
+// the parcel has two copies and its reader loses sight of server 0 for a while, which is a known issue.
+scene!("pairs/reads-while-a-group-ends", 0..4, |seed, traced| {
+    let end = ["a may close", "a leave then lapsing"][seed as usize % 2];
+    let (seal, fault) = match seed {
+        2_000_000_000.. => ("pair 0,1", ["b cut 0 12s", "down 0 12s"][seed as usize % 2]),
+        _ => [("seal 0,1", "b cut 0 12s"), ("pair 0,1", "wait 0s")][seed as usize / 2 % 2],
+    };
+    let text = format!(
+        "3 servers: a join 4s; a {seal}; b read; leader cut 0 16s; {fault}; wait 2s; & {end}"
+    );
+    perform(text, seed, traced, false, async |stage| {
+        let (reader, world, mut was_gone) = (stage.runner("b"), stage.world(), false);
+        let until = world.now() + ms(25_000);
+        while world.now() < until {
+            match reader.read(0).await {
+                Ok(true) if was_gone => {
+                    return world.fail("parcel_risen", "a parcel was gone, and is read".into());
+                }
+                Ok(is_there) => was_gone = !is_there,
+                Err(_) => {}
+            }
+            world.sleep(ms(50)).await;
+        }
+        if !was_gone {
+            world.fail("stuck", "a parcel outlives its group".into());
+        }
+    })
+});
