@@ -627,6 +627,8 @@ These are records of runs, and the throwaway programs that made some of them.
 | [rdma/](runs/rdma/) | Loads that were run on the stand-in for a NIC |
 | [starved/](runs/starved/) | The load generator of decision 76 |
 | [tuning/](runs/tuning/) | What the performance model showed when each tuning number was taken out |
+| [plots/](runs/plots/) | The charts of the first client's performance |
+| [420/](420/), [521/](521/), [572/](572/), [592/](592/), [602/](602/), [661/](661/), [662/](662/), [670/](670/), [671/](671/), [672/](672/) | The programs and patches of the decisions with those numbers |
 | [history-check-after-the-fixes.md](runs/history-check-after-the-fixes.md) | A check of commit a66b351 by its history |
 | [history-check-of-216e394.md](runs/history-check-of-216e394.md) | A check of commit 216e394 by its history |
 | [history-check-of-2279c50.md](runs/history-check-of-2279c50.md) | A check of commit 2279c50 by its history |
