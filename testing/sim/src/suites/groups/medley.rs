@@ -106,3 +106,10 @@ play!(
 // A server is repaired and removed while the leader cannot see the repair's mark.
 play!("groups/unseen-repair", "2 servers, steady: a join 1h; a seal 0; a seal 1; damage 1 root; a exit; wait 1s; leader cut 1 1h;
     repair 1; drain 1; remove 1; off 1; b start; b join 1h; b list");
+
+// A member takes a seat after its last call, and is cut off from that server. The leader cannot see its other seat.
+play!(
+    "groups/later-seat-is-lost",
+    "2 servers, steady: down 0 5s; a start; a join 6s; wait 7s; a seal 0;
+    leader cut 1 30s; a cut 0 25s; wait 35s; a list"
+);
