@@ -1,5 +1,7 @@
 # The large pool
 
+The final build is in [the second series](#a-second-series). The first series lost [far more leases](../650-overload-costs-no-lease.md#the-problem) than its table shows.
+
 ## The question, written before any machine was borrowed
 
 One machine of 32 cores is nearly full with `wide`, which has 2,560 clients and 25 M pages/s. The large pool has four times as much of each.
@@ -120,3 +122,77 @@ Which rule spreads them, and do 48 machines of clients, with servers of 4 cores,
 
 **The last question, written after run 8:** does the final build repeat that run, with seeds 1 to 3 on one cluster of the same shape, and with the final count?
 We start 38 servers and 56 machines of clients, and keep 32 and 48 by the same rule.
+
+## What the second series showed
+
+**In three runs of the final build, the fleet held its rate, broke no promise, and lost no lease but those of the clients that were cut off. Two runs met the target of 0.1%, and none met every target.**
+The worst client and the longest `close` missed theirs in all three. The fleet was back at 100 M pages/s about 3 s after the return.
+
+The gain over the first series is not the code's alone. Runs 8 to 11 had 518 cores in place of 358, and the worst machines were given up beforehand.
+Run 7 had the old shape and most of the new code. It lost far fewer leases than run 6, whose machines were slow too, but missed more.
+
+The fabric is emulated, as before, with a least round trip of 2 ms. One page in 10,000 is written and read back. The clients use Rust, have no privileges, and grab 256 pages at each wake-up.
+One rack and an eighth of the clients' machines fell silent from 14 to 34 s, and all wardens lost their power from 50 to 55 s. Runs 9 to 11 followed each other on one pool, with `--count-after 25`.
+A start before run 7 ended at once, because our script did not wait for the format.
+
+| | Target | 7 | 8 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|
+| Build; seed | | 7c498dc3; 1 | a draft with logging; 1 | 35f86110; 1 | 35f86110; 2 | 35f86110; 3 |
+| Machines of clients; a server's cores | | 32; 3 | 48; 4 | 48; 4 | 48; 4 | 48; 4 |
+| Most stolen in the calibration: kept; given up, % | | 28; 58 | 18; 38 | 21; 59 | the same | the same |
+| A write or read under load: median; p99, ms | | 14; 210 | 2.4; 19 | 2.2; 38 | 2.5; 42 | 2.4; 36 |
+| Grabbed; returned to the ring, M pages/s over the whole run | | 93; 77 | 94; 91 | 96; 91 | 96; 91 | 96; 92 |
+| Missed | 0.1 | **1.45** | 0.041 | 0.040 | **0.25** | 0.065 |
+| In the worst second | 1 | **5.6** | 0.54 | 0.24 | **3.4** | 0.40 |
+| By the worst client with 1,000 grabs | 1 | **84** | **7.5** | **24** | **62** | **26** |
+| A grab's p99, us | 12 | 1.4 | 1.2 | 1.2 | 1.2 | 1.2 |
+| Grabs over 1 ms | 0.1 | 0.003 | 0.0002 | 0.0003 | 0.0004 | 0.0004 |
+| Returns over 1 ms | 0.1 | **0.15** | 0.012 | 0.019 | 0.023 | 0.021 |
+| Grabs over 50 ms late | 1 | **7.4** | 0.30 | 0.55 | **1.15** | 0.44 |
+| Refused | 0.01 | **0.18** | 0.008 | 0.003 | 0.002 | **0.021** |
+| Returns through the ring | 90 | **84** | 98 | 97 | 97 | 97 |
+| The pool in reserves | 4 | 2.9 | 2.8 | 2.8 | 2.8 | 2.9 |
+| A client's connections | 16 | **16.9** | 13.9 | 14.5 | 14.8 | 14.4 |
+| Its round trips a second | | 44 | 20 | 24 | 25 | 21 |
+| The busiest server, over the mean | 2 | 1.3 | 1.2 | 1.2 | 1.2 | 1.2 |
+| Clients that had used the lost rack | 50 | 48 | 29 | 33 | 36 | 31 |
+| A brief client's `connect`: median; longest, s | 2 | 0.30; **2.9** | 0.06; 0.5 | 0.07; 0.8 | 0.09; 0.9 | 0.07; 1.3 |
+| Its `close` | 1 | 0.31; **3.9** | 0.03; 0.4 | 0.04; **1.3** | 0.05; **1.8** | 0.04; **1.2** |
+| The longest `connect` when the whole fleet starts, s | 0.5 | **0.9** | **1.6** | **1.2** | **1.3** | **1.4** |
+| Background cores | | 71 | 36 | 40 | 42 | 37 |
+| Leases lost that the cut does not explain | 0 | **19 or more** | 0 | 0 | 0 | 0 |
+| `lost` | 0 | **50 M**, see below | not judged | 0 | 0 | 0 |
+| `double_hold` | 0 | 0 | **158,957**, see below | 0 | 0 | 0 |
+| From the wardens' restart to their next decision, s | | 2.3 | 0.6 | 0.7 | 2.2 | 0.7 |
+
+In every run, a limit that was set just before the power cut was still there. No page was corrupted.
+
+## The violations of runs 7 and 8
+
+- **Run 7's leases.** Two belonged to background threads that waited 6 and 8 s of 8 for a core. The others were new leases on the returning machines, [probably lost to our own log](../650-overload-costs-no-lease.md#wrong-guesses).
+  We counted those in the logs of two machines. The checker convicted two, and saw only two more as caused by overload: a lease that never served looks to it like one that the cut ended. For runs 8 to 11, we searched every log.
+- **Run 7's `lost`** was nearly all on one server, whose host took half of its cores. We believe that the drain had not finished there, but the cluster was gone before we could check. A machine whose drain is not dry now says so, and `lost` is then not judged.
+- **Run 8's `double_hold` was the lab's bug.** Workers on the returning machines panicked, and so dropped their pages without telling the ownership table. Every client that was said to have had such a page had panicked. Those machines' records end without a close, and they offered less load after the return.
+
+## Where the final runs missed
+
+- About 0.035% of the grabs were slow, on every machine and at all times.
+- **Run 10:** nearly all the rest were dropped on one machine, from 20 to 25 s, because its threads were over a second behind. That is one turn of the busiest client, which makes 740 blocking transfers a second on eight threads, and cannot keep up if those take 11 ms. We did not trace it further.
+- **Run 11:** the same machine had 99.9% of the refusals, mostly in the first 8 s, and it froze five times in that run.
+- **Run 9:** one client had 85% of the refusals, in the second after the reclaims.
+
+## What the second series does not show
+
+- `late_return` and `late_reclaim` were not judged in the final runs.
+- The returning clients still refill slowly, so the pool was 72 to 76% held in the last 30 s. Their grabs are served, but the workload lets a client grab only at its usual rate.
+- 45 to 57 brief clients in each run could not close. They count as crashed, so their grabs are left out.
+- No run had parcels, a drain or a removal.
+
+The series took about 210 core-hours on three clusters.
+
+## One server, and the whole fleet on one machine
+
+These ran on 32 quiet cores, with 92aec8ae. In one run of `fan-in`, one server of 512 GiB had 1,280 clients, of which 160 were killed.
+It missed 0.035%, and 0.044% in its worst second, refused nothing, and broke no promise. The background took 1.05 cores, and the server 0.31.
+
+**`whole-fleet` did not finish** within our limit of 185 s, in either of two tries. A later try showed that it runs out of 128 GiB of memory at about client 8,400.
