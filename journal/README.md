@@ -614,7 +614,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [first-client-performance.md](runs/first-client-performance.md) | Redis, many machines, recovery and plots, before the cache was rewritten |
 | [main-job-after.md](runs/main-job-after.md) | Uneven traffic, after the cache was rewritten |
 | [main-job-before.md](runs/main-job-before.md) | Uneven traffic, before the cache was rewritten |
-| [large-pool.md](runs/large-pool.md) | 10,240 clients and 32 servers on 67 machines, while an eighth falls silent |
+| [large-pool.md](runs/large-pool.md) | 10,240 clients and 32 servers on up to 83 machines, while an eighth falls silent |
 | [many-machines.md](runs/many-machines.md) | Real networks and real partitions |
 | [review-of-changed-tests.md](runs/review-of-changed-tests.md) | The same review for the tests and checkers that changed after f0d1979 |
 | [window-on-32-machines.md](runs/window-on-32-machines.md) | Every run of the new refill policy on real machines |
