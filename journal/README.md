@@ -691,6 +691,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [seeds-of-6f40454.md](runs/seeds-of-6f40454.md) | Fresh seeds at commit 6f40454 |
 | [cells-on-32-cores.md](runs/cells-on-32-cores.md) | What the cells cost on 32 cores |
 | [in-turn-with-325c1a76.md](runs/in-turn-with-325c1a76.md) | Grabs and transfers of 3089b597, in turn with 325c1a76 |
+| [final-figures.md](runs/final-figures.md) | 35f86110 in turn with 325c1a76, Redis and the first version, and on 4 to 64 servers; the sort and Spark |
 | [forty-seconds-beside-redis.md](runs/forty-seconds-beside-redis.md) | The peak of c9f59cb8 in turn with 325c1a76 and Redis, and eight workloads of dd192ca6 |
 | [homes-in-turn-with-325c1a76.md](runs/homes-in-turn-with-325c1a76.md) | Grabs of 3e9c2582 on 4 to 64 servers, in turn with 325c1a76 and Redis |
 | [review-of-the-restore-and-lease-changes.md](runs/review-of-the-restore-and-lease-changes.md) | A review of the changes to restores, leases, the map and Dask |
