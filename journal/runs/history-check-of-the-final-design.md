@@ -133,3 +133,13 @@ Three more were only in the journal or lacked a row: a lost index, a forgotten c
 - Histories on RDMA, through Rust or Python, or with more than about 15 clients at once.
 - An upgrade, a chosen lease, a team's limit, a machine that is restored with its RAM, and repairs of more than a few dozen MiB.
 - No bug was planted in the product to show that these runs would meet it.
+
+## A census that came too early
+
+`changes --upgraded` failed its census in a fresh clone: a dead job's group still had 1,703 pages 14 s after the deaths, and the audit found them free a moment later.
+We first suspected the leader's checks, which come every 10 s. But `status` showed that a group without members had lost only 4 s of its keep time in the 17 s since the wardens restarted.
+
+Wardens that adopt an upgraded pool let keep times stand still for 30 s, as they do when they have forgotten something, and each killed leader prolongs that. The guide to upgrading now says so.
+The script had passed only where its drains were slow. It failed in three of the four runs whose drains ended within 29 s, and in none of five slower ones.
+
+It now waits until keep times run, and fails if that takes 30 s more. The census and its limits are unchanged, and a second reader agreed. It then passed 16 runs of 16, in which keep times ran from 34 s at the earliest.

@@ -11,13 +11,13 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use keelring::{PAGE_SIZE, ParcelRef};
+use keelring::{PAGE_SIZE, ParcelRef, Pool, admin};
 
 use super::copies::{replace, warden};
 use super::{DIRECTOR, World, wait};
 use crate::api::Client;
 use crate::changes::client::{Worker, connect};
-use crate::changes::record::{Answer, Call, Event, NEVER, OLD_GROUPS, Record, What, now};
+use crate::changes::record::{Answer, Call, Event, NEVER, OLD_GROUPS, Record, SECOND, What, now};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../format-7");
 
@@ -91,6 +91,7 @@ pub fn play(directory: &Path, seed: u64) -> Result<Record> {
                     "a list has {listed:?}"
                 );
             }
+            await_keep_times(world)?;
             wardens.clear();
             let from = now();
             wait(1.0);
@@ -108,6 +109,23 @@ pub fn play(directory: &Path, seed: u64) -> Result<Record> {
     }
     drop(worker);
     world.end(client)
+}
+
+/// Keep times stand still for the first 30 s in which wardens lead an upgraded pool. The census needs them to run.
+fn await_keep_times(world: &World) -> Result<()> {
+    let (pool, end) = (Pool::load(world.path("pool.toml"))?, now() + 30 * SECOND);
+    // This group has never had a member, whose silence would count too.
+    let any_runs = || {
+        admin::groups(&pool).is_ok_and(|all| {
+            all.iter().any(|it| it.label.name == "empty" && it.time_left < it.label.keep)
+        })
+    };
+    while !any_runs() {
+        ensure!(now() < end, "no keep time runs");
+        wait(0.2);
+    }
+    world.say("keep times run");
+    Ok(())
 }
 
 impl Old<'_> {
