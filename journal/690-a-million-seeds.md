@@ -9,7 +9,7 @@ Each new mechanism also had its own storm, so hardly any run mixed two of them.
 
 - **Random scenes get three quarters of the seeds.** The scripts share the rest as they share the tests' seeds. A seed takes about 28 ms, on a busy core of our virtual machine.
 - **Six new storms mix mechanisms:** `homes/parcels`, `homes/errands`, `parcels/errands`, `operations/errands`, `moves/medley` and `moves/races`.
-  We expected most bugs there. That guess was wrong: their first few thousand seeds found only one fault of a checker. Fresh seeds of old scripts found two of the four real bugs.
+  We expected most bugs there. That guess was wrong: their first few thousand seeds found only one fault of a checker. Fresh seeds of old scripts found three of the four bugs below. Later, `moves/races` did find [a loss](692-a-pair-never-hangs-on-one-index.md), and [the million](runs/a-million-seeds.md) found two more.
 - **A script that fails on fresh seeds through its own fault stays as it is.** To mend it would be to loosen a test's limits. The campaign has a list of such failures, each by its scene and its message. It counts and prints them, apart from the others.
 
 ## Speed

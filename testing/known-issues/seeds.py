@@ -120,11 +120,11 @@ def last_server_is_tried_late() -> None:
     """The same for a near client, if that server is back after under 0.7 s."""
     require_seed("homes/comeback", 2000000002)
 
-@expected_to_fail(r"is still in job 1")
+@expected_to_fail(r"1 shares and 1 pages are left")
 def joiner_passes_for_a_dead_member() -> None:
     """The leader reads the seats between a join's two steps, while the holder word still names a dead member.
     That member's group must still end 5 s after its keep time."""
-    require_seed("hazards", 1100006076)
+    require_seed("groups/joiner-in-a-dead-seat", 2000000000)
 
 @expected_to_fail(r"a parcel was gone, and is read")
 def pair_is_gone_and_then_read_in_a_close() -> None:
