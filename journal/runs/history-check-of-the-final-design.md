@@ -143,3 +143,15 @@ Wardens that adopt an upgraded pool let keep times stand still for 30 s, as they
 The script had passed only where its drains were slow. It failed in three of the four runs whose drains ended within 29 s, and in none of five slower ones.
 
 It now waits until keep times run, and fails if that takes 30 s more. The census and its limits are unchanged, and a second reader agreed. It then passed 16 runs of 16, in which keep times ran from 34 s at the earliest.
+
+## The repeat after the last fix
+
+We repeated the check on e0aa0dc2, which has the last change to the product, with seed 2916 and the five looser rules. The judge caught all 34 forgeries at each size.
+
+| Pool | Clean histories | Calls | Faults |
+|---|---|---|---|
+| 4 servers | 18 of 18 | 556,764 | 716 |
+| 32 servers | **13 of 14** | 464,153 | 618 |
+
+Nothing was doubled, lost or corrupted, but **one group ended late.** Its keep time was 7 s, and its last member was evicted from 18.5 s. One of its parcels was still read, with the right bytes, at 33.5 s.
+That member closed its client at 26.2 s, so we infer that the keep time began only then. We did not prove that, and do not know whether e0aa0dc2's extra calls to the wardens caused it.
