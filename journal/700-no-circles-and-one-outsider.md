@@ -53,3 +53,7 @@ identical, over 7.1 million lines, and 11 longer ones were skipped. One seemed t
 and so panicked in a build that checks for overflow.
 
 None of this made `crates/` smaller. Imports and comments added about 260 lines.
+
+## The tests' time on eight cores
+
+From a fresh clone, `scripts/test` took 18 minutes on eight cores of a busy machine, against our aim of 10. The builds took under four, and the simulator's suites ten. The tests that need cores of their own then ran in turn.
