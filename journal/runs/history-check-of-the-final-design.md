@@ -155,3 +155,5 @@ We repeated the check on e0aa0dc2, which has the last change to the product, wit
 
 Nothing was doubled, lost or corrupted, but **one group ended late.** Its keep time was 7 s, and its last member was evicted from 18.5 s. One of its parcels was still read, with the right bytes, at 33.5 s.
 That member closed its client at 26.2 s, so we infer that the keep time began only then. We did not prove that, and do not know whether e0aa0dc2's extra calls to the wardens caused it.
+
+On the same code and an idle machine, one run of `scripts/outsider tidewell --acts storm,lull --seed 4` passed, with no stall and no violation.
