@@ -146,7 +146,7 @@ It now waits until keep times run, and fails if that takes 30 s more. The census
 
 ## The repeat after the last fix
 
-We repeated the check on e0aa0dc2, which has the last change to the product, with seed 2916 and the five looser rules. The judge caught all 34 forgeries at each size.
+We repeated the check on 304f9c23, which has the last change to the product, with seed 2916 and the five looser rules. The judge caught all 34 forgeries at each size.
 
 | Pool | Clean histories | Calls | Faults |
 |---|---|---|---|
@@ -154,6 +154,6 @@ We repeated the check on e0aa0dc2, which has the last change to the product, wit
 | 32 servers | **13 of 14** | 464,153 | 618 |
 
 Nothing was doubled, lost or corrupted, but **one group ended late.** Its keep time was 7 s, and its last member was evicted from 18.5 s. One of its parcels was still read, with the right bytes, at 33.5 s.
-That member closed its client at 26.2 s, so we infer that the keep time began only then. We did not prove that, and do not know whether e0aa0dc2's extra calls to the wardens caused it.
+That member closed its client at 26.2 s, so we infer that the keep time began only then. We did not prove that, and do not know whether 304f9c23's extra calls to the wardens caused it.
 
 On the same code and an idle machine, one run of `scripts/outsider tidewell --acts storm,lull --seed 4` passed, with no stall and no violation.
