@@ -99,7 +99,7 @@ impl Client {
             stream.append(&[])?;
             Ok(RawStream::new(stream, &self.dependents))
         };
-        file_object(py, "Stream", self.client.call(py, start)?)
+        file_object(py, c"Stream", self.client.call(py, start)?)
     }
 
     /// Joins a group, and creates it if it does not exist.
@@ -208,7 +208,7 @@ impl Client {
                 &self.dependents,
             ))
         })?;
-        file_object(py, "Reader", reader)
+        file_object(py, c"Reader", reader)
     }
 
     /// Frees parcels. Freeing one twice is harmless.

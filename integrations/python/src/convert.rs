@@ -1,7 +1,10 @@
 //! Conversions between Python's values and Rust's that several classes need.
 
+use std::ffi::{CStr, c_char};
 use std::time::Duration;
 
+use pyo3::IntoPyObjectExt;
+use pyo3::ffi::PyObject;
 use pyo3::prelude::*;
 
 use crate::error::InvalidError;
@@ -29,14 +32,62 @@ pub fn store_options(full_wait: f64, one_server: bool) -> PyResult<keelring::Sto
 /// Converts a report to dictionaries and lists, with the keys that the `keelring` command prints.
 pub fn report<'py>(py: Python<'py>, value: &impl serde::Serialize) -> PyResult<Bound<'py, PyAny>> {
     let text = serde_json::to_string(value).expect("a report is plain data");
-    py.import("json")?.call_method1("loads", (text,))
+    call_python(c"json", c"loads", &text.into_bound_py_any(py)?)
 }
 
 /// Wraps a raw object in one of the file objects of `keelring/files.py`.
 pub fn file_object<'py>(
     py: Python<'py>,
-    maker: &str,
+    maker: &CStr,
     raw: impl IntoPyObject<'py>,
 ) -> PyResult<Bound<'py, PyAny>> {
-    py.import("keelring.files")?.call_method1(maker, (raw,))
+    call_python(c"keelring.files", maker, &raw.into_bound_py_any(py)?)
+}
+
+/// Calls a function that is written in Python.
+///
+/// Such code may give the GIL up. Before 3.14, an exiting interpreter ends a daemon thread that wants
+/// it back with `pthread_exit`, whose unwinding aborts the process in Rust's frames. So the thread
+/// stops here instead, as it does where PyO3 takes the GIL, and everywhere since 3.14.
+fn call_python<'py>(
+    module: &CStr,
+    function: &CStr,
+    argument: &Bound<'py, PyAny>,
+) -> PyResult<Bound<'py, PyAny>> {
+    // PyO3 declares that these never unwind.
+    unsafe extern "C-unwind" {
+        fn PyImport_ImportModule(name: *const c_char) -> *mut PyObject;
+        fn PyObject_CallMethod(
+            object: *mut PyObject,
+            name: *const c_char,
+            format: *const c_char,
+            ...
+        ) -> *mut PyObject;
+    }
+    let (py, argument) = (argument.py(), argument.as_ptr());
+    // SAFETY: The thread is attached, the strings end in zero, and the format names one live object.
+    // Each call gives a new reference, or null with an exception set.
+    unsafe {
+        let module = stop_at_unwind(|| PyImport_ImportModule(module.as_ptr()));
+        let module = Bound::from_owned_ptr_or_err(py, module)?;
+        let result = stop_at_unwind(|| {
+            PyObject_CallMethod(module.as_ptr(), function.as_ptr(), c"(O)".as_ptr(), argument)
+        });
+        Bound::from_owned_ptr_or_err(py, result)
+    }
+}
+
+fn stop_at_unwind<T>(call: impl FnOnce() -> T) -> T {
+    struct Stop;
+    impl Drop for Stop {
+        fn drop(&mut self) {
+            loop {
+                std::thread::park();
+            }
+        }
+    }
+    let stop = Stop;
+    let result = call();
+    std::mem::forget(stop);
+    result
 }

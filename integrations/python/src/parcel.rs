@@ -147,7 +147,7 @@ impl Group {
         options.deadline = timeout.map(|timeout| seconds("timeout", timeout)).transpose()?;
         let writer =
             Handle::new("writer", self.group.call(py, |group| Ok(group.writer_with(options)))?);
-        file_object(py, "ParcelWriter", RawParcelWriter { writer, _client: self.client.clone() })
+        file_object(py, c"ParcelWriter", RawParcelWriter { writer, _client: self.client.clone() })
     }
 
     /// Makes a parcel of the first `size` bytes of pages, without a copy. The pages are used up.

@@ -1,0 +1,11 @@
+# Python aborted at its exit
+
+**Found by** an independent test of the client libraries. A finished program died of SIGABRT in 102 of 240 exits, if a daemon thread was in `stats()` or `writer()`.
+
+**Cause.** These calls run Python code beneath Rust's frames. Before 3.14, an exiting interpreter ends a thread that wants the GIL back with `pthread_exit`. That unwinds the stack, and Rust aborts. PyO3 guards only the places where it takes the GIL itself.
+
+**Fix.** Reports and file objects are made through `call_python`, which parks the thread when it is unwound, as Python 3.14 does. Building reports without `json` would have left the file objects exposed. The fix adds no work to a call.
+
+**Not covered.** PyO3 itself can run Python code while it converts an argument, such as a `Path`'s `__fspath__`.
+
+**Test.** `tests/test_exit.py` holds a thread in such code during a slow exit. All four cases failed before the fix.
