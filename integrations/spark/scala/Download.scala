@@ -7,10 +7,14 @@ import scala.collection.mutable
 import scala.collection.mutable.ArrayBuffer
 import scala.concurrent.Future
 
+import org.apache.spark.TaskContext
 import org.apache.spark.util.ThreadUtils
 
 /**
  * Extents of parcels, end to end. They are read in windows of one buffer, a few ahead of the caller.
+ *
+ * Spark does not say when it abandons a reader, and one task may abandon thousands. So a download takes buffers
+ * only at its first read, and its task's older downloads then give theirs back. They fetch again if they go on.
  *
  * @param await waits for a window, and turns its failure into the caller's exception
  */
@@ -37,23 +41,25 @@ private class Download(pool: Pool, extents: Iterator[Extent], await: Future[Unit
   starts += length
 
   private val reads = mutable.Map.empty[Int, (ByteBuffer, Future[Unit])]
-  private var isClosed = false
+  private val task = TaskContext.get()
+  private var hasBegun, isClosed = false
   private var position = 0L
 
   /** The window that was read last, and those of its bytes that follow `position`. */
   private var window = 0
   private var rest = Nothing
-  fetch(0)
 
-  def seek(to: Long): Unit = if (to != position) {
+  def seek(to: Long): Unit = if (to != position) synchronized {
     position = to
     rest = Nothing
   }
 
   override def read(into: Array[Byte], at: Int, most: Int): Int = if (position == length) -1 else {
-    if (!rest.hasRemaining) load()
-    val count = math.min(most, rest.remaining)
-    rest.get(into, at, count)
+    var count = copy(into, at, most)
+    while (count == 0 && most > 0) {
+      load()
+      count = copy(into, at, most)
+    }
     position += count
     if (position == length) fetch(windows.size)
     count
@@ -69,12 +75,25 @@ private class Download(pool: Pool, extents: Iterator[Extent], await: Future[Unit
     isClosed = true
   }
 
+  /** Another thread of the task may take the buffer back, so it is touched only under the lock. */
+  private def copy(into: Array[Byte], at: Int, most: Int): Int = synchronized {
+    val count = math.min(most, rest.remaining)
+    rest.get(into, at, count)
+    count
+  }
+
   private def load(): Unit = {
+    if (!hasBegun) for (older <- holdersOf(task).dropRight(OthersSpared)) older.fetch(older.windows.size)
+    hasBegun = true
     while (starts(window) > position) window -= 1
     while (starts(window + 1) <= position) window += 1
     val (buffer, read) = fetch(window).getOrElse(throw new IOException("the task has ended"))
     await(read)
-    rest = buffer.slice((position - starts(window)).toInt, (starts(window + 1) - position).toInt)
+    synchronized {
+      if (reads.get(window).exists(_._2 eq read)) {
+        rest = buffer.slice((position - starts(window)).toInt, (starts(window + 1) - position).toInt)
+      }
+    }
   }
 
   /** Keeps or begins the reads of this window and those ahead, and gives the buffers of the others back. */
@@ -86,6 +105,10 @@ private class Download(pool: Pool, extents: Iterator[Extent], await: Future[Unit
     for (at <- wanted if !reads.contains(at); buffer = Buffers.take()) {
       reads(at) = (buffer, pool.read(windows(at), buffer))
     }
+    holders.synchronized {
+      holders -= this
+      if (reads.nonEmpty) holders += this
+    }
     rest = Nothing
     reads.get(first)
   }
@@ -96,4 +119,12 @@ private object Download {
   private val WindowsAhead = 3
   val BytesAtOnce: Int = (1 + WindowsAhead) * Buffers.Bytes
   private val Nothing = ByteBuffer.allocate(0)
+
+  /** So many of a task's other downloads keep their buffers when one begins, so that a join fetches nothing twice. */
+  private val OthersSpared = 2
+
+  /** The downloads that have buffers, in the order of their last fetches. */
+  private val holders = mutable.LinkedHashSet.empty[Download]
+
+  private def holdersOf(task: TaskContext) = holders.synchronized(holders.iterator.filter(_.task eq task).toList)
 }

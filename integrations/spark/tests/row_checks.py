@@ -350,4 +350,24 @@ def wardens() -> None:
     )
 
 
-SCENARIOS = [rows, losses, wardens, tight, spread]
+def abandoned() -> None:
+    """One task leaves 400 readers unread, and then 400 half read. Each would keep 4 MiB."""
+    with Pool(128) as pool:
+        pool.start()
+        with sql_on(pool, "local[2]", {}) as app:
+            wait_until_used(app)
+            table = app.spark.range(100_000).selectExpr("id", "id * 2").repartition(400, "id")
+            for keys in 10, 4000:
+                wanted = app.spark.range(keys).repartition(400, "id")
+                joined = wanted.join(table.hint("merge"), "id", "left").coalesce(1)
+                assert sorted(map(tuple, joined.collect())) == [(at, 2 * at) for at in range(keys)]
+            jvm = app.sc._jvm
+            kind = jvm.java.lang.Class.forName("java.lang.management.BufferPoolMXBean")
+            beans = jvm.java.lang.management.ManagementFactory.getPlatformMXBeans(kind)
+            used = kind.getMethod("getMemoryUsed", None)
+            mib = sum(used.invoke(bean, None) for bean in beans) // MIB
+    assert mib < 200, f"{mib} MiB of buffers are in use"
+    say(f"abandoned readers left {mib} MiB of buffers")
+
+
+SCENARIOS = [rows, losses, wardens, tight, spread, abandoned]
