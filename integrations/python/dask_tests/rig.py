@@ -134,6 +134,11 @@ def drawn(gate: Gate | None = None) -> dd.DataFrame:
     return dd.from_map(draw, range(PARTS), meta=META).map_partitions(gate or Gate(), meta=META)
 
 
+def seeded() -> dd.DataFrame:
+    """Unlike `drawn`, this gives the same rows in each run."""
+    return drawn().map_partitions(lambda rows: rows.assign(lot=np.sin(rows.id)), meta=META)
+
+
 def mix(frame: dd.DataFrame, on: str = "lot", method: str = "p2p") -> dd.DataFrame:
     return frame.shuffle(on, shuffle_method=method, force=True)
 

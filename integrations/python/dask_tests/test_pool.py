@@ -58,14 +58,16 @@ def test_two_copies_spare_a_shuffle_the_loss_of_a_server(fault: Any) -> None:
         assert (ids(job), events(client), len(gate.runs)) == (ALL, ["pooled"], PARTS)
 
 
-def test_a_parcel_lost_after_some_outputs_drops_what_came_of_them(pool: LocalPool) -> None:
+def test_a_parcel_lost_after_some_outputs_mixes_no_two_runs(pool: LocalPool) -> None:
     with cluster(pool.pool_file, threads_per_worker=1, n_workers=2) as client:
         gate = Gate(2)
         jobs = client.compute([*map(dask.delayed(gate), mix(drawn()).to_delayed())])
         with gate.holding(4):
             rig.wipe(pool)
         eventually(lambda: "lost" in events(client))
-        assert ids(*jobs) == ALL
+        errors = [error for job in jobs if (error := job.exception(rig.PATIENCE_S))]
+        assert {type(error.__cause__) for error in errors} == {keelring.LostError}
+        assert len(gate.runs) == PARTS - len(errors)
 
 
 def test_a_failed_output_does_not_keep_the_others_from_a_restart(pool: LocalPool) -> None:
@@ -76,7 +78,8 @@ def test_a_failed_output_does_not_keep_the_others_from_a_restart(pool: LocalPool
 
     with cluster(pool.pool_file, threads_per_worker=1, n_workers=1) as client:
         first, gate = Gate(), Gate(0)
-        jobs = client.futures_of(mix(drawn(), "id").map_partitions(fail_first, meta=META).persist())
+        frame = mix(rig.seeded(), "id").map_partitions(fail_first, meta=META)
+        jobs = client.futures_of(frame.persist())
         with gate.holding(1):
             rig.wipe(pool)
         errors = [job.exception(rig.PATIENCE_S) for job in jobs]

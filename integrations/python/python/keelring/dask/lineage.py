@@ -1,6 +1,6 @@
 """What the scheduler's graph says about where results have come from."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 
 from distributed import Scheduler
 from distributed.scheduler import TaskState
@@ -22,18 +22,25 @@ def behind(tasks: Iterable[TaskState]) -> set[TaskState]:
     return _reach(tasks, lambda task: () if _is_persisted(task) else task.dependencies)
 
 
+def needed_for(tasks: Iterable[TaskState]) -> set[TaskState]:
+    """The tasks and their inputs, back to those that have a result or are already under way."""
+    return _reach(tasks, lambda task: task.dependencies if task.state == "released" else ())
+
+
 def behind_shuffles(scheduler: Scheduler) -> set[TaskState]:
     """The same for the barriers of all shuffles that have outputs yet to be read."""
     return behind(at for key, at in scheduler.tasks.items() if id_from_key(key) and at.waiters)
 
 
-def outdated(scheduler: Scheduler) -> set[TaskState]:
+def outdated(scheduler: Scheduler, checked: Container[str]) -> set[TaskState]:
     """The results behind shuffles that came from an earlier run of a task which will run again.
 
     A second run may give other rows, and a shuffle that took some of each would lose or repeat
     rows. Dask itself keeps such results, as when a source is read again for one side of a join.
+    The `checked` shuffles give the same rows again or fail, so they outdate nothing.
     """
     inputs = behind_shuffles(scheduler)
+    inputs -= {task for task in inputs if id_from_key(task.key) in checked}
     pending = [task for task in inputs if task.state in _PENDING]
     later = _reach(pending, lambda task: filter(_may_drop, task.dependents & inputs))
     return {task for task in later if task.state == "memory"}

@@ -30,6 +30,7 @@ class Receipt:
     partition: Any
     place: Place
     offsets: np.ndarray
+    digest: bytes
 
     def __sizeof__(self) -> int:
         return int(self.offsets.nbytes)

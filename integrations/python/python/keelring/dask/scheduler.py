@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import logging
 import time
+import uuid
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -30,17 +31,23 @@ logger = logging.getLogger("distributed.keelring")
 # Each finished shuffle that lingers takes one of the pool's groups, which other programs need too.
 _LINGERING_MAX = 32
 _TIDY_PERIOD_MS = 500
+# A task that waits for a restart is sent back after this time, and so holds no thread for long.
+_RETRY_S = 0.2
 
 
 @dataclasses.dataclass
 class _Pooled:
-    """A run of a shuffle that uses the pool."""
+    """A run of a shuffle with receipts. Without a group, the workers keep all its blocks."""
 
-    group: keelring.Group
+    group: keelring.Group | None
     run_id: int
     # The workers that keep blocks which the pool did not take.
     holders: set[str] = dataclasses.field(default_factory=set)
     needed_at: float = dataclasses.field(default_factory=time.monotonic)
+    # The digest of all inputs, and the run of each task that has been given an output.
+    digest: str = ""
+    users: dict[Key, int | None] = dataclasses.field(default_factory=dict)
+    is_lost: bool = False
 
 
 class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
@@ -54,10 +61,15 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
             keelring_make_room=self._make_room,
             keelring_overflow=self._overflow,
             keelring_lost=self._lost,
+            keelring_agrees=self._agrees,
+            keelring_use=self._use,
         )
         self._pool, self._groups = pool, Groups(pool)
         self._pooled: dict[str, _Pooled] = {}
-        self._plain: set[str] = set()  # Shuffles that have lost a parcel, and use P2P from then on.
+        # How often each shuffle has lost a block. After that it avoids the pool.
+        self._losses: dict[str, int] = {}
+        # The digests of lost runs that were partly used. Later runs must have the same.
+        self._promised: dict[str, str] = {}
         self._scattered: set[Key] = set()
         self._opening = asyncio.Lock()
         self._opened: keelring.Group | None = None
@@ -71,7 +83,8 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
 
     def restart(self, scheduler: Scheduler) -> None:
         super().restart(scheduler)
-        self._plain.clear()
+        self._losses.clear()
+        self._promised.clear()
         self._close_groups()
 
     async def close(self) -> None:
@@ -85,8 +98,15 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
 
     # The start of a run
 
-    def update_graph(self, scheduler: Scheduler, *, tasks: Iterable[Key], **_: Any) -> None:
-        """Keeps scattered inputs, without which a shuffle that loses a parcel could not restart."""
+    def update_graph(
+        self, scheduler: Scheduler, *, tasks: Iterable[Key], keys: Iterable[Key], **_: Any
+    ) -> None:
+        # Dask would have dropped a finished shuffle, so a new graph must read the sources again.
+        for task in lineage.needed_for(scheduler.tasks[key] for key in keys):
+            if (id := id_from_key(task.key)) and not task.waiters:
+                self._promised.pop(id, None)
+                self._let_go([task.key])
+        # Without its scattered inputs, a shuffle that loses a parcel could not restart.
         barriers = filter(None, map(scheduler.tasks.get, filter(id_from_key, tasks)))
         if keys := {task.key for task in lineage.behind(barriers) if not task.run_spec}:
             self._scattered |= keys
@@ -94,7 +114,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
 
     async def _open_and_get(self, shuffle_id: str, key: Key, worker: str) -> Any:
         def is_new() -> bool:
-            return shuffle_id not in self.active_shuffles and shuffle_id not in self._plain
+            return shuffle_id not in self.active_shuffles and shuffle_id not in self._losses
 
         if not is_new():
             return self.get_or_create(shuffle_id, key, worker)
@@ -115,6 +135,9 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         spec = super()._retrieve_spec(shuffle_id)
         if self._opened and type(spec) in (DataFrameShuffleSpec, ArrayRechunkSpec):
             return PoolSpec(spec.id, spec.disk, spec, self._pool, self._opened.name)
+        if shuffle_id in self._promised:  # P2P has no digests.
+            name = f"dask-{uuid.uuid4().hex}"
+            return PoolSpec(spec.id, spec.disk, spec, self._pool, name, uses_pool=False)
         return spec
 
     def _create(self, shuffle_id: str, key: Key, worker: str) -> ShuffleRunSpec:
@@ -122,6 +145,9 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         if self._opened and isinstance(run.spec, PoolSpec):
             self._pooled[shuffle_id], self._opened = _Pooled(self._opened, run.run_id), None
             self._report("pooled", shuffle_id)
+        elif isinstance(run.spec, PoolSpec):
+            workers = self.active_shuffles[shuffle_id].participating_workers
+            self._pooled[shuffle_id] = _Pooled(None, run.run_id, holders=workers)
         return run
 
     def _ensure_output_tasks_are_non_rootish(self, spec: ShuffleSpec) -> None:
@@ -141,7 +167,8 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
                 self.scheduler.client_desires_keys([key], KEEPER)
             copy_result(self.scheduler, task, stimulus_id)
         elif finish == "forgotten":
-            self._plain.discard(id_from_key(key))
+            self._losses.pop(id_from_key(key), None)
+            self._promised.pop(id_from_key(key), None)
             for source in task.dependencies:
                 if not source.dependents and id_from_key(source.key) in self._pooled:
                     # No transition may begin inside another.
@@ -150,6 +177,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
     # The end of a run. A finished shuffle lingers, so that a lost output can be read again.
 
     def _tidy(self) -> None:
+        self._restart_lost()
         now = time.monotonic()
         for id, pooled in list(self._pooled.items()):
             if self._barrier(id).state in ("erred", "released"):
@@ -187,11 +215,13 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         super()._clean_on_scheduler(id, stimulus_id)
         if pooled := self._pooled.pop(id, None):
             self.scheduler.loop.add_callback(self._let_go, [barrier_key(id)])
-            self._groups.close(pooled.group)
+            if pooled.group:
+                self._groups.close(pooled.group)
 
     def _close_groups(self) -> None:
         while self._pooled:
-            self._groups.close(self._pooled.popitem()[1].group)
+            if group := self._pooled.popitem()[1].group:
+                self._groups.close(group)
 
     # Faults
 
@@ -227,11 +257,54 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
             self._pooled[id].holders.add(worker)
             self._report("overflow", id, why)
 
-    def _lost(self, id: str, run_id: int, why: str) -> None:
-        if self._is_current(id, run_id):
-            self._plain.add(id)
+    async def _lost(self, id: str, run_id: int, why: str) -> bool:
+        """Whether the task that could not read its output should try again."""
+        if self._is_current(id, run_id) and not self._pooled[id].is_lost:
+            if self._losses.get(id, 0) > self.scheduler.allowed_failures:
+                return False
+            self._losses[id] = self._losses.get(id, 0) + 1
             self._report("lost", id, why)
-            self._recover([id], f"keelring-lost-{time.time()}")
+            self._pooled[id].is_lost = True
+            self._restart_lost()
+        await asyncio.sleep(_RETRY_S if self._is_current(id, run_id) else 0)
+        return True
+
+    async def _use(self, id: str, run_id: int, key: Key) -> bool:
+        """Whether a task may go on with the output that it has read. It may then write anywhere."""
+        if not self._is_current(id, run_id):
+            return False
+        if self._pooled[id].is_lost:
+            await asyncio.sleep(_RETRY_S)
+            return False
+        if task := self.scheduler.tasks.get(key):
+            self._pooled[id].users[key] = task.run_id
+        return True
+
+    def _restart_lost(self) -> None:
+        """A restart would repeat the running tasks that have their outputs, so it awaits them."""
+        for id in list(self._pooled):
+            lost = self._pooled.get(id)
+            if lost and lost.is_lost and not self._is_in_use(id):
+                # Its sources will run again, and other shuffles may have handed their old rows out.
+                sources = lineage.behind([self._barrier(id)])
+                kin = {
+                    other: run
+                    for other, run in self._pooled.items()
+                    if run.digest and sources & lineage.behind([self._barrier(other)])
+                }
+                if any(run.users for run in kin.values()) or kin.keys() & self._promised.keys():
+                    self._promised = {at: run.digest for at, run in kin.items()} | self._promised
+                self._recover([id], f"keelring-lost-{time.time()}")
+
+    def _is_in_use(self, id: str) -> bool:
+        users, outputs = self._pooled[id].users, self._barrier(id).dependents
+        return any(at.state == "processing" and users.get(at.key) == at.run_id for at in outputs)
+
+    def _agrees(self, id: str, run_id: int, digest: str) -> bool:
+        if not self._is_current(id, run_id):
+            return True  # No task gets to use this run.
+        self._pooled[id].digest = digest
+        return self._promised.get(id, digest) == digest
 
     def _check_attempts(self, id: str, run_id: int, attempts: Sequence[tuple[Key, int]]) -> bool:
         """Dask takes a late copy of a dropped receipt for the result of the task's next run."""
@@ -262,7 +335,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         for id in broken:
             self._start_again(id, stimulus_id)
         dropped: set[TaskState] = set()
-        while outdated := lineage.outdated(self.scheduler) - dropped:
+        while outdated := lineage.outdated(self.scheduler, self._promised) - dropped:
             dropped |= outdated
             for id in filter(None, (id_from_key(task.key) for task in outdated)):
                 self._report("outdated", id, "a task behind it must run again")
@@ -279,8 +352,14 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
             super()._restart_shuffle(id, self.scheduler, stimulus_id=stimulus_id)
 
     def _restart_recommendations(self, id: str) -> dict[Key, str]:
-        """P2P keeps what was computed from the old run's outputs. This drops that too."""
+        """P2P keeps what was computed from the old run's outputs. This drops that too.
+
+        But if the next run must give the same rows, then every finished task stays finished.
+        """
         own: dict[Key, str] = super()._restart_recommendations(id)
+        if id in self._promised and self._barrier(id).state != "erred":
+            done = {task.key for task in self._barrier(id).dependents if task.state == "memory"}
+            return {key: "released" for key in own or [barrier_key(id)] if key not in done}
         later = lineage.after(self._barrier(id))
         if not all(map(lineage.may_repeat, later)):
             # Dask gives up once one output has failed, but the pool must not fail the others.

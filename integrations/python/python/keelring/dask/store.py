@@ -38,6 +38,9 @@ class Store:
         call = getattr(self._worker.scheduler, f"keelring_{question}")
         return sync(self._worker.loop, call, id=self._run.id, run_id=self._run.run_id, **details)
 
+    def avoid_pool(self) -> None:
+        self._overflows = True
+
     def put(self, data: bytes) -> Place:
         if not self._overflows:
             try:

@@ -3,6 +3,7 @@
 import asyncio
 import copy
 import dataclasses
+import hashlib
 from collections.abc import Sequence
 from typing import Any
 
@@ -17,6 +18,7 @@ from distributed.shuffle._exceptions import DataUnavailable
 from distributed.shuffle._pickle import pickle_bytelist, unpickle_bytestream
 from distributed.shuffle._shuffle import DataFrameShuffleSpec
 
+import keelring
 from keelring.dask.manifest import Manifest, Receipt
 from keelring.dask.pool import POOL_ERRORS, Pool
 from keelring.dask.store import Store
@@ -34,6 +36,7 @@ class PoolSpec(ShuffleSpec):
     inner: ShuffleSpec
     pool: Pool
     group: str
+    uses_pool: bool = True
 
     output_partitions = ()
 
@@ -60,6 +63,8 @@ class PoolRun:
         self._pool, self._worker = spec.pool, plugin.worker
         self._is_frame = isinstance(spec.inner, DataFrameShuffleSpec)
         self.store = Store(plugin.worker, self._run, spec.pool, spec.group, spec.disk)
+        if not spec.uses_pool:
+            self.store.avoid_pool()
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._run, name)
@@ -69,11 +74,21 @@ class PoolRun:
         self._run.validate_data(data)
         attempt = thread_state.key, self._worker.state.tasks[thread_state.key].run_id
         encoded, offsets = self._encode(data, partition_id)
-        return Receipt(self.run_id, attempt, partition_id, self.store.put(encoded), offsets)
+        digest = hashlib.sha256(encoded)
+        digest.update(offsets.data)
+        place = self.store.put(encoded)
+        return Receipt(self.run_id, attempt, partition_id, place, offsets, digest.digest())
 
     def make_manifest(self, receipts: Sequence[Receipt]) -> Manifest:
         if not self.store.ask("barrier", attempts=[each.attempt for each in receipts]):
             raise Reschedule
+        in_order = sorted(receipts, key=lambda each: each.partition)
+        digest = hashlib.sha256(b"".join(each.digest for each in in_order)).hexdigest()
+        if not self.store.ask("agrees", digest=digest):
+            raise keelring.LostError(
+                "the pool lost a shuffle that was partly used, and its inputs gave other rows when "
+                "they ran again; discard what the job has written, and run it again"
+            )
         inputs = tuple((each.partition, each.place) for each in receipts)
         offsets = np.stack([each.offsets for each in receipts], axis=1)
         parcel = self.store.offer(offsets) if offsets.nbytes > _INLINE_BYTES_MAX else None
@@ -84,8 +99,11 @@ class PoolRun:
             blocks = manifest.blocks(self._slots[partition_id], self._pool)
             buffers = self.store.read(blocks)
         except POOL_ERRORS as error:
-            self.store.ask("lost", why=repr(error))
+            if not self.store.ask("lost", why=repr(error)):
+                raise
             raise Reschedule from error
+        if not self.store.ask("use", key=thread_state.key):
+            raise Reschedule
         inputs = [block.partition for block in blocks]
         reader = copy.copy(self._run)
         reader._read_from_disk = lambda _: self._decode(inputs, buffers)

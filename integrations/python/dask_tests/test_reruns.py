@@ -1,0 +1,49 @@
+"""A new graph reads its sources again, and a fault of the pool repeats no task that has output."""
+
+import dask.dataframe as dd
+import distributed
+import pandas as pd
+import pytest
+import rig
+from distributed import Client
+from rig import ALL, META, PARTS, Gate, cluster, events, eventually, ids, mix, seeded
+
+from keelring import LocalPool
+
+
+def test_a_new_graph_sees_a_changed_source(client: Client) -> None:
+    def stamp(rows: pd.DataFrame) -> pd.DataFrame:
+        return rows.assign(lot=float(change.opened.is_set()))
+
+    change = Gate()
+    frame = mix(seeded().map_partitions(stamp, meta=META), "id")
+    before = client.compute(frame.map_partitions(lambda rows: rows.lot.sum()).sum())
+    assert before.result(rig.PATIENCE_S) == 0
+    change.opened.set()
+    assert frame.compute().lot.sum() == len(ALL)
+
+
+def joined() -> dd.DataFrame:
+    source = seeded()
+    other = source.map_partitions(lambda rows: rows[["id"]])
+    return source.merge(other, on="id", broadcast=False)
+
+
+@pytest.mark.parametrize("shape", ["shuffle", "join", "chain"])
+def test_a_loss_repeats_no_finished_or_running_write(pool: LocalPool, shape: str) -> None:
+    with cluster(pool.pool_file, threads_per_worker=1, n_workers=2) as client:
+        frames = {"shuffle": mix(seeded()), "join": joined(), "chain": mix(mix(seeded()), "id")}
+        writes = frames[shape].map_partitions(write := Gate(2), meta=META).persist()
+        with write.holding(4):
+            rig.wipe(pool)
+            client.cluster.scale(3)  # This worker meets the loss while two writes are running.
+            eventually(lambda: "lost" in events(client))
+        assert (ids(*client.futures_of(writes)), len(write.runs)) == (ALL, PARTS)
+
+
+def test_a_loss_leaves_a_finished_job_alone(client: Client, pool: LocalPool) -> None:
+    frame = mix(seeded())
+    distributed.wait(writes := frame.map_partitions(write := Gate(), meta=META).persist())
+    rig.wipe(pool)
+    assert ids(client.compute(frame)) == ALL
+    assert (ids(*client.futures_of(writes)), len(write.runs)) == (ALL, PARTS)

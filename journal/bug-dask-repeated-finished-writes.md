@@ -1,0 +1,15 @@
+# Dask repeated finished writes after a server's reboot
+
+**Found by** an independent test of the connectors. An append left 230,000 rows or more for 160,000. A query that only read could make a finished job run again.
+
+**Cause.** A second run of a source may give other rows. To mix no two runs, the plug-in dropped everything after a lost shuffle's barrier. But a task's effects cannot be dropped.
+
+**Fix.** A task tells the scheduler before it uses an output. After a loss no more outputs are given, and the restart waits for the running tasks that have one. Finished tasks stay. Each receipt has a SHA-256 of its blocks. If any output was used, the next run must have the same digests, or its barrier fails with `LostError`. That run keeps its blocks on the workers, since P2P has no digests. Shuffles that share a source count as one here.
+
+Keeping finished results as P2P does would mix two runs. P2P also repeats the barrier's direct dependents, into which Dask fuses writes.
+
+**Cost.** Each input is hashed, and each output asks the scheduler once. This was not timed. A job whose source gives other rows, or another order, now fails after such a loss, where it used to start afresh.
+
+**Not covered.** The lost shuffle's inputs run again, with any effects that they have. A restart for a worker's death still drops what came of the old outputs.
+
+**Tests.** `dask_tests/test_reruns.py`. Two tests of `test_pool.py` demanded the repeat. One now demands the error, and the other has a source that repeats.
