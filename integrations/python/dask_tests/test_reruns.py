@@ -1,5 +1,6 @@
 """A new graph reads its sources again, and a fault of the pool repeats no task that has output."""
 
+import dask
 import dask.dataframe as dd
 import distributed
 import pandas as pd
@@ -42,8 +43,8 @@ def test_a_loss_repeats_no_finished_or_running_write(pool: LocalPool, shape: str
 
 
 def test_a_loss_leaves_a_finished_job_alone(client: Client, pool: LocalPool) -> None:
-    frame = mix(seeded())
-    distributed.wait(writes := frame.map_partitions(write := Gate(), meta=META).persist())
+    parts = mix(seeded()).to_delayed()
+    distributed.wait(writes := client.compute([*map(dask.delayed(write := Gate()), parts)]))
     rig.wipe(pool)
-    assert ids(client.compute(frame)) == ALL
-    assert (ids(*client.futures_of(writes)), len(write.runs)) == (ALL, PARTS)
+    assert ids(*client.compute(parts)) == ALL
+    assert (ids(*writes), len(write.runs)) == (ALL, PARTS)
