@@ -10,13 +10,12 @@ use bytesize::ByteSize;
 use keelring::admin::{self, Geometry};
 use keelring::{Error, PAGE_SIZE, Pool};
 use keelring_node::Room;
-use signal_hook::consts::SIGHUP;
 
 use crate::flags::PoolFile;
 use crate::launch::LocalPool;
 use crate::output::{grouped, say};
 use crate::parallel::at_once;
-use crate::signals::stop_signals;
+use crate::signals::stop_signals_and_hang_up;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,8 +31,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut signals = stop_signals()?;
-    signals.add_signal(SIGHUP)?;
+    let mut signals = stop_signals_and_hang_up()?;
     let path = &args.pool.path;
     let is_replacing = path.symlink_metadata().is_ok();
     ensure!(

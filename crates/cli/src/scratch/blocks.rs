@@ -1,21 +1,23 @@
 //! A sparse run of bytes, in which each written block is a page of the pool.
 //!
 //! After one failure every call fails. The kernel forgets a block whose writeback has failed, so a
-//! later read would otherwise give the block's earlier bytes.
+//! later read would otherwise give the block's earlier bytes. So a call waits for as long as the pool is
+//! silent or full, and gives up only when a block is lost or the command is stopped.
 
+use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::{Mutex, OnceLock, PoisonError, RwLock};
-use std::time::{Duration, Instant};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError, RwLock};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use keelring::{Client, Error, PAGE_SIZE, Page, ReadRange, WriteRange};
+use keelring::{Client, Error, LeaseId, PAGE_SIZE, Page, ReadRange, WriteRange};
 
 /// The bytes that share a lock.
 const STRIPE_LEN: usize = 1 << 20;
-/// For how long a full pool may hold a write up.
-const GRAB_WAIT_MAX: Duration = Duration::from_secs(10);
-/// For how long a silent server may hold a grab or a transfer up.
-const TRANSFER_WAIT_MAX: Duration = Duration::from_secs(30);
+/// The deadline of one attempt at a grab or a transfer. A stop may wait so long.
+const ATTEMPT: Duration = Duration::from_secs(5);
 
 /// The pages of a stripe's blocks. It is empty if no block has a page.
 type Stripe = Vec<Option<Page>>;
@@ -24,23 +26,41 @@ pub struct Blocks {
     /// `None` once it is closed.
     client: RwLock<Option<Client>>,
     stripes: Vec<Mutex<Stripe>>,
+    /// How many blocks each lease holds.
+    leases: Mutex<HashMap<LeaseId, u64>>,
     failure: OnceLock<String>,
+    is_stopped: AtomicBool,
 }
 
 impl Blocks {
     /// `size` is rounded down to whole stripes.
     pub fn new(client: Client, size: u64) -> Blocks {
         let stripes = (0..size / STRIPE_LEN as u64).map(|_| Mutex::default()).collect();
-        Blocks { client: RwLock::new(Some(client)), stripes, failure: OnceLock::new() }
+        let (leases, failure, is_stopped) = Default::default();
+        Blocks { client: RwLock::new(Some(client)), stripes, leases, failure, is_stopped }
     }
 
     pub fn size(&self) -> u64 {
         self.stripes.len() as u64 * STRIPE_LEN as u64
     }
 
-    /// What went wrong first.
+    /// What went wrong first. A lost block counts even if nobody has asked for it.
     pub fn failure(&self) -> Option<&str> {
+        if let Some(client) = &*self.client.read().unwrap_or_else(PoisonError::into_inner)
+            && self.leases().iter().any(|(&lease, &blocks)| blocks > 0 && !client.holds(lease))
+        {
+            _ = self.failure.set("the lease of some blocks was lost".into());
+        }
         self.failure.get().map(String::as_str)
+    }
+
+    /// Ends every wait, and fails every later call.
+    pub fn stop(&self) {
+        self.is_stopped.store(true, SeqCst);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(SeqCst)
     }
 
     /// Bytes that were never written, or were discarded, read as zeros.
@@ -53,7 +73,7 @@ impl Blocks {
                 (into, rest) = rest.split_at_mut(piece.len());
                 ranges.extend(stripe[block].as_ref().map(|page| ReadRange::new(page, start, into)));
             }
-            Ok(client.read_ranges(&mut ranges, TRANSFER_WAIT_MAX)?)
+            self.insist(|| client.read_ranges(&mut ranges, ATTEMPT))
         })?;
         Ok(bytes)
     }
@@ -62,26 +82,33 @@ impl Blocks {
         self.each_stripe(offset, bytes.len(), |client, stripe, start, part| {
             let bytes = &bytes[part];
             let blocks = &mut stripe[start / PAGE_SIZE..(start + bytes.len()).div_ceil(PAGE_SIZE)];
-            let (began, mut ranges) = (Instant::now(), Vec::new());
+            let mut ranges = Vec::new();
             for ((_, start, piece), block) in pieces(start, bytes.len(), PAGE_SIZE).zip(blocks) {
                 let page = match block {
                     Some(page) => page,
-                    None => block.insert(grab(client, began)?),
+                    None => {
+                        let page = self.insist(|| client.grab_within(ATTEMPT))?;
+                        *self.leases().entry(page.lease()).or_default() += 1;
+                        block.insert(page)
+                    }
                 };
                 ranges.push(WriteRange::new(page, start, &bytes[piece]));
             }
-            Ok(client.write_ranges(&ranges, TRANSFER_WAIT_MAX)?)
+            self.insist(|| client.write_ranges(&ranges, ATTEMPT))
         })
     }
 
     /// Makes the bytes zero, and returns the pages of whole blocks.
     pub fn discard(&self, offset: u64, len: usize) -> Result<()> {
-        self.each_stripe(offset, len, |_, stripe, start, part| {
+        self.each_stripe(offset, len, |client, stripe, start, part| {
             for (block, start, piece) in pieces(start, part.len(), PAGE_SIZE) {
                 if piece.len() == PAGE_SIZE {
-                    stripe[block] = None;
+                    if let Some(page) = stripe[block].take() {
+                        self.leases().entry(page.lease()).and_modify(|blocks| *blocks -= 1);
+                    }
                 } else if let Some(page) = &mut stripe[block] {
-                    page.write(start, &[0; PAGE_SIZE][..piece.len()])?;
+                    let zeros = [WriteRange::new(page, start, &[0; PAGE_SIZE][..piece.len()])];
+                    self.insist(|| client.write_ranges(&zeros, ATTEMPT))?;
                 }
             }
             Ok(())
@@ -93,6 +120,33 @@ impl Blocks {
         drop(self.client.write().unwrap_or_else(PoisonError::into_inner).take());
     }
 
+    fn leases(&self) -> MutexGuard<'_, HashMap<LeaseId, u64>> {
+        self.leases.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn expect_open(&self) -> Result<()> {
+        ensure!(self.failure.get().is_none(), "an earlier call has failed");
+        ensure!(!self.is_stopped(), "the command was stopped");
+        Ok(())
+    }
+
+    /// Repeats a call until it succeeds. No error of the pool shows that a block is lost, since even a
+    /// lost lease may have held none. [`Blocks::failure`] finds that out.
+    fn insist<T>(&self, mut call: impl FnMut() -> Result<T, Error>) -> Result<T> {
+        let mut has_warned = false;
+        loop {
+            match call() {
+                Ok(done) => return Ok(done),
+                Err(error) if !std::mem::replace(&mut has_warned, true) => {
+                    log::warn!("the files are kept, and programs wait for the pool: {error}");
+                }
+                Err(_) => {}
+            }
+            self.expect_open()?;
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
     /// Calls `act` with each stripe that the bytes touch, and the rest of what [`pieces`] says of it.
     fn each_stripe(
         &self,
@@ -100,13 +154,17 @@ impl Blocks {
         len: usize,
         mut act: impl FnMut(&Client, &mut Stripe, usize, Range<usize>) -> Result<()>,
     ) -> Result<()> {
-        let fail = |error: &anyhow::Error| _ = self.failure.set(format!("{error:#}"));
+        let fail = |error: &anyhow::Error| {
+            if !self.is_stopped() {
+                _ = self.failure.set(format!("{error:#}"));
+            }
+        };
         let client = self.client.read().unwrap_or_else(PoisonError::into_inner);
         let client = client.as_ref().context("the directory is closed")?;
         let visit = |(index, start, part): (usize, _, _)| {
             let stripe = self.stripes.get(index).context("a block is out of range")?;
             let mut stripe = stripe.lock().map_err(|_| anyhow!("a thread has panicked"))?;
-            ensure!(self.failure().is_none(), "an earlier call has failed");
+            self.expect_open()?;
             stripe.resize_with(STRIPE_LEN / PAGE_SIZE, || None);
             // The failure is noted under the lock, so that nobody reads what half a write has left.
             act(client, &mut stripe, start, part).inspect_err(fail)?;
@@ -116,19 +174,6 @@ impl Blocks {
             Ok(())
         };
         pieces(offset as usize, len, STRIPE_LEN).try_for_each(visit).inspect_err(fail)
-    }
-}
-
-/// Grabs a page for a write that began then. It outlasts a brief shortage.
-fn grab(client: &Client, began: Instant) -> Result<Page> {
-    let patience = |error: &Error| if error.is_full() { GRAB_WAIT_MAX } else { TRANSFER_WAIT_MAX };
-    loop {
-        match client.grab_within(Duration::from_secs(1)) {
-            Err(error @ (Error::Empty | Error::Busy(_))) if began.elapsed() < patience(&error) => {
-                std::thread::sleep(Duration::from_millis(20));
-            }
-            result => return result.context("cannot get a page"),
-        }
     }
 }
 

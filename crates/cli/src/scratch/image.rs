@@ -20,8 +20,6 @@ const IMAGE: INodeNo = INodeNo(2);
 const THREADS: usize = 4;
 /// Names and attributes never change.
 const CACHE_TIME: Duration = Duration::from_secs(86_400);
-/// If this process is paused for so long, the kernel fails every request for good.
-const REQUEST_WAIT_MAX: Duration = Duration::from_secs(120);
 
 /// The image's name. `mount` would reuse the loop device of an earlier image with the same path.
 pub fn name() -> String {
@@ -68,9 +66,8 @@ impl Image {
 
 impl Filesystem for Image {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> std::io::Result<()> {
-        // An older kernel does without these.
+        // An older kernel does without this. Requests get no timeout, which would cost every file.
         _ = config.add_capabilities(InitFlags::FUSE_ASYNC_DIO);
-        _ = config.set_request_timeout(REQUEST_WAIT_MAX);
         Ok(())
     }
 

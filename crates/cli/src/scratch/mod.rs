@@ -15,14 +15,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use keelring::admin::Team;
 use keelring::{Client, Options, PAGE_SIZE};
-use signal_hook::consts::SIGHUP;
-use signal_hook::iterator::Signals;
 
 use self::blocks::Blocks;
 use self::mounts::MountPoint;
 use crate::flags::PoolFile;
 use crate::output::say;
-use crate::signals::stop_signals;
+use crate::signals::stop_signals_and_hang_up;
 
 const SIZE_MIN: ByteSize = ByteSize::mib(8);
 /// Without extents, ext4 numbers its blocks with 32 bits.
@@ -68,14 +66,15 @@ pub fn run(args: Args) -> Result<()> {
     );
     let blocks = Arc::new(Blocks::new(client, size.0));
 
-    let signals = stop_signals()?;
-    signals.add_signal(SIGHUP)?;
+    // Even the format may wait for the pool, so a thread of its own takes the signal.
+    let (mut signals, stopped) = (stop_signals_and_hang_up()?, blocks.clone());
+    std::thread::Builder::new().spawn(move || signals.forever().for_each(|_| stopped.stop()))?;
     point.mount_fuse(&fuse)?;
     let served = image::serve(blocks.clone(), fuse).and_then(|()| {
         let root = point.mount_ext4()?;
         let path = args.directory.display();
         say(format!("{path} holds up to {size} in the pool. Ctrl-C discards its files."));
-        watch(&blocks, root, signals)
+        watch(&blocks, root)
     });
     let served = blocks.failure().map_or(served, |why| Err(anyhow!("the files were lost: {why}")));
     let unmounted = point.unmount();
@@ -83,7 +82,7 @@ pub fn run(args: Args) -> Result<()> {
     served.and(unmounted)
 }
 
-/// A file system that fills up keeps its files, and one that is refused a page loses them.
+/// A file system that fills up keeps its files, and one that is refused a page must wait.
 fn default_size(pool: &PoolFile, client: &Client, name: &str) -> Result<ByteSize> {
     let settings = pool.configuration()?.settings;
     let teams = settings.teams().filter(|(pattern, _)| Team::has(pattern, name));
@@ -93,17 +92,19 @@ fn default_size(pool: &PoolFile, client: &Client, name: &str) -> Result<ByteSize
 }
 
 /// Waits to be stopped. A failed directory stays mounted, or programs would go on in the one beneath.
-fn watch(blocks: &Blocks, root: &File, mut signals: Signals) -> Result<()> {
+fn watch(blocks: &Blocks, root: &File) -> Result<()> {
     sd_notify::notify(&[sd_notify::NotifyState::Ready]).context("cannot notify systemd")?;
-    while signals.pending().next().is_none() {
-        if let Some(why) = blocks.failure() {
-            let shut = mounts::shut_down(root);
-            blocks.close();
-            log::error!("the files are lost, and give I/O errors until a restart: {why}");
-            signals.forever().next();
-            return shut;
+    let wait_until = |is_over: &dyn Fn() -> bool| {
+        while !is_over() {
+            std::thread::sleep(Duration::from_millis(100));
         }
-        std::thread::sleep(Duration::from_millis(100));
+    };
+    wait_until(&|| blocks.is_stopped() || blocks.failure().is_some());
+    let shut = mounts::shut_down(root);
+    if let Some(why) = blocks.failure() {
+        blocks.close();
+        log::error!("the files are lost, and give I/O errors until a restart: {why}");
+        wait_until(&|| blocks.is_stopped());
     }
-    mounts::shut_down(root)
+    shut
 }

@@ -3,7 +3,7 @@
 //! Whatever may wait for the image runs as another program. A thread of ours that waited would outlast
 //! a kill, and keep open the FUSE device whose closing is what ends the wait.
 
-use std::ffi::OsStr;
+use std::ffi::{CStr, OsStr};
 use std::fs::{self, File, Metadata};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::mount::MsFlags;
-use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::fs::{FlockOperation, XattrFlags, fcntl_lock, getxattr, setxattr};
+use rustix::io::Errno;
 use rustix::process::{FlockType, fcntl_getlk};
 
 const NEEDS: &str = "a scratch directory needs root, FUSE and loop devices; \
@@ -27,7 +28,8 @@ const FEATURES: &str = "none,dir_index,dir_nlink,ext_attr,extra_isize,filetype,f
     large_file,metadata_csum,sparse_super";
 /// A delayed allocation that failed could leave a hole, which also reads as zeros. The loop device
 /// detaches itself with the mount.
-const OPTIONS: &str = "loop,nodelalloc,discard,noinit_itable,errors=continue,noatime,nosuid,nodev";
+const OPTIONS: &str =
+    "loop,acl,nodelalloc,discard,noinit_itable,errors=continue,noatime,nosuid,nodev";
 
 /// Opens the FUSE device, if loop devices can be had too.
 pub fn open_fuse() -> Result<File> {
@@ -45,6 +47,7 @@ pub struct MountPoint {
     image: String,
     /// The directory beneath the mounts.
     beneath: Metadata,
+    acls: Acls,
     /// Locked while we mount and unmount, which keeps other starts away.
     turn: File,
     /// The root of the ext4, whose lock says that it is being served.
@@ -67,7 +70,14 @@ impl MountPoint {
         }
         let is_empty = fs::read_dir(&path).with_context(unusable)?.next().is_none();
         ensure!(is_empty, "{name} is not empty, and a mount would hide its files");
-        Ok(MountPoint { beneath: path.metadata()?, path, image, turn, root: None })
+        Ok(MountPoint {
+            beneath: path.metadata()?,
+            acls: read_acls(&path)?,
+            path,
+            image,
+            turn,
+            root: None,
+        })
     }
 
     pub fn mount_fuse(&self, fuse: &File) -> Result<()> {
@@ -93,7 +103,7 @@ impl MountPoint {
         let [_, device] = &our_mounts(path)?[..] else { bail!("the new mount has gone") };
         call("losetup --direct-io=on", &[device])?;
         call("rmdir", &[path.join("lost+found")])?;
-        call(&format!("chmod {:o}", self.beneath.mode() & 0o7777), &[path])?;
+        set_permissions(path, self.beneath.mode(), &self.acls)?;
         let root = File::open(path)?;
         ensure!(!is_taken(&root), "cannot lock the new mount");
         unlock(&self.turn);
@@ -111,6 +121,33 @@ impl MountPoint {
         }
         Ok(())
     }
+}
+
+/// A directory's access control lists, as the names and values of extended attributes.
+type Acls = Vec<(&'static CStr, Vec<u8>)>;
+
+fn read_acls(path: &Path) -> Result<Acls> {
+    let (mut acls, mut value) = (Acls::new(), vec![0; 64 << 10]);
+    for name in [c"system.posix_acl_access", c"system.posix_acl_default"] {
+        match getxattr(path, name, &mut value[..]) {
+            Err(Errno::NODATA | Errno::NOTSUP) => {}
+            len => {
+                acls.push((name, value[..len.context("cannot read the directory's ACL")?].into()))
+            }
+        }
+    }
+    Ok(acls)
+}
+
+/// The lists come first. Beside one, a mode's group bits are its mask, and not the group's rights.
+///
+/// No program that we depend on sets a list. The root's inode is cached by now, so we do that ourselves.
+fn set_permissions(path: &Path, mode: u32, acls: &Acls) -> Result<()> {
+    for (name, value) in acls {
+        setxattr(path, *name, value, XattrFlags::empty())
+            .context("cannot keep the directory's ACL")?;
+    }
+    call(&format!("chmod {:o}", mode & 0o7777), &[path])
 }
 
 /// Makes ext4 fail every further call, and write nothing back. It does not wait for the image.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use keelring_harness::Process;
 use keelring_lab::Cluster;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{Advice, FallocateFlags, XattrFlags, fadvise, fallocate, getxattr, setxattr};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::fixture::{
@@ -202,7 +202,7 @@ fn the_default_size_is_within_the_teams_limit() {
 }
 
 #[test]
-fn a_write_waits_longer_for_silent_servers_than_for_a_full_pool() {
+fn a_write_waits_for_silent_servers() {
     with_mounts(|mut site| {
         let (scratch, bytes) = (site.start(), rows(0, 16 * MIB));
         let file = site.create("run");
@@ -212,7 +212,7 @@ fn a_write_waits_longer_for_silent_servers_than_for_a_full_pool() {
         std::thread::sleep(Duration::from_secs(3));
         std::thread::scope(|threads| {
             threads.spawn(|| evict(&file).unwrap());
-            std::thread::sleep(Duration::from_secs(14));
+            std::thread::sleep(Duration::from_secs(33));
             (0..2).for_each(|server| site.cluster.restart(server).unwrap());
         });
         assert_eq!(unreadable(&file, &bytes), 0);
@@ -262,16 +262,85 @@ fn programs_may_lock_the_directory_and_its_parent() {
 }
 
 #[test]
-fn a_full_pool_gives_errors_and_no_wrong_byte() {
+fn a_write_waits_for_a_full_pool_and_no_file_is_lost() {
+    with_mounts(|site| {
+        let (scratch, bytes) = (site.start(), rows(0, 16 * MIB));
+        let kept = site.store("kept", &rows(1, MIB));
+        let rival = keelring::Client::open(site.cluster.pool_file()).unwrap();
+        let grab = |_| eventually(|| rival.grab_within(Duration::from_secs(1)).ok());
+        let taken = Vec::from_iter((0..ALL_PAGES * 5 / 8).map(grab));
+        let file = std::thread::scope(|threads| {
+            let writer = threads.spawn(|| site.store("large", &bytes));
+            std::thread::sleep(Duration::from_secs(13));
+            assert!(!writer.is_finished());
+            drop((taken, rival));
+            writer.join().unwrap()
+        });
+        assert_eq!(unreadable(&file, &bytes) + unreadable(&kept, &rows(1, MIB)), 0);
+        assert_eq!(site.stop(scratch), Some(0));
+    });
+}
+
+#[test]
+fn a_stop_ends_the_wait_for_a_full_pool_with_errors_and_no_wrong_byte() {
     with_mounts(|site| {
         let (scratch, bytes) = (site.start(), rows(0, 40 * MIB));
         let file = site.create("large");
-        assert!(file.write_all_at(&bytes, 0).and(evict(&file)).is_err());
+        std::thread::scope(|threads| {
+            threads.spawn(|| assert!(file.write_all_at(&bytes, 0).and(evict(&file)).is_err()));
+            site.await_free(|free| free < ALL_PAGES / 8);
+            assert_eq!(site.stop(scratch), Some(0));
+        });
         assert!(unreadable(&file, &bytes) > 0);
+    });
+}
+
+#[test]
+fn a_lease_that_is_lost_while_nobody_reads_is_reported() {
+    with_mounts(|site| {
+        let mut scratch = site.start();
+        rustix::fs::syncfs(site.store("run", &rows(0, MIB))).unwrap();
+        scratch.pause();
         site.await_free(|free| free == ALL_PAGES);
-        let refusal = File::create(site.directory.join("next")).unwrap_err();
+        scratch.resume();
+        let refusal = eventually(|| File::open(site.directory.join("run")).err());
         assert_eq!(refusal.raw_os_error(), Some(libc::EIO));
         assert_eq!(site.stop(scratch), Some(1));
+    });
+}
+
+#[test]
+fn under_nohup_a_hang_up_costs_no_file() {
+    with_mounts(|site| {
+        let mut nohup = Command::new("nohup");
+        nohup.env("KEELRING_POOL", site.cluster.pool_file()).arg(KEELRING);
+        nohup.args(site.line().split(' '));
+        let (mut scratch, _) = start(nohup);
+        let file = site.store("run", &rows(0, MIB));
+        kill_process(Pid::from_child(scratch.child()), Signal::HUP).unwrap();
+        std::thread::sleep(Duration::from_secs(1));
+        assert_eq!(unreadable(&file, &rows(0, MIB)), 0);
+        assert_eq!(site.stop(scratch), Some(0));
+    });
+}
+
+#[test]
+fn the_directory_keeps_its_access_control_lists() {
+    with_mounts(|site| {
+        // Version 2, and then user::rwx, user:1234:rwx, group::---, mask::rwx and other::---.
+        let words: [u32; _] = [2, 0x7_0001, !0, 0x7_0002, 1234, 4, !0, 0x7_0010, !0, 32, !0];
+        let acl = words.map(u32::to_le_bytes).concat();
+        let names = ["system.posix_acl_access", "system.posix_acl_default"];
+        for name in names {
+            setxattr(&site.directory, name, &acl, XattrFlags::empty()).unwrap();
+        }
+        let scratch = site.start();
+        for name in names {
+            let mut found = vec![0; acl.len()];
+            getxattr(&site.directory, name, &mut found[..]).unwrap();
+            assert_eq!(found, acl);
+        }
+        assert_eq!(site.stop(scratch), Some(0));
     });
 }
 
