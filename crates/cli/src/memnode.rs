@@ -143,7 +143,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     if node.origin() == Origin::Wiped {
         log::warn!(
-            "{} was a copy, or from before a reboot, and is now blank; \
+            "{} was restored, or from before a reboot, and is now blank; \
              unless a warden formats it, run `keelring format --server {}`",
             args.region.display(),
             args.server.map_or("N".into(), |server| server.to_string())

@@ -151,6 +151,18 @@ pub enum Error {
          was left alone; start the node on the name that it had, or delete it to start blank"
     )]
     Renamed(PathBuf),
+    /// The file holds a region that was served from another file or machine, and was left as it is.
+    #[error(
+        "{0} is a region that was moved or copied, and was left alone; add --assume-current if it \
+         is the server's latest state, or delete it to start blank"
+    )]
+    Copied(PathBuf),
+    /// The file cannot be the latest state of the region that was served here, and was left as it is.
+    #[error(
+        "{0} is cut short, or older than the region that was served there, and was left alone; \
+         put the right file in its place, or delete it to start blank"
+    )]
+    Unfit(PathBuf),
     /// The kernel has no count of the region's changes, so the files could be an old copy. They
     /// were left as they are.
     #[error(

@@ -78,6 +78,8 @@ fn a_region_that_came_up_blank() {
     let copy = cluster.region(0).with_extension("copy");
     fs::copy(cluster.region(0), &copy).unwrap();
     fs::rename(&copy, cluster.region(0)).unwrap();
+    cluster.restart(0).expect_err("a node has started on a copy");
+    fs::remove_file(cluster.region(0)).unwrap();
     cluster.restart(0).unwrap();
     all_refuse(&cluster, &cluster.pool_file(), "blank; run `keelring format`");
     succeeds(&cluster.pool_file(), "format --server 0 --seats 16");

@@ -99,6 +99,20 @@ fn a_deleted_region_fails_the_doctor_and_outlives_an_orderly_restart() {
     drop(holder);
 }
 
+#[test]
+fn a_deleted_region_is_written_back_on_a_full_file_system() {
+    let script = r#"mkdir full; mkfifo said; unshare -m sh -c '
+        mount -t tmpfs -o size=4M none full; cd full
+        start() { $0 memnode --server 0 --size 8 --region r > ../said & head -n 1 ../said; }
+        at() { dd bs=8 count=1 conv=notrunc status=none "$@"; }
+        start; printf precious | at of=r seek=8192; cat /dev/zero > filler
+        rm r; kill $!; wait; rm filler
+        start; at if=r skip=8192; kill $!; wait' $0"#;
+    let Some(said) = in_new_namespace(&TempDir::new().unwrap(), script) else { return };
+    let words = Vec::from_iter(said.lines().flat_map(|line| line.split(' ').next()));
+    assert_eq!(words, ["listening", "listening", "precious"], "{said}");
+}
+
 /// The namespaces have an ordinary user, a `/dev/shm` of their own, and scripts for logind's commands.
 #[test]
 fn no_region_is_made_where_a_logout_would_delete_it() {

@@ -101,12 +101,17 @@ impl Region {
         Ok(())
     }
 
-    /// A crash in here leaves a file that no identity file knows, and so the next start is blank.
+    /// A crash in here leaves a file that the next start refuses. It has no label until it is whole.
     fn write_back(&self, rescue: &Rescue) -> io::Result<()> {
         self.expect_current();
         let earlier = rescue.successor.lock().unwrap_or_else(PoisonError::into_inner).take();
         let successor = rescue.claim(earlier)?;
+        // On a full file system, the new identity file needs the room of these two.
+        self.space.drop_ballast();
+        self.identity_file.release();
+        self.space.file().write_all_at(&[0; identity::MAGIC.len()], 0)?;
         move_contents(self.space.file(), &successor)?;
+        successor.write_all_at(&identity::MAGIC, 0)?;
         // If the old identity file still has its name, we hold its lock.
         _ = std::fs::remove_file(rescue.path.with_added_extension("witness"));
         self.vouch_for(&successor, &rescue.path)
@@ -134,7 +139,10 @@ impl Drop for Region {
         if !self.is_deleted() {
             _ = self.mend_identity_file(rescue);
         } else if let Err(why) = self.write_back(rescue) {
-            log::error!("{} was deleted, and its pages are lost: {why}", rescue.path.display());
+            log::error!(
+                "{} was deleted, and writing it back has failed: {why}",
+                rescue.path.display()
+            );
         }
     }
 }

@@ -109,10 +109,15 @@ impl Space {
         Ok(())
     }
 
+    /// Frees the space that was put by for metadata.
+    pub(crate) fn drop_ballast(&self) {
+        self.ballast.write().unwrap_or_else(PoisonError::into_inner).take();
+    }
+
     /// Provides memory for the whole file, with a thread for each core. Gives how many bytes the
     /// file system lacks for that, in which case nothing is done.
     pub(crate) fn allocate_all(&self, map: &MmapRaw) -> io::Result<u64> {
-        self.ballast.write().unwrap_or_else(PoisonError::into_inner).take();
+        self.drop_ballast();
         let (allocated, available) = self.usage()?;
         let missing = (map.len() as u64).saturating_sub(allocated.saturating_add(available));
         // A hugetlbfs counts the pages that it has reserved for this file as neither.

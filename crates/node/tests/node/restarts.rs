@@ -66,14 +66,21 @@ fn a_hard_link_or_a_rename_is_refused_and_loses_nothing() {
 }
 
 #[test]
-fn a_copy_comes_up_blank_even_with_a_copy_of_its_identity_file() {
+fn a_copy_is_left_alone_and_served_only_by_order() {
     let mut fixture = TcpFixture::holding(5);
     fixture.stop();
     let at = |name| fixture.directory.path().join(name);
     fs::copy(at("region"), at("copy")).unwrap();
     fs::copy(at("region.witness"), at("copy.witness")).unwrap();
     fixture.config.region_path = at("copy");
-    assert_eq!(fixture.resumed(), (Origin::Wiped, 0));
+    for _ in 0..2 {
+        assert!(matches!(Node::start(fixture.config.clone()), Err(Error::Copied(_))));
+    }
+    for assume_current in [true, false] {
+        fixture.config.assume_current = assume_current;
+        assert_eq!(fixture.resumed(), (Origin::Kept, 5));
+        fixture.stop();
+    }
 }
 
 #[test]
@@ -105,21 +112,17 @@ fn a_snapshot_of_both_files_that_is_restored_in_place_comes_up_blank() {
 fn a_region_from_before_a_reboot_comes_up_blank() {
     let mut fixture = TcpFixture::holding(5);
     fixture.stop();
-    let identity_file = fixture.directory.path().join("region.witness");
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
     let boot = u128::from_str_radix(&boot.trim().replace('-', ""), 16).unwrap().to_le_bytes();
-    let at = fs::read(&identity_file).unwrap().windows(16).position(|bytes| bytes == boot).unwrap();
-    File::options()
-        .write(true)
-        .open(identity_file)
-        .unwrap()
-        .write_all_at(&[1; 16], at as u64)
-        .unwrap();
+    for file in ["region", "region.witness"].map(|name| fixture.directory.path().join(name)) {
+        let at = fs::read(&file).unwrap().windows(16).position(|bytes| bytes == boot).unwrap();
+        File::options().write(true).open(file).unwrap().write_all_at(&[1; 16], at as u64).unwrap();
+    }
     assert_eq!(fixture.resumed(), (Origin::Wiped, 0));
 }
 
 #[test]
-fn a_truncated_region_comes_up_blank() {
+fn a_truncated_region_is_not_served_even_by_order() {
     let mut fixture = TcpFixture::holding(5);
     fixture.stop();
     File::options()
@@ -128,7 +131,10 @@ fn a_truncated_region_comes_up_blank() {
         .unwrap()
         .set_len(1 << 20)
         .unwrap();
-    assert_eq!(fixture.resumed(), (Origin::Wiped, 0));
+    for assume_current in [false, true] {
+        let config = Config { assume_current, ..fixture.config.clone() };
+        assert!(matches!(Node::start(config), Err(Error::Unfit(_))));
+    }
 }
 
 #[test]

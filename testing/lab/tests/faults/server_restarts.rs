@@ -80,7 +80,11 @@ fn from_a_copy_it_is_blank() {
         cluster.kill(0);
         match is_in_place {
             true => _ = fs::copy(copy, region).unwrap(),
-            false => fs::rename(copy, region).unwrap(),
+            false => {
+                fs::rename(copy, &region).unwrap();
+                cluster.restart(0).expect_err("a node has started on a copy");
+                fs::remove_file(region).unwrap();
+            }
         }
         cluster.restart(0).unwrap();
         is_refused_until_formatted(&cluster, holder, &held, Unusable::Blank);
