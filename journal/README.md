@@ -351,8 +351,15 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 ## Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
-The bugs that are still open, in whole or in part, are the [known issues](../docs/known-issues.md).
+The bugs that are still open, in whole or in part, are the [known issues](../README.md#known-issues).
 
+- [Dask repeated finished writes after a server's reboot](bug-dask-repeated-finished-writes.md)
+- [A new Dask query gave stale rows](bug-dask-stale-rows.md)
+- [A node wiped the only copy of a region](bug-node-wiped-the-only-copy.md)
+- [Python aborted at its exit](bug-python-aborts-at-exit.md)
+- [A scratch directory discarded intact files](bug-scratch-discarded-intact-files.md)
+- [A scratch directory dropped its ACL](bug-scratch-dropped-its-acl.md)
+- [Abandoned readers used up Spark's memory](bug-spark-abandoned-readers.md)
 - [`audit --repair` could wait for ever in silence](bug-repair-waits-for-ever.md)
 - [`evict` said that the pages were back although a server did not answer](bug-evict-beside-a-silent-server.md)
 - [`keelring up` wrote its key into another user's file](bug-planted-pool-file.md)

@@ -24,7 +24,7 @@ Three kinds of lateness in the earlier trials are **not traced**. None came back
 
 ### The open bugs have tests
 
-The checker first stated these three as limits in the manual. A second reader moved them to [the known issues](../../docs/known-issues.md), with tests that are expected to fail.
+The checker first stated these three as limits in the manual. A second reader moved them to [the known issues](../../README.md#known-issues), with tests that are expected to fail.
 
 - **`Gone`, and then read.** The scene `pairs/reads-while-a-group-ends` confirms the inferred cause, for a close and for an expiry. In each case the leader is cut off from one server, so the group ends there last.
   The bug needs a third condition: the reader cannot promptly reach the copy that is left. [It then takes the missing root for a free](../../crates/protocol/src/client/parcels/lookup.rs), since a free marks both roots first. A group's end does not.

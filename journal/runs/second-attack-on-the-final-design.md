@@ -51,7 +51,7 @@ The two fixes about reserved numbers were only read.
 
 ## What is still open
 
-Each has a row in [the known issues](../../docs/known-issues.md), and a test that is expected to fail.
+Each has a row in [the known issues](../../README.md#known-issues), and a test that is expected to fail.
 
 | What happens | Why it is not fixed |
 |---|---|

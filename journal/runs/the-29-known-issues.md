@@ -2,7 +2,7 @@
 
 The README of 325c1a76 had 29 known issues, which are numbered here in its order. A reviewer who fixed none of them looked for each one's cause, test and present row.
 
-**Sixteen are gone, six remain as stated limits, and seven are still [known issues](../../docs/known-issues.md).** No row had been dropped without a word while its fault remained.
+**Sixteen are gone, six remain as stated limits, and seven are still [known issues](../../README.md#known-issues).** No row had been dropped without a word while its fault remained.
 A name with a slash is a scene of the simulator. The tests in the last table are in [`testing/known-issues`](../../testing/known-issues), and are expected to fail.
 
 ## Gone
