@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::host::{host, spawn};
 
-const ROWS: TableDefinition<u64, &[u8]> = TableDefinition::new("rows");
+pub const ROWS: TableDefinition<u64, &[u8]> = TableDefinition::new("rows");
 
 pub type Rows = BTreeMap<u64, Vec<u8>>;
 

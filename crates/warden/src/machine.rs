@@ -15,6 +15,8 @@ pub trait Machine {
     fn apply(&self, command: &[u8]) -> io::Result<Vec<u8>>;
     fn save(&self) -> Vec<u8>;
     fn load(&self, state: &[u8]) -> io::Result<()>;
+    /// [`Replicated::from_log_2`], saved.
+    fn fold_log_2(&self, saved: Option<&[u8]>, commands: &[Vec<u8>]) -> io::Result<Vec<u8>>;
     fn open_office(self: Rc<Self>, term: Rc<dyn Term>) -> Rc<dyn Office>;
 }
 
@@ -60,6 +62,11 @@ impl<S: Replicated> Machine for Typed<S> {
 
     fn load(&self, state: &[u8]) -> io::Result<()> {
         parse(state).map(|state| drop(self.state.replace(state)))
+    }
+
+    fn fold_log_2(&self, saved: Option<&[u8]>, commands: &[Vec<u8>]) -> io::Result<Vec<u8>> {
+        let state = S::from_log_2(saved, commands).map(|state| encode(&state));
+        state.ok_or_else(|| io::Error::other("its log of version 2 cannot be read"))
     }
 
     fn open_office(self: Rc<Self>, term: Rc<dyn Term>) -> Rc<dyn Office> {

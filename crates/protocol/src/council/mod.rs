@@ -38,6 +38,11 @@ pub trait Replicated: Default + Serialize + DeserializeOwned + 'static {
 
     /// Makes the change.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
+
+    /// What version 2 of the log made of a saved state and the commands after it. `None` if they cannot be read.
+    fn from_log_2(_saved: Option<&[u8]>, _commands: &[Vec<u8>]) -> Option<Self> {
+        None
+    }
 }
 
 /// This warden does not lead, or cannot answer yet. A command that it was committing is in doubt.

@@ -25,6 +25,7 @@ mod codec;
 mod command;
 pub mod groups;
 mod inherited;
+mod log_2;
 mod request;
 mod rules;
 mod servers;

@@ -8,7 +8,7 @@ use super::command::{Command, Order};
 use super::groups::Groups;
 use super::servers::{Entry, Revision, check_rack};
 use super::view::{COMMAND_BITS, Map};
-use crate::council::Replicated;
+use crate::council::{Replicated, decode};
 use crate::layout::{ClientId, Geometry, ServerState};
 use crate::planted;
 
@@ -36,6 +36,10 @@ pub struct State {
 impl Replicated for State {
     type Command = Order;
     type Outcome = Result<(), String>;
+
+    fn from_log_2(saved: Option<&[u8]>, commands: &[Vec<u8>]) -> Option<State> {
+        decode(&super::log_2::fold(saved, commands)?)
+    }
 
     /// A command that is refused changes nothing, and says why.
     fn apply(&mut self, Order { nonce, command }: Order) -> Result<(), String> {
