@@ -1,6 +1,7 @@
 //! The state machine that the wardens replicate. It has no clock, no randomness and no verbs.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +9,7 @@ use super::command::{Command, Order};
 use super::groups::Groups;
 use super::servers::{Entry, Revision, check_rack};
 use super::view::{COMMAND_BITS, Map};
+use crate::base::timing::LEASE;
 use crate::council::{Replicated, decode};
 use crate::layout::{ClientId, Geometry, ServerState};
 use crate::planted;
@@ -45,7 +47,8 @@ impl Replicated for State {
     fn apply(&mut self, Order { nonce, command }: Order) -> Result<(), String> {
         if let Command::Groups(change) = command {
             let lapses = self.groups.lapses();
-            self.groups.apply(change, &self.map);
+            let lease = self.longest_lease();
+            self.groups.apply(change, &self.map, lease);
             // Nothing else on the servers shows a lapse for long.
             if self.groups.lapses() > lapses && !planted!("forgotten-lapse-is-no-loss") {
                 self.map.revision.0 += 1;
@@ -134,6 +137,11 @@ impl State {
 
     pub(crate) fn run(&self, server: usize) -> Option<u64> {
         self.runs.get(&server).copied()
+    }
+
+    fn longest_lease(&self) -> Duration {
+        let leases = self.map.members().filter_map(|at| Some(self.geometry(at)?.lease));
+        leases.max().filter(|_| !planted!("keep-time-is-under-a-lease")).unwrap_or(LEASE)
     }
 
     pub(crate) fn geometry(&self, server: usize) -> Option<Geometry> {

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use super::{
     Attendance, Closing, GROUPS_MAX, Group, Groups, INDEXES, KEEP_MAX, Left, Stay, Survey, millis,
 };
-use crate::base::timing::LEASE;
 use crate::layout::{Copies, GroupId, Label, NAME_LEN_MAX};
 use crate::map::servers::Revision;
 use crate::map::view::Map;
@@ -68,11 +67,12 @@ pub struct Tick {
 }
 
 impl Groups {
-    pub(in crate::map) fn apply(&mut self, change: Change, map: &Map) {
+    /// No keep time is shorter than `lease`, which is the longest that a server of the pool has.
+    pub(in crate::map) fn apply(&mut self, change: Change, map: &Map, lease: Duration) {
         self.serial += 1;
         let has_format = |server, id| map.lists(server) && map.latest_format_id(server) == Some(id);
         match change {
-            Change::Attend { attendance, random } => self.attend(attendance, random),
+            Change::Attend { attendance, random } => self.attend(attendance, random, lease),
             Change::Enter { group, server, format_id, places, copies }
                 if has_format(server, format_id) && !self.may_be_closed(group) =>
             {
@@ -98,7 +98,10 @@ impl Groups {
                 self.forget(groups);
             }
             Change::Survey(it) if has_format(it.server, it.format_id) => self.survey(it),
-            Change::Tick(tick) => self.tick(&tick),
+            Change::Tick(tick) => {
+                self.lengthen_keep_times(lease);
+                self.tick(&tick);
+            }
             Change::MakeIndexes { random } => {
                 let (name, owner) = (INDEXES.into(), String::new());
                 self.find_or_make(Label { name, owner, keep: KEEP_MAX, born: self.serial }, random);
@@ -126,6 +129,7 @@ impl Groups {
         &mut self,
         Attendance { client: id, name, ticket, stay, joins, renews, .. }: Attendance,
         random: u64,
+        lease: Duration,
     ) {
         let mut client = self.clients.remove(&id).unwrap_or_default();
         if ticket > client.ticket || planted!("late-attendance-counts") {
@@ -146,7 +150,7 @@ impl Groups {
             let owner = &name[..name.floor_char_boundary(NAME_LEN_MAX)];
             let joins = joins.into_iter().filter(|(name, _)| name != INDEXES);
             let joins = (0..).zip(joins).filter_map(|(count, (name, keep))| {
-                let keep = keep.clamp(LEASE, KEEP_MAX);
+                let keep = keep.max(lease).min(KEEP_MAX);
                 let label = Label { name, owner: owner.into(), keep, born: self.serial };
                 self.find_or_make(label, random.wrapping_add(count).wrapping_mul(random | 1))
             });
@@ -226,6 +230,16 @@ impl Groups {
         self.bygones.entry(id).and_modify(|has_ended| *has_ended = true);
         self.remnants.entry(id).or_insert(group.label);
         self.forget([id]);
+    }
+
+    /// A group may be older than the wardens' record of a server with this lease.
+    fn lengthen_keep_times(&mut self, lease: Duration) {
+        for Group { label, .. } in self.living.values_mut() {
+            if label.keep < lease && !planted!("older-group-keeps-a-shorter-time") {
+                label.keep = lease;
+                self.relabelled += 1;
+            }
+        }
     }
 
     fn tick(&mut self, tick: &Tick) {

@@ -159,3 +159,9 @@ play!("groups/no-seat", "1 server, 3 seats, steady: b:other join 1h; c join 4s; 
 play!("groups/lease-in-a-train", "1 server, steady, [tcp|rdma]: let N [#4]; a join 4s; a seal 0; a leave;
     [let R 20ms P 1750ms W 1800ms|let R 50ms P 1500ms W 1580ms|let R 100ms P 1200ms W 1270ms]; a far $R; wait 5s~5.45s;
     40 times a pause $P then wait $W; wait 5s; a unevicted");
+
+// A keep time is at least the pool's own lease.
+play!(
+    "groups/long-lease",
+    "2 servers, 20 s to a lease, steady: a join 4s; a seal 0; a [leave|exit|crash]; wait 19s; sealed 1; lapsing; back 6s"
+);

@@ -81,6 +81,7 @@ pub(super) fn perform(
             "to a batch" => scenario.geometry.batch = count,
             "seats" => scenario.geometry.seats = count,
             "slots" => scenario.geometry.parcel_slots = count,
+            "s to a lease" => scenario.geometry.lease = Duration::from_secs(count.into()),
             "disorder" => scenario.disorder = count.into(),
             "steady" => is_restless = false,
             "rdma" => scenario.rdma = true,
