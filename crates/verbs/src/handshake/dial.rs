@@ -33,6 +33,9 @@ const DIALS: u32 = (SILENCE_MAX.as_millis() / REDIAL.as_millis()) as u32;
 /// A handshake that has waited for this long is probably lost, and a newer one takes its place.
 const HANDSHAKE_AGE_MAX: Duration = Duration::from_secs(60);
 
+/// How long a dial waits for a name lookup if it knows an earlier answer.
+const LOOKUP_WAIT: Duration = Duration::from_millis(50);
+
 type Lookup = oneshot::Receiver<io::Result<Vec<SocketAddr>>>;
 
 /// The part of a fabric that every transport shares: the fabric's identity, and the means of
@@ -46,6 +49,8 @@ pub struct Dialer {
     /// A name lookup that outlasts one attempt to connect also serves the next attempt. So a
     /// resolver that never answers ties up only one thread.
     lookup: Mutex<Option<Lookup>>,
+    /// The answer of the last lookup that succeeded.
+    found: RefCell<Vec<SocketAddr>>,
     /// Our place in the node's queue.
     unanswered: RefCell<Option<Handshake>>,
     spare: Spare,
@@ -101,6 +106,7 @@ impl Dialer {
             keyring: keyring.into(),
             newest: Cell::new(newest),
             lookup: Mutex::default(),
+            found: RefCell::default(),
             unanswered: RefCell::default(),
             spare: Spare::default(),
         }
@@ -188,10 +194,12 @@ impl Dialer {
         purpose: Purpose,
         session: SessionId,
     ) -> Result<Handshake, ConnectError> {
-        let mut newer = None;
+        let (mut newer, mut lacks_socket) = (None, false);
         let attempt = async {
             let began = Instant::now();
-            let mut stream = self.connect().await?;
+            let connected = patiently(self.connect_any_socket()).await?;
+            lacks_socket = connected.as_ref().is_err_and(is_out_of_files);
+            let mut stream = connected?;
             let hello = Hello { purpose, session, server: self.server_name(&stream)? };
             let socket = ClientSocket::of(&*stream, stream.local_addr()?)?;
             let greeting = Some(Greeting::send(&mut *stream, &self.keyring, hello, socket).await?);
@@ -199,13 +207,18 @@ impl Dialer {
             patiently(newer.insert(handshake).answered()).await
         };
         let older = self.unanswered.take().filter(|it| it.began.elapsed() < HANDSHAKE_AGE_MAX);
-        let outcome = match &older {
+        let mut outcome = match &older {
             None => attempt.await.map(|()| Winner::Newer),
             Some(older) => match select(pin!(older.answered()), pin!(attempt)).await {
                 Either::Left(_) => Ok(Winner::Older),
                 Either::Right((outcome, _)) => outcome.map(|()| Winner::Newer),
             },
         };
+        if let Some(older) = older.as_ref().filter(|_| lacks_socket) {
+            // It has our only socket. If it stays silent, dropping it frees that for the next attempt.
+            patiently(older.answered()).await?;
+            outcome = Ok(Winner::Older);
+        }
         let answered = match outcome {
             Ok(Winner::Older) => older,
             Ok(Winner::Newer) => newer,
@@ -241,19 +254,20 @@ impl Dialer {
     }
 
     pub(crate) async fn connect(&self) -> Result<KeptSocket, ConnectError> {
-        let stream = patiently(async {
-            match self.connect_afresh().await {
-                Err(error) if is_out_of_files(&error) || self.spare.is_needed() => {
-                    self.spare.redial().await
-                }
-                outcome => outcome,
+        Ok(patiently(self.connect_any_socket()).await??)
+    }
+
+    async fn connect_any_socket(&self) -> io::Result<KeptSocket> {
+        let stream = match self.connect_afresh().await {
+            Err(error) if is_out_of_files(&error) || self.spare.is_needed() => {
+                self.spare.redial().await?
             }
-        });
-        let stream = stream.await??;
+            outcome => outcome?,
+        };
         // Dialling a closed port of this machine can connect a socket to itself, which would keep
         // the node from binding that port when it restarts.
         if stream.local_addr()? == stream.peer_addr()? {
-            return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
+            return Err(io::ErrorKind::ConnectionRefused.into());
         }
         stream.set_nodelay(true)?;
         Ok(stream)
@@ -265,10 +279,21 @@ impl Dialer {
         Ok(self.spare.keep(stream, peer))
     }
 
+    /// The newest addresses that we know of. A lease must not depend on the resolver, so the last
+    /// answer serves for as long as lookups fail, are slow, or cannot be started.
     async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
         if let Ok(literal) = self.address.parse() {
             return Ok(vec![literal]);
         }
+        if self.found.borrow().is_empty() {
+            self.found.replace(self.look_up().await?);
+        } else if let Ok(Ok(found)) = timeout(LOOKUP_WAIT, self.look_up()).await {
+            self.found.replace(found);
+        }
+        Ok(self.found.borrow().clone())
+    }
+
+    async fn look_up(&self) -> io::Result<Vec<SocketAddr>> {
         let mut running = self.lookup.lock().await;
         let lookup = match &mut *running {
             Some(lookup) => lookup,
@@ -327,3 +352,6 @@ impl From<io::Error> for ConnectError {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;
