@@ -67,10 +67,16 @@ def test_a_parcel_lost_after_some_outputs_mixes_no_two_runs(pool: LocalPool) -> 
         eventually(lambda: "lost" in events(client))
         errors = [error for job in jobs if (error := job.exception(rig.PATIENCE_S))]
         assert {type(error.__cause__) for error in errors} == {keelring.LostError}
-        assert len(gate.runs) == PARTS - len(errors)
+        assert len(gate.runs) == PARTS - len(errors) >= 4
+        given = ids(*(job for job in jobs if job.status == "finished"))
+        assert given == sorted(set(given) & set(ALL))
+        assert ids(client.compute(mix(drawn()))) == ALL
 
 
-def test_a_failed_output_does_not_keep_the_others_from_a_restart(pool: LocalPool) -> None:
+@pytest.mark.parametrize("source", [rig.seeded, drawn])
+def test_a_failed_output_does_not_keep_the_others_from_a_restart(
+    pool: LocalPool, source: Any
+) -> None:
     def fail_first(rows: Any) -> Any:
         if len(first(first).runs) == 1:
             raise ZeroDivisionError
@@ -78,12 +84,16 @@ def test_a_failed_output_does_not_keep_the_others_from_a_restart(pool: LocalPool
 
     with cluster(pool.pool_file, threads_per_worker=1, n_workers=1) as client:
         first, gate = Gate(), Gate(0)
-        frame = mix(rig.seeded(), "id").map_partitions(fail_first, meta=META)
+        frame = mix(source(), "id").map_partitions(fail_first, meta=META)
         jobs = client.futures_of(frame.persist())
         with gate.holding(1):
             rig.wipe(pool)
         errors = [job.exception(rig.PATIENCE_S) for job in jobs]
-        assert [type(error) for error in errors if error] == [ZeroDivisionError]
+        # A source that gives other rows now must fail the outputs that had not begun.
+        refused = PARTS - len(first.runs) if source is drawn else 0
+        causes = sorted(type(error.__cause__ or error).__name__ for error in errors if error)
+        assert causes == ["LostError"] * refused + ["ZeroDivisionError"]
+        assert (refused > 0) == (source is drawn)
         assert "lost" in events(client)
 
 

@@ -12,12 +12,15 @@ from rig import ALL, META, PARTS, Gate, cluster, events, eventually, ids, mix, s
 from keelring import LocalPool
 
 
-def test_a_new_graph_sees_a_changed_source(client: Client) -> None:
+@pytest.mark.parametrize("columns", [["id"], ["lot", "id"]])
+def test_a_new_graph_sees_a_changed_source(client: Client, columns: list[str]) -> None:
     def stamp(rows: pd.DataFrame) -> pd.DataFrame:
         return rows.assign(lot=float(change.opened.is_set()))
 
     change = Gate()
-    frame = mix(seeded().map_partitions(stamp, meta=META), "id")
+    frame = seeded().map_partitions(stamp, meta=META)
+    for column in columns:
+        frame = mix(frame, column).map_partitions(lambda rows: rows, meta=META)
     before = client.compute(frame.map_partitions(lambda rows: rows.lot.sum()).sum())
     assert before.result(rig.PATIENCE_S) == 0
     change.opened.set()
@@ -47,4 +50,17 @@ def test_a_loss_leaves_a_finished_job_alone(client: Client, pool: LocalPool) -> 
     distributed.wait(writes := client.compute([*map(dask.delayed(write := Gate()), parts)]))
     rig.wipe(pool)
     assert ids(*client.compute(parts)) == ALL
+    assert (ids(*writes), len(write.runs)) == (ALL, PARTS)
+
+
+def test_a_loss_in_a_later_querys_run_leaves_a_finished_job_alone(
+    client: Client, pool: LocalPool
+) -> None:
+    parts = mix(seeded().map_partitions(read := Gate(PARTS + 8), meta=META)).to_delayed()
+    distributed.wait(writes := client.compute([*map(dask.delayed(write := Gate()), parts)]))
+    later = client.compute(parts)
+    with read.holding():
+        rig.await_copies(client, "transfer", 8)
+        rig.wipe(pool)
+    assert ids(*later) == ALL and "lost" in events(client)
     assert (ids(*writes), len(write.runs)) == (ALL, PARTS)

@@ -70,6 +70,8 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self._losses: dict[str, int] = {}
         # The digests of lost runs that were partly used. Later runs must have the same.
         self._promised: dict[str, str] = {}
+        # During the restart after a loss: the runs that were not used, or whose rows are promised.
+        self._harmless: set[str] = set()
         self._scattered: set[Key] = set()
         self._opening = asyncio.Lock()
         self._opened: keelring.Group | None = None
@@ -102,10 +104,15 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self, scheduler: Scheduler, *, tasks: Iterable[Key], keys: Iterable[Key], **_: Any
     ) -> None:
         # Dask would have dropped a finished shuffle, so a new graph must read the sources again.
-        for task in lineage.needed_for(scheduler.tasks[key] for key in keys):
-            if (id := id_from_key(task.key)) and not task.waiters:
-                self._promised.pop(id, None)
-                self._let_go([task.key])
+        # Each shuffle that ends here can uncover an earlier one.
+        wanted = [scheduler.tasks[key] for key in keys]
+        seen: set[TaskState] = set()
+        while needed := lineage.needed_for(wanted) - seen:
+            seen |= needed
+            for task in needed:
+                if (id := id_from_key(task.key)) and not task.waiters:
+                    self._promised.pop(id, None)
+                    self._let_go([task.key])
         # Without its scattered inputs, a shuffle that loses a parcel could not restart.
         barriers = filter(None, map(scheduler.tasks.get, filter(id_from_key, tasks)))
         if keys := {task.key for task in lineage.behind(barriers) if not task.run_spec}:
@@ -285,16 +292,23 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         for id in list(self._pooled):
             lost = self._pooled.get(id)
             if lost and lost.is_lost and not self._is_in_use(id):
-                # Its sources will run again, and other shuffles may have handed their old rows out.
-                sources = lineage.behind([self._barrier(id)])
-                kin = {
-                    other: run
-                    for other, run in self._pooled.items()
-                    if run.digest and sources & lineage.behind([self._barrier(other)])
-                }
+                kin = self._kin(id)
                 if any(run.users for run in kin.values()) or kin.keys() & self._promised.keys():
                     self._promised = {at: run.digest for at, run in kin.items()} | self._promised
-                self._recover([id], f"keelring-lost-{time.time()}")
+                self._harmless = set(kin)
+                try:
+                    self._recover([id], f"keelring-lost-{time.time()}")
+                finally:
+                    self._harmless = set()
+
+    def _kin(self, id: str) -> dict[str, _Pooled]:
+        """The finished runs whose sources a restart of this one can repeat, directly or not."""
+        runs = {at: run for at, run in self._pooled.items() if run.digest}
+        others = {at: lineage.behind([self._barrier(at)]) for at in runs}
+        sources = lineage.behind([self._barrier(id)])
+        while near := [at for at, theirs in others.items() if sources & theirs]:
+            sources.update(*map(others.pop, near))
+        return {at: run for at, run in runs.items() if at not in others}
 
     def _is_in_use(self, id: str) -> bool:
         users, outputs = self._pooled[id].users, self._barrier(id).dependents
@@ -354,10 +368,10 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
     def _restart_recommendations(self, id: str) -> dict[Key, str]:
         """P2P keeps what was computed from the old run's outputs. This drops that too.
 
-        But if the next run must give the same rows, then every finished task stays finished.
+        But if no two runs can mix, then every finished task stays finished.
         """
         own: dict[Key, str] = super()._restart_recommendations(id)
-        if id in self._promised and self._barrier(id).state != "erred":
+        if id in self._harmless | self._promised.keys() and self._barrier(id).state != "erred":
             done = {task.key for task in self._barrier(id).dependents if task.state == "memory"}
             return {key: "released" for key in own or [barrier_key(id)] if key not in done}
         later = lineage.after(self._barrier(id))

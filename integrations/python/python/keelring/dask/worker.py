@@ -86,8 +86,9 @@ class PoolRun:
         digest = hashlib.sha256(b"".join(each.digest for each in in_order)).hexdigest()
         if not self.store.ask("agrees", digest=digest):
             raise keelring.LostError(
-                "the pool lost a shuffle that was partly used, and its inputs gave other rows when "
-                "they ran again; discard what the job has written, and run it again"
+                "the pool lost a shuffle that was partly used, and its inputs gave other rows, or "
+                "another order, when they ran again; discard what the job has written, and run it "
+                "again"
             )
         inputs = tuple((each.partition, each.place) for each in receipts)
         offsets = np.stack([each.offsets for each in receipts], axis=1)
