@@ -204,6 +204,20 @@ fn a_node_with_an_empty_volume_lends_again_by_itself_and_keeps_its_rack() {
 }
 
 #[test]
+fn a_server_that_is_removed_and_added_again_keeps_its_rack_unless_it_gets_another() {
+    let cluster = governed(&spec(2));
+    let (file, address) = (cluster.pool_file(), &cluster.pool().servers[1]);
+    succeeds(&file, "server rack 1 east-7");
+    for (flag, rack) in [("", "east-7"), (" --rack west-2", "west-2")] {
+        succeeds(&file, "server drain 1");
+        succeeds(&file, "server remove 1");
+        succeeds(&file, &format!("server add {address}{flag}"));
+        let now = keelring::admin::configuration(cluster.pool()).unwrap().settings;
+        assert_eq!(now.rack(1), Some(rack));
+    }
+}
+
+#[test]
 fn an_evicted_writer_is_told_and_stays_out_and_its_pages_wait_a_lease() {
     let cluster = cluster(&spec(2));
     let file = cluster.pool_file();

@@ -112,6 +112,12 @@ impl Map {
         }
     }
 
+    /// The rack that the last server at this address had, even if that server was removed.
+    pub(crate) fn last_rack_at(&self, address: &str) -> &str {
+        let here = self.servers.values().filter(|entry| entry.address == address);
+        here.max_by_key(|entry| entry.added).map_or("", |entry| &entry.rack)
+    }
+
     /// The rack that an operator has declared for a server.
     pub fn rack(&self, server: usize) -> Option<&str> {
         Some(&*self.servers.get(&server)?.rack).filter(|rack| !rack.is_empty())
