@@ -46,12 +46,16 @@ impl Blocks {
 
     /// What went wrong first. A lost block counts even if nobody has asked for it.
     pub fn failure(&self) -> Option<&str> {
-        if let Some(client) = &*self.client.read().unwrap_or_else(PoisonError::into_inner)
-            && self.leases().iter().any(|(&lease, &blocks)| blocks > 0 && !client.holds(lease))
-        {
-            _ = self.failure.set("the lease of some blocks was lost".into());
+        if let Some(client) = &*self.client.read().unwrap_or_else(PoisonError::into_inner) {
+            self.note_losses(client);
         }
         self.failure.get().map(String::as_str)
+    }
+
+    fn note_losses(&self, client: &Client) {
+        if self.leases().iter().any(|(&lease, &blocks)| blocks > 0 && !client.holds(lease)) {
+            _ = self.failure.set("the lease of some blocks was lost".into());
+        }
     }
 
     /// Ends every wait, and fails every later call.
@@ -73,7 +77,7 @@ impl Blocks {
                 (into, rest) = rest.split_at_mut(piece.len());
                 ranges.extend(stripe[block].as_ref().map(|page| ReadRange::new(page, start, into)));
             }
-            self.insist(|| client.read_ranges(&mut ranges, ATTEMPT))
+            self.transfer(client, &mut ranges, |some| client.read_ranges(some, ATTEMPT))
         })?;
         Ok(bytes)
     }
@@ -87,14 +91,14 @@ impl Blocks {
                 let page = match block {
                     Some(page) => page,
                     None => {
-                        let page = self.insist(|| client.grab_within(ATTEMPT))?;
+                        let page = self.insist(client, || client.grab_within(ATTEMPT))?;
                         *self.leases().entry(page.lease()).or_default() += 1;
                         block.insert(page)
                     }
                 };
                 ranges.push(WriteRange::new(page, start, &bytes[piece]));
             }
-            self.insist(|| client.write_ranges(&ranges, ATTEMPT))
+            self.transfer(client, &mut ranges, |some| client.write_ranges(some, ATTEMPT))
         })
     }
 
@@ -108,7 +112,7 @@ impl Blocks {
                     }
                 } else if let Some(page) = &mut stripe[block] {
                     let zeros = [WriteRange::new(page, start, &[0; PAGE_SIZE][..piece.len()])];
-                    self.insist(|| client.write_ranges(&zeros, ATTEMPT))?;
+                    self.insist(client, || client.write_ranges(&zeros, ATTEMPT))?;
                 }
             }
             Ok(())
@@ -131,8 +135,8 @@ impl Blocks {
     }
 
     /// Repeats a call until it succeeds. No error of the pool shows that a block is lost, since even a
-    /// lost lease may have held none. [`Blocks::failure`] finds that out.
-    fn insist<T>(&self, mut call: impl FnMut() -> Result<T, Error>) -> Result<T> {
+    /// lost lease may have held none.
+    fn insist<T>(&self, client: &Client, mut call: impl FnMut() -> Result<T, Error>) -> Result<T> {
         let mut has_warned = false;
         loop {
             match call() {
@@ -142,9 +146,28 @@ impl Blocks {
                 }
                 Err(_) => {}
             }
+            self.note_losses(client);
             self.expect_open()?;
             std::thread::sleep(Duration::from_millis(20));
         }
+    }
+
+    /// Moves all ranges. On a narrow link they may never fit into one attempt, so each failure makes the
+    /// attempts smaller.
+    fn transfer<R>(
+        &self,
+        client: &Client,
+        mut ranges: &mut [R],
+        call: impl Fn(&mut [R]) -> Result<(), Error>,
+    ) -> Result<()> {
+        let mut count = ranges.len();
+        while !ranges.is_empty() {
+            count = count.min(ranges.len());
+            let attempt = || call(&mut ranges[..count]).inspect_err(|_| count = count.div_ceil(4));
+            self.insist(client, attempt)?;
+            ranges = &mut ranges[count..];
+        }
+        Ok(())
     }
 
     /// Calls `act` with each stripe that the bytes touch, and the rest of what [`pieces`] says of it.
@@ -188,4 +211,44 @@ fn pieces(
         let (start, end) = (offset.max(index * unit), (offset + len).min((index + 1) * unit));
         (index, start % unit, start - offset..end - offset)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use keelring::admin::Geometry;
+    use keelring_harness::fixture::{Fixture, eventually};
+
+    use super::*;
+
+    fn blocks() -> (Fixture, Blocks) {
+        let fixture = Fixture::new(1, Geometry::new(1024).with_seats(16));
+        let blocks = Blocks::new(fixture.client(), 1 << 20);
+        (fixture, blocks)
+    }
+
+    #[test]
+    fn a_transfer_shrinks_until_it_fits_into_an_attempt_and_moves_each_range() {
+        let ((_fixture, blocks), mut moves) = (blocks(), [0; 250]);
+        let (client, failures) = (blocks.client.read().unwrap(), std::cell::Cell::new(0));
+        let narrow = |some: &mut [u32]| {
+            if some.len() > 5 {
+                assert!(failures.replace(failures.get() + 1) < 8, "it never shrinks");
+                return Err(Error::Forked);
+            }
+            some.iter_mut().for_each(|moves| *moves += 1);
+            Ok(())
+        };
+        blocks.transfer(client.as_ref().unwrap(), &mut moves, narrow).unwrap();
+        assert_eq!(moves, [1; 250]);
+    }
+
+    #[test]
+    fn a_call_for_a_lost_block_fails_although_nobody_watches() {
+        let (fixture, blocks) = blocks();
+        blocks.write(0, b"rows").unwrap();
+        fixture.format(0, true).unwrap();
+        let reader = std::thread::spawn(move || blocks.read(0, 4));
+        eventually(|| reader.is_finished().then_some(()));
+        assert!(reader.join().unwrap().is_err());
+    }
 }

@@ -310,6 +310,21 @@ fn a_lease_that_is_lost_while_nobody_reads_is_reported() {
 }
 
 #[test]
+fn a_failed_directory_returns_its_other_pages_at_once_and_refuses_new_files() {
+    with_mounts(|site| {
+        // The file is larger than one server.
+        let (scratch, bytes) = (site.start(), rows(0, 20 * MIB));
+        let file = site.store("large", &bytes);
+        succeeds(&site.cluster.pool_file(), "format --server 0 --force");
+        site.await_free(|free| free == ALL_PAGES);
+        assert!(unreadable(&file, &bytes) > 0);
+        let refusal = File::create(site.directory.join("next")).unwrap_err();
+        assert_eq!(refusal.raw_os_error(), Some(libc::EIO));
+        assert_eq!(site.stop(scratch), Some(1));
+    });
+}
+
+#[test]
 fn under_nohup_a_hang_up_costs_no_file() {
     with_mounts(|site| {
         let mut nohup = Command::new("nohup");
