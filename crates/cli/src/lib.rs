@@ -120,6 +120,7 @@ impl Command {
 pub fn run_program(body: impl FnOnce() -> Result<()>) -> ExitCode {
     logger::install();
     if let Err(error) = body() {
+        log::logger().flush();
         eprintln!("error: {error:#}");
         return ExitCode::FAILURE;
     }

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
+use keelring::parts::LogQueue;
 use log::{Level, Log, Metadata, Record};
 
 /// How many lines one place may write at once.
@@ -20,7 +21,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// the reclaims of a warden.
 pub fn install() {
     let filter = env_logger::Env::new().filter_or("KEELRING_LOG", "warn,keelring::reclaim=info");
-    let inner = env_logger::Logger::from_env(filter);
+    let queue = env_logger::Target::Pipe(Box::new(LogQueue::start()));
+    let inner = env_logger::Builder::from_env(filter).target(queue).build();
     log::set_max_level(inner.filter());
     let logger = Box::leak(Box::new(Limited { inner, places: Mutex::default() }));
     log::set_logger(logger).expect("no other logger is installed");
@@ -81,7 +83,7 @@ impl Log for Limited {
     }
 
     fn flush(&self) {
-        self.inner.flush();
+        LogQueue::drain();
     }
 }
 

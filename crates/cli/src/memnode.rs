@@ -10,7 +10,7 @@ use keelring::{Pool, RdmaDevice, Transport};
 use keelring_node::{Config, Node, Origin, ServerNumber};
 
 use crate::flags::{PoolFile, address_of};
-use crate::output::say;
+use crate::output::announce;
 use crate::signals::{serve_until, stop_signals};
 
 /// How often the node reads the pool file's keys.
@@ -152,7 +152,7 @@ pub fn run(args: Args) -> Result<()> {
     if !node.address().ip().is_loopback() {
         warn_if_cramped(&args.region, args.size);
     }
-    say(format!("listening on {}", node.address()));
+    announce(format!("listening on {}", node.address()))?;
     let follow = move || follow_file(&pool, &args.pool.path, &mut entry);
     std::thread::Builder::new().name("keys".into()).spawn(follow)?;
     serve_until(signals).map(|()| node.stop())

@@ -21,6 +21,17 @@ pub fn say(line: impl Display) {
     let _ = writeln!(io::stdout(), "{line}");
 }
 
+/// Prints a service's first lines. If nobody reads them, the service goes on after a second.
+pub fn announce(lines: String) -> io::Result<()> {
+    let (done, said) = std::sync::mpsc::channel::<()>();
+    std::thread::Builder::new().spawn(move || {
+        say(lines);
+        drop(done);
+    })?;
+    _ = said.recv_timeout(std::time::Duration::from_secs(1));
+    Ok(())
+}
+
 /// A number with its thousands set apart.
 pub fn grouped(number: u64) -> String {
     match number {

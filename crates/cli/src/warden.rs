@@ -15,7 +15,7 @@ use keelring_warden::{Place, Running, enrol};
 
 use crate::flags::PoolFile;
 use crate::metrics;
-use crate::output::say;
+use crate::output::announce;
 use crate::parallel::at_once;
 use crate::signals::{serve_until, stop_signals};
 
@@ -71,7 +71,7 @@ pub fn run(args: Args) -> Result<()> {
         outcome => Some(outcome?),
     };
     let first_line = format!("watching pool {:?}{}", pool.name, metrics.unwrap_or_default());
-    say(enrolled.iter().fold(first_line, |first, it| format!("{first}\n{}", describe(it))));
+    announce(enrolled.iter().fold(first_line, |first, it| format!("{first}\n{}", describe(it))))?;
     let watched = Arc::downgrade(&warden);
     std::thread::Builder::new().spawn(move || {
         loop {
@@ -80,6 +80,7 @@ pub fn run(args: Args) -> Result<()> {
                 log::warn!(
                     "no known server answers, and the pool file has new ones; starting afresh"
                 );
+                log::logger().flush();
                 let mut words = std::env::args_os();
                 let error = Command::new("/proc/self/exe")
                     .arg0(words.next().unwrap_or_default())

@@ -89,6 +89,7 @@ pub use stats::{ServerStats, Stats};
 /// The benchmark puts the same cache in front of Redis, so that the comparison is fair.
 #[doc(hidden)]
 pub mod parts {
+    pub use crate::os::log_queue::LogQueue;
     pub use crate::os::waits::poll;
     pub use crate::runtime::council::{PoolReach, run_event_loop};
     pub use crate::{

@@ -1,7 +1,6 @@
 //! The `keelring` command, which shares the native module so that the wheel has the library only once.
 
 use std::ffi::OsString;
-use std::io::Write;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -17,9 +16,5 @@ pub fn run_command(
     module: Vec<OsString>,
 ) -> bool {
     set_interpreter(python, module);
-    py.detach(|| {
-        let code = run_program(|| Command::parse_from(line).run());
-        _ = std::io::stdout().flush();
-        code == ExitCode::SUCCESS
-    })
+    py.detach(|| run_program(|| Command::parse_from(line).run()) == ExitCode::SUCCESS)
 }

@@ -37,3 +37,13 @@ def test_failures_have_their_exit_codes(tmp_path):
 def test_the_module_is_the_command():
     output = subprocess.check_output([sys.executable, "-m", "keelring", "--version"], text=True)
     assert output.startswith("keelring ")
+
+
+def test_no_file_of_the_command_takes_the_place_of_a_closed_standard_error() -> None:
+    script = """
+import os, keelring.__main__ as command
+command.run_command = lambda *_: print(os.readlink("/proc/self/fd/2"), os.get_inheritable(2))
+command.main()
+"""
+    line = ["sh", "-c", 'exec "$@" <&- 2>&-', "sh", sys.executable, "-c", script]
+    assert subprocess.check_output(line, text=True) == "/dev/null True\n"

@@ -19,7 +19,7 @@ use keelring::{Client, Options, PAGE_SIZE};
 use self::blocks::Blocks;
 use self::mounts::MountPoint;
 use crate::flags::PoolFile;
-use crate::output::say;
+use crate::output::announce;
 use crate::signals::stop_signals_and_hang_up;
 
 const SIZE_MIN: ByteSize = ByteSize::mib(8);
@@ -73,7 +73,7 @@ pub fn run(args: Args) -> Result<()> {
     let served = image::serve(blocks.clone(), fuse).and_then(|()| {
         let root = point.mount_ext4()?;
         let path = args.directory.display();
-        say(format!("{path} holds up to {size} in the pool. Ctrl-C discards its files."));
+        announce(format!("{path} holds up to {size} in the pool. Ctrl-C discards its files."))?;
         watch(&blocks, root)
     });
     let served = blocks.failure().map_or(served, |why| Err(anyhow!("the files were lost: {why}")));

@@ -17,6 +17,7 @@ mod restored_machines;
 mod scratch;
 mod setting_up;
 mod strays;
+mod unread_logs;
 mod upgrade;
 mod wardens;
 mod watching;

@@ -4,6 +4,7 @@ pub mod ahead;
 pub mod clock;
 pub mod fork;
 pub mod lock;
+pub mod log_queue;
 pub mod platform;
 pub mod registry;
 pub mod sync;

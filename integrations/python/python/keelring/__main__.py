@@ -1,5 +1,6 @@
 """The `keelring` command, which is also `python -m keelring`."""
 
+import os
 import signal
 import sys
 
@@ -7,6 +8,10 @@ from keelring._native import run_command
 
 
 def main() -> int:
+    # A socket or a region's file would take a closed standard descriptor's number, and get the log's lines.
+    while (null := os.open(os.devnull, os.O_RDWR)) <= 2:
+        os.set_inheritable(null, True)
+    os.close(null)
     # No Python code runs until the command ends, so Python's own handler would swallow Ctrl-C.
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
         signal.signal(signal.SIGINT, signal.SIG_DFL)
