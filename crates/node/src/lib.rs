@@ -148,7 +148,8 @@ pub enum Error {
     /// The file is a region that a node has served under another name, and was left as it is.
     #[error(
         "{0} is a region that was served under another name, or whose .witness file is gone, and \
-         was left alone; start the node on the name that it had, or delete it to start blank"
+         was left alone; start the node on the name that it had, or add --assume-current if it is \
+         the server's latest state, or delete it to start blank"
     )]
     Renamed(PathBuf),
     /// The file holds a region that was served from another file or machine, and was left as it is.
@@ -157,6 +158,12 @@ pub enum Error {
          is the server's latest state, or delete it to start blank"
     )]
     Copied(PathBuf),
+    /// The region has been served since the file had this state, and the file was left as it is.
+    #[error(
+        "{0} has missed a later run of its server, and was left alone; start the node on the region \
+         of that run, or add --assume-current if this is the latest state, or delete it to start blank"
+    )]
+    Superseded(PathBuf),
     /// The file cannot be the latest state of the region that was served here, and was left as it is.
     #[error(
         "{0} is cut short, or older than the region that was served there, and was left alone; \

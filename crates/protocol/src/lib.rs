@@ -60,5 +60,7 @@ pub use client::driver::{AddressListener, SessionListener, run_warden};
 pub use client::policy::{Policy, RingView};
 pub use client::{Background, ClientConfig, Survey, UndrivenServer};
 pub use connection::{Connection, Server};
+#[doc(hidden)]
+pub use keelring_verbs::planted;
 pub use ledger::Positions;
 pub use ring::Waiting;

@@ -38,6 +38,8 @@ pub mod handshake;
 pub mod ibverbs;
 pub mod keep_alive;
 pub mod memory;
+#[doc(hidden)]
+pub mod planted;
 mod rdma_device;
 #[cfg(feature = "tcp")]
 pub mod rpc;

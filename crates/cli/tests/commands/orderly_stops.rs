@@ -28,11 +28,7 @@ fn only_the_latest_stop_is_served_and_only_once_the_wardens_say_so() {
     let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
     let (pool, file, region) = (&site.pool, site.pool_file(), site.region(0));
     let line = format!("memnode --server 0 --size 8MiB --region {}", region.display());
-    let contained = || {
-        let mut node = Command::new("unshare");
-        node.args(["-Ur", "--ipc", KEELRING]).args(line.split(' ')).env("KEELRING_POOL", &file);
-        node
-    };
+    let contained = || contained(&file, &line);
     let stays_unused = || {
         std::thread::sleep(Duration::from_secs(2));
         assert!(
@@ -122,6 +118,55 @@ fn a_copy_of_a_running_node_is_not_served_in_a_namespace_that_has_missed_a_later
             assert!(refusal.contains("cannot tell"), "the old copy is served: {refusal}");
         }
     }
+}
+
+/// A node's command in a new IPC namespace.
+fn contained(file: &Path, line: &str) -> Command {
+    let mut node = Command::new("unshare");
+    node.args(["-Ur", "--ipc", KEELRING]).args(line.split(' ')).env("KEELRING_POOL", file);
+    node
+}
+
+#[test]
+fn a_copy_of_a_crashed_node_is_not_served_after_a_run_in_another_namespace() {
+    if !has_namespaces() {
+        return eprintln!("skipped: this user cannot make namespaces");
+    }
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (file, run) = (site.pool_file(), |script| assert!(try_script(folder.path(), script)));
+    let line = format!("memnode --server 0 --size 8MiB --region {}/r", folder.path().display());
+    drop(start(command(&file, &line)));
+    run("mkdir old; cp r* old");
+    stop(start(contained(&file, &format!("{line} --assume-current"))).0);
+    run("cp old/* .");
+    let mut node = Command::new("timeout");
+    node.args(["10", KEELRING]).args(line.split(' ')).env("KEELRING_POOL", &file);
+    let refusal = String::from_utf8(node.output().unwrap().stderr).unwrap();
+    assert!(refusal.contains("has missed a later run"), "the old copy is served: {refusal}");
+}
+
+#[test]
+fn a_rescued_region_and_a_refused_start_keep_their_stop() {
+    if !has_namespaces() {
+        return eprintln!("skipped: this user cannot make namespaces");
+    }
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (pool, file, region) = (&site.pool, site.pool_file(), folder.path().join("region"));
+    let line = format!("memnode --server 0 --size 16TiB --region {}", region.display());
+    let node = start(contained(&file, &line)).0;
+    succeeds(&file, "format --seats 16 --pages 1024");
+    let _warden = Warden::start(pool);
+    let client = Client::connect(pool, Options::default()).unwrap();
+    client.join_group("job", Duration::from_secs(600)).unwrap().put(b"", b"precious").unwrap();
+    drop(client);
+    fs::remove_file(region).unwrap();
+    stop(node);
+    let refusal = contained(&file, &format!("{line} --populate")).output().unwrap().stderr;
+    assert!(String::from_utf8(refusal).unwrap().contains("its file system lacks"));
+    let _node = start(contained(&file, &line));
+    eventually(|| admin::geometry(pool, 0).ok());
 }
 
 /// A node on this region stops, runs in another namespace, and returns to the first on a snapshot of that stop.

@@ -114,7 +114,9 @@ impl Region {
         successor.write_all_at(&identity::MAGIC, 0)?;
         // If the old identity file still has its name, we hold its lock.
         _ = std::fs::remove_file(rescue.path.with_added_extension("witness"));
-        self.vouch_for(&successor, &rescue.path)
+        self.vouch_for(&successor, &rescue.path)?;
+        _ = self.run.end(identity::words(&MmapRaw::map_raw(&successor)?));
+        Ok(())
     }
 
     fn vouch_for(&self, file: &File, path: &Path) -> io::Result<()> {

@@ -7,6 +7,9 @@
 //! A snapshot of the block device does bring the receipt back, and the kernel's count misses a run in another IPC
 //! namespace. So the count spares the wardens only while the receipt is untouched, and its file system has stayed mounted.
 //! See entries 531 and 641 of the journal.
+//!
+//! A copy that was taken after a crash names no stop. So each start also replaces another empty file, the *token*, and
+//! the label records which file that is. A label that names another token has missed a start, in whichever namespace.
 
 use std::fs::File;
 use std::io;
@@ -16,6 +19,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::UNIX_EPOCH;
 
+use keelring_verbs::planted;
+
+use super::logout::is_temporary;
 use super::mounting::mounting;
 
 /// These words of the label hold the run that has stopped or else zero, its receipt, the stop that is in doubt,
@@ -25,18 +31,22 @@ const RECEIPT: usize = 41;
 const DOUBTED: usize = 42;
 const CONDITION: usize = 43;
 
+/// This word holds the token of the last start, or zero.
+const TOKEN: usize = 44;
+
 /// One start of a node on a region.
 pub(super) struct Run {
-    /// The latest one. It is never zero.
+    /// The latest one that may have served. It is zero only if this run has served nothing, and follows no stop.
     incarnation: AtomicU64,
     receipt: PathBuf,
+    /// A temporary region has no second start, and so no token.
+    token: Option<PathBuf>,
 }
 
 impl Run {
     pub(super) fn new(region: &Path) -> Run {
-        let run = Run { incarnation: 0.into(), receipt: region.with_added_extension("stop") };
-        run.next_incarnation();
-        run
+        let token = (!is_temporary(region)).then(|| region.with_added_extension("run"));
+        Run { incarnation: 0.into(), receipt: region.with_added_extension("stop"), token }
     }
 
     /// A node that reopens its device has been away, and so needs a new incarnation too.
@@ -48,7 +58,15 @@ impl Run {
 
     /// Whether the last run was stopped in good order, and the files show no later one.
     pub(super) fn follows_a_stop(&self, label: &[AtomicU64]) -> bool {
-        label[STOPPED].load(SeqCst) != 0 && self.receipt().ok() == Some(label[RECEIPT].load(SeqCst))
+        label[STOPPED].load(SeqCst) != 0
+            && file_id(&self.receipt).ok() == Some(label[RECEIPT].load(SeqCst))
+    }
+
+    /// Whether the label is a copy from before a later start, and names no stop about which the wardens can be asked.
+    pub(super) fn has_missed_a_start(&self, label: &[AtomicU64]) -> bool {
+        let (recorded, found) = (label[TOKEN].load(SeqCst), self.token.as_deref().map(file_id));
+        let is_other = recorded != 0 && matches!(found, Some(Ok(token)) if token != recorded);
+        is_other && label[STOPPED].load(SeqCst) == 0 && !planted!("missed-start-is-unnoticed")
     }
 
     /// Gives the stop for which the wardens must vouch, or zero. That doubt outlasts restarts, since the kernel's
@@ -67,17 +85,22 @@ impl Run {
             // Our count has missed whatever a node in another namespace has done.
             label[DOUBTED].store(stopped, SeqCst);
         }
-        label[STOPPED].store(0, SeqCst);
-        match std::fs::remove_file(&self.receipt) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(label[DOUBTED].load(SeqCst)),
+        // A start that fails before it serves leaves the stop that it has found.
+        self.incarnation.store(label[STOPPED].swap(0, SeqCst), SeqCst);
+        remove(&self.receipt)?;
+        // A crash in here leaves a label that names no token, which the next start accepts.
+        label[TOKEN].store(0, SeqCst);
+        if let Some(token) = &self.token {
+            remove(token)?;
+            // A node must start on a full file system too, and on one that has no times of creation.
+            label[TOKEN].store(make(token).unwrap_or_default(), SeqCst);
         }
+        Ok(label[DOUBTED].load(SeqCst))
     }
 
     /// Nothing may change the region after this. A failure leaves what a crash leaves.
     pub(super) fn end(&self, label: &[AtomicU64]) -> io::Result<()> {
-        File::options().write(true).create_new(true).mode(0o600).open(&self.receipt)?;
-        label[RECEIPT].store(self.receipt()?, SeqCst);
+        label[RECEIPT].store(make(&self.receipt)?, SeqCst);
         label[CONDITION].store(self.condition().unwrap_or_default(), SeqCst);
         label[STOPPED].store(self.incarnation.load(SeqCst), SeqCst);
         Ok(())
@@ -89,10 +112,24 @@ impl Run {
         let changed_at = (meta.ctime() as u64) << 32 | meta.ctime_nsec() as u64;
         Ok(changed_at ^ mounting(&self.receipt)?)
     }
+}
 
-    fn receipt(&self) -> io::Result<u64> {
-        let meta = self.receipt.symlink_metadata()?;
-        let born = meta.created()?.duration_since(UNIX_EPOCH).unwrap_or_default();
-        Ok(meta.ino().rotate_left(32) ^ born.as_nanos() as u64)
+/// Makes an empty file, and gives its [`file_id`].
+fn make(path: &Path) -> io::Result<u64> {
+    File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    file_id(path)
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    match std::fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
     }
+}
+
+/// A number that no copy of the file has.
+fn file_id(path: &Path) -> io::Result<u64> {
+    let meta = path.symlink_metadata()?;
+    let born = meta.created()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+    Ok(meta.ino().rotate_left(32) ^ born.as_nanos() as u64)
 }

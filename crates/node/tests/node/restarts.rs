@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 
 use keelring_conformance::{Fixture, connect, load, run, store};
 use keelring_node::{Config, Error, Node, Origin};
@@ -24,6 +25,15 @@ impl TcpFixture {
         self.resume();
         let word = run(async { load(&*connect(self).await, 0).await.unwrap() });
         (self.node.as_ref().unwrap().origin(), word)
+    }
+
+    /// The stopped node serves this value with `assume_current`, and then without.
+    fn expect_kept_by_order(&mut self, value: u64) {
+        for assume_current in [true, false] {
+            self.config.assume_current = assume_current;
+            assert_eq!(self.resumed(), (Origin::Kept, value));
+            self.stop();
+        }
     }
 }
 
@@ -76,11 +86,57 @@ fn a_copy_is_left_alone_and_served_only_by_order() {
     for _ in 0..2 {
         assert!(matches!(Node::start(fixture.config.clone()), Err(Error::Copied(_))));
     }
-    for assume_current in [true, false] {
-        fixture.config.assume_current = assume_current;
-        assert_eq!(fixture.resumed(), (Origin::Kept, 5));
-        fixture.stop();
+    fixture.expect_kept_by_order(5);
+}
+
+#[test]
+fn only_the_copy_that_was_last_served_starts_without_an_order() {
+    let mut fixture = TcpFixture::holding(5);
+    fixture.stop();
+    let paths = ["region", "one", "two"].map(|name| fixture.directory.path().join(name));
+    paths[1..].iter().for_each(|copy| _ = fs::copy(&paths[0], copy).unwrap());
+    for (served, outdated) in [(1, &[0][..]), (2, &[0, 1]), (0, &[1, 2])] {
+        fixture.config.region_path = paths[served].clone();
+        fixture.expect_kept_by_order(5);
+        for &at in outdated {
+            let config = Config { region_path: paths[at].clone(), ..fixture.config.clone() };
+            assert!(matches!(Node::start(config), Err(Error::Superseded(_))), "{served} {at}");
+        }
     }
+}
+
+#[test]
+fn a_region_comes_back_by_order_after_a_blank_one_has_stood_in() {
+    type Move = fn(&Path, &Path);
+    let rename: Move = |from, to| fs::rename(from, to).unwrap();
+    let pour: Move = |from, to| fs::copy(from, to).and_then(|_| fs::remove_file(from)).unwrap();
+    let ways = [(rename, rename), (pour, rename), (pour, pour)];
+    for ((away, back), files) in ways.into_iter().flat_map(|way| [(way, 1), (way, 2)]) {
+        let mut fixture = TcpFixture::holding(5);
+        fixture.stop();
+        let files =
+            &["region", "region.witness"].map(|it| fixture.directory.path().join(it))[..files];
+        files.iter().for_each(|file| away(file, &file.with_added_extension("away")));
+        for _ in 0..3 {
+            assert_eq!(fixture.resumed().1, 0);
+            fixture.stop();
+        }
+        files.iter().for_each(|file| back(&file.with_added_extension("away"), file));
+        fixture.expect_kept_by_order(5);
+    }
+}
+
+#[test]
+fn a_label_that_names_an_earlier_start_is_served_only_by_order() {
+    let mut fixture = TcpFixture::holding(5);
+    let at = |name| fixture.directory.path().join(name);
+    let (receipt, token, later) = (at("region.stop"), at("region.run"), at("later"));
+    // The stop can leave no receipt, and so ends as a crash does.
+    fs::write(receipt, "").unwrap();
+    fixture.stop();
+    fs::write(&later, "").and_then(|()| fs::rename(later, token)).unwrap();
+    assert!(matches!(Node::start(fixture.config.clone()), Err(Error::Superseded(_))));
+    fixture.expect_kept_by_order(5);
 }
 
 #[test]

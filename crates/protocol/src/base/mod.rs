@@ -5,8 +5,6 @@ pub(crate) mod fault;
 pub(crate) mod held_page;
 pub(crate) mod ids;
 pub mod notify;
-#[doc(hidden)]
-pub mod planted;
 pub(crate) mod racks;
 pub(crate) mod round_trips;
 pub(crate) mod runtime;

@@ -8,7 +8,7 @@
 #[macro_export]
 macro_rules! planted {
     ($name:literal) => {
-        $crate::base::planted::is_chosen($name)
+        $crate::planted::is_chosen($name)
     };
 }
 
