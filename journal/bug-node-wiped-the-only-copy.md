@@ -10,4 +10,4 @@
 
 **Cost.** A stale copy must be deleted by hand. So must a region on a disk, if its machine's identity or its path changed in a reboot. The label has one more word, which is zero in older regions.
 
-**Tests.** `a_copy_is_left_alone_and_served_only_by_order`, `a_truncated_region_is_not_served_even_by_order` and `a_deleted_region_is_written_back_on_a_full_file_system`.
+**Tests.** `a_copy_is_left_alone_and_served_only_by_order`, `a_truncated_region_is_not_served_even_by_order` and `a_deleted_region_is_written_back_on_a_full_file_system`. The planted bug `doubted-region-is-wiped` brings the old rule back.

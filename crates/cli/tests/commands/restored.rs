@@ -132,7 +132,7 @@ fn no_region_is_made_where_a_logout_would_delete_it() {
         says busctl "b false"; says loginctl Linger=no; node 54321' $0"##;
     let Some(said) = in_new_namespace(&TempDir::new().unwrap(), script) else { return };
     let words = Vec::from_iter(said.lines().flat_map(|line| line.split(' ').next())).join(" ");
-    assert_eq!(words, "error: 0 listening 2 1 0 listening 2 listening 2", "{said}");
+    assert_eq!(words, "error: 0 listening 3 1 0 listening 3 listening 3", "{said}");
     assert!(said.contains("enable-linger"), "{said}");
 }
 
