@@ -35,7 +35,7 @@ enum KeyAction {
         #[command(flatten)]
         pool: PoolFile,
     },
-    /// Show which nodes and clients do not have the pool file's newest key yet
+    /// Show who lacks the pool file's newest key, or still accepts a key that the file has retired
     Status {
         #[command(flatten)]
         pool: PoolFile,
@@ -59,7 +59,7 @@ pub fn run(args: Args) -> Result<()> {
         KeyAction::Status { pool } => {
             let (lines, is_ready) = examine(&pool.load()?)?;
             say(lines);
-            ensure!(is_ready, "not everybody has the newest key");
+            ensure!(is_ready, "not everybody has the keys of this pool file");
             Ok(())
         }
         KeyAction::Retire { pool, wait_s, force } => {
@@ -101,13 +101,14 @@ fn retire(pool_file: &PoolFile, wait: Duration, force: bool) -> Result<()> {
     }
     pool_file.update(|now| _ = now.old_key.take_if(|old| Some(&*old) == pool.old_key.as_ref()))?;
     say(format!(
-        "{file} now has only the new key. Copy it to every machine again: a node accepts the old \
+        "{file} now has only the new key. Copy it to every machine again: a process accepts the old \
          key until it has this file. `keelring key status` shows when none does."
     ));
     Ok(())
 }
 
 /// A line for each server, and whether every node and every connected process has our newest key.
+/// If we have no old key, they must have none either, and each warden must be heard to that effect.
 fn examine(pool: &Pool) -> Result<(String, bool)> {
     let now = admin::configuration(pool)?;
     let asked = match now.settings.is_fixed() && admin::wardens(pool)?.is_empty() {
@@ -118,15 +119,20 @@ fn examine(pool: &Pool) -> Result<(String, bool)> {
     if let (Err(error), true) = (asked, now.is_founded) {
         eprintln!("warning: the clients were not asked to read their keys again: {error}");
     }
-    let now = now.pool;
+    let (now, is_retired) = (now.pool, pool.old_key.is_none());
     std::thread::sleep(RELOAD_TIME);
     let mut newest_only = now.clone();
     newest_only.old_key = None;
-    let findings = at_once(now.numbers(), |server| {
+    let mut findings = at_once(now.numbers(), |server| {
         let (finding, is_ready) = match admin::node_report(&newest_only, server) {
+            Ok(report) if is_retired && report.has_old_key && report.shares_newest_key => {
+                ("its node still accepts the old key".into(), false)
+            }
             Ok(report) => match describe(&report) {
-                (_, true) if report.has_old_key => examine_seats(&newest_only, server)
-                    .unwrap_or_else(|error| (problem(&error), false)),
+                (_, true) if report.has_old_key || is_retired => {
+                    examine_seats(&newest_only, server)
+                        .unwrap_or_else(|error| (problem(&error), false))
+                }
                 verdict => verdict,
             },
             Err(_) if admin::node_report(&now, server).is_ok() => {
@@ -136,6 +142,13 @@ fn examine(pool: &Pool) -> Result<(String, bool)> {
         };
         (format!("server {server} ({}): {finding}", now.servers[server]), is_ready)
     });
+    if is_retired {
+        // A warden that runs has sessions, so the nodes have reported its keys.
+        for (address, report) in admin::wardens(&now)? {
+            let doubt = |error| format!("warden {address} may still accept an old key: {error}");
+            findings.extend(report.err().map(|error| (doubt(error), false)));
+        }
+    }
     let (lines, ready): (Vec<_>, Vec<_>) = findings.into_iter().unzip();
     Ok((lines.join("\n"), !ready.contains(&false)))
 }
@@ -180,7 +193,7 @@ fn examine_seats(pool: &Pool, server: usize) -> keelring::Result<(String, bool)>
 fn describe_absence(absent: &[SeatSnapshot]) -> String {
     let names = BTreeSet::from_iter(absent.iter().map(|seat| &*seat.name));
     format!(
-        "accepts both keys, and {} processes that have a lease were away and may need the old one: \
+        "{} processes that have a lease were away, so their key is unknown, and they may need the old one: \
          {}. If they are dead, a warden ends their leases",
         absent.len(),
         Vec::from_iter(names).join(", ")
@@ -191,12 +204,15 @@ fn describe(report: &NodeReport) -> (String, bool) {
     let mut peers: Vec<_> = report.old_key_peers.iter().map(ToString::to_string).collect();
     peers.sort();
     peers.dedup();
+    let from = peers.join(", ");
     match report.old_key_users {
         _ if !report.shares_newest_key => ("its node has a newer key than this file".into(), false),
-        _ if !report.has_old_key => ("accepts only the newest key".into(), true),
+        0 if !report.has_old_key => ("accepts only the newest key".into(), true),
+        users if !report.has_old_key => {
+            (format!("{users} wardens or clients still accept the old key, at {from}"), false)
+        }
         0 => ("accepts both keys, and nobody needs the old one".into(), true),
         users => {
-            let from = peers.join(", ");
             (format!("accepts both keys, and {users} processes need the old one, at {from}"), false)
         }
     }

@@ -775,6 +775,7 @@ fn the_key_changes_without_breaking_a_session_and_the_old_one_stops_working() {
     fails(&operator, "key retire --wait-s 0", "the old key is still needed");
     succeeds(&operator, "key retire --wait-s 0 --force");
     theirs.write(0, b"not for long").unwrap();
+    fails(&operator, "key status", "its node still accepts the old key");
 
     fs::copy(&operator, &nodes).unwrap();
     eventually(|| theirs.write(0, b"any more").err());
@@ -783,10 +784,45 @@ fn the_key_changes_without_breaking_a_session_and_the_old_one_stops_working() {
     });
     ours.write(0, b"still mine").unwrap();
     assert_eq!(generations(), before);
+    fails(&operator, "key status", "1 wardens or clients still accept the old key");
+    fs::copy(&operator, &clients).unwrap();
     assert!(succeeds(&operator, "key status").contains("accepts only the newest key"));
 
     let key = *Pool::load(&operator).unwrap().key.as_bytes();
     assert!(!fs::read(cluster.region(0)).unwrap().windows(32).any(|bytes| bytes == key));
+}
+
+#[test]
+fn a_running_client_drops_a_retired_key_without_being_asked() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    succeeds(&file, "key add");
+    let pool = Pool::load(&file).unwrap();
+    let _client = Client::connect(&pool, Default::default()).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    let mut retired = pool.clone();
+    retired.old_key = None;
+    retired.save(&file).unwrap();
+    eventually(|| pool.keyring().keys().old.is_none().then_some(()));
+}
+
+#[test]
+fn a_change_of_the_key_is_not_complete_while_a_warden_may_accept_the_old_one() {
+    let cluster = cluster(&spec(1));
+    let file = cluster.pool_file();
+    succeeds(&file, "key add");
+    let wardens = copy_of(&file, "wardens");
+    let (mut warden, _) = start(command(&wardens, "warden"));
+    keelring_harness::fixture::await_adoption(&Pool::load(&file).unwrap());
+    succeeds(&file, "key retire --wait-s 30");
+    let status = || command(&file, "key status").output().unwrap();
+    let said = || String::from_utf8(status().stdout).unwrap();
+    eventually(|| said().contains("1 wardens or clients still accept").then_some(()));
+    warden.pause();
+    fails(&file, "key status", "may still accept an old key");
+    warden.resume();
+    fs::copy(&file, &wardens).unwrap();
+    eventually(|| status().status.success().then_some(()));
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Follows a change of the pool's key.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{Either, join_all, select};
 use keelring_protocol::Background;
 use keelring_verbs::event_loop::sleep;
 use keelring_verbs::{Dialer, shield_log};
@@ -21,15 +22,23 @@ const RELOAD_GAP: Duration = Duration::from_millis(500);
 /// thread then maps no memory, which the background thread must never do.
 const STACK_LEN: usize = 384 << 10;
 
-/// Reloads the keys whenever the protocol calls for that. A file system can hang, so the file is
+/// Reloads the keys whenever the protocol calls for that, and each second while there is an old key,
+/// since nobody refuses a client that has both. A file system can hang, so the file is
 /// read on another thread. That thread is short-lived, since a machine may run very many clients.
 pub(super) async fn follow(shared: Arc<Shared>, background: Background) {
     while shared.pool.load().has_key_file() {
-        background.keys_wanted().await;
+        let (wanted, has_old_key) =
+            (background.keys_wanted(), shared.pool.load().keyring().keys().old.is_some());
+        let was_asked = if has_old_key {
+            matches!(select(wanted, pin!(sleep(RELOAD_GAP))).await, Either::Left(_))
+        } else {
+            wanted.await;
+            true
+        };
         let (pool, (running, ended)) = (shared.pool.load_full(), oneshot::channel::<()>());
         let thread = std::thread::Builder::new().name("keelring-keys".into()).stack_size(STACK_LEN);
         let started = thread.spawn(move || {
-            reload(&pool, true);
+            reload(&pool, was_asked);
             drop(running);
         });
         if let Err(error) = started {
@@ -42,15 +51,16 @@ pub(super) async fn follow(shared: Arc<Shared>, background: Background) {
     }
 }
 
-/// Reads the pool file's keys again. If they have changed, or if we were asked and a change is
-/// under way, shows every node the newest key, so that it keeps our sessions when the old key goes.
+/// Reads the pool file's keys again. If they have changed, or if we were asked after an earlier
+/// change, shows them to every node. It then keeps our sessions when the old key goes, and can tell an
+/// operator whether we still trust that key.
 pub(crate) fn reload(pool: &Pool, was_asked: bool) {
     let has_changed = pool.reload_keys().unwrap_or_else(|error| {
         shield_log(|| log::debug!("keeping the keys as they are: {error:#}"));
         false
     });
     let keyring = pool.keyring();
-    if (has_changed || was_asked && keyring.keys().old.is_some())
+    if (has_changed || was_asked && keyring.has_seen_a_change())
         && let Ok(runtime) = OsRuntime::new()
     {
         let show = async |server: usize| {

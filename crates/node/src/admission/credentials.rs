@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use keelring_verbs::handshake::{Mark, Proof};
-use keelring_verbs::{Key, Keyring, KeyringId};
+use keelring_verbs::{Key, Keyring, KeyringId, Keys};
 
 use crate::admission::naming::Recognition;
 use crate::region::Region;
@@ -47,7 +47,14 @@ impl Credential {
 /// The credentials of the open connections.
 pub(crate) struct Credentials {
     accepted: Keyring,
-    by_keyring: HashMap<KeyringId, Vec<Weak<ProvedKey>>>,
+    by_keyring: HashMap<KeyringId, Process>,
+}
+
+#[derive(Default)]
+struct Process {
+    connections: Vec<Weak<ProvedKey>>,
+    /// Whether its last proof of the newest key came with the offer of another.
+    has_two_keys: bool,
 }
 
 impl Credentials {
@@ -65,11 +72,13 @@ impl Credentials {
     ) -> Credential {
         let is_open = |proved: &Weak<ProvedKey>| proved.strong_count() > 0;
         if self.by_keyring.len() == self.by_keyring.capacity() {
-            self.by_keyring.retain(|_, connections| connections.iter().any(is_open));
+            self.by_keyring.retain(|_, it| it.connections.iter().any(is_open));
         }
-        let connections = self.by_keyring.entry(proof.keyring).or_default();
+        let Process { connections, has_two_keys } =
+            self.by_keyring.entry(proof.keyring).or_default();
         connections.retain(is_open);
         if proof.key == self.accepted.keys().newest {
+            *has_two_keys = proof.has_two_keys;
             for earlier in connections.iter().filter_map(Weak::upgrade) {
                 let mut latest = earlier.latest();
                 if latest.0 != proof.key && latest.1.was_made_with(&proof.former_secret) {
@@ -83,11 +92,14 @@ impl Credentials {
         Credential { proved, recognition, accepted: self.accepted.clone() }
     }
 
-    /// The address of each process that has a connection which does not rest on this key.
-    pub(crate) fn lacking(&self, key: &Key) -> Vec<IpAddr> {
-        let lacks = |connections: &Vec<Weak<ProvedKey>>| {
-            connections.iter().filter_map(Weak::upgrade).find(|it| it.latest().0 != *key)
+    /// The address of each connected process that is behind the node in a change of the key. It has a
+    /// connection that does not rest on the newest key, or it trusts a key that the node has retired.
+    pub(crate) fn behind(&self, keys: &Keys) -> Vec<IpAddr> {
+        let is_behind = |process: &Process| {
+            let trusts_retired = process.has_two_keys && keys.old.is_none();
+            let mut open = process.connections.iter().filter_map(Weak::upgrade);
+            open.find(|it| trusts_retired || it.latest().0 != keys.newest)
         };
-        self.by_keyring.values().filter_map(lacks).map(|it| it.peer).collect()
+        self.by_keyring.values().filter_map(is_behind).map(|it| it.peer).collect()
     }
 }

@@ -188,7 +188,7 @@ impl Listener {
     fn report(&self, asker: &Proof, region: &Region) -> NodeReport {
         let keys = self.keyring.keys();
         let (allocated, available) = region.usage().unwrap_or_default();
-        let old_key_peers = self.credentials.lacking(&keys.newest);
+        let old_key_peers = self.credentials.behind(&keys);
         NodeReport {
             allocated,
             available,

@@ -25,6 +25,7 @@ pub struct Opening {
     key: Key,
     /// The place of that key among the client's.
     choice: u8,
+    has_two_keys: bool,
 }
 
 /// A client that has proved a key.
@@ -36,6 +37,8 @@ pub struct Proof {
     pub keyring: KeyringId,
     /// The newest of the node's keys that it has.
     pub key: Key,
+    /// Whether it would also trust a node that proves another key.
+    pub has_two_keys: bool,
     /// The mark of this connection.
     pub mark: Mark,
     /// The secret of the marks that the client has made under its former key. It is of no use if
@@ -68,14 +71,20 @@ impl Opening {
             let expected = proof(key, b"tag", &bytes, &[]);
             let is_match = |tag| expected.clone().verify_slice(tag).is_ok();
             if let Some(choice) = tags.chunks(32).position(is_match) {
-                return Opening::decode(bytes, key.clone(), choice as u8).await;
+                let has_two_keys = tags[..32] != tags[32..];
+                return Opening::decode(bytes, key.clone(), choice as u8, has_two_keys).await;
             }
         }
         stream.write_all(&[&MAGIC[..], &[VERSION, NO_KEY]].concat()).await?;
         Err(refusal("it has another key"))
     }
 
-    async fn decode(bytes: [u8; OPENING_LEN], key: Key, choice: u8) -> io::Result<Opening> {
+    async fn decode(
+        bytes: [u8; OPENING_LEN],
+        key: Key,
+        choice: u8,
+        has_two_keys: bool,
+    ) -> io::Result<Opening> {
         let mut fields = &bytes[..];
         let purpose = match fields.read_u8().await? {
             0 => Purpose::TcpControl,
@@ -93,7 +102,7 @@ impl Opening {
         let hello = Hello { purpose, session: SessionId { fabric, attempt }, server };
         let (port, inode) = (fields.read_u16_le().await?, fields.read_u32_le().await?);
         let socket = ClientSocket { port, inode, host: fields.read_u64_le().await? };
-        Ok(Opening { bytes, hello, socket, keyring, nonce, key, choice })
+        Ok(Opening { bytes, hello, socket, keyring, nonce, key, choice, has_two_keys })
     }
 
     /// The server that the message is for.
@@ -127,7 +136,7 @@ impl Opening {
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         age: Duration,
     ) -> io::Result<Proof> {
-        let Opening { bytes, hello, keyring, key, choice, .. } = self;
+        let Opening { bytes, hello, keyring, key, choice, has_two_keys, .. } = self;
         let age = u64::try_from(age.as_nanos()).unwrap_or(u64::MAX);
         let challenge = [&random::<16>()[..], &age.to_le_bytes()].concat();
         let ours = digest(&key, b"node", &bytes, &challenge);
@@ -141,7 +150,7 @@ impl Opening {
         let mark = Mark { handshake: digest(&key, b"mark", &bytes, &challenge), signature };
         let former_secret = MarkSecret(sealed).xor(digest(&key, b"seal", &bytes, &challenge));
         let signer = Signer::new(digest(&key, b"sign", &bytes, &challenge));
-        Ok(Proof { hello, keyring, key, mark, former_secret, signer })
+        Ok(Proof { hello, keyring, key, has_two_keys, mark, former_secret, signer })
     }
 }
 

@@ -31,6 +31,11 @@ impl Keyring {
         self.keys.read().unwrap_or_else(PoisonError::into_inner).0.clone()
     }
 
+    /// Whether the process has, or ever had, a key other than its newest.
+    pub fn has_seen_a_change(&self) -> bool {
+        self.keys_and_former().1.is_some()
+    }
+
     pub(super) fn keys_and_former(&self) -> (Keys, Option<Key>) {
         self.keys.read().unwrap_or_else(PoisonError::into_inner).clone()
     }

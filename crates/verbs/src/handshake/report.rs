@@ -22,7 +22,8 @@ pub struct NodeReport {
     pub has_old_key: bool,
     /// Whether the asker has the node's newest key.
     pub shares_newest_key: bool,
-    /// How many processes with a session have proved only the old key.
+    /// How many processes with a session have proved only the old key, or still trust it after the node
+    /// has retired it.
     pub old_key_users: u64,
     /// The addresses of the first [`PEERS_MAX`](Self::PEERS_MAX) of those processes.
     pub old_key_peers: Vec<IpAddr>,

@@ -29,6 +29,8 @@ struct World {
     /// So many more changes are made. The next is cut, and if it is a WRITE, it tears.
     changes_left: Cell<usize>,
     is_cut: Cell<bool>,
+    /// The last CAS that was cut: its server, its address and its two words.
+    cut_cas: Cell<Option<(usize, u64, u64, u64)>>,
     now: Cell<Instant>,
 }
 
@@ -60,6 +62,9 @@ impl Way {
                 }
                 Op::Cas { expect, swap } => {
                     replies.extend_from_slice(&bytes[..8]);
+                    if world.is_cut.get() {
+                        world.cut_cas.set(Some((self.1, verb.address, expect, swap)));
+                    }
                     if bytes[..8] == expect.to_le_bytes() && !world.is_cut.get() {
                         bytes[..8].copy_from_slice(&swap.to_le_bytes());
                     }
@@ -234,4 +239,45 @@ fn an_upgrade_owns_up_to_damaged_ledgers_and_parts_and_frees_their_pages() {
             && partly_lost.contains("cut")
             && !partly_lost.contains("partial")
     );
+}
+
+#[test]
+fn a_late_cas_of_an_earlier_run_leaves_a_finished_upgrade_finished() {
+    let mut tried = 0;
+    for cut in 0..16 {
+        let world = World::old();
+        assert!(world.upgrade(cut).is_err());
+        let Some((server, address, expect, swap)) = world.cut_cas.get() else { continue };
+        world.upgrade(usize::MAX).unwrap();
+        let mut late = WorkList::new();
+        late.cas(address, expect, swap);
+        Way(world.clone(), server).execute(&late).unwrap();
+        assert!(run(world.server(server).open()).is_ok(), "after a cut at {cut}");
+        assert_eq!(world.upgrade(usize::MAX).unwrap(), Upgraded::default());
+        tried += 1;
+    }
+    assert!(tried >= 8);
+}
+
+#[test]
+fn an_upgrade_refuses_a_group_that_is_named_like_the_indexes() {
+    // An entry has a CRC, four more bytes and the name, under a mask of 8 bytes. All that is linear.
+    let entry = |name| format!("{:\0<8}{name:\0<64}", "").into_bytes();
+    let xor = |one: &[u8], other: &[u8]| Vec::from_iter(one.iter().zip(other).map(|(a, b)| a ^ b));
+    let (old, world) = (entry("kept"), World::old());
+    let mut change = xor(&old, &entry("keelring:indexes"));
+    let crc = crc32fast::hash(&change[4..]) ^ crc32fast::hash(&[0; 68]);
+    change[..4].copy_from_slice(&crc.to_le_bytes());
+    for region in &mut *world.regions.borrow_mut() {
+        for at in (0..region.len() - 72).step_by(8) {
+            let bytes = &mut region[at..at + 72];
+            if xor(&bytes[8..16], &bytes[64..]) == old[8..16] {
+                bytes.copy_from_slice(&xor(bytes, &change));
+            }
+        }
+    }
+    let before = world.regions.clone();
+    let outcome = world.upgrade(usize::MAX);
+    assert!(matches!(outcome, Err(ChangeError::Refused(why)) if why.contains("keelring:indexes")));
+    assert!(world.regions == before);
 }

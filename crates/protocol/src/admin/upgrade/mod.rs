@@ -16,6 +16,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::error::ChangeError;
 use super::operator::Operator;
+use crate::map::groups::INDEXES;
 use plan::Plan;
 use survey::{Member, Stage, Survey};
 
@@ -68,6 +69,12 @@ async fn plans(
     let mut stocks = on_each(&mut survey.members, AT_ONCE, Member::take_stock).await?;
     let entries = stocks.iter_mut().flat_map(|it| std::mem::take(&mut it.entries));
     let shares = format_7::shares(entries.collect(), &survey.settings);
+    if shares.values().any(|it| it.label.name == INDEXES) {
+        return Err(ChangeError::Refused(format!(
+            "this release keeps the name of group {INDEXES:?} for itself. Nothing was changed; with \
+             the previous release, copy its parcels to another group and close it"
+        )));
+    }
     done.partly_lost
         .extend(shares.values().filter(|it| it.is_damaged).map(|it| it.label.name.clone()));
     let plans = survey.members.iter().zip(stocks).map(|(member, stock)| {

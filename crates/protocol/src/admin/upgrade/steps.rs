@@ -50,16 +50,28 @@ impl Member {
 
     /// Upgrade 1. From here on, both releases refuse the region. The CAS proves that no other run has
     /// changed what we have read.
+    ///
+    /// A finished upgrade leaves the very word that an old region has, so a CAS from that word can land
+    /// in a pool that is in use. It therefore only begins a review, which hinders nobody, even after a crash.
     pub async fn claim(&mut self) -> Result<(), Fault> {
         let (conn, region) = self.open().await?;
-        // A run that has finished meanwhile has left the very word that we saw.
+        let (id, nonce) = (self.header.format_id, conn.runtime.random(u64::MAX));
         if self.word.is_upgrade() {
             FormatClaim::outwait(&conn, self.word).await?;
-        } else if Header::decode(&region.read(0, HEADER_LEN).await?).is_ok() {
-            return Err(Unusable::Contested.into());
+        } else {
+            if !planted!("upgrade-claims-without-a-review") {
+                self.swap_word(&conn, FormatWord::review(id, nonce)).await?;
+            }
+            if Header::decode(&region.read(0, HEADER_LEN).await?).is_ok() {
+                self.swap_word(&conn, FormatWord(id)).await?;
+                return Err(Unusable::Contested.into());
+            }
         }
-        let (ours, mut work) =
-            (FormatWord::upgrade(conn.runtime.random(u64::MAX)), WorkList::new());
+        self.swap_word(&conn, FormatWord::upgrade(nonce)).await
+    }
+
+    async fn swap_word(&mut self, conn: &Connection, ours: FormatWord) -> Result<(), Fault> {
+        let mut work = WorkList::new();
         let found = work.cas(crate::layout::FORMAT_WORD, self.word.0, ours.0);
         if conn.session.post(work).await?.word(found) != self.word.0 {
             return Err(Unusable::Contested.into());
