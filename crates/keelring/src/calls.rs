@@ -3,6 +3,8 @@
 //! The background thread never waits for a worker, which may have lost its processor. It only tries
 //! the queue's lock, and a worker that held the lock wakes it afterwards.
 
+mod interrupted;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -18,6 +20,9 @@ use keelring_protocol::Instant;
 use keelring_protocol::client::cache::{Cache, Platform, Refusal};
 use keelring_protocol::client::parcels::{Failure, Member, Parcels};
 use keelring_verbs::event_loop::{sleep_until, spawn};
+
+use interrupted::Leftovers;
+pub(crate) use interrupted::{Work, until_done};
 
 use crate::ServerSet;
 use crate::os::lock::lock;
@@ -44,13 +49,14 @@ pub(crate) struct Calls {
     is_closed: AtomicBool,
     has_calls: AtomicBool,
     queue: Mutex<Vec<Call>>,
+    leftovers: Leftovers,
 }
 
 impl Calls {
     /// For the client that has this cache.
     pub fn new(cache: Arc<Cache<Os>>) -> Calls {
-        let (is_closed, has_calls, queue) = Default::default();
-        Calls { cache, is_closed, has_calls, queue }
+        let (is_closed, has_calls, queue, leftovers) = Default::default();
+        Calls { cache, is_closed, has_calls, queue, leftovers }
     }
 
     /// Starts a call, and does not wait for it. If the background thread has ended, it is dropped.

@@ -12,6 +12,7 @@ use keelring_protocol::client::cache::{Cache, Errand, Flush, Grab, Refusal, Sink
 use keelring_protocol::{ServerSet, Unusable};
 use smallvec::SmallVec;
 
+use crate::calls::Work;
 use crate::io::{CHANNELS_MAX, is_io_thread};
 use crate::keeper::Keeper;
 use crate::os::clock::CycleCounter;
@@ -368,12 +369,13 @@ impl Client {
 
     /// Gives back every page, even those that are still held, and leaves the pool.
     ///
-    /// That takes as long as the pages need.
+    /// That takes as long as the pages need. First it waits for the frees that were
+    /// [interrupted](crate::interruptible), for up to [`Options::transfer_deadline`].
     ///
     /// # Errors
     ///
     /// - [`Error::Busy`]: a server could not be reached, or took no page for 30 s. That server's
-    ///   pages are taken back as after a crash.
+    ///   pages are taken back as after a crash. Or an interrupted free is still unfinished.
     /// - [`Error::Forked`]: the client belongs to the parent of this process.
     pub fn close(mut self) -> Result<()> {
         self.stop()
@@ -391,8 +393,12 @@ impl Client {
 
     fn stop(&mut self) -> Result<()> {
         fork::check(self.number)?;
+        let Some(thread) = self.thread.take() else { return Ok(()) };
+        let (calls, until) = (&self.shared.calls, clock::now() + self.shared.io.deadline());
+        let has_freed = calls.await_leftovers(&Work::Free, until) == Ok(true);
         self.shared.close();
-        self.thread.take().map_or(Ok(()), |thread| thread.join().unwrap_or(Err(Error::Closed)))
+        thread.join().unwrap_or(Err(Error::Closed))?;
+        has_freed.then_some(()).ok_or(crate::Busy::Unfreed.into())
     }
 }
 

@@ -60,7 +60,7 @@ mod stats;
 
 pub use admin::warden::Warden;
 pub use client::Client;
-pub use data::parcels::{Group, Parcel, ParcelRead, ParcelWriter};
+pub use data::parcels::{Group, Parcel, ParcelRead, ParcelWriter, PutManyError};
 pub use data::run::Run;
 pub use data::stream;
 pub use data::transfer::{Buffer, ReadRange, RegisteredMemory, Transfer, WriteRange};

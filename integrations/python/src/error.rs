@@ -4,7 +4,7 @@ use std::io;
 
 use keelring::{Busy, Error, ParcelError};
 use pyo3::exceptions::PyOSError;
-use pyo3::{PyErr, import_exception};
+use pyo3::{PyErr, Python, import_exception};
 
 import_exception!(keelring.errors, KeelringError);
 import_exception!(keelring.errors, BusyError);
@@ -67,6 +67,20 @@ pub fn of_seal(error: Error) -> Failure {
         ))),
         _ => error.into(),
     }
+}
+
+/// Says in the exception of a put or a seal that its parcel may exist, unless it cannot.
+pub fn with_doubt(py: Python<'_>, error: PyErr) -> PyErr {
+    let is_refusal = error.is_instance_of::<PoolFullError>(py)
+        || error.is_instance_of::<InvalidError>(py)
+        || error.is_instance_of::<GroupEndedError>(py)
+        || error.is_instance_of::<ForkedError>(py);
+    if !is_refusal {
+        let note = "A parcel that was being sealed may exist, and then stays until it is freed. \
+                    Ask `Group.parcels` before you repeat the call.";
+        _ = error.add_note(py, note);
+    }
+    error
 }
 
 fn exception(error: &Error) -> PyErr {

@@ -8,7 +8,7 @@ use pyo3::types::{PyBytes, PyTuple, PyType};
 
 use crate::buffer::{Source, check_range};
 use crate::convert::{file_object, seconds, store_options};
-use crate::error::{InvalidError, of_seal};
+use crate::error::{InvalidError, of_seal, with_doubt};
 use crate::handle::{Handle, SharedClient};
 use crate::pages::Pages;
 
@@ -105,6 +105,7 @@ impl Group {
         );
         self.group
             .call_within(py, timeout, |group| Ok(ParcelRef(group.put_with(key, bytes, options)?)))
+            .map_err(|error| with_doubt(py, error))
     }
 
     /// Writes each buffer to the pool as a new parcel. Small ones share their round trips.
@@ -127,9 +128,23 @@ impl Group {
         let parcels = Vec::from_iter(keys.zip(buffers.iter().map(Source::bytes)));
         let options =
             store_options(full_wait, one_server)?.with_copies(copies.try_into().unwrap_or(0));
-        let made =
-            self.group.call_within(py, timeout, |group| Ok(group.put_many(&parcels, options)?))?;
-        Ok(made.into_iter().map(ParcelRef).collect())
+        let mut made = vec![None; parcels.len()];
+        let outcome = self.group.call_within(py, timeout, |group| {
+            let outcome = group.put_many(&parcels, options);
+            made = match &outcome {
+                Ok(all) => all.iter().map(|&it| Some(ParcelRef(it))).collect(),
+                Err(failure) => failure.made.iter().map(|it| it.map(ParcelRef)).collect(),
+            };
+            Ok(outcome.map(drop).map_err(|failure| failure.error)?)
+        });
+        let Err(error) = outcome else { return Ok(made.into_iter().flatten().collect()) };
+        // A signal handler's exception may refuse these, and is raised all the same.
+        if let count @ 1.. = made.iter().flatten().count() {
+            let note = "stay until they are freed. This exception's `made` has their references.";
+            _ = error.add_note(py, format!("{count} of the parcels were made, and {note}"));
+        }
+        _ = error.value(py).setattr("made", made);
+        Err(with_doubt(py, error))
     }
 
     /// Starts a binary file that becomes a parcel when it is sealed.
@@ -171,11 +186,15 @@ impl Group {
         }
         let deadline = timeout.map_or(Ok(pages.timeout), |timeout| seconds("timeout", timeout))?;
         let group = self.group.call(py, |group| Ok(group.clone()))?;
-        pages.pages.consume(py, move |mut pages| {
-            pages.truncate((size as usize).div_ceil(keelring::PAGE_SIZE));
-            let sealed = keelring::with_deadline(deadline, || group.seal(key, &mut pages, size));
-            Ok(ParcelRef(sealed.map_err(of_seal)?))
-        })
+        pages
+            .pages
+            .consume(py, move |mut pages| {
+                pages.truncate((size as usize).div_ceil(keelring::PAGE_SIZE));
+                let sealed =
+                    keelring::with_deadline(deadline, || group.seal(key, &mut pages, size));
+                Ok(ParcelRef(sealed.map_err(of_seal)?))
+            })
+            .map_err(|error| with_doubt(py, error))
     }
 
     /// Lists the key and the reference of each parcel.
@@ -235,7 +254,9 @@ impl RawParcelWriter {
 
     fn seal(&self, py: Python<'_>, key: &[u8]) -> PyResult<ParcelRef> {
         check_key(key)?;
-        self.writer.consume(py, |writer| Ok(ParcelRef(writer.seal(key).map_err(of_seal)?)))
+        self.writer
+            .consume(py, |writer| Ok(ParcelRef(writer.seal(key).map_err(of_seal)?)))
+            .map_err(|error| with_doubt(py, error))
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {

@@ -1,5 +1,6 @@
 """Many parcels in one call."""
 
+import pickle
 import random
 
 import pytest
@@ -23,9 +24,20 @@ def test_each_parcel_has_its_own_key_and_bytes(pool, client, group, copies):
     eventually(lambda: sum(each["sealed"] - each["table"] for each in pool.audit()) == pages)
 
 
-def test_a_full_pool_leaves_none_of_them(pool, client, group):
-    with pytest.raises(keelring.PoolFullError):
-        group.put_many([bytes(2**16)] * (POOL_SIZE // 2**16 + 1), full_wait=0)
+def test_the_error_of_a_full_pool_names_the_parcels_that_stay(
+    pool: keelring.LocalPool, client: keelring.Client, group: keelring.Group
+) -> None:
+    keys = [b"%04d" % number for number in range(POOL_SIZE // 2**16 + 1)]
+    with pool.connect() as writer:
+        with pytest.raises(keelring.PoolFullError, match="stay until they are freed") as raised:
+            writer.join_group("test").put_many([it * 2**14 for it in keys], keys=keys, full_wait=0)
+        eventually(lambda: writer.stats()["held"] == 0)
+    references = pickle.loads(pickle.dumps(raised.value)).made
+    made = [(key, it) for key, it in zip(keys, references, strict=True) if it]
+    assert made
+    assert group.parcels() == made
+    assert all(client.read_parcel(it) == key * 2**14 for key, it in made)
+    client.free_parcels(*filter(None, references))
     eventually(lambda: group.parcels() == [] and client.stats()["held"] == 0)
 
 

@@ -8,7 +8,7 @@ import time
 from types import SimpleNamespace
 
 import pytest
-from conftest import eventually
+from conftest import Processes, eventually
 
 import keelring
 
@@ -99,14 +99,19 @@ def is_answering(client):
 
 
 @pytest.mark.parametrize("name", CALLS)
-def test_ctrl_c_ends_a_call_and_leaves_nothing(processes, job, name):
+def test_ctrl_c_ends_a_call_and_leaves_only_whole_parcels(processes, job, name):
     with processes.frozen():
         interrupt(lambda: CALLS[name](job))
         job.buffer[:] = b"ours" * 2048
     eventually(lambda: is_answering(job.client))
-    # Seals are served in order, so the interrupted one ends before these.
+    # Only this call needs no server before its seal begins.
+    if name == "seal":
+        [(_, sealed)] = set(job.group.parcels()) - set(job.listed)
+        assert job.client.read_parcel(sealed) == bytes(4)
+        job.client.free_parcels(sealed)
+    # Seals are served in order, so an interrupted one would end before these.
     job.client.free_parcels(*[job.group.put(b"x", one_server=True) for _ in range(16)])
-    eventually(lambda: job.group.parcels() == job.listed)
+    assert job.group.parcels() == job.listed
     assert job.client.read_parcel(job.parcel) == DATA[:8192]
     assert job.pages.read() == DATA
     job.stream.write(DATA)
@@ -125,6 +130,39 @@ def test_an_interrupted_free_can_be_repeated(processes, job, name):
     DESTRUCTIVE_CALLS[name](job)
     with pytest.raises(keelring.ParcelGoneError):
         job.client.read_parcel(job.parcel)
+
+
+def test_the_first_list_after_an_interrupted_seal_is_final(
+    processes: Processes, job: SimpleNamespace
+) -> None:
+    with processes.frozen(), pytest.raises(KeyboardInterrupt, match="may exist"), signalled():
+        job.group.seal(job.spare, 4, key=b"late")
+    listed = job.group.parcels()
+    job.client.free_parcels(*[job.group.put(b"x", one_server=True) for _ in range(16)])
+    job.client.close()
+    with keelring.Client(job.pool_file) as other:
+        assert other.join_group("job").parcels() == listed
+        assert other.read_parcel(dict(listed)[b"late"]) == bytes(4)
+
+
+@pytest.mark.parametrize("closes", [False, True])
+@pytest.mark.parametrize("name", DESTRUCTIVE_CALLS)
+def test_an_interrupted_free_outlasts_its_deadline_or_holds_up_a_close(
+    processes: Processes, job: SimpleNamespace, name: str, closes: bool
+) -> None:
+    # Another member keeps the group from expiring.
+    with keelring.Client(job.pool_file, lease=60) as other, other.join_group("job", keep=600):
+        with processes.frozen():
+            interrupt(lambda: DESTRUCTIVE_CALLS[name](job, timeout=30 if closes else 2.5))
+            if closes:
+                interrupt(job.client.close)
+            time.sleep(3)
+
+        def is_gone() -> bool:
+            [outcome] = other.read_parcels([(job.parcel, 0, 4)], return_exceptions=True)
+            return isinstance(outcome, keelring.ParcelGoneError)
+
+        eventually(is_gone)
 
 
 def test_a_stream_keeps_the_chunks_that_were_in_flight(processes, job):

@@ -127,9 +127,12 @@ pub enum Busy {
     /// A call on a group needs a warden, and none answers.
     #[error("{}", keelring_protocol::council::Unanswered::NoWarden)]
     NoWarden,
-    /// The caller has [interrupted](crate::interruptible) the call.
-    #[error("the call was interrupted; try again")]
+    /// The caller has [interrupted](crate::interruptible) the call. A seal or a free that it has begun goes on.
+    #[error("the call was interrupted; try again, but a parcel that it was sealing may exist")]
     Interrupted,
+    /// The client has closed before it could finish a free, or a group's close, that was interrupted.
+    #[error("the client has closed before an interrupted free was done; repeat it with another")]
+    Unfreed,
 }
 
 fn describe_io(action: &str, source: &io::Error, out: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -38,7 +38,8 @@ thread_local! {
 /// Makes calls that `should_end` can interrupt. It runs on this thread, after each 100 ms of their work or waiting.
 ///
 /// Once it has said yes, these calls wait no more. They fail as at their deadlines, mostly with
-/// [`Busy::Interrupted`], and have let go of their buffers by then. A parcel whose seal ends later is freed.
+/// [`Busy::Interrupted`], and have let go of their buffers by then. A seal that has begun goes on, and
+/// its parcel stays. The client's lists wait for that seal. A free, or the close of a group, goes on until it is done.
 /// Connecting, closing a client, [`Client::space`](crate::Client::space),
 /// [`Transfer::wait`](crate::Transfer::wait) and the calls of [`admin`](crate::admin) go on.
 ///

@@ -215,7 +215,8 @@ class Group:
     ) -> list[ParcelRef]:
         """Does what `put` does for each buffer. Small parcels share their round trips.
 
-        After an exception, the parcels that it is known to have made are freed.
+        After an exception, the parcels that it has made stay until they are freed. The exception's
+        `made` has a reference for each buffer that is known to be a parcel, and `None` for others.
         """
 
     def writer(

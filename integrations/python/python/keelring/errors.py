@@ -1,8 +1,20 @@
 """The exceptions, grouped by what the caller can do about them. Each message names a remedy."""
 
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from collections.abc import Sequence
+
+    from keelring._native import ParcelRef
+
 
 class KeelringError(Exception):
     """The base of every exception that the pool raises."""
+
+    made: Sequence[ParcelRef | None] = ()
+    """After `Group.put_many`, the reference of each buffer that is known to be a parcel."""
 
 
 class BusyError(KeelringError, TimeoutError):

@@ -1,7 +1,6 @@
 //! A membership of a group.
 
 mod batch;
-mod unwanted;
 
 use std::fmt;
 use std::rc::Rc;
@@ -19,12 +18,14 @@ use keelring_protocol::layout::{NAME_LEN_MAX, Part};
 use keelring_protocol::map::groups::INDEXES;
 use keelring_verbs::channel::Direction;
 
+pub use batch::PutManyError;
+
 use super::channels::{ChannelReader, patiently};
 use super::{ClientRef, reporting_loss};
-use crate::calls::Context;
+use crate::calls::{Context, Work, until_done};
 use crate::data::store::{Attempt, BlockingStore, explain};
 use crate::data::transfer::{TransferPlan, run};
-use crate::os::clock;
+use crate::os::{clock, waits};
 use crate::shared::Shared;
 use crate::{
     Client, Invalid, ListedParcel, PAGE_SIZE, Page, ParcelError, ParcelRef, Result, ServerSet,
@@ -85,7 +86,7 @@ struct GroupInner {
 /// What becomes of a call whose caller has stopped waiting.
 enum Late {
     Stop,
-    /// A seal must return its pages.
+    /// A seal must return its pages. If it succeeds instead, its parcel stays, since a list may have shown it.
     Finish,
 }
 
@@ -181,7 +182,7 @@ impl Group {
     /// Bad input, and a loss of lease that is known already, leave `pages` as they were. The pages
     /// are returned after any other error. If a lease was lost or the deadline passed in the
     /// middle of the seal, the client frees them in the background, once their servers answer.
-    /// The whole parcel may then exist instead.
+    /// The whole parcel may then exist instead, and stays until somebody frees it.
     ///
     /// - [`Invalid`]: the key is too long, `len` does not end in the last page, or a page is
     ///   another client's.
@@ -244,10 +245,8 @@ impl Group {
             let copies = Vec::from_iter(copies.iter().map(Vec::as_slice));
             parcels.seal_copies(member, &key, (&copies, len), until).await
         };
-        let seal = || {
-            self.seal_unless_unwanted(until, |sealed| vec![*sealed], seal)
-                .map_err(|failure| explain(shared, failure))
-        };
+        let seal =
+            || self.call(until, Late::Finish, seal).map_err(|failure| explain(shared, failure));
         // The grab of a page came after the report of every earlier loss on that page's server.
         if len > 0 { seal() } else { reporting_loss(shared, seal) }
     }
@@ -287,6 +286,7 @@ impl Group {
         let shared = self.client().get()?;
         let list = async |channels: &ChannelReader<'_>| {
             let until = channels.until;
+            shared.calls.await_leftovers(&Work::Seal(self.name().into()), until)?;
             let mut roots =
                 self.call(until, Late::Stop, async move |at, member| at.list(member, until).await)?;
             roots.parcels.sort_unstable();
@@ -310,7 +310,21 @@ impl Group {
                 parcels.close(member, until).await
             })
         };
-        reporting_loss(shared, || close().map_err(|failure| explain(shared, failure)))
+        let number = self.0.number;
+        let go_on = |_: &_| {
+            if waits::was_interrupted() {
+                shared.calls.go_on(async move |at| {
+                    let Some(member) = at.members.borrow().get(&number).cloned() else { return };
+                    let close = async |until| match at.parcels.close(&member, until).await {
+                        // The group has ended all the same.
+                        Err(Failure::Refused(Refusal::Unreachable(_))) => Ok(()),
+                        outcome => outcome,
+                    };
+                    until_done(close).await;
+                });
+            }
+        };
+        reporting_loss(shared, || close().inspect_err(go_on).map_err(|why| explain(shared, why)))
     }
 
     pub(super) fn client(&self) -> &ClientRef {
@@ -330,7 +344,18 @@ impl Group {
         };
         let outcome = match late {
             Late::Stop => shared.calls.run_until(until, call),
-            Late::Finish => shared.calls.finish_until(until, call),
+            Late::Finish => {
+                let running = Arc::new(());
+                let seal = Arc::downgrade(&running);
+                let outcome = shared.calls.finish_until(until, async move |context| {
+                    let _running = running;
+                    call(context).await
+                });
+                if waits::was_interrupted() {
+                    shared.calls.leave(Work::Seal(self.name().into()), until, seal);
+                }
+                outcome
+            }
         };
         Ok(outcome??)
     }

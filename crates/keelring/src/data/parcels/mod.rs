@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use keelring_protocol::client::cache::Refusal;
 
-pub use group::Group;
+pub use group::{Group, PutManyError};
 pub use many::ParcelRead;
 pub use parcel::Parcel;
 pub use writer::ParcelWriter;

@@ -7,6 +7,8 @@ use keelring_protocol::client::parcels::Manifest;
 
 use super::channels::{ChannelReader, patiently};
 use super::{ClientRef, read_reporting_loss, reporting_loss};
+use crate::calls::until_done;
+use crate::os::waits;
 use crate::{Client, Invalid, ParcelRef, Result, ServerSet};
 
 /// A parcel that is open for reading. It remembers where the parcel's pages are, which saves each
@@ -51,7 +53,15 @@ pub(crate) fn free_parcels(client: &Client, references: &[ParcelRef]) -> Result<
             .run_until(until, async move |at| at.parcels.free(&references, until).await);
         Ok(freed??)
     };
-    reporting_loss(shared, || patiently(shared, free))
+    let go_on = |_: &_| {
+        if waits::was_interrupted() {
+            let references = references.to_vec();
+            shared.calls.go_on(async move |at| {
+                until_done(async |until| at.parcels.free(&references, until).await).await;
+            });
+        }
+    };
+    reporting_loss(shared, || patiently(shared, free).inspect_err(go_on))
 }
 
 impl Parcel {

@@ -1,19 +1,43 @@
 //! Putting many parcels with one call, so that the small ones share their round trips.
 
 use futures_util::future::join_all;
-use keelring_protocol::client::parcels::Failure;
 use keelring_protocol::layout::Part;
 
-use super::{Group, check_key};
+use super::{Group, Late, check_key};
 use crate::data::store::{BlockingStore, explain};
 use crate::os::waits::with_deadline;
-use crate::{PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
+use crate::{Error, PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
 
 /// A larger parcel goes by itself, straight from the caller's memory.
 const SMALL_PAGES_MAX: usize = Part::PAGES_MAX / 4;
 
 /// A key and the bytes.
 type Put<'a> = (&'a [u8], &'a [u8]);
+
+/// Why [`Group::put_many`] failed, and which parcels it has made all the same. Those stay until somebody frees them,
+/// because any member's list may have shown them. The `?` operator turns this into its [`error`](Self::error).
+#[derive(Debug, thiserror::Error)]
+#[error("{error} (at least {} of the parcels were made, and stay)", made.iter().flatten().count())]
+#[non_exhaustive]
+pub struct PutManyError {
+    /// The first failure.
+    pub error: Error,
+    /// For each parcel that was asked for, its reference if it is known to be sealed. As after a failed
+    /// [`seal`](Group::seal), others may exist after [`Error::Busy`] or [`Error::LeaseLost`].
+    pub made: Vec<Option<ParcelRef>>,
+}
+
+impl From<PutManyError> for Error {
+    fn from(failure: PutManyError) -> Error {
+        failure.error
+    }
+}
+
+impl From<PutManyError> for std::io::Error {
+    fn from(failure: PutManyError) -> std::io::Error {
+        failure.error.into()
+    }
+}
 
 impl Group {
     /// Makes a parcel of each `(key, bytes)`, and gives the references in the same order. The deadline is for them all.
@@ -29,28 +53,37 @@ impl Group {
     ///
     /// # Errors
     ///
-    /// The same as for [`put`](Self::put). The parcels that are known to be sealed are then freed in the background.
+    /// The same as for [`put`](Self::put). The parcels that were made stay, and the error has their references.
     pub fn put_many(
         &self,
         parcels: &[(&[u8], &[u8])],
         options: StoreOptions,
-    ) -> Result<Vec<ParcelRef>> {
-        parcels.iter().try_for_each(|(key, _)| check_key(key))?;
-        let (mut options, mut rest, mut made) = (options, parcels, Vec::new());
+    ) -> Result<Vec<ParcelRef>, PutManyError> {
+        let mut made = Vec::with_capacity(parcels.len());
+        if let Err(error) = self.put_batches(parcels, options, &mut made) {
+            made.resize(parcels.len(), None);
+            return Err(PutManyError { error, made });
+        }
+        Ok(made.into_iter().flatten().collect())
+    }
+
+    fn put_batches(
+        &self,
+        mut rest: &[Put],
+        mut options: StoreOptions,
+        made: &mut Vec<Option<ParcelRef>>,
+    ) -> Result<()> {
+        rest.iter().try_for_each(|(key, _)| check_key(key))?;
         let deadline = options.deadline.take().unwrap_or(self.client().get()?.io.deadline());
-        let outcome = with_deadline(deadline, || {
+        with_deadline(deadline, || {
             while let Some(batch) = rest.split_off(..batch_len(rest)) {
                 match batch {
-                    [(key, bytes)] => made.push(self.put_with(key, bytes, options)?),
-                    _ => self.put_batch(batch, options, &mut made)?,
+                    [(key, bytes)] => made.push(Some(self.put_with(key, bytes, options)?)),
+                    _ => self.put_batch(batch, options, made)?,
                 }
             }
             Ok(())
-        });
-        if outcome.is_err() {
-            self.free_later(std::future::ready(std::mem::take(&mut made)));
-        }
-        outcome.map(|()| made)
+        })
     }
 
     /// Writes the parcels as one chunk, and starts their seals together, so that the drivers gather their commits.
@@ -58,7 +91,7 @@ impl Group {
         &self,
         batch: &[Put],
         options: StoreOptions,
-        made: &mut Vec<ParcelRef>,
+        made: &mut Vec<Option<ParcelRef>>,
     ) -> Result<()> {
         let mut chunk = Vec::with_capacity(batch.iter().map(pages).sum::<usize>() * PAGE_SIZE);
         for (_, bytes) in batch {
@@ -76,9 +109,7 @@ impl Group {
             (key.to_vec(), Vec::from_iter(copies), bytes.len() as u64)
         }));
         let until = store.until();
-        let sealed =
-            |all: &Vec<Result<ParcelRef, Failure>>| all.iter().flatten().copied().collect();
-        let outcomes = self.seal_unless_unwanted(until, sealed, async move |parcels, member| {
+        let outcomes = self.call(until, Late::Finish, async move |parcels, member| {
             let seals = drafts.into_iter().map(async |(key, copies, len)| {
                 let copies = Vec::from_iter(copies.iter().map(Vec::as_slice));
                 parcels.seal_copies(member, &key, (&copies, len), until).await
@@ -86,7 +117,7 @@ impl Group {
             Ok(join_all(seals).await)
         });
         let outcomes = outcomes.map_err(|why| explain(shared, why))?;
-        made.extend(outcomes.iter().flatten());
+        made.extend(outcomes.iter().map(|it| it.ok()));
         outcomes.into_iter().try_for_each(|it| it.map(drop)).map_err(|why| explain(shared, why))
     }
 }
