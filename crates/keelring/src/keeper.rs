@@ -1,10 +1,16 @@
-//! The thread that tends a client's streams, whatever their owners do. It exists only while there are streams.
+//! The threads that tend a client's streams, whatever their owners do. Each exists only while it has streams.
+//!
+//! Streams with two copies have a thread to themselves, so that no other stream's move can put a repair off.
+
+mod pass;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use keelring_protocol::{Instant, ServerId};
+
+pub(crate) use pass::{Goal, Pass, Wish};
 
 use crate::os::clock;
 use crate::os::lock::lock;
@@ -19,13 +25,20 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 /// A stream, as its keeper sees it.
 pub(crate) trait Tended: Send + Sync {
-    /// Replaces the copies that are lost, or are on a draining or `failed` server. Says whether that is done.
-    fn tend(self: Arc<Self>, failed: ServerSet) -> bool;
+    /// Replaces the copies that the pass is for. Says whether that is done.
+    fn tend(self: Arc<Self>, pass: &mut Pass) -> bool;
 }
 
 /// A client's streams.
 #[derive(Default)]
-pub(crate) struct Keeper(Mutex<State>);
+pub(crate) struct Keeper {
+    single: Arc<Lane>,
+    paired: Arc<Lane>,
+}
+
+/// The streams of one thread.
+#[derive(Default)]
+struct Lane(Mutex<State>);
 
 #[derive(Default)]
 struct State {
@@ -35,21 +48,32 @@ struct State {
 
 impl Keeper {
     /// Tends a stream from now on.
-    pub fn adopt(self: &Arc<Self>, shared: &Arc<Shared>, stream: Weak<dyn Tended>) -> Result<()> {
-        let mut state = lock(&self.0);
+    pub fn adopt(
+        &self,
+        shared: &Arc<Shared>,
+        stream: Weak<dyn Tended>,
+        copies: usize,
+    ) -> Result<()> {
+        let (lane, goals): (_, &[_]) = match copies {
+            1 => (&self.single, &[Goal::Move]),
+            _ => (&self.paired, &[Goal::Repair, Goal::Move]),
+        };
+        let mut state = lock(&lane.0);
         if !state.is_running {
             let (shared, seen) = (Arc::downgrade(shared), news(shared));
-            let keeper = self.clone();
+            let lane = lane.clone();
             let builder = std::thread::Builder::new().name("keelring-keeper".into());
             builder
-                .spawn(move || run(&keeper, &shared, Some(seen)))
+                .spawn(move || run(&lane, goals, &shared, Some(seen)))
                 .map_err(Error::io("start the thread of streams"))?;
             state.is_running = true;
         }
         state.streams.push(stream);
         Ok(())
     }
+}
 
+impl Lane {
     /// Forgets the streams that are gone, and says whether any are left. If not, the thread must end.
     fn has_streams(&self) -> bool {
         let mut state = lock(&self.0);
@@ -66,11 +90,11 @@ fn news(shared: &Shared) -> News {
     (shared.cache.sites().changes(), shared.cache.counters().leases_lost.get())
 }
 
-fn run(keeper: &Keeper, shared: &Weak<Shared>, mut tended: Option<News>) {
+fn run(lane: &Lane, goals: &[Goal], shared: &Weak<Shared>, mut tended: Option<News>) {
     let (mut silent_since, mut before) = (BTreeMap::<ServerId, Instant>::new(), tended);
     loop {
         std::thread::sleep(PERIOD);
-        let is_needed = |it: &Arc<Shared>| !it.cache.is_closing() && keeper.has_streams();
+        let is_needed = |it: &Arc<Shared>| !it.cache.is_closing() && lane.has_streams();
         let Some(shared) = shared.upgrade().filter(is_needed) else { return };
         let (cache, now) = (&shared.cache, clock::now());
         let used = || cache.server_numbers().filter(|&server| cache.levels(server).held > 0);
@@ -81,11 +105,15 @@ fn run(keeper: &Keeper, shared: &Weak<Shared>, mut tended: Option<News>) {
 
         let news = Some(news(&shared));
         if news != tended || !failed.is_empty() || used().any(|at| cache.sites().is_draining(at)) {
-            let streams = lock(&keeper.0).streams.clone();
-            let outcomes = streams.iter().filter_map(Weak::upgrade).map(|it| it.tend(failed));
-            let unfinished = outcomes.filter(|is_done| !is_done);
+            let (streams, mut is_done) = (lock(&lane.0).streams.clone(), true);
+            for &goal in goals {
+                let mut pass = Pass::new(goal, failed);
+                for stream in streams.iter().filter_map(Weak::upgrade) {
+                    is_done &= stream.tend(&mut pass);
+                }
+            }
             // A loss is counted just before its lease ends, so fresh news needs a second round.
-            tended = if unfinished.count() == 0 && news == before { news } else { None };
+            tended = if is_done && news == before { news } else { None };
         }
         before = news;
     }

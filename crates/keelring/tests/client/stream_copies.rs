@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelring::stream::{CHUNK_LEN, Overflow, Stream};
-use keelring::{Client, Error, Invalid, PAGE_SIZE, StoreOptions, admin};
+use keelring::{Client, Error, Invalid, PAGE_SIZE, Page, StoreOptions, admin};
 use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 use crate::small;
@@ -225,6 +225,88 @@ fn chunks_that_a_drain_leaves_no_room_for_go_to_the_overflow() {
     stream.append(&noise(CHUNKS * CHUNK_LEN)).unwrap();
     retire(&fixture, 0);
     assert_whole(&stream);
+}
+
+#[test]
+fn two_copies_that_a_drain_leaves_one_server_for_go_to_the_overflow() {
+    let ((fixture, client), folder) = (pool(&[""; 2]), tempfile::tempdir().unwrap());
+    let stream = Stream::with_overflow(client, twice(), Overflow::directory(&folder).unwrap());
+    stream.append(&noise(CHUNKS * CHUNK_LEN)).and_then(|()| stream.trim()).unwrap();
+    retire(&fixture, 0);
+    assert_whole(&stream);
+}
+
+/// Takes the pool's free pages, except for so many on each server.
+fn leave_free(client: &Client, mut left: [u64; 3]) -> Vec<Page> {
+    let mut pages = drain(client);
+    pages.retain(|page| {
+        let left = &mut left[page.server()];
+        left.checked_sub(1).map(|fewer| *left = fewer).is_none()
+    });
+    client.flush(TIMEOUT).unwrap();
+    pages
+}
+
+#[test]
+fn a_stream_on_one_server_leaves_a_drain_although_its_next_home_is_too_small() {
+    // In the last pool no server has room for the whole stream.
+    for room in [[PAGES / 2, 2 * PAGES], [2 * PAGES, PAGES / 2], [PAGES * 3 / 4; 2]] {
+        let (fixture, client) = pool(&[""; 3]);
+        let stream = filled(&client, StoreOptions::default().with_one_server(true));
+        let (home, mut left) = (fullest(&client), [0, room[0], room[1]]);
+        left.rotate_right(home);
+        let taken = leave_free(&client, left);
+        admin::drain_server(&fixture.pool, home).unwrap();
+        let taken_of = |server| taken.iter().filter(|it| it.server() == server).count() as u64;
+        await_held(&client, home..home + 1, taken_of(home));
+        if let Some(large) = left.iter().position(|&pages| pages > PAGES) {
+            await_held(&client, large..large + 1, taken_of(large) + PAGES);
+        }
+        assert_whole(&stream);
+    }
+}
+
+#[test]
+fn a_full_server_stops_no_repair_that_another_can_take() {
+    let (mut fixture, client) = pool(&[""; 3]);
+    let stream = filled(&client, twice());
+    stream.append(&noise(3 * CHUNKS * CHUNK_LEN)).and_then(|()| stream.trim()).unwrap();
+    let _taken = leave_free(&client, [u64::MAX, u64::MAX, 0]);
+    fixture.stop(0);
+    await_held(&client, 1..2, 4 * PAGES);
+    fixture.stop(2);
+    assert_eq!(contents(&stream).unwrap().len(), 4 * CHUNKS * CHUNK_LEN);
+}
+
+#[test]
+fn a_draining_server_keeps_its_copy_while_the_other_is_repaired() {
+    let (mut fixture, client) = pool(&[""; 3]);
+    let stream = filled(&client, twice());
+    fixture.stop(0);
+    eventually(|| admin::drain_server(&fixture.pool, 1).ok());
+    await_held(&client, 2..3, PAGES);
+    fixture.stop(1);
+    assert_whole(&stream);
+}
+
+#[test]
+fn streams_that_wait_for_a_silent_server_hold_up_no_repair() {
+    let fixture = Fixture::new(3, small(16_384));
+    let (relay, client) = fixture.relayed_client(None);
+    let client = Arc::new(client);
+    let patient = StoreOptions::default().with_one_server(true).with_deadline(10 * TIMEOUT);
+    let waiting = Vec::from_iter((0..64).map(|_| Stream::new(client.clone(), patient)));
+    for stream in &waiting {
+        stream.append(&noise(PAGE_SIZE)).and_then(|()| stream.trim()).unwrap();
+        stream.append(&noise(PAGE_SIZE)).unwrap();
+    }
+    let stream = filled(&client, twice());
+    relay.hold(1..usize::MAX);
+    waiting.iter().for_each(|stream| stream.append(&[0; CHUNK_LEN - 1]).unwrap());
+    relay.hold(0..usize::MAX);
+    eventually(|| client.stats().servers[1..].iter().all(|it| it.held >= PAGES).then_some(()));
+    assert_whole(&stream);
+    relay.hold(0..0);
 }
 
 /// Wipes server 0, and waits until the client has a new lease there. Nobody is told of the old one.

@@ -123,6 +123,11 @@ impl Contents {
         Ok(())
     }
 
+    /// The length of the oldest chunk that is being written, and its first attempt.
+    pub fn first_write(&self) -> Option<(usize, &Writes)> {
+        self.writing.front().map(|first| (first.bytes.len(), &first.writes))
+    }
+
     /// Waits for the oldest write, and says whether there was one. After an error this can be called again.
     pub fn settle_first(&mut self, store: &mut BlockingStore<'_>) -> Result<bool> {
         let Some(first) = self.writing.front_mut() else { return Ok(false) };

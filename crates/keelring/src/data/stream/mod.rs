@@ -36,6 +36,7 @@ mod fetch;
 mod overflow;
 mod reader;
 mod target;
+mod tending;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, MutexGuard};
@@ -46,10 +47,10 @@ use contents::Contents;
 pub use overflow::Overflow;
 pub use reader::Reader;
 
-use crate::keeper::{Keeper, Tended};
+use crate::keeper::Keeper;
 use crate::os::lock::lock;
 use crate::os::{fork, waits};
-use crate::{Client, Error, PAGE_SIZE, Result, ServerSet, StoreOptions};
+use crate::{Client, Error, PAGE_SIZE, Result, StoreOptions};
 
 /// The most bytes in one chunk. A stream that is being written keeps up to three chunks in local
 /// memory, and so does each reader. All the streams of a process may keep 32 more between them.
@@ -98,7 +99,8 @@ impl Stream {
         let mut contents = self.contents()?;
         if !self.body.is_adopted.load(Relaxed) {
             self.body.target.check()?;
-            self.keeper.adopt(&self.body.target.shared, Arc::<Body>::downgrade(&self.body))?;
+            let (target, body) = (&self.body.target, Arc::<Body>::downgrade(&self.body));
+            self.keeper.adopt(&target.shared, body, target.copies())?;
             self.body.is_adopted.store(true, Relaxed);
         }
         contents.append(bytes)?;
@@ -157,12 +159,6 @@ impl Stream {
             true => waits::poll(|| self.body.contents.try_lock().ok()),
             false => Ok(lock(&self.body.contents)),
         }
-    }
-}
-
-impl Tended for Body {
-    fn tend(self: Arc<Self>, failed: ServerSet) -> bool {
-        Body::tend(&self, failed)
     }
 }
 

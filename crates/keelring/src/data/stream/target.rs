@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 use super::Overflow;
 use super::chunk::{Place, Replica, Replicas};
 use crate::data::store::{BlockingStore, classify, plan};
-use crate::os::fork;
 use crate::os::lock::lock;
+use crate::os::{clock, fork};
 use crate::shared::Shared;
 use crate::{Error, Invalid, PAGE_SIZE, Result, ServerSet, StoreOptions, Transfer};
 
@@ -23,8 +23,15 @@ pub(super) struct Target {
     pub shared: Arc<Shared>,
     pub options: StoreOptions,
     overflow: Option<Mutex<Overflow>>,
-    /// The server that has the chunks of a stream on one server.
-    home: Mutex<Option<ServerId>>,
+    home: Mutex<Home>,
+}
+
+/// Where a stream on one server is.
+#[derive(Default)]
+struct Home {
+    server: Option<ServerId>,
+    /// The servers that have had no room for the stream since it had to move.
+    outgrown: ServerSet,
 }
 
 impl Target {
@@ -64,12 +71,42 @@ impl Target {
 
     /// The server that the next chunk must follow the earlier ones to.
     pub fn home(&self) -> Option<ServerId> {
-        lock(&self.home).filter(|&home| self.shared.cache.sites().lending().any(|at| at == home))
+        lock(&self.home)
+            .server
+            .filter(|&home| self.shared.cache.sites().lending().any(|at| at == home))
+    }
+
+    /// The server that the earlier chunks must move to. There is none once every server has proved too small.
+    pub fn home_for_all(&self) -> Option<ServerId> {
+        self.home().filter(|home| !lock(&self.home).outgrown.contains(home.get()))
+    }
+
+    /// Hears that the home cannot take a chunk that must move, and gives the next server a turn.
+    pub fn outgrow(&self, old: ServerId) {
+        let (cache, mut home) = (&self.shared.cache, lock(&self.home));
+        home.outgrown |= old;
+        let others = cache.lenders().filter(|&at| at != old && cache.is_valid(at, clock::now()));
+        let next = others.min_by_key(|&at| (home.outgrown.contains(at.get()), at < old, at));
+        home.server = next.or(home.server);
+    }
+
+    pub fn has_overflow(&self) -> bool {
+        self.overflow.is_some()
+    }
+
+    /// Whether the servers that lend are in enough racks for the copies that a chunk lacks.
+    pub fn has_racks_for(&self, kept: &Replicas) -> bool {
+        let sites = self.shared.cache.sites();
+        match kept.first() {
+            _ if self.copies() == 1 => true,
+            Some(other) => sites.lending().any(|at| sites.are_apart(at, other.server())),
+            None => sites.has_two_racks(),
+        }
     }
 
     /// Hears that the stream has no chunk any more.
     pub fn leave_home(&self) {
-        *lock(&self.home) = None;
+        *lock(&self.home) = Home::default();
     }
 
     /// Starts to write the copies that a chunk lacks, apart from those that it has.
@@ -82,7 +119,7 @@ impl Target {
         let (count, mut fresh) = (bytes.len() / PAGE_SIZE, Replicas::new());
         match self.copies() {
             1 => fresh.push(Replica::new(store.grab(count)?)),
-            _ if self.shared.cache.sites().has_two_racks() => {
+            _ if self.has_racks_for(kept) => {
                 while kept.len() + fresh.len() < 2 {
                     let others =
                         ServerSet::from_iter(kept.iter().chain(&fresh).map(|it| it.server()));
@@ -122,7 +159,7 @@ impl Target {
             if kept.len() == self.copies() || planted!("one-copy-counts-as-two") && kept.len() == 1
             {
                 if self.options.one_server && self.home().is_none() {
-                    *lock(&self.home) = Some(kept[0].server());
+                    *lock(&self.home) = Home { server: Some(kept[0].server()), ..Home::default() };
                 }
                 return Ok(Place::Pool(kept));
             }

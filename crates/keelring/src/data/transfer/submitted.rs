@@ -220,6 +220,14 @@ impl<T> Transfer<T> {
         }
     }
 
+    /// Whether the transfer has ended well, and its leases still stand.
+    pub(crate) fn has_succeeded(&self) -> bool {
+        self.is_finished()
+            && self.refusal.is_none()
+            && lock(&self.state.status).outcome.is_ok()
+            && self.leases.iter().all(|&lease| self.state.shared.holds(lease))
+    }
+
     fn take_owned(&self) -> T {
         lock(&self.state.owned).take().expect("a transfer is not polled after its end")
     }

@@ -1,0 +1,154 @@
+//! How the keeper moves a stream's chunks off servers that drain, or that have failed.
+
+use std::sync::{Arc, TryLockError};
+use std::time::Duration;
+
+use keelring_protocol::client::cache::Notices;
+use keelring_protocol::{ServerId, planted};
+
+use super::body::Body;
+use super::chunk::{Chunk, Place, Replica, Replicas};
+use super::fetch::Fetch;
+use super::target::Writes;
+use crate::data::store::BlockingStore;
+use crate::keeper::{Goal, Pass, Tended, Wish};
+use crate::os::clock;
+use crate::{Busy, Error, Invalid, ServerSet};
+
+/// How long the read or the write of a move may take.
+const MOVE_DEADLINE: Duration = Duration::from_secs(3);
+
+/// A read that fails after so long has met a stuck server, and not a damaged chunk.
+const STALL: Duration = Duration::from_millis(500);
+
+impl Tended for Body {
+    fn tend(self: Arc<Self>, pass: &mut Pass) -> bool {
+        let (mut is_done, mut offset) = (self.settle(pass), 0);
+        while let Some(chunk) = self.chunks.from(offset, 1).pop()
+            && Arc::strong_count(&self) > 1
+        {
+            let is_mended = self.mend(&chunk, pass);
+            if !is_mended && planted!("refused-chunk-ends-a-streams-repair") {
+                return false;
+            }
+            (is_done, offset) = (is_done && is_mended, chunk.end());
+        }
+        is_done
+    }
+}
+
+impl Body {
+    /// Collects the writes that an idle owner has left behind, since they hold pages too.
+    /// It waits for none of them, because they have their owner's deadline.
+    fn settle(&self, pass: &mut Pass) -> bool {
+        let mut contents = match self.contents.try_lock() {
+            _ if planted!("idle-writer-keeps-its-pages") => return true,
+            Ok(contents) => contents,
+            Err(TryLockError::Poisoned(contents)) => contents.into_inner(),
+            Err(TryLockError::WouldBlock) => return false,
+        };
+        while let Some((len, writes)) = contents.first_write() {
+            if !writes.iter().all(|it| it.is_finished()) {
+                return false;
+            }
+            let is_stored = !writes.is_empty() && writes.iter().all(|it| it.has_succeeded());
+            let wish = Wish { home: self.target.home(), apart_from: ServerSet::default() };
+            let mut settle = || contents.settle_first(&mut self.store());
+            let may_spill = pass.refusal(wish, len).is_some_and(|why| self.spills_after(why));
+            let outcome =
+                if is_stored || may_spill { settle() } else { pass.write(wish, len, settle) };
+            if outcome.is_err() {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Says whether the chunk is now where it should be.
+    /// The old copies stay until the new ones are written, so a failure at any step loses nothing.
+    fn mend(&self, chunk: &Arc<Chunk>, pass: &mut Pass) -> bool {
+        let (target, shared) = (&self.target, &self.target.shared);
+        let Place::Pool(mut replicas) = chunk.place() else { return true };
+        replicas.retain(|replica| replica.is_held(shared));
+        let kept = self.fit_among(&replicas, pass);
+        if kept.len() == target.copies() || replicas.is_empty() {
+            return true;
+        }
+        let apart_from = kept.iter().map(|replica| replica.server()).collect();
+        let wish = Wish { home: target.home(), apart_from };
+        let is_refused = match pass.refusal(wish, chunk.len) {
+            Some(why) => !self.spills_after(why),
+            None => target.has_racks_for(&kept) && !self.store().may_grab_apart(apart_from),
+        };
+        if !is_refused {
+            let Some(bytes) = self.read(chunk, &replicas, pass) else { return false };
+            let write = || target.finish(&mut self.store(), &bytes, (kept, Writes::new()));
+            let place = match pass.write(wish, chunk.len, write) {
+                Err(why) if self.spills_after(&why) => target.spill(&bytes, why),
+                outcome => outcome,
+            };
+            if let Ok(place) = place {
+                chunk.move_to(place);
+                return true;
+            }
+        }
+        // The client's limit is the same everywhere.
+        let is_full = |why: &Error| why.is_full() && !matches!(why, Error::Busy(Busy::OverLimit));
+        if let Some(home) = wish.home
+            && (pass.refusal(wish, chunk.len).is_some_and(is_full)
+                || pass.failed.contains(home.get()))
+            && !planted!("stream-keeps-a-full-home")
+        {
+            target.outgrow(home);
+        }
+        false
+    }
+
+    /// The copies that may stay.
+    fn fit_among(&self, replicas: &Replicas, pass: &Pass) -> Replicas {
+        let (sites, mut kept) = (self.target.shared.cache.sites(), Replicas::new());
+        let home = self.target.home_for_all();
+        for replica in replicas {
+            let is_fit = |server: ServerId| {
+                (pass.goal == Goal::Repair || !sites.is_draining(server))
+                    && !pass.failed.contains(server.get())
+                    && home.is_none_or(|home| home == server)
+                    && kept.iter().all(|other| sites.are_apart(server, other.server()))
+            };
+            if replica.servers().all(is_fit) {
+                kept.push(replica.clone());
+            }
+        }
+        kept
+    }
+
+    /// Whether a chunk that the pool has refused in this way goes to the overflow. Silence is waited out.
+    fn spills_after(&self, why: &Error) -> bool {
+        let has_no_place = why.is_full() || matches!(why, Error::Invalid(Invalid::OneRack));
+        has_no_place && self.target.has_overflow()
+    }
+
+    fn read(&self, chunk: &Arc<Chunk>, held: &Replicas, pass: &mut Pass) -> Option<Arc<Vec<u8>>> {
+        let (shared, began) = (&self.target.shared, clock::now());
+        let answers = |it: &Arc<Replica>| it.servers().all(|at| shared.cache.is_valid(at, began));
+        let servers = held.iter().flat_map(|replica| replica.servers()).collect();
+        if !held.iter().any(answers) || pass.stalled.contains(&servers) {
+            return None;
+        }
+        let stream = (shared, &self.pace);
+        let read = Fetch::start(stream, chunk.clone(), Vec::new(), MOVE_DEADLINE, Notices::Ignored);
+        let bytes = read.finish();
+        if bytes.is_none() && clock::now() >= began + STALL {
+            pass.stalled.push(servers);
+        }
+        bytes.map(Arc::new)
+    }
+
+    /// Begins a call whose error reaches no user.
+    fn store(&self) -> BlockingStore<'_> {
+        let options = self.target.options.with_full_wait(Duration::ZERO);
+        let notices =
+            if planted!("keeper-takes-the-notice") { Notices::Given } else { Notices::Ignored };
+        self.target.store_with(options.with_deadline(MOVE_DEADLINE), notices)
+    }
+}
