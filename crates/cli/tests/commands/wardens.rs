@@ -1,10 +1,13 @@
 //! Wardens that enrol themselves, with nothing but the pool file.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use keelring::{Pool, admin};
-use keelring_harness::{Process, free_address};
+use keelring::{Pool, Transport, admin};
+use keelring_harness::{Process, Site, free_address};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::fixture::{Holder, cluster, command, eventually, fails, spec, start, succeeds};
 
@@ -90,6 +93,43 @@ fn a_lone_warden_leads_again_after_its_log_is_lost_or_damaged() {
     std::fs::write(&log, [0x5a; 9000]).unwrap();
     lead();
     assert_eq!(std::fs::read(log.with_extension("damaged")).unwrap(), [0x5a; 9000]);
+}
+
+#[test]
+fn a_warden_on_an_old_disk_reads_the_maps_of_nodes_that_wait_for_it() {
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let (file, region) = (site.pool_file(), site.region(0));
+    let node_line = format!("memnode --server 0 --size 8MiB --region {}", region.display());
+    let warden_line = format!("warden --dir {} --listen 127.0.0.1:0", state(&file).display());
+    let mut node = start(command(&file, &node_line)).0;
+    succeeds(&file, "format --seats 16");
+    let set_limit = |pages: u32| {
+        let _warden = start(command(&file, &warden_line));
+        doctor_says(&file, &["voters up: 1 of 1"]);
+        succeeds(&file, &format!("limit {pages}"));
+        // The leader notes the node's run as soon as it has met it.
+        std::thread::sleep(std::time::Duration::from_secs(2));
+    };
+    set_limit(111);
+    let log = state(&file).read_dir().unwrap().next().unwrap().unwrap().path();
+    let old = std::fs::read(&log).unwrap();
+    set_limit(222);
+    std::fs::write(&log, old).unwrap();
+
+    kill_process(Pid::from_child(node.child()), Signal::TERM).unwrap();
+    node.child().wait().unwrap();
+    // A receipt that has been touched since the stop proves nothing.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    let receipt = region.with_added_extension("stop");
+    std::fs::set_permissions(receipt, Permissions::from_mode(0o600)).unwrap();
+    let _node = start(command(&file, &node_line));
+    fails(&file, "status", "--assume-current");
+    let _warden = start(command(&file, &warden_line));
+    eventually(|| admin::geometry(&site.pool, 0).ok());
+    doctor_says(&file, &["voters up: 1 of 1"]);
+    succeeds(&file, "server rack 0 east");
+    let limits = succeeds(&file, "limit");
+    assert!(limits.contains("222"), "{limits}");
 }
 
 #[test]

@@ -17,6 +17,8 @@ pub struct Census {
     pub copies: BTreeMap<usize, Result<bool, Fault>>,
     /// Whether anybody has a list of servers. If not, the list is the pool file's.
     pub is_founded: bool,
+    /// The servers whose own copy could be read, whatever its age.
+    pub(super) intact: Vec<usize>,
     /// The lending servers that have caught up.
     pub(super) witnesses: Vec<usize>,
     /// The servers that have caught up, even those that are draining.
@@ -55,6 +57,7 @@ impl Census {
                 census.map.admit_format(server, answer.founding, &answer.format)?;
                 // The server's own copy has this record, unless that copy is corrupt.
                 census.map.record_fixed_format(server, answer.format);
+                census.intact.extend((!answer.copy.is_corrupt).then_some(server));
                 census.witnesses.extend(answer.is_witness.then_some(server));
                 census.caught_up.extend(answer.has_caught_up.then_some(server));
                 Ok(answer.copy.map == census.map)

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::rc::Rc;
 
-use futures_util::future::select;
+use futures_util::future::{join_all, select};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use keelring_verbs::Pending;
@@ -126,7 +126,7 @@ impl Leader {
     /// Takes the map from the servers at the first start. After a cold start the wardens' disks may
     /// have gone back, so the servers are asked then too.
     async fn adopt(&self) {
-        let mut found = self.operator().read_beside((*self.map()).clone()).await;
+        let mut found = self.confirm_and_read().await;
         let mut awaited = self.awaited(&found, found.map.revision() > self.map().revision());
         // Only wardens make a map that is not fixed. If every server has left our founding for such a
         // map, our disks are those of an earlier pool.
@@ -147,6 +147,19 @@ impl Leader {
             let nonce = self.around.runtime.random(u64::MAX);
             _ = self.leadership.commit(Order { nonce, command }).await;
         }
+    }
+
+    /// Reads the servers' maps. A node that waits for us to vouch for its stop shows none before that.
+    async fn confirm_and_read(&self) -> Census {
+        let read = async || self.operator().read_beside((*self.map()).clone()).await;
+        let found = read().await;
+        let waiting = found.unheard().filter(|(_, fault)| fault.is_unconfirmed());
+        let confirmations = waiting.map(async |(server, _)| {
+            self.confirm_stop(&(self.around.dial)(server, &found.addresses[server])).await
+        });
+        let tried =
+            join_all(confirmations.filter(|_| !planted!("adoption-confirms-no-stop"))).await;
+        if tried.is_empty() { found } else { read().await }
     }
 
     /// Adopts the pool again if it was founded anew behind our back, and other wardens have adopted it meanwhile.
@@ -170,9 +183,16 @@ impl Leader {
             |server: &usize| self.around.file.get(*server).is_some_and(String::is_empty);
         let silent = Vec::from_iter(found.unheard().map(|it| it.0).filter(|it| !is_given_up(it)));
         let has_forgotten = has_forgotten && !planted!("forgetful-wardens-skip-a-server");
-        let absent = found.unheard().filter(|it| silent.contains(&it.0) && !it.1.is_unconfirmed());
-        let is_blind =
-            2 * absent.count() > found.copies.len() && !planted!("adoption-from-a-minority");
+        // A blank server may have had a map that only a silent one has now. But where no server has a map,
+        // as after a power cut, nothing is served until we format some.
+        let unread = match found.intact.is_empty() || planted!("blank-server-vouches-for-a-disk") {
+            true => silent.len(),
+            false => {
+                let is_unread = |at: &&usize| !found.intact.contains(at) && !is_given_up(at);
+                found.copies.keys().filter(is_unread).count()
+            }
+        };
+        let is_blind = 2 * unread > found.copies.len() && !planted!("adoption-from-a-minority");
         if has_forgotten || is_blind { silent } else { Vec::new() }
     }
 

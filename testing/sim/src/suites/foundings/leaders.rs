@@ -21,6 +21,7 @@ use crate::base::rng::Rng;
 use crate::{Outcome, fabric};
 
 scene!("foundings/old-disks", 0..40, |seed, traced| play(seed, traced, restart_on_old_disks));
+scene!("foundings/blank-witness", 0..4, |seed, traced| play(seed, traced, restart_beside_a_blank));
 scene!("foundings/half-a-removal", 0..12, |seed, traced| play(seed, traced, hold_a_removal_up));
 scene!("foundings/half-a-format", 0..24, |seed, traced| play(seed, traced, hold_a_format_up));
 scene!("foundings/running-on", 0..4, |seed, traced| play(seed, traced, remove_a_paused_node));
@@ -99,6 +100,25 @@ async fn restart_on_old_disks(pool: &[Rc<World>], seed: u64) {
     wardens::restart_with(world, disks, ms(0));
     set_limit(pool, "later").await;
     expect_limits(pool, &[kept, &["later"]].concat()).await;
+}
+
+/// The wardens start while server 1 is blank, and server 2 is silent.
+async fn restart_beside_a_blank(pool: &[Rc<World>], seed: u64) {
+    let (world, disks) = (&pool[0], || pool[0].council.state.clone().into_inner());
+    let (old, is_power_cut) = (disks(), seed % 2 == 1);
+    set_limits_without(pool, &pool[..1], &["a"]).await;
+    power_cycle(&pool[usize::from(!is_power_cut)..2]);
+    pause(&pool[2]);
+    wardens::restart_with(world, if is_power_cut { disks() } else { old }, ms(0));
+    if is_power_cut {
+        let before = wardens::map(world).latest_format_id(0);
+        world.sleep(ms(40_000)).await;
+        if wardens::map(world).latest_format_id(0) == before {
+            world.fail("stuck", "one silent server keeps the pool blank".into());
+        }
+    }
+    set_limit(pool, "later").await;
+    expect_limits(pool, &["a", "later"]).await;
 }
 
 /// Starts a command that waits for the signal at this step of its dealings with the wardens.
