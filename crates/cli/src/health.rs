@@ -22,7 +22,7 @@ pub struct Args {
     /// Check only that the node answers at this address. A restart mends nothing else
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "warden")]
     alive_at: Option<String>,
-    /// Check that the warden which advertises this address leads, or follows a leader
+    /// Check that the warden which advertises this address has caught up, and votes if it should
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "server")]
     warden: Option<String>,
 }
@@ -52,10 +52,18 @@ fn check_node(mut pool: Pool, server: usize, alive_at: Option<String>) -> Result
 
 fn check_warden(pool: &Pool, address: &str) -> Result<String> {
     let wardens = admin::wardens(pool)?;
+    let has_its_place = wardens.iter().any(|(_, report)| {
+        matches!(report, Ok(WardenReport::Leads(all)) if keelring_warden::has_its_place(address, all))
+    });
     match wardens.iter().find(|(listed, _)| listed == address).map(|(_, report)| report) {
         Some(Ok(WardenReport::Leads(_))) => Ok(format!("{address} leads")),
-        Some(Ok(WardenReport::Follows)) => Ok(format!("{address} follows a leader")),
-        Some(Ok(WardenReport::Waits(why))) => bail!("{address} has no leader: {why}"),
+        Some(Ok(WardenReport::Follows)) if has_its_place => {
+            Ok(format!("{address} follows a leader"))
+        }
+        Some(Ok(WardenReport::Follows)) => {
+            bail!("no leader counts on {address} yet; run `keelring doctor` if this lasts")
+        }
+        Some(Ok(WardenReport::Waits(why))) => bail!("{address} is not ready: {why}"),
         Some(Err(_)) => bail!("{address} does not answer; run `keelring doctor`"),
         None => bail!(
             "the servers that answer list no warden at {address}, but only {:?}",

@@ -54,12 +54,14 @@ impl Leader {
         if self.member.leads() == Some(self.term) { Ok(()) } else { Err(Deposed) }
     }
 
-    /// One line for each address. Of two runs there, a voter's counts.
+    /// One line for each address. Of two runs there, a voter's counts. A change of the voters shows
+    /// only once all of it is committed.
     pub fn standings(&self) -> Vec<Standing> {
         let (membership, heard) = (self.member.membership(), self.heard.borrow());
+        let committed = self.member.metric(|now| now.committed_membership_config.clone());
         let mut all = Vec::from_iter(membership.nodes().map(|(run, card)| Standing {
             address: card.address.clone(),
-            votes: membership.voter_ids().any(|voter| voter == *run),
+            votes: committed.get_joint_config().first().is_some_and(|it| it.contains(run)),
             is_up: run == self.member.raft.node_id() || heard.get(run).is_some_and(|it| it.1),
         }));
         all.sort_by_key(|it| (it.address.clone(), !it.votes, !it.is_up));

@@ -38,5 +38,6 @@ mod store;
 pub use disk::Medium;
 pub use host::{Host, hosted};
 pub use os::{Error, Place, Running, is_address};
+pub use plan::has_its_place;
 pub use replica::{Replica, Setup};
 pub use service::{enrol, start_local};

@@ -3,7 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
+use keelring_protocol::council::roll::Card;
 use keelring_protocol::council::{PATIENCE, encode};
+use keelring_protocol::planted;
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::raft::StreamAppendError;
 use openraft::{Config, Instant, Raft, RaftMetrics};
@@ -50,6 +52,15 @@ impl Member {
     /// Whether a leader has called lately.
     pub fn follows(&self) -> bool {
         self.metric(|now| now.last_leader_contact.is_some_and(|at| at.elapsed() < PATIENCE / 2))
+    }
+
+    /// What a follower with this card still lacks of what its warden's earlier runs had.
+    pub fn lack(&self, card: &Card) -> Option<&'static str> {
+        if !self.store.has_caught_up.get() && !planted!("heartbeat-makes-a-warden-ready") {
+            return Some("it has yet to copy the leader's log");
+        }
+        let awaits_vote = self.store.awaits_vote(card) && !planted!("ready-before-it-votes");
+        awaits_vote.then_some("it has yet to take its vote back")
     }
 
     pub fn stage(&self) -> Stage {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use keelring_protocol::council::Standing;
 use keelring_protocol::council::roll::Card;
 use keelring_protocol::planted;
 
@@ -21,6 +22,22 @@ const DROP_AFTER: Duration = Duration::from_secs(60);
 pub fn voter_count(wardens: usize) -> usize {
     let most = wardens.clamp(1, VOTERS_MAX);
     if planted!("even-number-of-voters") { most } else { (most - 1) | 1 }
+}
+
+/// A warden keeps its address when it loses its directory, and its directory when it moves.
+pub fn is_same_warden(one: &Card, other: &Card) -> bool {
+    one.address == other.address || one.id == other.id
+}
+
+/// Whether the leader that gave these standings counts on this warden as much as it is going to.
+/// Until then, the next warden must not be stopped.
+pub fn has_its_place(address: &str, standings: &[Standing]) -> bool {
+    let (voters, up) =
+        (standings.iter().filter(|it| it.votes), standings.iter().filter(|it| it.is_up));
+    let has_vacancy =
+        voters.clone().any(|it| !it.is_up) || voters.count() < voter_count(up.clone().count());
+    let may_stand_by = !has_vacancy || planted!("standby-is-ready-beside-a-vacancy");
+    up.into_iter().any(|it| it.address == address && (it.votes || may_stand_by))
 }
 
 /// What the leader knows of a member.
@@ -50,9 +67,7 @@ pub struct Plan {
 pub fn plan(leader: RunId, members: &[Seen], may_vote: impl Fn(&Seen) -> bool) -> Plan {
     let standbys = || members.iter().filter(|it| !it.votes && it.is_up && may_vote(it));
     let succeeds = |standby: &Seen, voter: &Seen| {
-        let is_same =
-            standby.card.address == voter.card.address || standby.card.id == voter.card.id;
-        voter.votes && !voter.is_up && is_same
+        voter.votes && !voter.is_up && is_same_warden(&standby.card, &voter.card)
     };
     let keeps_all = planted!("leader-keeps-a-voter-that-is-gone");
     let voters = members.iter().filter(|it| it.votes).filter_map(|voter| match voter.silence {

@@ -129,9 +129,11 @@ impl Replica {
     pub fn report(&self) -> Report {
         let run = self.run.borrow();
         let leader = self.leader.borrow().upgrade().filter(|leader| leader.check().is_ok());
-        match (run.as_ref().and_then(|run| run.member()), leader) {
+        match (run.as_ref().and_then(|run| Some((run.member()?, &run.card))), leader) {
             (Some(_), Some(leader)) => Report::Leads(leader.standings()),
-            (Some(member), None) if member.follows() => Report::Follows,
+            (Some((member, card)), None) if member.follows() => {
+                member.lack(card).map_or(Report::Follows, |why| Report::Waits(why.into()))
+            }
             _ => Report::Waits(self.hindrance.borrow().0.clone()),
         }
     }

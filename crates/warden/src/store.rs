@@ -10,12 +10,14 @@ use std::rc::Rc;
 
 use futures_util::{Stream, TryStreamExt};
 use keelring_protocol::council::encode;
+use keelring_protocol::council::roll::Card;
 use keelring_protocol::planted;
 use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMachine};
 use openraft::{EntryPayload, LogState, RaftLogReader, RaftSnapshotBuilder, StoredMembership};
 
 use crate::disk::{Change, Disk};
 use crate::machine::Machine;
+use crate::plan::is_same_warden;
 use crate::raft::{Entry, LogId, Membership, RunId, Snapshot, SnapshotMeta, Types, Vote};
 use crate::record::{ASIDE, CANDIDATES, ERA, Era, LEGACY, LOG, Record, SNAPSHOT};
 
@@ -85,6 +87,14 @@ impl Store {
     /// The newest entry in the log or the snapshot.
     pub fn last(&self) -> Option<LogId> {
         self.last_logged().max(self.applied.borrow().last_log_id)
+    }
+
+    /// Whether the committed voters lack this run, and have an earlier one of the warden with this card.
+    pub fn awaits_vote(&self, card: &Card) -> bool {
+        let committed = &self.applied.borrow().last_membership;
+        let is_ours = |run| committed.get_node(run).is_some_and(|it| is_same_warden(it, card));
+        let mut sets = committed.get_joint_config().iter();
+        sets.any(|voters| !voters.contains(&self.run) && voters.iter().any(is_ours))
     }
 
     fn last_logged(&self) -> Option<LogId> {

@@ -137,9 +137,9 @@ pub enum Request<'a> {
 pub enum Report {
     /// It leads these wardens, itself among them.
     Leads(Vec<Standing>),
-    /// It has heard from a leader lately.
+    /// It has heard from a leader lately, has the log, and has any vote that it had before its restart.
     Follows,
-    /// It knows no leader, for this reason.
+    /// It does neither, for this reason.
     Waits(String),
 }
 

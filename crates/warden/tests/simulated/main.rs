@@ -56,6 +56,8 @@ scenes! {
     no_warden_votes_before_it_is_on_most_rolls: 8,
     a_cold_start_waits_for_the_only_disk_with_a_commit: 8,
     a_warden_keeps_its_old_log_until_it_has_caught_up: 8,
+    wardens_lose_their_disks_in_turn_each_once_the_last_follows: 8,
+    a_warden_may_stop_once_a_newcomer_has_its_place: 8,
     the_first_commit_after_a_cold_start_survives_its_leaders_disk: 8,
     a_standby_has_the_log_of_a_lone_voter_that_lost_its_disk: 8,
     a_lone_voter_waits_a_moment_for_its_standby: 8,

@@ -1,9 +1,11 @@
 //! Scenes that aim at one rule each.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use keelring_executor::ms;
 use keelring_protocol::council::{NotRemoved, Report, Unanswered, encode};
+use keelring_warden::has_its_place;
 
 use crate::world::Party::{Client, Server, Warden};
 use crate::world::World;
@@ -158,6 +160,44 @@ pub async fn a_warden_keeps_its_old_log_until_it_has_caught_up(world: Rc<World>)
         restart(&world, 0..3);
     }
     world.settle(0..3).await;
+}
+
+/// Waits for the very moment at which the reports pass a check.
+async fn await_reports(world: &World, pass: impl Fn(&BTreeMap<usize, Report>) -> bool) {
+    let until = world.executor.now() + ms(30_000);
+    while !pass(&world.reports()) {
+        assert!(world.executor.now() < until, "wedged: {:#?}", world.reports());
+        world.sleep(ms(1)).await;
+    }
+}
+
+pub async fn wardens_lose_their_disks_in_turn_each_once_the_last_follows(world: Rc<World>) {
+    world.settle(0..3).await;
+    let first = world.pick(3);
+    for machine in (first..first + 4).map(|it| it % 3) {
+        world.replace_disk(machine, Vec::new());
+        world.sleep(ms(100)).await;
+        world.next_commit().await;
+        world.start(machine);
+        await_reports(&world, |all| !matches!(all[&machine], Report::Waits(_))).await;
+    }
+    world.settle(0..3).await;
+}
+
+/// The newcomer is the third warden, and then one that replaces a voter under another address.
+pub async fn a_warden_may_stop_once_a_newcomer_has_its_place(world: Rc<World>) {
+    world.settle(0..2).await;
+    for newcomer in [2, 3] {
+        world.start(newcomer);
+        let address = world.address(newcomer);
+        let counts = |it: &Report| matches!(it, Report::Leads(all) if has_its_place(&address, all));
+        await_reports(&world, |all| all[&newcomer] == Report::Follows && all.values().any(counts))
+            .await;
+        let mut elders = world.reports().into_keys();
+        world.kill(elders.nth(world.pick(2)).unwrap());
+        world.sleep(ms(100)).await;
+        world.next_commit().await;
+    }
 }
 
 pub async fn the_first_commit_after_a_cold_start_survives_its_leaders_disk(world: Rc<World>) {
