@@ -252,3 +252,24 @@ fn storm(seed: u64, traced: bool) -> Outcome {
     // The remains of a single that has lost a server stay until it is freed.
     perform(text + if has_singles { "" } else { "; a tidy" }, seed, traced, false, async |_| {})
 }
+
+// The host with the most free pages has a full table, and others have room.
+play!(
+    "moves/host-with-a-full-table",
+    "4 servers, 256 pages, steady: a join 1h; 24 times a seal 2; a seal 1*60; a seal 3*60;
+    [a pair 0,1; down 0 90s; whole 60s|a seal 0; drain 0; wait 20s; remove 0 from 1ms]; a list"
+);
+
+// Four hosts take longer to refuse than a round may copy. This distant leader needs a minute for each round.
+play!(
+    "moves/hosts-that-are-slow-to-refuse",
+    "6 servers, 256 pages, steady: a join 1h; 24 times a seal 1 then a seal 2 then a seal 3 then a seal 4; a seal 5*60;
+    4 times a:other% join 1h then a:other% seal 0; leader far 200ms; drain 0; wait 400s; remove 0 from 1ms"
+);
+
+// The host with the most free pages has no seat for a porter.
+play!(
+    "moves/host-without-a-seat",
+    "3 servers, 256 pages, 4 seats, steady: a join 1h; a seal 0; a seal 1*60; b cut 0,1 1h; c cut 0,1 1h; d cut 0,1 1h;
+    wait 50s; drain 0; wait 40s; remove 0 from 1ms"
+);

@@ -34,15 +34,29 @@ pub(super) struct Guest {
     is_abandoned: bool,
 }
 
+/// A server that may get guests in this round.
+struct Host {
+    server: usize,
+    /// The groups of which it takes no more.
+    refused: Vec<GroupId>,
+    /// The jobs that it has in hand.
+    load: Option<(Kind, Vec<Job>)>,
+    /// For how much longer it is offered jobs.
+    time_left: Duration,
+}
+
 /// What the porters of one round share.
 struct Copying<'a> {
     jobs: RefCell<&'a mut Jobs>,
     guests: RefCell<Vec<Guest>>,
     /// So many pages of each server are left for the indexes.
     reserve: usize,
-    until: Instant,
+    /// When the first load was taken that gave a guest. So hosts that are slow to refuse use up only their own time.
+    began: Cell<Option<Instant>>,
     /// When the rate allows the next page to be read.
     next_at: Cell<Instant>,
+    /// Whether a host may have missed jobs because another had them in hand.
+    has_offered: Cell<bool>,
 }
 
 impl Mover<'_> {
@@ -51,40 +65,71 @@ impl Mover<'_> {
         let entries = jobs.names().count() + self.indexes.entries();
         let reserve =
             64 * entries / PAGE_SIZE + BTreeSet::from_iter(jobs.names().map(|it| it.shelf)).len();
-        let (now, guests) = (self.leader.now(), RefCell::default());
-        let all =
-            Copying { jobs: jobs.into(), guests, reserve, until: now + ROUND, next_at: now.into() };
+        let ((guests, began, has_offered), next_at) =
+            (Default::default(), self.leader.now().into());
+        let all = Copying { jobs: jobs.into(), guests, reserve, began, next_at, has_offered };
         let hosts =
             self.sight.hosts().into_iter().filter(|at| room(&self.sight.conns[at]) > reserve);
-        let porters = stream::iter(hosts).map(async |host| (host, self.copy_to(host, &all).await));
-        for (host, outcome) in porters.buffer_unordered(PORTERS).collect::<Vec<_>>().await {
-            self.swept.retain(|&at| at != host || outcome.is_ok());
+        let host = |server| Host { server, refused: Vec::new(), load: None, time_left: ROUND };
+        let mut hosts = Vec::from_iter(hosts.map(host));
+        // A host may put jobs back after the others have found none, so those look again.
+        loop {
+            let porters = stream::iter(std::mem::take(&mut hosts))
+                .map(async |mut host| (self.copy_to(&mut host, &all).await, host));
+            for (outcome, host) in porters.buffer_unordered(PORTERS).collect::<Vec<_>>().await {
+                if outcome.is_ok() {
+                    hosts.push(host);
+                    continue;
+                }
+                self.swept.remove(&host.server);
+                if let Some((kind, jobs)) = host.load
+                    && !planted!("failed-host-keeps-its-jobs")
+                {
+                    all.jobs.borrow_mut().add(kind, jobs);
+                }
+            }
+            if !all.has_offered.take() || planted!("refused-jobs-are-not-offered-again") {
+                return all.guests.into_inner();
+            }
         }
-        all.guests.into_inner()
     }
 
-    async fn copy_to(&self, host: usize, all: &Copying<'_>) -> Result<(), Fault> {
-        let (leader, mut refused) = (self.leader, Vec::new());
-        let take = |refused: &[_]| {
-            (leader.now() < all.until)
-                .then(|| all.jobs.borrow_mut().take(&self.sight.map, host, refused))?
-        };
-        let Some(first) = take(&refused) else { return Ok(()) };
+    /// Gives a host its next load, if there is one, `until` its own time ends or the round's does.
+    fn offer(&self, host: &mut Host, until: Instant, all: &Copying<'_>) {
+        let now = self.leader.now();
+        let has_time = now < until && all.began.get().is_none_or(|began| now < began + ROUND);
+        let take = || all.jobs.borrow_mut().take(&self.sight.map, host.server, &host.refused);
+        host.load = has_time.then(take).flatten();
+        host.time_left = until.max(now) - now;
+        all.has_offered.update(|has| has || host.load.is_some());
+    }
+
+    /// A fault leaves the host with its load, which other hosts can still take.
+    async fn copy_to(&self, host: &mut Host, all: &Copying<'_>) -> Result<(), Fault> {
+        let (leader, server) = (self.leader, host.server);
+        let until = leader.now() + host.time_left;
+        self.offer(host, until, all);
+        if host.load.is_none() {
+            return Ok(());
+        }
         // This share tells later leaders to sweep the server, even if they have lost their disks.
         if !planted!("guests-leave-no-trace") {
-            self.share(self.group_of_indexes().await?, host, Copies::One).await?;
+            self.share(self.group_of_indexes().await?, server, Copies::One).await?;
         }
-        Porter::on(leader, &self.sight.conns[&host], async |porter| {
-            let mut first = Some(first);
-            while let Some((kind, mut jobs)) = first.take().or_else(|| take(&refused)) {
-                let before = jobs.len();
+        Porter::on(leader, &self.sight.conns[&server], async |porter| {
+            while let Some((kind, mut jobs)) = host.load.clone() {
+                let (before, taken_at) = (jobs.len(), leader.now());
                 if let Some(share) =
-                    porter.during(self.share(kind.group, host, kind.copies)).await??
+                    porter.during(self.share(kind.group, server, kind.copies)).await??
                 {
                     self.carry(porter, (kind, share), &mut jobs, all).await?;
                 }
-                refused.extend((jobs.len() == before).then_some(kind.group));
+                if !all.guests.borrow().is_empty() || planted!("refusals-use-up-the-round") {
+                    all.began.update(|began| began.or(Some(taken_at)));
+                }
+                host.refused.extend((jobs.len() == before).then_some(kind.group));
                 all.jobs.borrow_mut().add(kind, jobs);
+                self.offer(host, until, all);
             }
             Ok(())
         })
