@@ -68,6 +68,7 @@ fn pairs_are_read_and_listed_while_any_one_server_is_silent() {
     let (stored, freed) = (fill(&group), Vec::from_iter(fill(&group).into_iter().map(|it| it.0)));
     client.free_parcels(&freed).unwrap();
     let open = Vec::from_iter(stored.iter().map(|it| client.open_parcel(&it.0).unwrap()));
+    let mut all_gone = Vec::new();
     for server in 0..3 {
         fixture.stop(server);
         for (parcel, (_, bytes)) in open.iter().zip(&stored) {
@@ -77,14 +78,29 @@ fn pairs_are_read_and_listed_while_any_one_server_is_silent() {
         }
         for reader in [&client, &fixture.client()] {
             expect_whole(reader, &stored);
-            assert!(freed.iter().all(|reference| is_gone(reader, reference)));
-            reader.free_parcels(&freed).unwrap();
         }
         expect_listed(&group, &stored);
+        let doubter = impatient_client(&fixture);
+        let outcomes =
+            doubter.read_parcels(freed.iter().map(|&it| ParcelRead::new(it, 0, &mut [])));
+        let mut gone = Vec::new();
+        for (&reference, outcome) in freed.iter().zip(outcomes) {
+            match outcome {
+                Err(Error::Parcel(ParcelError::Gone)) => gone.push(reference),
+                outcome => assert!(matches!(outcome, Err(Error::Busy(_))), "{outcome:?}"),
+            }
+        }
+        for reader in [&client, &fixture.client()] {
+            assert!(gone.iter().all(|reference| is_gone(reader, reference)));
+            reader.free_parcels(&gone).unwrap();
+        }
+        all_gone.extend(gone);
         fixture.restart(server);
         eventually(|| client.stats().servers[server].reachable.then_some(()));
         keelring_harness::fixture::await_adoption(&fixture.pool);
     }
+    // A freed pair is `Gone` exactly while the silent server is neither of its own.
+    assert!(all_gone.len() == freed.len() && freed.iter().all(|it| all_gone.contains(it)));
     client.free_parcels(&Vec::from_iter(stored.iter().map(|it| it.0))).unwrap();
     assert!(open.iter().all(|parcel| parcel.read_at(0, &mut []).is_err()));
     client.close().unwrap();

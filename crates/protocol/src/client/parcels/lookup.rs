@@ -3,6 +3,8 @@
 //! A part that is found counts at once. A part that is missing or marked counts only if its server, asked
 //! afterwards, has no map in which a shelf of that part differs or is moving. The wardens publish such a
 //! map on the server that they copy from, before they look whether the source is still there.
+//!
+//! One missing copy says nothing of the other, since a group ends server by server. So both are asked.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +16,7 @@ use super::remote::{
 };
 use super::{Failure, ParcelError};
 use crate::client::transfer::Delay;
-use crate::layout::{Copies, Name, ShareWord, Shelf, Shelves, short_format};
+use crate::layout::{Copies, Name, ShareWord, Shelf, Shelves};
 use crate::{SERVERS_MAX, ServerSet, planted};
 
 /// Which copies of a part a caller needs.
@@ -40,15 +42,6 @@ pub(super) struct Finding {
 impl Finding {
     fn has(&self, goal: Goal) -> bool {
         goal == Goal::Whole && self.found.last().is_some_and(FoundPart::is_whole)
-    }
-
-    /// Whether a root is missing under its own format. A free marks both roots before it frees either.
-    fn is_freed(&self) -> bool {
-        self.lacks.iter().any(|(at, lack)| {
-            let format = lack.format_id.map(|id| Source::Format(short_format(id)));
-            let is_own = format == Some(at.source) || planted!("lost-root-passes-for-freed");
-            at.name.piece == Name::ROOT && is_own && !lack.is_corrupt
-        })
     }
 }
 
@@ -134,7 +127,9 @@ impl<'a, R: Remote> Lookup<'a, R> {
         for _ in 0..2 {
             let count = |it: &Finding| match () {
                 () if it.has(goal) => 0,
-                () if it.is_freed() => prompt(it),
+                () if planted!("missing-root-passes-for-freed") && !it.lacks.is_empty() => {
+                    prompt(it)
+                }
                 () if goal == Goal::All => prompt(it).max(1),
                 () => 1,
             };
@@ -239,13 +234,11 @@ impl<'a, R: Remote> Lookup<'a, R> {
             {
                 let denial = denials.entry((server, format_id)).or_insert_with(|| {
                     let (sources, premise) = (Default::default(), self.premise([]));
-                    Denial { server, format_id, sources, premise, is_alone: false }
+                    Denial { server, format_id, sources, premise }
                 });
                 denial.sources.insert(source);
                 denial.premise.numbers.extend(&own.numbers);
-                denial.is_alone |= !it.unread.is_empty();
             }
-            it.unread.iter().for_each(|twin| self.remote.prepare(twin.server()));
         }
         for denial in denials.values() {
             let verdict = self.remote.expect_current(denial).await;

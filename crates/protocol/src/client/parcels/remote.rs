@@ -59,8 +59,6 @@ pub struct Denial {
     pub(super) format_id: Option<u64>,
     pub(super) sources: BTreeSet<Source>,
     pub(super) premise: Premise,
-    /// Whether it speaks for a twin that was not asked. No repair may then have discarded a part there.
-    pub(super) is_alone: bool,
 }
 
 /// A way to READ from all servers.

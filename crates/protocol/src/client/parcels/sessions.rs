@@ -13,7 +13,6 @@ use keelring_verbs::{Replies, Silence, WorkList};
 
 use super::Failure;
 use super::remote::{Denial, Premise, Remote, Source, Span};
-use super::shares::read_places;
 use crate::base::timing::{PAUSE, RECONNECT};
 use crate::client::cache::{Refiller, Refusal};
 use crate::client::servers::{KnownPool, Need};
@@ -274,7 +273,7 @@ impl Remote for Sessions {
     /// A node speaks alone for its own format and for those that it has replaced, so an outage of
     /// another server hinders nothing there.
     async fn expect_current(&self, denial: &Denial) -> Result<(), Failure> {
-        let &Denial { server, format_id, ref sources, ref premise, is_alone } = denial;
+        let &Denial { server, format_id, ref sources, ref premise } = denial;
         if format_id.is_none() && !self.known.has(server) {
             // Every server was asked.
             return premise.expect_in(&self.shelves());
@@ -301,13 +300,6 @@ impl Remote for Sessions {
             }
         }
         self.expect_unmoved(server, premise).await?;
-        if is_alone && !crate::planted!("discarded-root-passes-for-freed") {
-            let places =
-                self.on_server(server, SILENCE_MAX, async |conn| read_places(conn).await).await?;
-            if places.iter().any(|place| place.word.is_damaged) {
-                return Err(Failure::MOVING);
-            }
-        }
         self.expect_undisputed(server)
     }
 

@@ -2,12 +2,12 @@
 //!
 //! 1. READ every copy of the roots, and of the parts below them.
 //! 2. Mark the roots as abandoned, unless a parcel is one part with one copy. Nobody reads a marked root,
-//!    and a searcher finishes its free. Once either root of a pair is missing, the other is known to be marked.
+//!    and a searcher finishes its free.
 //! 3. Free the parts from the leaves up, so that a free which is cut off can be repeated.
 //!
 //! After each change, the servers are asked whether the wardens may have copied those parts meanwhile.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
@@ -18,6 +18,7 @@ use super::request::Placed;
 use super::sessions::READS_MAX;
 use super::strays::find_strays;
 use super::{Failure, ParcelError, ParcelRef};
+use crate::client::cache::Refusal;
 use crate::connection::CasOp;
 use crate::layout::Part;
 use crate::{Connection, Fault, ServerSet, planted};
@@ -53,24 +54,33 @@ pub(super) struct Felling<'a, F: Freer> {
     /// The roots that are yet to be marked. That comes last before a part is freed, so a free that finds a
     /// server silent usually leaves its parcel whole.
     unmarked: RefCell<(Vec<FoundPart>, Premise)>,
+    /// Why some parcels were left alone.
+    put_off: Cell<Option<Failure>>,
 }
 
 impl<'a, F: Freer> Felling<'a, F> {
     pub fn new(freer: &'a F) -> Self {
-        let lookup = Lookup::new(freer.remote(), ServerSet::default());
-        Felling { freer, lookup, unmarked: RefCell::default() }
+        Felling::beside(freer, ServerSet::default())
+    }
+
+    /// An attempt that leaves out the parcels with roots on these servers, and fails after it has freed the others.
+    pub fn beside(freer: &'a F, silent: ServerSet) -> Self {
+        let lookup = Lookup::new(freer.remote(), silent);
+        Felling { freer, lookup, unmarked: RefCell::default(), put_off: Cell::default() }
     }
 
     /// Frees parcels, and says of each whether it was gone already.
     pub async fn free(&self, references: &[ParcelRef]) -> Result<Vec<bool>, Failure> {
-        self.free_trees(&Vec::from_iter(references.iter().map(Sought::roots)), LEVELS_MAX).await
+        let roots = Vec::from_iter(references.iter().map(Sought::roots));
+        let gone = self.free_trees(&roots, LEVELS_MAX).await?;
+        self.put_off.take().map_or(Ok(gone), Err)
     }
 
     /// Frees copies without the parts that they link to. A damaged one is left to a repair.
     pub async fn free_alone(&self, copies: &[Sought]) -> Result<(), Failure> {
         for copies in copies.chunks(READS_MAX) {
             let wanted = Vec::from_iter(copies.iter().map(|&copy| Wanted::from_iter([copy])));
-            let found = self.find(&wanted, true).await?;
+            let found = self.find(&wanted, true, false).await?;
             self.free_found(found.iter().flatten(), &self.lookup.premise(copies)).await?;
         }
         Ok(())
@@ -81,10 +91,15 @@ impl<'a, F: Freer> Felling<'a, F> {
         &self,
         wanted: &[Wanted],
         skips_damage: bool,
+        are_roots: bool,
     ) -> Result<Vec<Vec<FoundPart>>, Failure> {
         let findings = self.lookup.find(wanted, Goal::All).await?.into_iter();
         let found = findings.map(|finding| match finding {
             Err(Failure::Parcel(_)) if skips_damage => Ok(Vec::new()),
+            Err(why @ Failure::Refused(Refusal::Unreachable(_))) if are_roots => {
+                self.put_off.set(Some(why));
+                Ok(Vec::new())
+            }
             finding => Ok(finding?.found),
         });
         found.collect()
@@ -97,7 +112,7 @@ impl<'a, F: Freer> Felling<'a, F> {
             if levels == 0 {
                 return Err(ParcelError::Corrupt { server: tops[0][0].server() }.into());
             }
-            let found = self.find(tops, F::SKIPS_DAMAGE).await?;
+            let found = self.find(tops, F::SKIPS_DAMAGE, levels == LEVELS_MAX).await?;
             let (copies, premise) =
                 (found.iter().flatten(), self.lookup.premise(tops.iter().flatten()));
             gone.extend(found.iter().map(Vec::is_empty));

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use keelring_protocol::Runtime;
 use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError};
 
 use super::stage::{Stage, perform};
@@ -47,12 +48,23 @@ play!(
     2 times wipe % then wait 30s; b start; b join 1h; b tidy; b free; sealed 0"
 );
 
-// A free has taken one root, and a repeat succeeds without the other server. Nobody may find the parcel there.
-play!(
-    "pairs/half-freed",
-    "3 servers, steady: [let S 0 T 1|let S 1 T 0]; a join 1h; c join 1h; a pair 0,1; b cut $T 1h; c cut $S 1h; wait 9s;
-    & at verb a $T 0 cut_both 9s free.claim; a may within 200ms free; b free; wait 1ms; c read; c list"
-);
+// A free has taken one root. Nobody may find the parcel on the other server, and a repeat needs that server.
+scene!("pairs/half-freed", 0..2, |seed, traced| {
+    let (taken, left) = (seed % 2, 1 - seed % 2);
+    let text = format!(
+        "3 servers, steady: a join 1h; c join 1h; a pair 0,1; b cut {left} 1h; c cut {taken} 1h; wait 9s;
+        & at verb a {left} 0 cut_both 9s free.claim; a may within 200ms free; & b cannot free; & c cannot read"
+    );
+    perform(text, seed, traced, false, async |stage| {
+        let lister = stage.runner("c");
+        let member = lister.member().expect("it has joined");
+        let pages = lister.patiently(async || lister.list(&member).await).await;
+        if pages != Ok(0) {
+            stage.world().fail("parcel_risen", format!("a list gives {pages:?} pages"));
+        }
+        stage.play("await; d start; d free; d read; c list").await;
+    })
+});
 
 // A root that is missing because its server has lost it says nothing of the twin, which is silent.
 play!(
@@ -169,12 +181,12 @@ play!(
     "3 servers, steady: a join 4s; a pair 0,1; [wait 0s|a seal 1]; down 1 20s; a crash; lapsing; wait 14s; b may within 3s free 0; wait 7s; b read 0"
 );
 
-// A group ends on server 1 before it ends on server 0, and what was `Gone` must stay so. From the large seed on,
-// the parcel has two copies and its reader loses sight of server 0 for a while, which is a known issue.
-scene!("pairs/reads-while-a-group-ends", 0..4, |seed, traced| {
+// A group ends on server 1 before it ends on server 0, and what was `Gone` must stay so. From seed 4 on,
+// the parcel has two copies and its reader loses sight of server 0 for a while.
+scene!("pairs/reads-while-a-group-ends", 0..8, |seed, traced| {
     let end = ["a may close", "a leave then lapsing"][seed as usize % 2];
     let (seal, fault) = match seed {
-        2_000_000_000.. => ("pair 0,1", ["b cut 0 12s", "down 0 12s"][seed as usize % 2]),
+        4.. => ("pair 0,1", ["b cut 0 12s", "down 0 12s"][seed as usize % 2]),
         _ => [("seal 0,1", "b cut 0 12s"), ("pair 0,1", "wait 0s")][seed as usize / 2 % 2],
     };
     let text = format!(
@@ -196,5 +208,30 @@ scene!("pairs/reads-while-a-group-ends", 0..4, |seed, traced| {
         if !was_gone {
             world.fail("stuck", "a parcel outlives its group".into());
         }
+    })
+});
+
+// A close has freed one root. No free may be confirmed while the other can still be read.
+play!(
+    "pairs/free-in-a-close",
+    "3 servers, steady: a join 1h; a pair 0,1; b read; leader cut 0 16s; down 0 9s; wait 2s; a may within 3s close;
+    b may within 1s free; wait 7s; b may read"
+);
+
+// The repeated free of a pair needs a silent server. The other parcels of that call are freed all the same.
+scene!("pairs/free-beside-a-freed-pair", 0..2, |seed, traced| {
+    let fault = ["down 0 30s", "a cut 0 30s"][seed as usize % 2];
+    let text = format!(
+        "3 servers, steady: a join 1h; a pair 0,1; a free; a pair 1,2; a seal 2,1; {fault}; wait 9s"
+    );
+    perform(text, seed, traced, false, async |stage| {
+        let all = Vec::from_iter(stage.oracle().parcels.iter().filter_map(|it| it.reference));
+        let (freer, now) = (stage.runner("a"), stage.world().now());
+        stage.oracle().parcels.iter_mut().for_each(|it| it.freed.begin(now));
+        let until = freer.client().process.now() + ms(10_000);
+        if freer.client().parcels.free(&all, until).await.is_ok() {
+            stage.world().fail("guessed", "a free succeeds without a copy's server".into());
+        }
+        stage.play("sealed 0").await;
     })
 });
