@@ -167,3 +167,15 @@ fn a_put_that_cannot_place_both_copies_fails_and_leaves_nothing() {
     let outcome = client.join_group("job", HOUR).unwrap().put_with(b"", b"rows", twice());
     assert!(matches!(outcome, Err(Error::Invalid(Invalid::OneRack))));
 }
+
+#[test]
+fn a_put_that_has_no_time_for_its_second_copy_does_not_call_the_pool_full() {
+    let fixture = Fixture::new(3, small(8_192)).governed();
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    for _ in 0..50 {
+        group.put_with(b"", b"rows", twice()).unwrap();
+        let outcome = group.put_with(b"", b"rows", twice().with_deadline(Duration::ZERO));
+        assert!(!outcome.as_ref().is_err_and(Error::is_full), "{outcome:?}");
+    }
+}

@@ -4,10 +4,18 @@ use std::time::Duration;
 
 use super::{Outcome, Store, StoreError, StoreHost};
 use crate::client::cache::{Handle, Refusal};
-use crate::{ServerId, ServerSet};
+use crate::{ServerId, ServerSet, planted};
 
 /// How long one server is tried, which is enough to open it and to take a seat there.
 const TURN: Duration = Duration::from_secs(1);
+
+/// What the servers have said, in one turn each.
+#[derive(Default)]
+struct Turns {
+    full: ServerSet,
+    /// An answer that leaves open whether its server has room.
+    doubt: Option<Refusal>,
+}
 
 impl<H: StoreHost> Store<H> {
     /// Grabs pages of one server, which is apart from each of the `others`. In a large pool, that
@@ -15,7 +23,7 @@ impl<H: StoreHost> Store<H> {
     ///
     /// # Errors
     ///
-    /// The same as for [`write`](Self::write). The pool is full if each such server that answers is.
+    /// The same as for [`write`](Self::write). The pool is full if each such server has said so, or is silent and not just pausing.
     pub async fn grab_apart(&mut self, count: usize, others: ServerSet) -> Outcome<Vec<Handle>, H> {
         let before = (self.is_one_server, self.home, self.until, self.full_wait);
         (self.is_one_server, self.home) = (true, None);
@@ -34,13 +42,16 @@ impl<H: StoreHost> Store<H> {
 
     async fn search(&mut self, count: usize, others: ServerSet) -> Outcome<Vec<Handle>, H> {
         let (until, full_at) = (self.until, self.now() + std::mem::take(&mut self.full_wait));
-        let (mut is_full, mut silent) = (false, ServerSet::default());
-        while self.now() < until {
+        let (mut turns, mut verdict) = (Turns::default(), None);
+        loop {
             let Some(server) = self.best_apart(others) else {
                 let sites = self.host.cache().sites();
-                self.give_notice(|server| others.ids().all(|other| sites.are_apart(server, other)))
-                    .map_err(StoreError::Refused)?;
-                if is_full && self.now() >= full_at {
+                let is_apart = |server| others.ids().all(|other| sites.are_apart(server, other));
+                self.give_notice(is_apart).map_err(StoreError::Refused)?;
+                let apart = sites.lending().filter(|&server| is_apart(server)).collect();
+                verdict = Some(self.judge(std::mem::take(&mut turns), apart));
+                let has_waited = !apart.is_empty() && self.now() >= full_at;
+                if verdict == Some(Refusal::TooFew) && has_waited || self.now() >= until {
                     break;
                 }
                 // Every server has had its turn, so each gets another.
@@ -48,25 +59,37 @@ impl<H: StoreHost> Store<H> {
                 self.pause(Duration::MAX).await;
                 continue;
             };
+            if self.now() >= until {
+                break;
+            }
             (self.home, self.until) = (Some(server), until.min(self.now() + TURN));
             match self.grab_there(server, count).await {
                 Err(StoreError::Refused(refusal)) => match refusal {
-                    Refusal::Empty | Refusal::TooFew | Refusal::Corrupt(_) => is_full = true,
-                    Refusal::Unreachable(_) | Refusal::Contention => silent |= server,
-                    Refusal::OverLimit if self.now() < full_at => {}
+                    Refusal::Empty | Refusal::TooFew | Refusal::Corrupt(_) => turns.full |= server,
+                    Refusal::Unreachable(_) if self.now() < until => {}
+                    Refusal::Unreachable(_) | Refusal::Contention => turns.doubt = Some(refusal),
+                    Refusal::OverLimit if self.now() < full_at => turns.doubt = Some(refusal),
                     _ => return Err(StoreError::Refused(refusal)),
                 },
                 outcome => return outcome,
             }
             self.avoided |= server;
         }
-        silent |= self.host.cache().unreachable_lenders(self.now());
-        let is_full = is_full || silent.is_empty();
-        Err(StoreError::Refused(if is_full {
-            Refusal::TooFew
-        } else {
-            Refusal::Unreachable(silent)
-        }))
+        let unasked =
+            if planted!("unasked-server-is-full") { Refusal::TooFew } else { Refusal::Contention };
+        Err(StoreError::Refused(verdict.or(turns.doubt).unwrap_or(unasked)))
+    }
+
+    /// Why none of the servers that are `apart` has given pages, now that each has had its turn.
+    fn judge(&self, Turns { full, doubt }: Turns, apart: ServerSet) -> Refusal {
+        let (cache, now, rest) = (self.host.cache(), self.now(), apart.without(full));
+        let is_pausing = !rest.and(cache.may_have_room(now)).is_empty();
+        match doubt {
+            Some(refusal) => refusal,
+            None if rest.ids().any(|server| cache.is_valid(server, now)) => Refusal::Contention,
+            None if is_pausing || full.is_empty() && !rest.is_empty() => Refusal::Unreachable(rest),
+            None => Refusal::TooFew,
+        }
     }
 
     async fn grab_there(&mut self, server: ServerId, count: usize) -> Outcome<Vec<Handle>, H> {
