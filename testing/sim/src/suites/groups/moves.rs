@@ -273,3 +273,10 @@ play!(
     "3 servers, 256 pages, 4 seats, steady: a join 1h; a seal 0; a seal 1*60; b cut 0,1 1h; c cut 0,1 1h; d cut 0,1 1h;
     wait 50s; drain 0; wait 40s; remove 0 from 1ms"
 );
+
+// A shelf's index lies in two racks, and only the server that has lost its memory has room for the next one.
+play!(
+    "moves/repair-in-a-full-pool",
+    "3 servers, steady: a join 1h; a pair 0,1; wipe 0; whole 60s; a pair 0,1; a pair 1,2; wait 40s; 70 times b may within 100ms grab 1 then b may within 100ms grab 2;
+    [wait 0s|drain 2]; wipe 0; whole 60s; a list"
+);
