@@ -27,7 +27,7 @@ use futures_util::future::join_all;
 use super::Leader;
 use crate::base::timing::RENEWAL;
 use crate::council::Deposed;
-use crate::layout::{GroupId, Shelf};
+use crate::layout::{GroupId, ServerState, Shelf};
 use crate::map::Command;
 use crate::map::groups::{Change, Group, INDEXES};
 use crate::{Instant, planted};
@@ -167,6 +167,9 @@ impl Mover<'_> {
             (BTreeSet::from_iter(surveys.keys().copied()), 4 * (leader.now() - began));
         self.swept
             .extend(surveys.iter().filter(|(_, it)| it.has_all_garbage).map(|(server, _)| server));
+        let drains = |at: &usize| self.sight.map.server_state(*at) == ServerState::Draining;
+        let without_pairs = surveys.iter().filter(|(at, it)| drains(at) && !it.has_a_pair);
+        self.sight.without_pairs = without_pairs.map(|(&at, _)| at).collect();
         let Findings { mut jobs, garbage, mut unsettled, .. } = surveys.into_values().sum();
 
         // Whoever has left them may have died between a commit and its count.

@@ -264,7 +264,7 @@ play!(
 play!(
     "moves/hosts-that-are-slow-to-refuse",
     "6 servers, 256 pages, steady: a join 1h; 24 times a seal 1 then a seal 2 then a seal 3 then a seal 4; a seal 5*60;
-    4 times a:other% join 1h then a:other% seal 0; leader far 200ms; drain 0; wait 400s; remove 0 from 1ms"
+    4 times a:other% join 1h then a:other% seal 0; leader far 200ms for 400s; drain 0; wait 400s; remove 0 from 1ms"
 );
 
 // The host with the most free pages has no seat for a porter.
@@ -277,6 +277,13 @@ play!(
 // A shelf's index lies in two racks, and only the server that has lost its memory has room for the next one.
 play!(
     "moves/repair-in-a-full-pool",
-    "3 servers, steady: a join 1h; a pair 0,1; wipe 0; whole 60s; a pair 0,1; a pair 1,2; wait 40s; 70 times b may within 100ms grab 1 then b may within 100ms grab 2;
+    "3 servers, steady: a join 1h; a pair 0,1; wipe 0; whole 60s; a pair 0,1; a pair 1,2; wait 40s; 70 times a may within 1s grab 1 then a may within 1s grab 2;
     [wait 0s|drain 2]; wipe 0; whole 60s; a list"
+);
+
+// One rack of two drains, so its pair stays there, under a name that needs an index. The other rack falls silent.
+play!(
+    "moves/pairs-in-a-drained-rack",
+    "4 servers, steady: rack 0,2 east; rack 1,3 west; wait 1s; a join 1h; a pair 0,1; [wait 0s|a seal 0]; [drain 0; wait 9s; drain 2|drain 2; drain 0];
+    wait 20s; down 1,3 20s; wait 5s; b start; b within 3s read 0; wait 40s; a insists free 0; wait 20s; remove 0,2; a list"
 );

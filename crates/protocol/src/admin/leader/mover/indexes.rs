@@ -133,16 +133,18 @@ impl Indexes {
 
     /// The shelves whose indexes are mostly of freed guests, or could lie on better servers.
     pub fn outdated(&self, sight: &Sight) -> BTreeSet<usize> {
-        let best = sight.spread_of(&sight.hosts());
-        let is_draining = |it: &IndexCopy| {
-            sight.map.server_state(it.root.link.server.into()) == ServerState::Draining
+        let hosts = sight.index_hosts();
+        let best = sight.spread_of(&hosts);
+        let must_leave = |it: &IndexCopy| {
+            let server = it.root.server();
+            sight.map.server_state(server) == ServerState::Draining && !hosts.contains(&server)
         };
         let is_due = |(number, shelf): &(&usize, &Shelf)| {
             self.loaded.get(number).filter(|_| !shelf.has_only_doubts()).is_some_and(
                 |(index, stored)| {
                     2 * index.len() <= *stored
                         || self.damaged.contains(number)
-                        || shelf.index.iter().any(is_draining)
+                        || shelf.index.iter().any(must_leave)
                         || sight.spread(shelf) < best && !planted!("index-is-never-repaired")
                 },
             )

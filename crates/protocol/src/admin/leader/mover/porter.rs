@@ -40,6 +40,8 @@ pub(super) struct Porter {
     seat: Seat,
     /// How many pages the next step of a copy has.
     stride: usize,
+    /// Whether it stores an index. A removal that misses those pages loses only one copy of several.
+    may_take_from_a_drain: bool,
 }
 
 impl Porter {
@@ -68,7 +70,7 @@ impl Porter {
         // All that we have found was found while we led, so no later leader's guest passes for garbage.
         let leads =
             seat.keep_during(&conn, async { Ok(leader.leadership.confirm().await) }).await?;
-        let mut porter = Porter { conn, seat, stride: 4 };
+        let mut porter = Porter { conn, seat, stride: 4, may_take_from_a_drain: false };
         let outcome = match leads {
             Err(deposed) if !planted!("deposed-leader-sweeps") => Err(deposed.into()),
             _ => Ok(work(&mut porter).await?),
@@ -84,10 +86,13 @@ impl Porter {
 
     /// Takes batches until it has so many pages in hand, or the ring has no more. Says how many it has.
     pub async fn stock(&mut self, wanted: usize) -> Result<usize, Fault> {
-        let (Porter { conn, seat, .. }, mut misses) = (&mut *self, 0);
+        let (Porter { conn, seat, may_take_from_a_drain, .. }, mut misses) = (&mut *self, 0);
         // The seat was taken before this word was read, as a removal expects.
-        let lends = || conn.settings_word().state() == ServerState::Active && room(conn) > 0;
-        while seat.arrived.len() < wanted && lends() && misses < 8 {
+        let lends = || match conn.settings_word().state() {
+            ServerState::Draining => *may_take_from_a_drain,
+            state => state == ServerState::Active,
+        };
+        while seat.arrived.len() < wanted && lends() && room(conn) > 0 && misses < 8 {
             let before = seat.arrived.len();
             let takes = (wanted - before)
                 .div_ceil(conn.layout.geometry.batch as usize)
@@ -118,7 +123,7 @@ impl Porter {
         count: usize,
         source: impl AsyncFn(Range<usize>) -> Option<Vec<u8>>,
     ) -> Result<Option<Vec<HeldPage>>, Fault> {
-        let (Porter { conn, seat, stride }, mut done) = (self, 0);
+        let (Porter { conn, seat, stride, .. }, mut done) = (self, 0);
         while done < count {
             let range = done..count.min(done + *stride);
             // Without the keep-alive, only renewals keep the WRITEs of a leader that has slept from other holders' pages.
@@ -197,6 +202,7 @@ impl Porter {
         bytes: &[u8],
     ) -> Result<Option<IndexCopy>, Fault> {
         let count = bytes.len().div_ceil(PAGE_SIZE);
+        self.may_take_from_a_drain = true;
         if self.stock(count).await? < count {
             return Ok(None);
         }

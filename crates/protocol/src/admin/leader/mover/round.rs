@@ -136,8 +136,12 @@ impl Mover<'_> {
                 (self.store(nonce, &bytes).await?, (bytes.len() / Shelf::BUCKET_LEN) as u32);
             next.insert(number, Shelf { index, buckets, is_moving, ..shelf });
         }
+        // A draining server may be removed at any time, so it never has the only copy.
+        let hosts = self.sight.hosts();
         let is_stored = |(&number, shelf): (&usize, &Shelf)| {
-            shelf.buckets == 0 || self.sight.spread(shelf).0 >= self.racks_needed(number, guests)
+            let lasts = shelf.index.iter().any(|it| hosts.contains(&it.root.server()));
+            shelf.buckets == 0
+                || lasts && self.sight.spread(shelf).0 >= self.racks_needed(number, guests)
         };
         if next.iter().all(is_stored) {
             self.change_shelves(|at, shelf| {
@@ -185,7 +189,7 @@ impl Mover<'_> {
             guests.iter().any(|it| it.kind.replaces_source && it.kind.copies == Copies::Two);
         let guards_pairs =
             sight.map.shelves().get(&number).is_some_and(|it| sight.spread(it).0 > 1)
-                && sight.spread_of(&sight.hosts()).0 > 1
+                && sight.spread_of(&sight.index_hosts()).0 > 1
                 && !self.groups(|it| !it.exposure.pairs.is_empty()).is_empty();
         1 + usize::from((moves_a_pair || guards_pairs) && !planted!("pairs-hang-on-one-index"))
     }
@@ -193,7 +197,7 @@ impl Mover<'_> {
     /// Writes an index in as many racks as it needs and can have.
     async fn store(&mut self, nonce: u64, bytes: &[u8]) -> Result<Vec<IndexCopy>, Deposed> {
         let (group, mut hosts, mut copies) =
-            (self.group_of_indexes().await?, self.sight.hosts(), BTreeMap::new());
+            (self.group_of_indexes().await?, self.sight.index_hosts(), BTreeMap::new());
         loop {
             let spread = |more: Option<usize>| {
                 self.sight.spread_of(&Vec::from_iter(copies.keys().copied().chain(more)))

@@ -30,6 +30,8 @@ pub(super) struct Sight {
     silent_at: BTreeMap<usize, Instant>,
     /// Those of them whose copies are to be replaced.
     pub silent: BTreeSet<usize>,
+    /// The draining servers on which the last survey found no copy of a pair.
+    pub without_pairs: BTreeSet<usize>,
     /// Whether the map's servers have changed since the last look at them.
     is_stale: bool,
 }
@@ -89,7 +91,8 @@ impl Sight {
         let is_same = self.has_servers_of(&map)
             && silent == self.silent
             && conns.keys().eq(self.conns.keys());
-        *self = Sight { map, conns, silent_at, silent, is_stale: false };
+        let without_pairs = std::mem::take(&mut self.without_pairs);
+        *self = Sight { map, conns, silent_at, silent, without_pairs, is_stale: false };
         !is_same
     }
 
@@ -132,6 +135,21 @@ impl Sight {
         );
         hosts.sort_by_key(|at| Reverse(room(&self.conns[at])));
         hosts
+    }
+
+    /// The servers that can get an index. If the hosts share a rack, pairs stay on the draining servers of
+    /// other racks, and must be found without the hosts.
+    pub fn index_hosts(&self) -> Vec<usize> {
+        let hosts = self.hosts();
+        if self.spread_of(&hosts).0 != 1 || planted!("index-leaves-the-pairs-behind") {
+            return hosts;
+        }
+        let keeps_pairs = |&at: &usize| {
+            self.map.server_state(at) == ServerState::Draining
+                && !self.without_pairs.contains(&at)
+                && self.map.are_apart(at, hosts[0])
+        };
+        hosts.iter().copied().chain(self.conns.keys().copied().filter(keeps_pairs)).collect()
     }
 
     /// In how many racks these servers lie, and how many they are. An index needs no more than three and two.

@@ -94,6 +94,8 @@ pub(super) struct Findings {
     pub has_all_garbage: bool,
     /// The groups that have a part which could not be judged.
     pub unsettled: BTreeSet<GroupId>,
+    /// Whether one of the parts that were looked at has two copies.
+    pub has_a_pair: bool,
 }
 
 impl Sum for Findings {
@@ -148,6 +150,7 @@ pub(super) async fn survey(
                 found.garbage.extend((!is_used).then_some(source));
                 continue;
             }
+            found.has_a_pair |= head.pair.is_some();
             // A damaged head names no twin, and may be the last copy.
             if head.nonce == 0 && !planted!("damaged-copy-is-whole") {
                 found.unsettled.insert(group);
