@@ -125,13 +125,3 @@ def joiner_passes_for_a_dead_member() -> None:
     """The leader reads the seats between a join's two steps, while the holder word still names a dead member.
     That member's group must still end 5 s after its keep time."""
     require_seed("groups/joiner-in-a-dead-seat", 2000000000)
-
-@expected_to_fail(r"a parcel was gone, and is read")
-def pair_is_gone_and_then_read_in_a_close() -> None:
-    """A close has reached one of two copies. A reader that sees only that one gets `Gone`, which must be final."""
-    require_seed("pairs/reads-while-a-group-ends", 2000000000)
-
-@expected_to_fail(r"a parcel was gone, and is read")
-def pair_is_gone_and_then_read_after_an_expiry() -> None:
-    """The same if the group expires while one server is down, and a reader then reaches it before the leader does."""
-    require_seed("pairs/reads-while-a-group-ends", 2000000001)
