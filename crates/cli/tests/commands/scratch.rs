@@ -440,3 +440,24 @@ fn missing_privileges_are_named() {
         assert!(String::from_utf8_lossy(&output.stderr).contains(NEEDS), "{output:?}");
     });
 }
+
+#[test]
+fn a_start_that_waits_for_pages_does_not_keep_their_holder_from_stopping() {
+    with_mounts(|site| {
+        let (mut first, file) = (site.start(), site.create("large"));
+        let neighbour = site.directory.with_file_name("neighbour");
+        fs::create_dir(&neighbour).unwrap();
+        let line = format!("scratch {} --size 1GiB", neighbour.display());
+        std::thread::scope(|threads| {
+            threads.spawn(|| file.write_all_at(&rows(0, 40 * MIB), 0).and(evict(&file)));
+            site.await_free(|free| free == 0);
+            let mut second = command(&site.cluster.pool_file(), &line);
+            second.stdout(std::process::Stdio::piped());
+            let mut second = Process::spawn(second).unwrap();
+            std::thread::sleep(Duration::from_secs(3));
+            kill_process(Pid::from_child(first.child()), Signal::TERM).unwrap();
+            assert!(eventually(|| first.exited()).success());
+            assert!(second.first_line().unwrap().contains("holds up to"));
+        });
+    });
+}
