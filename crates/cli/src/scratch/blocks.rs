@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError, RwLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use keelring::{Client, Error, LeaseId, PAGE_SIZE, Page, ReadRange, WriteRange};
@@ -18,6 +18,8 @@ use keelring::{Client, Error, LeaseId, PAGE_SIZE, Page, ReadRange, WriteRange};
 const STRIPE_LEN: usize = 1 << 20;
 /// The deadline of one attempt at a grab or a transfer. A stop may wait so long.
 const ATTEMPT: Duration = Duration::from_secs(5);
+/// How long a call waits before there are files to lose. A start holds up its neighbours' mounts.
+const START_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// The pages of a stripe's blocks. It is empty if no block has a page.
 type Stripe = Vec<Option<Page>>;
@@ -30,14 +32,22 @@ pub struct Blocks {
     leases: Mutex<HashMap<LeaseId, u64>>,
     failure: OnceLock<String>,
     is_stopped: AtomicBool,
+    is_in_use: AtomicBool,
 }
 
 impl Blocks {
     /// `size` is rounded down to whole stripes.
     pub fn new(client: Client, size: u64) -> Blocks {
         let stripes = (0..size / STRIPE_LEN as u64).map(|_| Mutex::default()).collect();
-        let (leases, failure, is_stopped) = Default::default();
-        Blocks { client: RwLock::new(Some(client)), stripes, leases, failure, is_stopped }
+        let (leases, failure, is_stopped, is_in_use) = Default::default();
+        Blocks {
+            client: RwLock::new(Some(client)),
+            stripes,
+            leases,
+            failure,
+            is_stopped,
+            is_in_use,
+        }
     }
 
     pub fn size(&self) -> u64 {
@@ -56,6 +66,11 @@ impl Blocks {
         if self.leases().iter().any(|(&lease, &blocks)| blocks > 0 && !client.holds(lease)) {
             _ = self.failure.set("the lease of some blocks was lost".into());
         }
+    }
+
+    /// From now on the blocks may have files, so calls wait without end.
+    pub fn set_in_use(&self) {
+        self.is_in_use.store(true, SeqCst);
     }
 
     /// Ends every wait, and fails every later call.
@@ -137,10 +152,13 @@ impl Blocks {
     /// Repeats a call until it succeeds. No error of the pool shows that a block is lost, since even a
     /// lost lease may have held none.
     fn insist<T>(&self, client: &Client, mut call: impl FnMut() -> Result<T, Error>) -> Result<T> {
-        let mut has_warned = false;
+        let (mut has_warned, began) = (false, Instant::now());
         loop {
             match call() {
                 Ok(done) => return Ok(done),
+                Err(error) if !self.is_in_use.load(SeqCst) && began.elapsed() > START_WAIT_MAX => {
+                    return Err(error.into());
+                }
                 Err(error) if !std::mem::replace(&mut has_warned, true) => {
                     log::warn!("the files are kept, and programs wait for the pool: {error}");
                 }
@@ -216,7 +234,7 @@ fn pieces(
 #[cfg(test)]
 mod tests {
     use keelring::admin::Geometry;
-    use keelring_harness::fixture::{Fixture, eventually};
+    use keelring_harness::fixture::{Fixture, drain, eventually};
 
     use super::*;
 
@@ -243,8 +261,19 @@ mod tests {
     }
 
     #[test]
+    fn a_start_gives_up_on_a_full_pool() {
+        let (_fixture, blocks) = blocks();
+        let _all = drain(blocks.client.read().unwrap().as_ref().unwrap());
+        let writer = std::thread::spawn(move || blocks.write(0, b"rows"));
+        std::thread::sleep(START_WAIT_MAX);
+        eventually(|| writer.is_finished().then_some(()));
+        assert!(writer.join().unwrap().is_err());
+    }
+
+    #[test]
     fn a_call_for_a_lost_block_fails_although_nobody_watches() {
         let (fixture, blocks) = blocks();
+        blocks.set_in_use();
         blocks.write(0, b"rows").unwrap();
         fixture.format(0, true).unwrap();
         let reader = std::thread::spawn(move || blocks.read(0, 4));

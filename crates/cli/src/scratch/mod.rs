@@ -72,14 +72,16 @@ pub fn run(args: Args) -> Result<()> {
     point.mount_fuse(&fuse)?;
     let served = image::serve(blocks.clone(), fuse).and_then(|()| {
         let root = point.mount_ext4()?;
+        blocks.set_in_use();
         let path = args.directory.display();
         announce(format!("{path} holds up to {size} in the pool. Ctrl-C discards its files."))?;
         watch(&blocks, root)
     });
     let served = blocks.failure().map_or(served, |why| Err(anyhow!("the files were lost: {why}")));
-    let unmounted = point.unmount();
+    // The unmount waits for a neighbour's start, which may be waiting for our pages.
+    blocks.stop();
     blocks.close();
-    served.and(unmounted)
+    served.and(point.unmount())
 }
 
 /// A file system that fills up keeps its files, and one that is refused a page must wait.
