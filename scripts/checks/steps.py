@@ -30,6 +30,12 @@ BUILDS = [
         30,
         RELEASE,
     ),
+    Job(
+        "build/cases",
+        'scripts/apt-install iproute2 nftables fuse3 g++; BUILT="$TARGET/release" scripts/install-c "$TARGET/cases"',
+        10,
+        RELEASE,
+    ),
     Job("build/rdma", "scripts/soft-roce --build; scripts/stand-in --no-build true", 250),
     Job("build/python", "rm -rf target/python/venv; scripts/python --install-only", 200),
     Job("build/spark", f"{RELEASED} scripts/spark check --list", 200),
@@ -84,6 +90,14 @@ SLOW = [
     Job("systemd-test", 'scripts/systemd-test "$TARGET"/package/keelring_*.deb', 300, ("build/package",)),
     Job("restore-test", f"scripts/restore-test {COMMAND_AND_LIBRARY}", 60, TIMED, 4),
     Job("known-issues", f"testing/known-issues/run {COMMAND_AND_LIBRARY}", 200, TIMED, 2),
+    Job(
+        "known-issues/cases",
+        f'{RELEASED} KEELRING_PREFIX="$TARGET/cases" testing/known-issues/case "$PART"',
+        40,
+        ("build/python", "build/cases"),
+        2,
+        parts="testing/known-issues/case",
+    ),
     Job("sanitize", "scripts/sanitize", 150, ("build/sanitize",), 4),
     # The same tests as on Soft-RoCE, under each way of addressing, and those that need a NIC's manners.
     Job(
