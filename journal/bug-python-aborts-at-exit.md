@@ -6,6 +6,8 @@
 
 **Fix.** Reports and file objects are made through `call_python`, which parks the thread when it is unwound, as Python 3.14 does. Building reports without `json` would have left the file objects exposed. The fix adds no work to a call.
 
-**Not covered.** PyO3 itself can run Python code while it converts an argument, such as a `Path`'s `__fspath__`.
+**A second find.** A later independent test aborted the exit with a `pathlib.Path` as an argument, because PyO3 ran its `__fspath__`. Paths now go through `call_python` too, in both directions.
 
-**Test.** `tests/test_exit.py` holds a thread in such code during a slow exit. All four cases failed before the fix.
+**Not covered.** PyO3 still runs a program's own `__index__`, `__float__` or sequence methods while it converts an argument.
+
+**Test.** `tests/test_exit.py` holds a thread in such code during a slow exit. Each case failed before its fix.

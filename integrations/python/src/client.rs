@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple};
 
 use crate::buffer::{Target, Unfilled, check_range, read_new};
-use crate::convert::{file_object, report, seconds, store_options};
+use crate::convert::{PathArgument, file_object, report, seconds, store_options};
 use crate::error::Failure;
 use crate::handle::{Dependents, Handle, KeptPool, SharedClient};
 use crate::pages::Pages;
@@ -60,13 +60,13 @@ impl Client {
     #[pyo3(signature = (pool_file, *, name = None, timeout = 30.0, lease = 0.0, patient_transfers = false))]
     fn new(
         py: Python<'_>,
-        pool_file: PathBuf,
+        pool_file: PathArgument,
         name: Option<String>,
         timeout: f64,
         lease: f64,
         patient_transfers: bool,
     ) -> PyResult<Self> {
-        Client::connect(py, pool_file, name, (timeout, lease, patient_transfers), None)
+        Client::connect(py, pool_file.0, name, (timeout, lease, patient_transfers), None)
     }
 
     /// Borrows `count` pages of 4 KiB, or none.
@@ -88,12 +88,12 @@ impl Client {
         full_wait: f64,
         one_server: bool,
         copies: i64,
-        overflow: Option<PathBuf>,
+        overflow: Option<PathArgument>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let options =
             store_options(full_wait, one_server)?.with_copies(copies.try_into().unwrap_or(0));
         let start = |client: &Arc<keelring::Client>| {
-            let overflow = overflow.map(Overflow::directory).transpose()?;
+            let overflow = overflow.map(|it| Overflow::directory(it.0)).transpose()?;
             let stream = Stream::with_overflow(client.clone(), options, overflow);
             // This checks the options.
             stream.append(&[])?;

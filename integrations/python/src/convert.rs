@@ -1,6 +1,7 @@
 //! Conversions between Python's values and Rust's that several classes need.
 
 use std::ffi::{CStr, c_char};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use pyo3::IntoPyObjectExt;
@@ -27,6 +28,22 @@ pub fn store_options(full_wait: f64, one_server: bool) -> PyResult<keelring::Sto
     // Choose two for data that is costly to make again. See journal/500-parts-keep-their-names.md.
     let options = keelring::StoreOptions::default().with_one_server(one_server);
     Ok(options.with_full_wait(seconds("full_wait", full_wait)?))
+}
+
+/// An argument that names a file. PyO3's own conversion would run `__fspath__` outside [`call_python`].
+pub struct PathArgument(pub PathBuf);
+
+impl<'py> FromPyObject<'_, 'py> for PathArgument {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
+        call_python(c"os", c"fspath", &object)?.extract().map(PathArgument)
+    }
+}
+
+/// Converts a path to a `pathlib.Path`.
+pub fn path_object<'py>(py: Python<'py>, path: &Path) -> PyResult<Bound<'py, PyAny>> {
+    call_python(c"pathlib", c"Path", &path.as_os_str().into_bound_py_any(py)?)
 }
 
 /// Converts a report to dictionaries and lists, with the keys that the `keelring` command prints.

@@ -14,7 +14,7 @@ use pyo3::types::PyTuple;
 use tempfile::TempDir;
 
 use crate::client::Client;
-use crate::convert::report;
+use crate::convert::{path_object, report};
 use crate::error::{InvalidError, Result};
 use crate::handle::Handle;
 use crate::signals::apart;
@@ -22,8 +22,6 @@ use crate::signals::apart;
 /// A whole pool on threads of this process, for a notebook or a test.
 #[pyclass(frozen, module = "keelring")]
 pub struct LocalPool {
-    /// The file that other processes of this machine connect with.
-    #[pyo3(get)]
     pool_file: PathBuf,
     /// The bytes of all its pages.
     #[pyo3(get)]
@@ -112,6 +110,12 @@ fn format(pool: &Pool, server: usize, geometry: Geometry) -> Result<()> {
 
 #[pymethods]
 impl LocalPool {
+    /// The file that other processes of this machine connect with.
+    #[getter]
+    fn pool_file<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        path_object(py, &self.pool_file)
+    }
+
     #[new]
     #[pyo3(signature = (size = None, *, servers = 1))]
     fn new(py: Python<'_>, size: Option<u64>, servers: usize) -> PyResult<LocalPool> {

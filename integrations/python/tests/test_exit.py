@@ -9,7 +9,7 @@ import keelring
 
 # The thread stays in Python code beneath the call, and asks for the GIL during a slow exit.
 PROGRAM = """
-import keelring, sys, threading, time, types
+import functools, keelring, pathlib, sys, threading, time, types
 client, inside = keelring.Client(sys.argv[1]), threading.Event()
 group = client.join_group("job")
 call = eval(sys.argv[2])
@@ -34,7 +34,17 @@ inside.wait()
 """
 
 
-@pytest.mark.parametrize("call", ["client.stats", "client.space", "client.stream", "group.writer"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "client.stats",
+        "client.space",
+        "client.stream",
+        "group.writer",
+        "functools.partial(client.stream, overflow=pathlib.Path('.'))",
+        "functools.partial(keelring.Client, pathlib.Path(sys.argv[1]))",
+    ],
+)
 def test_a_daemon_thread_in_a_call_does_not_abort_the_exit(call: str) -> None:
     with keelring.LocalPool(2**25) as pool:
         command = [sys.executable, "-c", PROGRAM, str(pool.pool_file), call]

@@ -1,6 +1,7 @@
 import io
 import pickle
 import random
+from collections.abc import Iterator
 
 import numpy as np
 import pyarrow as pa
@@ -9,6 +10,20 @@ import pytest
 from conftest import POOL_SIZE, eventually
 
 import keelring
+
+
+def test_writelines_copies_each_line_before_it_asks_for_the_next(
+    client: keelring.Client, group: keelring.Group
+) -> None:
+    def lines() -> Iterator[bytearray]:
+        source, buffer = io.BytesIO(b"abcdef"), bytearray(2)
+        while source.readinto(buffer):
+            yield buffer
+
+    stream, writer = client.stream(), group.writer()
+    stream.writelines(lines())
+    writer.writelines(lines())
+    assert stream.reader().read() == client.read_parcel(writer.seal()) == b"abcdef"
 
 
 def test_a_reader_behaves_as_a_file_does(client):

@@ -28,7 +28,10 @@ class _Writer(io.BufferedIOBase):
         return self._appender.write(data)
 
     def writelines(self, lines: Iterable[_Buffer], /) -> None:
-        self.write(b"".join(lines))  # type: ignore[arg-type]
+        # Each line is copied before the next is asked for, since the caller may reuse its buffer.
+        joined = io.BytesIO()
+        joined.writelines(lines)  # type: ignore[arg-type]
+        self.write(joined.getvalue())
 
     def tell(self) -> int:
         """Returns how many bytes have been written."""
