@@ -580,6 +580,10 @@ enum keelring_status keelring_unregister_buffer(struct keelring_registration *re
 // The deferred return. It costs no round trip, and the page is in the ring within a second.
 enum keelring_status keelring_return(struct keelring_page page);
 
+// The deferred return for a destructor, which fails only with KEELRING_IN_USE. It ignores a page that
+// has gone, and leaves the notice of a lost lease to another call.
+enum keelring_status keelring_drop(struct keelring_page page);
+
 // The deferred return of `count` pages: all of them, or none if any handle is bad or repeated.
 enum keelring_status keelring_return_pages(const struct keelring_page *pages, size_t count);
 

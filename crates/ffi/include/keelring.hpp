@@ -67,7 +67,7 @@ class LateReturns {
             }
             std::lock_guard<std::mutex> guard(list->mutex_);
             // Another thread may have collected the completion meanwhile.
-            if (keelring_return(page) == KEELRING_IN_USE) list->pages_.push_back(page);
+            if (keelring_drop(page) == KEELRING_IN_USE) list->pages_.push_back(page);
         } catch (const std::exception&) {
             return;  // Without memory, the page stays with its client until that closes.
         }
@@ -77,7 +77,7 @@ class LateReturns {
         LateReturns* list = current_;
         if (!list || list->process_ != getpid()) return;
         std::lock_guard<std::mutex> guard(list->mutex_);
-        auto has_gone = [](keelring_page page) { return keelring_return(page) != KEELRING_IN_USE; };
+        auto has_gone = [](keelring_page page) { return keelring_drop(page) != KEELRING_IN_USE; };
         auto& pages = list->pages_;
         pages.erase(std::remove_if(pages.begin(), pages.end(), has_gone), pages.end());
     }
@@ -132,7 +132,7 @@ class Page {
     // A page that a submitted transfer uses goes back when a Queue collects the completion, or is destroyed.
     // After any other failure the page has gone already, with its lease or its client.
     ~Page() {
-        if (*this && keelring_return(handle_) == KEELRING_IN_USE) detail::LateReturns::add(handle_);
+        if (*this && keelring_drop(handle_) == KEELRING_IN_USE) detail::LateReturns::add(handle_);
     }
 
     explicit operator bool() const noexcept { return handle_.serial != 0; }

@@ -126,6 +126,17 @@ impl Handle {
         self.give_back_or_explain()
     }
 
+    /// The same for a caller that discards errors. It never asks why a lease has ended, since that gives the notice.
+    #[inline(always)]
+    pub(crate) fn drop_quietly(&self) -> Result {
+        let Some(slot) = self.try_slot().filter(|_| self.is_plausible()) else { return Ok(()) };
+        let mut refusal = None;
+        let claim = || slot.claim(State::Vacant).map_err(|why| refusal = Some(why)).is_ok();
+        // SAFETY: `issue` gave up this page, and only one call can vacate its slot.
+        unsafe { return_if(self.raw(), claim) };
+        if refusal == Some(Refusal::InUse) { Err(self.in_use()) } else { Ok(()) }
+    }
+
     #[cold]
     #[inline(never)]
     fn give_back_or_explain(&self) -> Result {
@@ -200,11 +211,16 @@ impl Handle {
         match (keelring::parts::check_lease(LeaseId::from_raw(self.lease)), refusal) {
             (Err(ended), _) => ended.into(),
             (Ok(()), Refusal::Gone) => self.bad(NOT_HELD),
-            (Ok(()), Refusal::InUse) => KEELRING_IN_USE.because(format_args!(
-                "another thread is in a call on page {}:{}; let that end first",
-                self.server, self.index
-            )),
+            (Ok(()), Refusal::InUse) => self.in_use(),
         }
+    }
+
+    #[cold]
+    fn in_use(&self) -> Failure {
+        KEELRING_IN_USE.because(format_args!(
+            "another thread is in a call on page {}:{}; let that end first",
+            self.server, self.index
+        ))
     }
 
     #[cold]

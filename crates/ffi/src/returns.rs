@@ -12,6 +12,13 @@ pub extern "C" fn keelring_return(page: Handle) -> Status {
     call(|| page.give_back())
 }
 
+/// The deferred return for a destructor, which fails only with KEELRING_IN_USE. It ignores a page that
+/// has gone, and leaves the notice of a lost lease to another call.
+#[unsafe(no_mangle)]
+pub extern "C" fn keelring_drop(page: Handle) -> Status {
+    call(|| page.drop_quietly())
+}
+
 /// The deferred return of `count` pages: all of them, or none if any handle is bad or repeated.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_return_pages(pages: *const Handle, count: usize) -> Status {

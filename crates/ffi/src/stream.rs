@@ -15,6 +15,13 @@ use crate::status::{Failure, Result, Status, call};
 /// and checksums its bytes. Once the client has closed, calls that need the pool fail with KEELRING_CLOSED.
 pub struct Stream(stream::Stream);
 
+impl Stream {
+    /// The stream, unless it is a parent process's.
+    fn own(&self) -> Result<&stream::Stream> {
+        Ok(self.0.check_process().map(|()| &self.0)?)
+    }
+}
+
 /// A position in a stream, which reads ahead. One thread at a time may use it.
 pub struct StreamReader {
     reader: stream::Reader,
@@ -25,6 +32,7 @@ pub struct StreamReader {
 impl StreamReader {
     /// Runs some reads, and undoes them if one fails.
     fn all_or_none<T>(&mut self, reads: impl FnOnce(&mut Self) -> io::Result<T>) -> Result<T> {
+        self.reader.begin_call()?;
         let start = self.reader.stream_position().map_err(unwrap)?;
         reads(self).inspect_err(|_| _ = self.reader.seek(SeekFrom::Start(start))).map_err(unwrap)
     }
@@ -69,7 +77,9 @@ pub unsafe extern "C" fn keelring_append_to_stream(
     len: usize,
 ) -> Status {
     // SAFETY: the header's rules for pointers.
-    call(|| unsafe { Ok(borrow(stream, "stream")?.0.append(bytes(from, len, "from")?)?) })
+    call(|| unsafe {
+        Ok(borrow(stream, "stream")?.0.append_in_one_deadline(bytes(from, len, "from")?)?)
+    })
 }
 
 /// Waits until all but the last partial page has left local memory, and frees the stream's buffers.
@@ -85,7 +95,7 @@ pub unsafe extern "C" fn keelring_trim_stream(stream: *const Stream) -> Status {
 pub unsafe extern "C" fn keelring_stream_len(stream: *const Stream, len: *mut u64) -> Status {
     // SAFETY: the header's rules for pointers.
     call(|| unsafe {
-        args::not_null(len, "len")?.write(borrow(stream, "stream")?.0.len());
+        args::not_null(len, "len")?.write(borrow(stream, "stream")?.own()?.len());
         Ok(())
     })
 }
@@ -107,7 +117,7 @@ pub unsafe extern "C" fn keelring_open_reader(
     // SAFETY: the header's rules for pointers.
     call(|| unsafe {
         let (stream, reader) = (borrow(stream, "stream")?, args::not_null(reader, "reader")?);
-        let opened = StreamReader { reader: stream.0.reader(), joined: Vec::new() };
+        let opened = StreamReader { reader: stream.own()?.reader(), joined: Vec::new() };
         reader.write(Box::into_raw(Box::new(opened)));
         Ok(())
     })
@@ -175,7 +185,7 @@ pub unsafe extern "C" fn keelring_seek_reader(reader: *mut StreamReader, offset:
     call(|| {
         // SAFETY: the header's rules for pointers.
         let this = unsafe { args::not_null(reader, "reader")?.as_mut() };
-        this.reader.seek(SeekFrom::Start(offset)).map(drop).map_err(unwrap)
+        this.all_or_none(|this| this.reader.seek(SeekFrom::Start(offset)).map(drop))
     })
 }
 

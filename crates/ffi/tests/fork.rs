@@ -20,6 +20,7 @@ fn a_child_is_refused_and_its_parent_is_unharmed() {
     let fixture = pool_of(2, 10_000);
     in_rust(&fixture);
     in_c(&fixture);
+    on_a_stream(&fixture);
     while_another_thread_registers();
     fixture.assert_all_free();
 }
@@ -107,6 +108,31 @@ fn in_c(fixture: &Fixture) {
     });
     assert_eq!((read(page), client.flushed().held), (Ok(7), 1));
     client.grab(1);
+}
+
+/// None of these calls needs the pool.
+fn on_a_stream(fixture: &Fixture) {
+    use std::ptr::{null, null_mut};
+    let (client, mut stream, mut reader) = (C::connect(fixture), null_mut(), null_mut());
+    unsafe {
+        ok(keelring_open_stream(client.0, null(), null(), &mut stream));
+        ok(keelring_append_to_stream(stream, b"rows".as_ptr().cast(), 4));
+        ok(keelring_open_reader(stream, &mut reader));
+        let read = || keelring_read_stream(reader, [0u8].as_mut_ptr().cast(), 1, &mut 0);
+        ok(read());
+        in_child(|| {
+            let statuses = [
+                read(),
+                keelring_stream_len(stream, &mut 0),
+                keelring_seek_reader(reader, 0),
+                keelring_open_reader(stream, &mut null_mut()),
+            ];
+            assert_eq!(statuses, [KEELRING_FORKED; _]);
+        });
+        ok(read());
+        ok(keelring_close_reader(reader));
+        ok(keelring_close_stream(stream));
+    }
 }
 
 /// The list of registered buffers is the whole process's, so no lock on it may be held at a fork.

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use keelring::{Busy, Error, ParcelError};
+use keelring::{Busy, Error, Invalid, ParcelError};
 use pyo3::exceptions::PyOSError;
 use pyo3::{PyErr, Python, import_exception};
 
@@ -62,9 +62,11 @@ impl From<keelring_node::Error> for Failure {
 /// A seal uses its bytes up even if it fails, so its exception must not say to try again.
 pub fn of_seal(error: Error) -> Failure {
     match error {
-        Error::Busy(_) if !error.is_full() => Failure(LostError::new_err(format!(
-            "the seal has not finished, and its bytes are used up; write them again ({error:#})"
-        ))),
+        Error::Busy(_) | Error::Invalid(Invalid::OneRack) if !error.is_full() => {
+            Failure(LostError::new_err(format!(
+                "the seal has not finished, and its bytes are used up; write them again ({error:#})"
+            )))
+        }
         _ => error.into(),
     }
 }

@@ -254,6 +254,7 @@ impl RawParcelWriter {
 
     fn seal(&self, py: Python<'_>, key: &[u8]) -> PyResult<ParcelRef> {
         check_key(key)?;
+        self.writer.call(py, |writer| Ok(writer.check()?))?;
         self.writer
             .consume(py, |writer| Ok(ParcelRef(writer.seal(key).map_err(of_seal)?)))
             .map_err(|error| with_doubt(py, error))

@@ -299,3 +299,11 @@ def test_without_a_warden_parcels_are_read_and_a_join_says_how_to_start_one(pool
         for call in group.parcels, lambda: client.join_group("other"), group.close:
             with pytest.raises(keelring.BusyError, match="keelring warden"):
                 call()
+
+
+def test_a_writer_is_not_used_up_by_a_refusal_of_its_options() -> None:
+    with keelring.LocalPool(2**24, servers=1) as pool, pool.connect() as client:
+        writer = client.join_group("test").writer(copies=2)
+        for call in [lambda: writer.write(b"rows"), writer.seal, writer.seal]:
+            with pytest.raises(keelring.InvalidError):
+                call()

@@ -1,7 +1,10 @@
 import io
+import os
 import pickle
 import random
+import resource
 from collections.abc import Iterator
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -114,3 +117,19 @@ def test_two_copies_outlive_a_server(pool, client):
     for copies in -1, 0, 3, 258:
         with pytest.raises(keelring.InvalidError):
             client.stream(copies=copies)
+
+
+def test_a_failed_write_gives_its_part_of_the_disk_back(
+    client: keelring.Client, tmp_path: Path
+) -> None:
+    rows, limits = os.urandom(POOL_SIZE + 2**21), resource.getrlimit(resource.RLIMIT_FSIZE)
+    with client.stream(overflow=tmp_path, full_wait=0) as stream:
+        stream.write(rows)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (2 * POOL_SIZE, limits[1]))
+        try:
+            with pytest.raises(OSError, match="overflow"):
+                stream.write(bytes(2 * POOL_SIZE))
+            stream.write(rows[: 2**22])
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        assert stream.reader().read() == rows + rows[: 2**22]

@@ -146,3 +146,22 @@ fn entries_are_used_again_after_returns_and_after_a_lost_lease() {
         assert!(pages.iter().all(is_near));
     }
 }
+
+#[test]
+fn a_drop_returns_its_page_and_leaves_the_notice_of_a_lost_lease() {
+    let fixture = pool_of(1, 1_000);
+    let client = C::connect(&fixture);
+    let pages = client.grab(2);
+    ok(keelring_drop(pages[0]));
+    assert_eq!(client.flushed().held, 1);
+
+    fixture.format(0, true).unwrap();
+    let mut stats = Stats { size: size_of::<Stats>(), ..Stats::default() };
+    keelring_harness::fixture::eventually(|| {
+        ok(unsafe { keelring_get_stats(client.0, &mut stats) });
+        (stats.leases_lost == 1).then_some(())
+    });
+    ok(keelring_drop(pages[1]));
+    let status = unsafe { keelring_grab_within(client.0, TIMEOUT_US, &mut Handle::default()) };
+    assert_eq!(status, KEELRING_LEASE_LOST);
+}

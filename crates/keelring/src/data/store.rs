@@ -15,7 +15,7 @@ use crate::data::transfer::{TransferPlan, attempt, attempt_in_parallel};
 use crate::os::platform::{Os, block_on};
 use crate::os::{clock, waits};
 use crate::shared::Shared;
-use crate::{Busy, Error, PAGE_SIZE, Page, Result, StoreOptions, io};
+use crate::{Busy, Error, Invalid, PAGE_SIZE, Page, Result, StoreOptions, io};
 
 /// Two copies of so many bytes are written by several threads. One thread cannot reach half of one copy's rate.
 const PARALLEL_LEN_MIN: usize = 2 << 20;
@@ -72,18 +72,13 @@ impl<'a> BlockingStore<'a> {
         announce: Announce<'_>,
     ) -> Result<[Vec<Page>; 2]> {
         let [first, second] = earlier.each_ref().map(|copy| Some(copy.first()?.0.server()));
-        match copies {
-            1 => {
-                Ok([own(finish(self.shared, self.inner.write_once(bytes, announce))?), Vec::new()])
-            }
-            2 if !self.shared.cache.sites().has_two_racks() => Err(crate::Invalid::OneRack.into()),
-            2 => {
-                let write =
-                    self.inner.write_twice(bytes, first.zip(second).map(Into::into), announce);
-                finish(self.shared, write).map(|copies| copies.map(own))
-            }
-            _ => Err(crate::Invalid::Copies.into()),
+        check_copies(self.shared, copies)?;
+        if copies == 1 {
+            let pages = finish(self.shared, self.inner.write_once(bytes, announce))?;
+            return Ok([own(pages), Vec::new()]);
         }
+        let write = self.inner.write_twice(bytes, first.zip(second).map(Into::into), announce);
+        finish(self.shared, write).map(|copies| copies.map(own))
     }
 
     pub fn recover(&mut self, error: StoreError<Error>) -> Result<()> {
@@ -92,6 +87,15 @@ impl<'a> BlockingStore<'a> {
 
     pub fn persist<T>(&mut self, attempt: impl AsyncFnMut(Duration) -> Attempt<T>) -> Result<T> {
         finish(self.shared, self.inner.persist(attempt))
+    }
+}
+
+/// Fails unless the pool has places for so many copies.
+pub(crate) fn check_copies(shared: &Shared, copies: u8) -> Result<()> {
+    match copies {
+        2 if !shared.cache.sites().has_two_racks() => Err(Invalid::OneRack.into()),
+        1 | 2 => Ok(()),
+        _ => Err(Invalid::Copies.into()),
     }
 }
 

@@ -347,3 +347,37 @@ fn a_stream_overflows_while_no_server_answers_and_leaves_no_file() {
     assert!(contents(&stream).unwrap() == bytes);
     assert_eq!(std::fs::read_dir(&folder).unwrap().count(), 0);
 }
+
+#[test]
+fn a_call_waits_for_another_threads_only_until_its_own_deadline() {
+    let (_fixture, client) = pool(1);
+    let stream = Stream::new(client.clone(), StoreOptions::default().with_full_wait(TIMEOUT));
+    stream.append(b"rows").unwrap();
+    let others = drain(&client);
+    std::thread::scope(|scope| {
+        let append = scope.spawn(|| stream.append(&noise(2 * CHUNK_LEN)));
+        let read = || keelring::with_deadline(Duration::from_millis(50), || contents(&stream));
+        eventually(|| matches!(read(), Err(Error::Busy(_))).then_some(()));
+        drop(others);
+        append.join().unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_trim_gives_a_stuck_server_up_once_for_all_its_chunks() {
+    const DEADLINE: Duration = Duration::from_secs(2);
+    let fixture = Fixture::new(1, Geometry::new(8 * PAGES).with_seats(8));
+    let ((relay, client), folder) = (fixture.relayed_client(None), tempfile::tempdir().unwrap());
+    let options = StoreOptions::default().with_deadline(DEADLINE);
+    let stream =
+        Stream::with_overflow(client.into(), options, Overflow::directory(&folder).unwrap());
+    let bytes = noise(8 * CHUNK_LEN);
+    relay.hold(1..usize::MAX);
+    stream.append(&bytes).unwrap();
+    std::thread::sleep(DEADLINE);
+    let began = std::time::Instant::now();
+    stream.trim().unwrap();
+    assert!(began.elapsed() < 3 * DEADLINE);
+    assert!(contents(&stream).unwrap() == bytes);
+    relay.hold(0..0);
+}

@@ -282,8 +282,13 @@ fn a_full_server_stops_no_repair_that_another_can_take() {
 fn a_draining_server_keeps_its_copy_while_the_other_is_repaired() {
     let (mut fixture, client) = pool(&[""; 3]);
     let stream = filled(&client, twice());
+    let taken = leave_free(&client, [u64::MAX, u64::MAX, 0]);
+    admin::drain_server(&fixture.pool, 1).unwrap();
+    assert_eq!(client.next_drain(TIMEOUT).unwrap(), Some(1));
     fixture.stop(0);
-    eventually(|| admin::drain_server(&fixture.pool, 1).ok());
+    drop(taken);
+    // The repair begins after 10 s of silence, when those pages have long gone.
+    eventually(|| (client.stats().servers[2].held < PAGES).then_some(()));
     await_held(&client, 2..3, PAGES);
     fixture.stop(1);
     assert_whole(&stream);

@@ -82,8 +82,8 @@ class ParcelWriter(_Writer):
     def seal(self, *, key: bytes = b"") -> ParcelRef:
         """Hands the bytes to the group, and closes this file.
 
-        Unless the key is refused, a seal that fails has used the bytes up too. So one that runs
-        out of time raises `LostError`, and not `BusyError`.
+        Unless it raises `InvalidError`, a seal that fails has used the bytes up too. So one that
+        runs out of time raises `LostError`, and not `BusyError`.
         """
         reference = self._native.seal(key)
         self.close()

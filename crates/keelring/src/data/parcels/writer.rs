@@ -5,7 +5,7 @@ use std::{fmt, io};
 use keelring_protocol::layout::Part;
 
 use super::group::{Group, check_key};
-use crate::data::store::BlockingStore;
+use crate::data::store::{BlockingStore, check_copies};
 use crate::{PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
 
 /// Small appends are gathered until they fill a part.
@@ -65,6 +65,9 @@ impl ParcelWriter {
     ///   Trying again works, but earlier bytes may have been under that lease.
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         let (shared, buffered) = (self.group.client().get()?, self.buffer.len());
+        if self.is_empty() {
+            self.check()?;
+        }
         if buffered + bytes.len() < BUFFER_LEN {
             self.buffer.extend_from_slice(bytes);
             return Ok(());
@@ -85,6 +88,15 @@ impl ParcelWriter {
         self.buffer.clear();
         self.buffer.extend_from_slice(last);
         Ok(())
+    }
+
+    /// Checks the writer's options against the pool, as the first append does. A seal that refuses them uses the writer up.
+    ///
+    /// # Errors
+    ///
+    /// [`Invalid`](crate::Invalid): the pool has no places for so many copies.
+    pub fn check(&self) -> Result<()> {
+        check_copies(self.group.client().get()?, self.options.copies)
     }
 
     /// Sets how long each later append, and the seal, may take. See [`StoreOptions::deadline`].

@@ -1,7 +1,7 @@
 //! A stream's state.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use keelring_protocol::client::cache::Notices;
@@ -11,13 +11,14 @@ use super::chunk::{Chunk, Chunks};
 use super::contents::Contents;
 use super::fetch::{Fetch, Pace};
 use super::target::Target;
+use super::turns::Turns;
 use crate::StoreOptions;
 use crate::shared::Shared;
 
 /// What the handles of a stream, its readers and the client's keeper share.
 pub(super) struct Body {
     /// Locked while an append waits for the pool.
-    pub contents: Mutex<Contents>,
+    pub contents: Turns<Contents>,
     pub chunks: Arc<Chunks>,
     /// The bytes of the appends that have succeeded.
     pub len: AtomicU64,
@@ -30,7 +31,7 @@ pub(super) struct Body {
 impl Body {
     pub fn new(shared: Arc<Shared>, options: StoreOptions, overflow: Option<Overflow>) -> Body {
         let (target, chunks) = (Arc::new(Target::new(shared, options, overflow)), Arc::default());
-        let contents = Contents::new(target.clone(), Arc::clone(&chunks)).into();
+        let contents = Turns::new(Contents::new(target.clone(), Arc::clone(&chunks)));
         Body {
             contents,
             chunks,

@@ -56,7 +56,7 @@ impl Replica {
 pub(super) enum Place {
     Pool(Replicas),
     /// In the stream's overflow, at this offset.
-    Disk(Arc<File>, u64),
+    Disk(Arc<File>, Arc<u64>),
 }
 
 /// Consecutive bytes of a stream that have left local memory. They fill whole pages.
@@ -102,7 +102,7 @@ impl Chunk {
             let replicas = match self.place() {
                 Place::Pool(replicas) => replicas,
                 Place::Disk(file, offset) => {
-                    let read = file.read_exact_at(&mut bytes, offset);
+                    let read = file.read_exact_at(&mut bytes, *offset);
                     read.map_err(Error::io("read a stream's overflow"))
                         .map_err(StoreError::Final)?;
                     return self.matches(&bytes).then_some(()).ok_or(StoreError::Final(corrupt()));

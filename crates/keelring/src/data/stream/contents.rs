@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use keelring_protocol::Instant;
+
 use super::CHUNK_LEN;
 use super::chunk::{Chunk, Chunks, Replicas};
-use super::target::{Target, Writes};
+use super::target::{Target, Writes, have_succeeded};
 use crate::data::store::BlockingStore;
 use crate::{Error, PAGE_SIZE, Result};
 
@@ -68,27 +70,31 @@ impl Contents {
         Contents { target, stored, writing, tail, tail_start, spare, refusal }
     }
 
-    /// Appends all of the bytes, or none.
-    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+    /// Appends all of the bytes, or none. `until` gives the deadline for each chunk.
+    pub fn append(&mut self, bytes: &[u8], until: &mut impl FnMut() -> Instant) -> Result<()> {
         if self.tail.len() + bytes.len() > CHUNK_LEN {
-            self.write_tail()?;
+            self.write_tail(until())?;
         }
         let before = self.tail.len();
         if before + bytes.len() <= CHUNK_LEN {
-            return self.append_chunks(bytes).inspect_err(|_| self.tail.truncate(before));
+            return self.append_chunks(bytes, until).inspect_err(|_| self.tail.truncate(before));
         }
         // The tail has less than a page now, and a chunk begins with it.
         let (tail_start, tail) = (self.tail_start, self.tail.clone());
-        self.append_chunks(bytes).inspect_err(|_| {
+        self.append_chunks(bytes, until).inspect_err(|_| {
             self.cut(tail_start);
             self.tail = tail;
         })
     }
 
-    fn append_chunks(&mut self, mut bytes: &[u8]) -> Result<()> {
+    fn append_chunks(
+        &mut self,
+        mut bytes: &[u8],
+        until: &mut impl FnMut() -> Instant,
+    ) -> Result<()> {
         while let Some(part) = bytes.split_off(..CHUNK_LEN - self.tail.len()) {
             self.tail.extend_from_slice(part);
-            self.write_tail()?;
+            self.write_tail(until())?;
         }
         self.tail.extend_from_slice(bytes);
         Ok(())
@@ -100,25 +106,26 @@ impl Contents {
         let writes = self.writing.drain(kept..).flat_map(|it| it.writes);
         writes.filter(|it| it.heed_interrupt().is_ok()).for_each(|it| drop(it.discard()));
         self.stored.truncate(offset);
+        self.target.shrink_overflow();
         self.tail_start = offset;
         if offset == 0 {
             self.target.leave_home();
         }
     }
 
-    pub fn trim(&mut self) -> Result<()> {
-        self.write_tail()?;
-        self.settle(0)?;
+    pub fn trim(&mut self, until: Instant) -> Result<()> {
+        self.write_tail(until)?;
+        self.settle(0, until)?;
         self.tail.shrink_to_fit();
         self.spare = Vec::new();
         Ok(())
     }
 
     /// Waits until at most `in_flight` chunks are being written.
-    pub fn settle(&mut self, in_flight: usize) -> Result<()> {
+    pub fn settle(&mut self, in_flight: usize, until: Instant) -> Result<()> {
         let target = self.target.clone();
         while self.writing.len() > in_flight {
-            self.settle_first(&mut target.store()?)?;
+            self.settle_first(&mut target.store(until)?)?;
         }
         Ok(())
     }
@@ -131,8 +138,12 @@ impl Contents {
     /// Waits for the oldest write, and says whether there was one. After an error this can be called again.
     pub fn settle_first(&mut self, store: &mut BlockingStore<'_>) -> Result<bool> {
         let Some(first) = self.writing.front_mut() else { return Ok(false) };
-        let begun = (Replicas::new(), std::mem::take(&mut first.writes));
-        let place = self.target.finish(store, &first.bytes, begun).or_else(|why| {
+        let writes = std::mem::take(&mut first.writes);
+        let outcome = match &self.refusal {
+            Some(why) if !why.is_full() && !have_succeeded(&writes) => Err(why.repeat()),
+            _ => self.target.finish(store, &first.bytes, (Replicas::new(), writes)),
+        };
+        let place = outcome.or_else(|why| {
             self.target.spill(&first.bytes, why.repeat()).inspect(|_| self.refusal = Some(why))
         })?;
         self.stored.push(Chunk::new(first.start, first.bytes.len(), first.checksum, place));
@@ -160,7 +171,7 @@ impl Contents {
     }
 
     /// Starts to write the tail's whole pages. After an error the tail is unchanged.
-    fn write_tail(&mut self) -> Result<()> {
+    fn write_tail(&mut self, until: Instant) -> Result<()> {
         let whole = self.tail.len() - self.tail.len() % PAGE_SIZE;
         if whole == 0 {
             return Ok(());
@@ -169,11 +180,11 @@ impl Contents {
         let (start, checksum) = (self.tail_start, crc32fast::hash(&self.tail[..whole]));
         // The first chunk may yet move, so the chunks that must follow it wait until it is stored.
         let must_follow = self.target.options.one_server && self.target.home().is_none();
-        self.settle(if must_follow { 0 } else { behind_max() - 1 })?;
+        self.settle(if must_follow { 0 } else { behind_max() - 1 }, until)?;
 
         let rest = self.tail.split_off(whole);
         let bytes = Arc::new(std::mem::take(&mut self.tail));
-        let outcome = self.write(start, &bytes, checksum);
+        let outcome = self.write(start, &bytes, checksum, until);
         self.tail = Arc::into_inner(bytes).unwrap_or_else(|| std::mem::take(&mut self.spare));
         if outcome.is_ok() {
             self.tail_start += whole as u64;
@@ -185,8 +196,14 @@ impl Contents {
     }
 
     /// After an error, nothing refers to the bytes.
-    fn write(&mut self, start: u64, bytes: &Arc<Vec<u8>>, checksum: u32) -> Result<()> {
-        let begin = || self.target.start(&mut self.target.store()?, bytes, &Replicas::new());
+    fn write(
+        &mut self,
+        start: u64,
+        bytes: &Arc<Vec<u8>>,
+        checksum: u32,
+        until: Instant,
+    ) -> Result<()> {
+        let begin = || self.target.start(&mut self.target.store(until)?, bytes, &Replicas::new());
         match self.refusal.take().map_or_else(begin, Err) {
             Ok(writes) => {
                 let (bytes, _counted) = (bytes.clone(), Counted::new());
@@ -195,7 +212,7 @@ impl Contents {
             Err(why) => {
                 let place = self.target.spill(bytes, why.repeat())?;
                 self.refusal = Some(why);
-                self.settle(0)?;
+                self.settle(0, until)?;
                 self.stored.push(Chunk::new(start, bytes.len(), checksum, place));
             }
         }

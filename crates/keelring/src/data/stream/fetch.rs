@@ -134,8 +134,8 @@ impl Fetch {
         None
     }
 
-    /// The chunk's bytes, unless one read of each copy has failed.
-    pub fn finish(mut self) -> Option<Vec<u8>> {
+    /// The chunk's bytes, unless one read of each copy has failed, or is too late.
+    pub fn finish(mut self, until: Instant) -> Option<Vec<u8>> {
         let began = clock::now();
         let mut hedge_at = began + PATIENCE_MIN + 3 * lock(&self.pace.0).usual;
         loop {
@@ -154,8 +154,8 @@ impl Fetch {
                 hedge_at = Instant::NEVER;
                 self.read_another(Vec::new());
             }
-            self.reads.first().filter(|_| !waits::is_interrupted())?;
-            self.ends.wait(seen, waits::slice(hedge_at - clock::now()));
+            self.reads.first().filter(|_| !waits::is_interrupted() && clock::now() < until)?;
+            self.ends.wait(seen, waits::slice(hedge_at.min(until) - clock::now()));
         }
     }
 }

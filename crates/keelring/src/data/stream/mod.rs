@@ -37,10 +37,13 @@ mod overflow;
 mod reader;
 mod target;
 mod tending;
+mod turns;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::{Arc, MutexGuard};
 use std::{fmt, io};
+
+use keelring_protocol::Instant;
 
 use body::Body;
 use contents::Contents;
@@ -48,8 +51,7 @@ pub use overflow::Overflow;
 pub use reader::Reader;
 
 use crate::keeper::Keeper;
-use crate::os::lock::lock;
-use crate::os::{fork, waits};
+use crate::os::fork;
 use crate::{Client, Error, PAGE_SIZE, Result, StoreOptions};
 
 /// The most bytes in one chunk. A stream that is being written keeps up to three chunks in local
@@ -96,14 +98,29 @@ impl Stream {
     /// The same as for [`ParcelWriter::append`](crate::ParcelWriter::append). Nothing has then been
     /// appended, and the stream can still be used. The first append checks the options, even if it is empty.
     pub fn append(&self, bytes: &[u8]) -> Result<()> {
-        let mut contents = self.contents()?;
+        match bytes.len() {
+            ..=CHUNK_LEN => self.append_in_one_deadline(bytes),
+            _ => self.append_until(bytes, || self.body.target.until()),
+        }
+    }
+
+    /// The same for the C library, whose deadline is for a whole call of any length.
+    #[doc(hidden)]
+    pub fn append_in_one_deadline(&self, bytes: &[u8]) -> Result<()> {
+        let mut until = None;
+        self.append_until(bytes, || *until.get_or_insert_with(|| self.body.target.until()))
+    }
+
+    /// Most appends only copy their bytes, so `until` is asked only before a wait.
+    fn append_until(&self, bytes: &[u8], mut until: impl FnMut() -> Instant) -> Result<()> {
+        let mut contents = self.contents_to_write(&mut until)?;
         if !self.body.is_adopted.load(Relaxed) {
             self.body.target.check()?;
             let (target, body) = (&self.body.target, Arc::<Body>::downgrade(&self.body));
             self.keeper.adopt(&target.shared, body, target.copies())?;
             self.body.is_adopted.store(true, Relaxed);
         }
-        contents.append(bytes)?;
+        contents.append(bytes, &mut until)?;
         self.body.len.fetch_add(bytes.len() as u64, Release);
         Ok(())
     }
@@ -115,7 +132,8 @@ impl Stream {
     ///
     /// The same as for [`append`](Self::append).
     pub fn trim(&self) -> Result<()> {
-        self.contents()?.trim()
+        let until = self.body.target.until();
+        self.contents_to_write(|| until)?.trim(until)
     }
 
     /// Moves the stream's last bytes, which are not in the pool yet, to `into`. A program that
@@ -126,7 +144,7 @@ impl Stream {
     ///
     /// The writer has failed. The stream is then unchanged.
     pub fn drain_local(&self, into: &mut impl io::Write) -> io::Result<()> {
-        let mut contents = self.contents()?;
+        let mut contents = self.contents(|| Instant::NEVER)?;
         self.body.len.store(contents.drain_local(into)?, Release);
         Ok(())
     }
@@ -146,19 +164,31 @@ impl Stream {
         Reader::new(self.clone())
     }
 
-    /// In a forked child, any lock may belong to a thread of the parent.
-    fn check(&self) -> Result<()> {
-        let shared = &self.body.target.shared;
-        fork::check(shared.number())?;
-        if shared.cache.is_closing() { Err(Error::Closed) } else { Ok(()) }
+    /// Fails in a forked child, for the C library's calls that need no lock.
+    #[doc(hidden)]
+    pub fn check_process(&self) -> Result<()> {
+        fork::check(self.body.target.shared.number())
     }
 
-    fn contents(&self) -> Result<MutexGuard<'_, Contents>> {
+    /// In a forked child, any lock may belong to a thread of the parent.
+    fn check(&self) -> Result<()> {
+        self.check_process()?;
+        if self.body.target.shared.cache.is_closing() { Err(Error::Closed) } else { Ok(()) }
+    }
+
+    fn contents(&self, until: impl FnOnce() -> Instant) -> Result<MutexGuard<'_, Contents>> {
         self.check()?;
-        match waits::is_watched() && !self.body.contents.is_poisoned() {
-            true => waits::poll(|| self.body.contents.try_lock().ok()),
-            false => Ok(lock(&self.body.contents)),
-        }
+        self.body.contents.try_take().map_or_else(|| self.body.contents.take(until()), Ok)
+    }
+
+    /// A write that can overflow does not fail at its deadline. The calls ahead of it turn to the disk at theirs.
+    fn contents_to_write(
+        &self,
+        until: impl FnOnce() -> Instant,
+    ) -> Result<MutexGuard<'_, Contents>> {
+        self.contents(|| {
+            Some(until()).filter(|_| !self.body.target.has_overflow()).unwrap_or(Instant::NEVER)
+        })
     }
 }
 
@@ -170,7 +200,8 @@ impl io::Write for Stream {
 
     /// Waits for the chunks that are being written. Readers see every append without this.
     fn flush(&mut self) -> io::Result<()> {
-        Ok(self.contents()?.settle(0)?)
+        let until = self.body.target.until();
+        Ok(self.contents_to_write(|| until)?.settle(0, until)?)
     }
 }
 

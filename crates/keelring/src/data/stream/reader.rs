@@ -5,10 +5,13 @@ use std::fmt;
 use std::io::{self, BufRead, Read, Seek, SeekFrom};
 use std::sync::Arc;
 
+use keelring_protocol::Instant;
+
 use super::Stream;
 use super::chunk::Chunk;
 use super::fetch::Fetch;
-use crate::Result;
+use crate::os::clock;
+use crate::{Busy, Result};
 
 /// How many chunks a reader reads ahead.
 const AHEAD_MAX: usize = 2;
@@ -27,11 +30,42 @@ pub struct Reader {
     /// The bytes that were fetched last, and where they start in the stream.
     bytes: Vec<u8>,
     start: u64,
+    deadline: Deadline,
+}
+
+/// What a reader's deadline is for.
+enum Deadline {
+    EachChunk,
+    /// All that is read until the next call begins. It is set at the first fetch.
+    Call(Option<Instant>),
 }
 
 impl Reader {
     pub(super) fn new(stream: Stream) -> Reader {
-        Reader { ahead: VecDeque::new(), stream, position: 0, bytes: Vec::new(), start: 0 }
+        Reader {
+            ahead: VecDeque::new(),
+            stream,
+            position: 0,
+            bytes: Vec::new(),
+            start: 0,
+            deadline: Deadline::EachChunk,
+        }
+    }
+
+    /// Begins a call of the C library, whose reads have one deadline between them.
+    #[doc(hidden)]
+    pub fn begin_call(&mut self) -> Result<()> {
+        self.deadline = Deadline::Call(None);
+        self.stream.check_process()
+    }
+
+    fn until(&mut self) -> Result<Instant> {
+        let fresh = self.stream.body.target.until();
+        match &mut self.deadline {
+            Deadline::EachChunk => Ok(fresh),
+            Deadline::Call(Some(until)) if clock::now() >= *until => Err(Busy::TimedOut.into()),
+            Deadline::Call(until) => Ok(*until.get_or_insert(fresh)),
+        }
     }
 
     /// The stream that this reads.
@@ -86,17 +120,17 @@ impl Reader {
     fn fetch(&mut self) -> Result<()> {
         let is_sequential = self.position == self.start + self.bytes.len() as u64;
         self.stream.check()?;
-        let body = self.stream.body.clone();
+        let (body, until) = (self.stream.body.clone(), self.until()?);
         let chunk = loop {
             if let Some(chunk) = self.stored(self.position, 1).next() {
                 break chunk;
-            } else if let Some(bytes) = self.stream.contents()?.find(self.position) {
+            } else if let Some(bytes) = self.stream.contents(|| until)?.find(self.position) {
                 (self.bytes, self.start) = (bytes, self.position);
                 return Ok(());
             }
         };
         while self.ahead.pop_front_if(|next| next.chunk.start != chunk.start).is_some() {}
-        let (store, mut begun) = (body.target.store()?, self.ahead.pop_front());
+        let (store, mut begun) = (body.target.store(until)?, self.ahead.pop_front());
         if begun.is_none() && body.target.copies() > 1 {
             begun = Some(body.fetch(&chunk, std::mem::take(&mut self.bytes), store.time_left()));
         }
@@ -106,7 +140,7 @@ impl Reader {
         // If that read fails, reading again finds out why, and waits if that may help.
         let read = || chunk.read(&body.target.shared, store);
         (self.bytes, self.start) =
-            (begun.and_then(Fetch::finish).map_or_else(read, Ok)?, chunk.start);
+            (begun.and_then(|it| it.finish(until)).map_or_else(read, Ok)?, chunk.start);
         Ok(())
     }
 
@@ -119,7 +153,7 @@ impl Reader {
     /// Keeps the chunks from `offset` on in flight. The first new one reuses the spent buffer.
     fn read_ahead(&mut self, offset: u64) {
         let body = &self.stream.body;
-        let Ok(store) = body.target.store() else { return };
+        let Ok(store) = body.target.store(body.target.until()) else { return };
         for chunk in self.stored(offset, AHEAD_MAX).skip(self.ahead.len()) {
             let buffer = std::mem::take(&mut self.bytes);
             self.ahead.push_back(body.fetch(&chunk, buffer, store.time_left()));

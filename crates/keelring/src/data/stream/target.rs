@@ -3,13 +3,13 @@
 use std::sync::{Arc, Mutex};
 
 use keelring_protocol::client::cache::Notices;
-use keelring_protocol::{ServerId, planted};
+use keelring_protocol::{Instant, ServerId, planted};
 use keelring_verbs::channel::Direction;
 use smallvec::SmallVec;
 
 use super::Overflow;
 use super::chunk::{Place, Replica, Replicas};
-use crate::data::store::{BlockingStore, classify, plan};
+use crate::data::store::{BlockingStore, check_copies, classify, plan};
 use crate::os::lock::lock;
 use crate::os::{clock, fork};
 use crate::shared::Shared;
@@ -17,6 +17,11 @@ use crate::{Error, Invalid, PAGE_SIZE, Result, ServerSet, StoreOptions, Transfer
 
 /// The writes of a chunk's copies, which run at once.
 pub(super) type Writes = SmallVec<[Transfer<(Arc<Replica>, Arc<Vec<u8>>)>; 2]>;
+
+/// Whether a chunk's first attempt has stored it.
+pub(super) fn have_succeeded(writes: &Writes) -> bool {
+    !writes.is_empty() && writes.iter().all(Transfer::has_succeeded)
+}
 
 /// Where a stream's chunks go.
 pub(super) struct Target {
@@ -46,22 +51,23 @@ impl Target {
 
     /// Fails unless the pool has places for the copies.
     pub fn check(&self) -> Result<()> {
-        match self.copies() {
-            2 if !self.shared.cache.sites().has_two_racks() => Err(Invalid::OneRack.into()),
-            1 | 2 => Ok(()),
-            _ => Err(Invalid::Copies.into()),
-        }
+        check_copies(&self.shared, self.options.copies)
+    }
+
+    /// The deadline of a call that begins now.
+    pub fn until(&self) -> Instant {
+        clock::now() + self.options.deadline.unwrap_or(self.shared.io.deadline())
     }
 
     /// Begins a call of the user's. A stream that can do without a server keeps off it until its loss is told.
-    pub fn store(&self) -> Result<BlockingStore<'_>> {
+    pub fn store(&self, until: Instant) -> Result<BlockingStore<'_>> {
         fork::check(self.shared.number())?;
         let notices = match self.copies() > 1 || self.overflow.is_some() {
             true if planted!("append-ignores-the-notice") => Notices::Ignored,
             true => Notices::Avoided,
             false => Notices::Given,
         };
-        Ok(self.store_with(self.options, notices))
+        Ok(self.store_with(self.options.with_deadline(until - clock::now()), notices))
     }
 
     pub fn store_with(&self, options: StoreOptions, notices: Notices) -> BlockingStore<'_> {
@@ -88,6 +94,11 @@ impl Target {
         let others = cache.lenders().filter(|&at| at != old && cache.is_valid(at, clock::now()));
         let next = others.min_by_key(|&at| (home.outgrown.contains(at.get()), at < old, at));
         home.server = next.or(home.server);
+    }
+
+    /// Gives the disk back that forgotten chunks have had.
+    pub fn shrink_overflow(&self) {
+        self.overflow.iter().for_each(|overflow| lock(overflow).shrink());
     }
 
     pub fn has_overflow(&self) -> bool {

@@ -1,6 +1,6 @@
 //! How the keeper moves a stream's chunks off servers that drain, or that have failed.
 
-use std::sync::{Arc, TryLockError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelring_protocol::client::cache::Notices;
@@ -9,7 +9,7 @@ use keelring_protocol::{ServerId, planted};
 use super::body::Body;
 use super::chunk::{Chunk, Place, Replica, Replicas};
 use super::fetch::Fetch;
-use super::target::Writes;
+use super::target::{Writes, have_succeeded};
 use crate::data::store::BlockingStore;
 use crate::keeper::{Goal, Pass, Tended, Wish};
 use crate::os::clock;
@@ -41,17 +41,14 @@ impl Body {
     /// Collects the writes that an idle owner has left behind, since they hold pages too.
     /// It waits for none of them, because they have their owner's deadline.
     fn settle(&self, pass: &mut Pass) -> bool {
-        let mut contents = match self.contents.try_lock() {
-            _ if planted!("idle-writer-keeps-its-pages") => return true,
-            Ok(contents) => contents,
-            Err(TryLockError::Poisoned(contents)) => contents.into_inner(),
-            Err(TryLockError::WouldBlock) => return false,
-        };
-        while let Some((len, writes)) = contents.first_write() {
+        while !planted!("idle-writer-keeps-its-pages") {
+            // The owner may have a turn between any two chunks.
+            let Some(mut contents) = self.contents.try_take() else { return false };
+            let Some((len, writes)) = contents.first_write() else { break };
             if !writes.iter().all(|it| it.is_finished()) {
                 return false;
             }
-            let is_stored = !writes.is_empty() && writes.iter().all(|it| it.has_succeeded());
+            let is_stored = have_succeeded(writes);
             let wish = Wish { home: self.target.home(), apart_from: ServerSet::default() };
             let mut settle = || contents.settle_first(&mut self.store());
             let may_spill = pass.refusal(wish, len).is_some_and(|why| self.spills_after(why));
@@ -137,7 +134,7 @@ impl Body {
         }
         let stream = (shared, &self.pace);
         let read = Fetch::start(stream, chunk.clone(), Vec::new(), MOVE_DEADLINE, Notices::Ignored);
-        let bytes = read.finish();
+        let bytes = read.finish(began + 2 * MOVE_DEADLINE);
         if bytes.is_none() && clock::now() >= began + STALL {
             pass.stalled.push(servers);
         }
