@@ -8,7 +8,8 @@ from keelring._native import run_command
 
 
 def main() -> int:
-    # A socket or a region's file would take a closed standard descriptor's number, and get the log's lines.
+    # A socket or a region's file would take a closed standard descriptor's number,
+    # and get the log's lines.
     while (null := os.open(os.devnull, os.O_RDWR)) <= 2:
         os.set_inheritable(null, True)
     os.close(null)
