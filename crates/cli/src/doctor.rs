@@ -63,7 +63,12 @@ pub fn run(args: Args) -> Result<()> {
             None => {}
         }
         if let Err(error) = report.examine(&pool, view.server, view.usage.as_ref()) {
-            report.fail(problem(&error));
+            // The view's advice for a blank region takes the other servers into account.
+            let is_blank = matches!(
+                error,
+                keelring::Error::Unusable { reason: keelring::Unusable::Blank, .. }
+            );
+            report.fail(view.problem.clone().filter(|_| is_blank).unwrap_or(problem(&error)));
         }
         report
     }));

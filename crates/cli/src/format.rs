@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use keelring::admin::{self, Configuration, Format, Geometry};
+use keelring::admin::{self, Format, Geometry};
 use keelring::{Error, Pool, Unusable};
 
 use crate::flags::{ChosenServers, not_a_member};
@@ -36,7 +36,13 @@ pub fn run(args: Args) -> Result<()> {
     // No server is touched unless all are fit to be.
     let file = args.servers.pool.load()?;
     check_distinct_nodes(&file).map_err(|error| anyhow!("nothing was formatted: {error}"))?;
-    let (Configuration { pool, .. }, servers) = args.servers.load()?;
+    let (now, servers) = args.servers.load()?;
+    // The force is meant for one region, but a new founding would cost all the others too.
+    ensure!(
+        !(args.force && now.awaits_upgrade()) || servers.len() == now.pool.numbers().count(),
+        "the pool awaits its upgrade; run `keelring upgrade`, or destroy all of it without --server"
+    );
+    let pool = now.pool;
     let reference = reference_geometry(&pool, &servers);
     let size = pool.numbers().count();
     let plans =

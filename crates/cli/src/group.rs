@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use keelring::admin::{self, Observer};
+use keelring::{Error, Invalid};
 
 use crate::evict::is_confirmed;
 use crate::flags::PoolFile;
@@ -56,8 +57,10 @@ pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Resul
     );
     // The job may begin its next group meanwhile, so the name will not do.
     for group in groups {
-        admin::end_group_by_id(pool, group)
-            .context("the group's pages are not all back; run this again later")?;
+        match admin::end_group_by_id(pool, group) {
+            Err(refusal @ Error::Invalid(Invalid::Change(_))) => return Err(refusal.into()),
+            other => other.context("the group's pages are not all back; run this again later")?,
+        }
     }
     say("The group has ended, and its pages are back.");
     Ok(())

@@ -74,6 +74,34 @@ impl Shape {
         Ok(geometry)
     }
 
+    /// Fails if a flag asks for something else than a server has, which is not to be formatted.
+    pub fn expect_kept(&self, server: usize, own: Geometry) -> Result<()> {
+        let plain = self.plain.then_some(1);
+        let differs = |flag: Option<u32>, has: u32| flag.is_some_and(|it| it != has);
+        let lasts_otherwise =
+            |flag: Option<u64>, has| flag.is_some_and(|it| Duration::from_secs(it) != has);
+        let flags = [
+            ("--pages", differs(self.pages, own.pages)),
+            ("--seats", differs(self.seats, own.seats)),
+            ("--batch", differs(self.batch.or(plain), own.batch)),
+            ("--lanes", differs(self.lanes.or(plain), own.lanes)),
+            (
+                "--parcel-slots",
+                self.parcel_slots.is_some_and(|it| (it, 0) != (own.parcel_slots, own.annexes)),
+            ),
+            ("--lease-s", lasts_otherwise(self.lease_s, own.lease)),
+            ("--quarantine-s", lasts_otherwise(self.quarantine_s, own.quarantine)),
+        ];
+        let changed = Vec::from_iter(flags.iter().filter(|it| it.1).map(|it| it.0));
+        ensure!(
+            changed.is_empty(),
+            "server {server} is still in the pool, and was formatted with another {}; drain it and \
+             run `keelring server remove {server}` before you add it, or leave that out",
+            changed.join(" and ")
+        );
+        Ok(())
+    }
+
     fn with_pages(&self, pages: u32, reference: Reference) -> Geometry {
         let base = if self.plain { Geometry::plain(pages) } else { Geometry::new(pages) };
         let shared = reference.map_or(base, |(_, geometry)| geometry);

@@ -29,11 +29,18 @@ pub fn run(args: Args) -> Result<()> {
             "warning: group {name:?} may have lost parcels before, and its lists will say so"
         );
     }
+    if !args.lost.is_empty() && !done.servers.is_empty() {
+        eprintln!(
+            "warning: a group that lay only on servers {:?} has left no trace, and a job that joins \
+             it gets a new, empty group; `keelring status` lists those that are left",
+            args.lost
+        );
+    }
     let members = Vec::from_iter(admin::configuration(&pool)?.settings.members());
     for server in args.lost.iter().filter(|server| members.contains(server)) {
         eprintln!(
             "warning: an earlier run has kept server {server} in the pool; once the wardens run, \
-             drain it and remove it with --force"
+             stop its node, drain it, and remove it with --force --stopped"
         );
     }
     say(match &done.servers[..] {

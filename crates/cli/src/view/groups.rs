@@ -71,7 +71,7 @@ impl PoolView {
                 self.groups.len() - 1
             });
             let group = &mut self.groups[at];
-            (group.name, group.owner) = (label.name, label.owner);
+            (group.name, group.owner) = (label.name, label.owner.replace(char::is_control, ""));
             group.lacking_a_copy = lacking;
             (group.members, group.left_s) = (Some(members), time_left.as_secs());
         }

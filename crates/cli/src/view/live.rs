@@ -46,7 +46,7 @@ impl LiveView {
         let views = self.views.lock().expect("no holder panics");
         let views = views.values().map(|view| view.lock().expect("no holder panics").clone());
         let views = match &*self.configuration.lock().expect("no holder panics") {
-            Some(now) => views.map(|view| view.unless_refused(now)).collect(),
+            Some(now) => views.map(|view| view.within(now)).collect(),
             None => views.collect(),
         };
         PoolView::of(&self.pool, views)

@@ -281,10 +281,10 @@ fn changes_are_confirmed_and_dead_machines_removed_although_one_server_is_left()
     fails(&file, "evict sleeper --yes", "only on the servers that answer");
     assert_eq!(json(&file, "status")["servers"][0]["held"], 0);
     succeeds(&file, "server drain 1");
-    succeeds(&file, "server remove 2 --force");
+    succeeds(&file, "server remove 2 --force --stopped");
     succeeds(&file, "limit 55");
     assert_eq!(json(&file, "limit")["default"], 55);
-    succeeds(&file, "server remove 1 --force");
+    succeeds(&file, "server remove 1 --force --stopped");
     succeeds(&file, "limit 56");
 }
 
@@ -716,7 +716,8 @@ fn a_drain_can_be_called_off_and_a_dead_server_given_up() {
     succeeds(&file, &format!("server drain {address}"));
     fails(&file, "server remove 0", "add --force");
     assert!(pages.iter().all(Page::is_held));
-    assert!(succeeds(&file, "server remove 0 --force").contains("paused or cut off, stop it"));
+    fails(&file, "server remove 0 --force", "paused or cut off");
+    succeeds(&file, "server remove 0 --force --stopped");
     eventually(|| matches!(client.grab(), Err(Error::LeaseLost { server: 0, .. })).then_some(()));
     assert!(pages.iter().all(|page| page.is_held() == (page.server() == 1)));
     eventually(|| matches!(client.grab(), Err(Error::Empty)).then_some(()));
@@ -956,4 +957,17 @@ fn a_warden_catches_restarted_nodes_up_although_the_other_servers_are_down() {
     eventually(|| has_caught_up(&cluster, 1).then_some(()));
     cluster.restart(0).unwrap();
     eventually(|| (0..2).all(|server| has_caught_up(&cluster, server)).then_some(()));
+}
+
+#[test]
+fn adding_a_member_refuses_flags_that_would_take_a_format() {
+    let cluster = governed(&spec(2));
+    let (file, add) = (cluster.pool_file(), format!("server add {}", cluster.pool().servers[0]));
+    succeeds(&file, "server drain 0");
+    for flag in ["pages", "seats", "batch", "lanes", "parcel-slots", "lease-s", "quarantine-s"] {
+        fails(&file, &format!("{add} --{flag} 37"), &format!("another --{flag};"));
+    }
+    fails(&file, &format!("{add} --plain"), "server remove 0");
+    assert_eq!(json(&file, "status")["servers"][0]["draining"], true);
+    succeeds(&file, &format!("{add} --pages {PAGES} --seats 16"));
 }

@@ -157,7 +157,7 @@ fn doctor_names_a_dead_job_whose_pairs_a_silent_server_keeps() {
     cluster.kill(0);
     eventually(|| warns().then_some(()));
     succeeds(&file, "server drain 0");
-    succeeds(&file, "server remove 0 --force");
+    succeeds(&file, "server remove 0 --force --stopped");
     expect_all_free(&cluster, 1);
     holder.thaw();
 }

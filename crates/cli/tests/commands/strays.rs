@@ -9,7 +9,9 @@ use keelring::{Busy, Client, Error, Options, Pool};
 use keelring_harness::Process;
 use keelring_node::local::{Scratch, free_address};
 
-use crate::fixture::{await_adoption, command, eventually, fails, json, scrape, start, succeeds};
+use crate::fixture::{
+    await_adoption, command, eventually, fails, json, scrape, start, succeeds, tamper,
+};
 
 const FORMAT: &str = "format --pages 1024 --seats 16";
 
@@ -135,7 +137,7 @@ fn nor_is_a_region_that_was_removed_by_force_and_whose_address_was_added_again()
     drop(old);
     let new = machines.node(&file, 1, "new");
     succeeds(&file, "server drain 1");
-    succeeds(&file, "server remove 1 --force");
+    succeeds(&file, "server remove 1 --force --stopped");
     succeeds(&file, &format!("server add {} --pages 1024", machines.addresses[1]));
     drop((new, other));
     let _old = machines.node(&file, 1, "old");
@@ -156,6 +158,49 @@ fn a_region_that_was_replaced_does_not_answer_for_a_removal() {
     drop(new);
     let _old = machines.node(&file, 0, "old");
     fails(&file, "server remove 0 --wait-s 60", "replaced by a later format");
+}
+
+#[test]
+fn a_region_that_was_replaced_does_not_answer_for_a_drain() {
+    let machines = Machines::new();
+    let (file, [new, _other]) = machines.replace_a_region();
+    let _warden = warden(&file, "warden");
+    drop(new);
+    let _old = machines.node(&file, 0, "old");
+    let said = succeeds(&file, "server drain 0");
+    assert!(said.contains("Its holders are not known"), "{said}");
+}
+
+#[test]
+fn a_region_that_was_replaced_is_formatted_only_by_force() {
+    let machines = Machines::new();
+    let (file, [new, _other]) = machines.replace_a_region();
+    drop(new);
+    let _old = machines.node(&file, 0, "old");
+    fails(&file, &format!("{FORMAT} --server 0"), "replaced by a later format");
+    succeeds(&file, &format!("{FORMAT} --server 0 --force"));
+}
+
+#[test]
+fn force_alone_removes_a_server_only_if_its_own_node_shows_the_loss() {
+    let machines = Machines::new();
+    let file = machines.init("pool.toml", 2);
+    let (_other, mut own) = (machines.node(&file, 0, "other"), machines.node(&file, 1, "own"));
+    succeeds(&file, FORMAT);
+    let _warden = warden(&file, "warden");
+    succeeds(&file, "server drain 1");
+    own.pause();
+    fails(&file, "server remove 1 --force", "add --stopped");
+    drop(own);
+    // A firewall can refuse connections, and a spare can get the address of a node that still runs.
+    fails(&file, "server remove 1 --force", "add --stopped");
+    let spare = machines.node(&file, 1, "spare");
+    fails(&file, "server remove 1 --force", "add --stopped");
+    drop(spare);
+    let _own = machines.node(&file, 1, "own");
+    tamper(&Pool::load(&file).unwrap(), 1, |work| work.write(0, &[7; 64]));
+    fails(&file, "server remove 1", "add --force");
+    succeeds(&file, "server remove 1 --force");
 }
 
 #[test]

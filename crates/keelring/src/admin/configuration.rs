@@ -49,6 +49,15 @@ impl Configuration {
         file.numbers().filter(is_stranger).collect()
     }
 
+    /// Whether the pool is of the previous release, or has no server whose upgrade is finished.
+    #[doc(hidden)]
+    pub fn awaits_upgrade(&self) -> bool {
+        use Unusable::{Upgrading, Version};
+        let is_old =
+            |it: &Error| matches!(it, Error::Unusable { reason: Version(7) | Upgrading, .. });
+        !self.is_founded && self.missed.iter().any(is_old)
+    }
+
     /// Why the pool refuses a server's region, although that region is sound in itself. The calls
     /// that look at one server, such as [`audit`](super::audit), cannot see that.
     pub fn refusal(&self, server: usize) -> Option<Unusable> {
@@ -221,14 +230,24 @@ pub fn remove_server(pool: &Pool, server: usize) -> Result<Configuration> {
     operate(pool, async |operator| operator.remove(server, false).await)
 }
 
-/// The same as [`remove_server`], except that a server which cannot be used is removed too.
+/// The same as [`remove_server`], except that a server whose own node shows that its memory is lost is removed too.
 /// Whoever held its pages then gets [`Error::LeaseLost`].
 ///
 /// # Errors
 ///
 /// Fails as [`remove_server`] does, or with [`Invalid::Change`] if more than half of the other
-/// servers cannot be told.
+/// servers cannot be told, or if the server's node may still be running out of reach.
 pub fn remove_lost_server(pool: &Pool, server: usize) -> Result<Configuration> {
+    operate(pool, async |operator| operator.remove_lost(server).await)
+}
+
+/// The same as [`remove_lost_server`], and the caller states that the server's node is stopped. If that
+/// node is only paused or cut off, clients that reach no other server go on writing there, and lose that.
+///
+/// # Errors
+///
+/// Fails as [`remove_lost_server`] does, but not because the node is silent.
+pub fn remove_stopped_server(pool: &Pool, server: usize) -> Result<Configuration> {
     operate(pool, async |operator| operator.remove(server, true).await)
 }
 

@@ -36,6 +36,7 @@ pub use keelring_protocol::layout::{
     ClientId, Geometry, GroupId, GroupState, SeatState, ServerState,
 };
 pub use keelring_protocol::map::groups::GroupRecord;
+use keelring_protocol::map::groups::INDEXES;
 pub use keelring_protocol::map::{Limit, Map as Settings, Revision, Team};
 use keelring_verbs::Dialer;
 #[cfg(feature = "rdma")]
@@ -46,8 +47,8 @@ pub use blocking::Observer;
 use blocking::{check, on_server, on_session};
 pub use configuration::{
     Configuration, add_server, add_server_in_rack, check_format, configuration, decided_settings,
-    drain_server, evict, format, remove_lost_server, remove_server, request_key_reload, set_limit,
-    set_rack, set_team_limit, surroundings,
+    drain_server, evict, format, remove_lost_server, remove_server, remove_stopped_server,
+    request_key_reload, set_limit, set_rack, set_team_limit, surroundings,
 };
 #[doc(hidden)]
 pub use {
@@ -57,11 +58,9 @@ pub use {
 
 #[cfg(doc)]
 use crate::Error;
-#[cfg(any(doc, feature = "rdma"))]
-use crate::Invalid;
 #[doc(hidden)]
 pub use crate::runtime::council::Wardens;
-use crate::{Pool, Result};
+use crate::{Invalid, Pool, Result};
 
 /// How often an audit starts again because pages moved under it.
 const AUDIT_ATTEMPTS: usize = 3;
@@ -146,8 +145,14 @@ pub fn groups(pool: &Pool) -> Result<Vec<GroupRecord>> {
 /// # Errors
 ///
 /// Fails with the [errors of all these calls](self#errors). It is harmless to repeat. If one of the group's
-/// servers is silent, the group has ended all the same.
+/// servers is silent, the group has ended all the same. The wardens' own group is refused with [`Invalid::Change`].
 pub fn end_group_by_id(pool: &Pool, group: GroupId) -> Result<()> {
+    if groups(pool)?.iter().any(|it| it.id == group && it.label.name == INDEXES) {
+        let why = format!(
+            "{INDEXES} leads to the parcels that have moved, and ends by itself after them"
+        );
+        return Err(Invalid::Change(why).into());
+    }
     configuration::run(pool, async |operator| operator.end_group(group).await)
 }
 

@@ -346,7 +346,7 @@ fn a_parcel_with_a_part_on_a_removed_server_is_gone_and_counts_as_freed() {
 
     fixture.stop(1);
     admin::drain_server(&fixture.pool, 1).unwrap();
-    let newer_file = admin::remove_lost_server(&fixture.pool, 1).unwrap().pool;
+    let newer_file = admin::remove_stopped_server(&fixture.pool, 1).unwrap().pool;
     eventually(|| is_gone(open.read_at(0, &mut [0])).then_some(()));
     let newcomer = Client::connect(&newer_file, Options::default()).unwrap();
     for client in [&newcomer, &fixture.client(), &client] {

@@ -46,6 +46,7 @@ impl Census {
         if !self.map.is_fixed() {
             return Ok(());
         }
+        self.expect_no_old_pool(force)?;
         let is_silent = |copy: &Result<_, _>| matches!(copy, Err(Fault::Unreachable(_)));
         let must_answer = self.is_lost() && !crate::planted!("founding-beside-a-silent-server")
             || !self.is_founded && !force;
@@ -56,6 +57,25 @@ impl Census {
                 self.addresses[*other]
             ))),
             _ if self.is_lost() => self.expect_admission(own),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if a format would found a pool beside one that awaits its upgrade. We cannot read that one's
+    /// map, but it is not lost, and the wardens would prefer the empty pool.
+    fn expect_no_old_pool(&self, force: bool) -> Result<(), ChangeError> {
+        use Unusable::{Upgrading, Version};
+        let mut copies = self.copies.iter();
+        match copies.find(|(_, it)| matches!(it, Err(Fault::Unusable(Version(7) | Upgrading)))) {
+            Some((old, _))
+                if self.is_lost() && !force && !crate::planted!("founding-beside-an-old-pool") =>
+            {
+                Err(ChangeError::Refused(format!(
+                    "server {old} ({}) has a pool that awaits its upgrade; run `keelring upgrade`, \
+                     which keeps the parcels, and add blank servers afterwards",
+                    self.addresses[*old]
+                )))
+            }
             _ => Ok(()),
         }
     }
@@ -108,6 +128,7 @@ impl Operator<'_> {
             if !known.is_lost() || !known.map.is_fixed() || !known.map.lists(own) {
                 return Ok((known, None));
             }
+            known.expect_no_old_pool(force)?;
             known.expect_answers(own, true)?;
             let Some(agreement) = self.agree(&known, own).await? else { continue };
             // A word is cleared only once its server has the map, so we look again.

@@ -19,7 +19,7 @@ fn remove_by_force(cluster: &mut Cluster, servers: &[usize]) {
         succeeds(&operators, &format!("server drain {server}"));
     }
     for server in servers {
-        succeeds(&operators, &format!("server remove {server} --force"));
+        succeeds(&operators, &format!("server remove {server} --force --stopped"));
     }
 }
 
@@ -75,7 +75,7 @@ fn a_forced_removal_waits_for_half_of_the_other_servers() {
     succeeds(&file, "server drain 1");
     fails(&file, "server remove 1 --force", "half of the other servers must store");
     cluster.restart(2).unwrap();
-    succeeds(&file, "server remove 1 --force");
+    succeeds(&file, "server remove 1 --force --stopped");
 }
 
 #[test]

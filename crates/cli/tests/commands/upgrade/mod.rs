@@ -4,12 +4,14 @@ mod interrupted;
 mod old_pool;
 
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
-use keelring::{Client, Error, Options, ParcelError, Pool, admin};
-use keelring_harness::Warden;
+use keelring::{Client, Error, Options, ParcelError, Pool, Transport, admin};
+use keelring_harness::{Site, Warden};
+use rustix::process::{Pid, Signal, kill_process};
 
-use crate::fixture::{command, eventually, fails, start, succeeds};
+use crate::fixture::{KEELRING, command, eventually, fails, start, succeeds};
 use old_pool::{FOLDER, MINUTE, check_and_empty, connect, nodes, parcels};
 
 #[test]
@@ -47,6 +49,40 @@ fn an_upgrade_needs_every_server_that_is_not_given_up() {
     for parcel in parcels(FOLDER).iter().filter(|it| it.key.starts_with("on-")) {
         assert_eq!(parcel.is_at(&client, &parcel.reference.unwrap()), parcel.key != "on-3");
     }
+}
+
+#[test]
+fn a_blank_server_founds_no_pool_beside_one_that_awaits_its_upgrade() {
+    let mut nodes = nodes();
+    let file = nodes.pool_file();
+    nodes.restart(4).unwrap();
+    fails(&file, "format --server 4 --seats 32", "awaits its upgrade");
+    fails(&file, "format --server 4 --seats 32 --force", "awaits its upgrade");
+    for line in ["status", "doctor"] {
+        fails(&file, line, "upgrade --lost 4");
+    }
+    succeeds(&file, "upgrade");
+    let _warden = Warden::start(&nodes.pool);
+    check_and_empty(&nodes.pool, FOLDER);
+}
+
+#[test]
+fn a_node_that_doubts_its_region_is_not_called_lost() {
+    if !Command::new("unshare").args(["-Ur", "--ipc", "true"]).status().is_ok_and(|it| it.success())
+    {
+        return eprintln!("skipped: this user cannot make namespaces");
+    }
+    let site = Site::new("old", 1, &[], Transport::Tcp, 0).unwrap();
+    let file = site.pool_file();
+    let line = format!("memnode --server 0 --size 8MiB --region {}", site.region(0).display());
+    let mut node = start(command(&file, &line)).0;
+    succeeds(&file, "format --seats 16");
+    kill_process(Pid::from_child(node.child()), Signal::TERM).unwrap();
+    node.child().wait().unwrap();
+    let mut contained = Command::new("unshare");
+    contained.args(["-Ur", "--ipc", KEELRING]).args(line.split(' ')).env("KEELRING_POOL", &file);
+    let _node = start(contained);
+    fails(&file, "upgrade", "--assume-current");
 }
 
 #[test]
@@ -105,7 +141,7 @@ fn a_server_that_is_lost_before_its_first_survey_is_reported_even_by_wiped_warde
         without.servers[3].clear();
         let mut warden = Warden::start(&without);
         succeeds(&file, "server drain 3");
-        succeeds(&file, "server remove 3 --force");
+        succeeds(&file, "server remove 3 --force --stopped");
         if is_wiped {
             let address = admin::wardens(&without).unwrap().into_iter().next().unwrap().0;
             warden.stop();

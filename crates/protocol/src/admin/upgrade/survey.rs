@@ -163,6 +163,13 @@ fn without((server, address): (usize, String), fault: &Fault) -> ChangeError {
         Fault::Unusable(Unusable::Contested | Unusable::Refused(_)) => {
             return ChangeError::Server { server, address, fault: fault.clone() };
         }
+        _ if fault.is_unconfirmed() => {
+            return ChangeError::Refused(format!(
+                "the node of server {server} ({address}) cannot tell whether its region is an old \
+                 copy, and no warden can before the upgrade; unless the region was restored, \
+                 start the node again with --assume-current"
+            ));
+        }
         _ => text.split(';').next().unwrap_or_default(),
     };
     ChangeError::Refused(format!(

@@ -165,7 +165,8 @@ impl Script<'_> {
         rack.iter().for_each(|&server| world.note(What::MemoryLost(server), from, now()));
         world.check_parcels(self.stock.client, false)?;
         rack.iter().try_for_each(|n| world.command(&format!("server drain {n}")))?;
-        rack.iter().try_for_each(|n| world.command(&format!("server remove {n} --force")))?;
+        rack.iter()
+            .try_for_each(|n| world.command(&format!("server remove {n} --force --stopped")))?;
         for &server in rack {
             *world.nodes[server].lock().unwrap() = Some(world.node(server)?);
             world.command(&format!("server add {} {}", world.addresses[server], world.shape()))?;

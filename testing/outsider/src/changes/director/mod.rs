@@ -476,7 +476,7 @@ impl World {
         let from = now();
         *node = None;
         self.command(&format!("server drain {server}"))?;
-        self.command(&format!("server remove {server} --force"))?;
+        self.command(&format!("server remove {server} --force --stopped"))?;
         wait(8.0);
         *node = Some(self.node(server)?);
         wait(2.0);
