@@ -79,10 +79,6 @@ def far_caller_that_gives_first():
     """A thousand pages come back every 2 s, and a near client wants them all. A caller that is 300 ms away must
     get each page within 5 s. This seed runs the script `far_caller_that_gives_first`."""
     require_seed("turns", 2000000002)
-@expected_to_fail(r"over_limit: 2 pages are sealed")
-def pairs_outlast_their_job_beside_a_silent_server() -> None:
-    """A job with two copies dies together with one of its servers. The other copy must be back 5 s after the keep time."""
-    require_seed("groups/death-beside-a-silent-twin", 2000000000)
 
 @expected_to_fail(r"large grabs have starved")
 def small_grab_is_not_counted_as_waiting() -> None:

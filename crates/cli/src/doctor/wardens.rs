@@ -55,7 +55,9 @@ impl Report {
             let (name, more) = (&first.label.name, kept.count());
             let finding =
                 format!("a silent server keeps group {name:?} past its keep time, and {more} more");
-            self.check(false, finding, "start or remove that server, or run `keelring group end`");
+            let advice = "a member may be running there; start or remove that server, \
+                          or run `keelring group end` if the job is dead";
+            self.check(false, finding, advice);
         }
     }
 

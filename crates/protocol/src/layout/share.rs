@@ -24,7 +24,8 @@ pub struct GroupId(pub u64);
 impl GroupId {
     pub(crate) const MASK: u64 = (1 << 48) - 1;
 
-    /// The id under which the shares are freed that this group outlives. The ghost's ghost is the group.
+    /// The id under which version 2 of the wardens' log freed single shares of a living group. A pool that was
+    /// upgraded meanwhile still has such a share. The ghost's ghost is the group.
     pub(crate) fn ghost(self) -> GroupId {
         GroupId(self.0 ^ Self::MASK)
     }
@@ -56,7 +57,7 @@ pub enum Copies {
 
 /// The word of a place. All zeros are a place that was never used.
 ///
-/// The state is in bits 63..62, `is_damaged` in 61, what it takes in 60..59, `is_shut` in 58, `life` in 55..48, and the group in 47..0.
+/// The state is in bits 63..62, `is_damaged` in 61, what it takes in 60..59, `life` in 55..48, and the group in 47..0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShareWord {
     /// Where the share is in its life.
@@ -65,8 +66,8 @@ pub struct ShareWord {
     pub is_damaged: bool,
     refuses_singles: bool,
     takes_pairs: bool,
-    /// Whether the share may be about to lapse.
-    pub(crate) is_shut: bool,
+    /// Bit 58 means nothing, but earlier wardens set it, so a CAS must expect it.
+    spare: bool,
     /// Rises with each change, so that a deposed leader's late CAS finds no word twice.
     life: u8,
     /// The group that has the place, or that had it last.
@@ -78,7 +79,7 @@ impl ShareWord {
     pub fn word(self) -> u64 {
         let flags = (self.state as u64) << 62 | u64::from(self.is_damaged) << 61;
         let kinds = u64::from(self.refuses_singles) << 60 | u64::from(self.takes_pairs) << 59;
-        let life = u64::from(self.is_shut) << 58 | u64::from(self.life) << 48;
+        let life = u64::from(self.spare) << 58 | u64::from(self.life) << 48;
         flags | kinds | life | self.group.0 & GroupId::MASK
     }
 
@@ -90,7 +91,7 @@ impl ShareWord {
             is_damaged: word >> 61 & 1 == 1,
             refuses_singles: word >> 60 & 1 == 1,
             takes_pairs: word >> 59 & 1 == 1,
-            is_shut: word >> 58 & 1 == 1,
+            spare: word >> 58 & 1 == 1,
             life: (word >> 48) as u8,
             group: GroupId(word & GroupId::MASK),
         }
@@ -99,16 +100,6 @@ impl ShareWord {
     /// Whether this is the word of that group's share, in this state.
     pub fn is(self, group: GroupId, state: GroupState) -> bool {
         (self.group, self.state) == (group, state)
-    }
-
-    /// Whether a seal into that group's share counts without the wardens' word.
-    pub(crate) fn is_open(self, group: GroupId) -> bool {
-        self.is(group, GroupState::Live) && !self.is_shut
-    }
-
-    /// The next word of a live share that may be about to lapse. No late CAS opens that.
-    pub(crate) fn shut(self) -> ShareWord {
-        ShareWord { is_shut: true, life: self.life.wrapping_add(1), ..self }
     }
 
     /// Whether the wardens know that the share may have parts with so many copies. No other part may be sealed.
@@ -122,7 +113,7 @@ impl ShareWord {
     /// The word of this place once it is the group's live share, and also takes parts with so many copies.
     pub(crate) fn opened(self, group: GroupId, copies: Copies) -> ShareWord {
         let live = match self.is(group, GroupState::Live) {
-            true => ShareWord { is_shut: false, ..self },
+            true => self,
             false => ShareWord { refuses_singles: true, ..self.becoming(group, GroupState::Live) },
         };
         match copies {

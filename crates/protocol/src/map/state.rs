@@ -46,13 +46,8 @@ impl Replicated for State {
     /// A command that is refused changes nothing, and says why.
     fn apply(&mut self, Order { nonce, command }: Order) -> Result<(), String> {
         if let Command::Groups(change) = command {
-            let lapses = self.groups.lapses();
             let lease = self.longest_lease();
             self.groups.apply(change, &self.map, lease);
-            // Nothing else on the servers shows a lapse for long.
-            if self.groups.lapses() > lapses && !planted!("forgotten-lapse-is-no-loss") {
-                self.map.revision.0 += 1;
-            }
             self.list_bygones();
             return Ok(());
         } else if let Command::Ran { server, run, after } = command {

@@ -73,11 +73,10 @@ impl Leader {
             let (Some(tick), before) = (tick, self.read_groups(|it| it.living().len())) else {
                 continue;
             };
-            let lapses = self.read_groups(Groups::lapses);
             if let Err(deposed) = self.change_groups(Change::Tick(tick)).await {
                 return deposed;
             }
-            if self.read_groups(|it| it.living().len() < before || it.lapses() > lapses) {
+            if self.read_groups(|it| it.living().len() < before) {
                 self.around.runtime.report(Event::Took(Branch::GroupExpired));
                 self.posts.borrow().values().for_each(|post| post.work.notify());
             }
@@ -204,12 +203,6 @@ impl Leader {
         let (layout, seen) = (&conn.layout, read_place(conn, place).await?);
         let opening = seen.change(conn, "share.open", seen.word.opened(group, copies));
         let has_place = |it: &&Group| it.shares.get(&conn.server) == Some(&place);
-        if seen.word.is_shut && !planted!("reopened-share-lapses") {
-            self.change_groups(Change::Prolong(group)).await?;
-            if self.read_groups(|it| it.get(group).filter(has_place).is_none()) {
-                return Ok(false);
-            }
-        }
         if seen.word.is(group, GroupState::Live) {
             return Ok(opening.from == opening.to || conn.cas_all(&[opening]).await? == 1);
         } else if !planted!("deposed-leader-opens") {
@@ -238,6 +231,11 @@ impl Leader {
         Ok([from, to].contains(&conn.post_and_read_counters(work).await?.word(found)))
     }
 
+    fn time_left(&self, groups: &Groups, group: &Group) -> Duration {
+        let hidden_for = self.presence.borrow().hidden_for(groups, group, self.now());
+        groups.time_left(group).unwrap_or(group.label.keep).saturating_sub(hidden_for)
+    }
+
     pub(super) async fn describe(&self, id: Option<GroupId>) -> Result<Records, Deposed> {
         self.await_surveys().await;
         self.leadership.confirm().await?;
@@ -253,7 +251,7 @@ impl Leader {
                 id,
                 label: group.label.clone(),
                 members: groups.present(group),
-                time_left: groups.time_left(group).unwrap_or(group.label.keep),
+                time_left: self.time_left(groups, group),
                 shares: group
                     .shares
                     .keys()

@@ -1,17 +1,21 @@
 //! Which members are present, and how much time counts against the groups that have none.
 //!
 //! A member is present while it has a seat that nobody has fenced, or has called lately. So the failure
-//! detector stays the only judge of who is dead. A member that may have a seat on a silent server counts as
-//! present too. But one that was seen to lose a seat is absent until it is seen to renew another. It may
-//! be doing so behind a cut, so each tick names the silent servers, and their shares do not expire.
+//! detector stays the only judge of who is dead. It cannot judge a member that is *hidden*, which is one
+//! that may sit on a silent server: a dead member and one that renews behind a cut leave us the same words.
+//! So a hidden member stays present until that server answers or is removed, whatever seats it loses elsewhere.
+//!
+//! An absent member may wake up, seal and stop again while we cannot see that. So it is hidden too while one of its
+//! groups has a share on a silent server, and its absence begins anew after a gap in the leaders' watch,
+//! unless nobody has taken a seat meanwhile. After five minutes of absence, both hold only as a group is about to end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::base::timing::{LEASE, RENEWAL};
-use crate::layout::{GroupId, HolderWord, LeaseWord, SeatState};
-use crate::map::groups::{Groups, Tick};
-use crate::{Connection, Instant, SERVERS_MAX, ServerSet, planted};
+use crate::layout::{HolderWord, LeaseWord, SeatState};
+use crate::map::groups::{Group, Groups, Tick};
+use crate::{Connection, Instant, ServerSet, planted};
 
 /// How often the leader reads the seats, and counts time.
 pub(super) const PERIOD: Duration = RENEWAL;
@@ -25,6 +29,9 @@ const CALL_AGE_MAX: Duration = Duration::from_millis(2_500);
 /// A member's last renewal may be so much older than its end.
 const RENEWAL_AGE_MAX: Duration = RENEWAL.saturating_mul(2);
 
+/// A cut may take so long to spread. A member that runs for longer after a server has fallen silent is on our side.
+const CUT_SPREAD: Duration = LEASE;
+
 /// While any keep time runs, the leader commits the time so often. A change of leader loses the rest.
 const COMMIT_PERIOD: Duration = PERIOD.saturating_mul(2);
 
@@ -37,10 +44,6 @@ pub(super) struct Presence {
     counted: (Option<Instant>, Duration),
     /// The last round in which time stood still.
     stood_at: Instant,
-    /// The servers that were silent lately, and the last such round.
-    silent_at: BTreeMap<usize, Instant>,
-    /// The shares that were shut before a scan of this round.
-    pub shut: BTreeSet<(usize, GroupId)>,
 }
 
 /// The seats of one server.
@@ -58,11 +61,32 @@ struct Sighting {
     call: Option<(Instant, ServerSet)>,
     /// The number of that call.
     calls: u64,
-    /// By when it last renewed any seat, and when we last saw a seat's word move.
+    /// By when it last renewed any seat that we can see.
     renewed_at: Instant,
-    moved_at: Option<Instant>,
+    /// The latest time at which it surely ran.
+    ran_at: Option<Instant>,
     /// For how long a seat that it has lost since then was silent.
-    lapse: Option<Duration>,
+    lost_after: Option<Duration>,
+    /// The last round in which it was hidden, and since when it has been, if it still is.
+    hidden_at: Instant,
+    hidden_since: Option<Instant>,
+    /// Whether we have found it absent ourselves, and have counted every round since.
+    is_watched: bool,
+}
+
+impl Sighting {
+    /// Whether the client may have a seat on a silent server, for a leader that began at `since`.
+    fn may_sit_on(&self, server: usize, scan: Option<&Scan>, since: Instant) -> bool {
+        let had_seat = match (scan, self.call) {
+            _ if self.seats.contains(server) => true,
+            (Some(scan), Some((at, _))) if scan.at > at + PERIOD => false,
+            (_, Some((_, homes))) => homes.contains(server),
+            (scan, None) => scan.is_none(),
+        };
+        // A client that is cut off from its homes takes a seat wherever it can.
+        let may_have_moved = self.ran_at <= Some(scan.map_or(since, |it| it.at) + CUT_SPREAD);
+        had_seat || may_have_moved && !planted!("no-new-seat-behind-a-cut")
+    }
 }
 
 impl Presence {
@@ -75,23 +99,25 @@ impl Presence {
     ) -> Vec<usize> {
         let sighting = self.sightings.entry(client).or_default();
         if call > sighting.calls {
-            (sighting.calls, sighting.call, sighting.lapse) = (call, Some((now, homes)), None);
+            (sighting.calls, sighting.call) = (call, Some((now, homes)));
+            (sighting.ran_at, sighting.lost_after) = (Some(now), None);
         }
         let answers =
             |server: &usize| self.scans.get(server).is_some_and(|it| now < it.at + SCAN_AGE_MAX);
         sighting.seats.iter().filter(answers).collect()
     }
 
-    /// Hears the words of a server's seats. In the first scan of a session, a word that has moved proves no life.
+    /// Hears the words of a server's seats.
     pub fn see(
         &mut self,
-        (conn, is_first): (&Connection, bool),
+        conn: &Connection,
         words: Vec<(LeaseWord, HolderWord)>,
         groups: &Groups,
         now: Instant,
     ) {
         let server = conn.server;
-        let before = self.scans.remove(&server).map(|it| it.words).unwrap_or_default();
+        let (scanned_at, before) = self.scans.remove(&server).map(|it| (it.at, it.words)).unzip();
+        let before = before.unwrap_or_default();
         let here = ServerSet::only(server);
         for (_, holder) in before.iter().filter(|(word, _)| word.state.is_clients()) {
             self.sightings
@@ -109,22 +135,13 @@ impl Presence {
             let beat = |word: &LeaseWord| (word.generation, word.heartbeat);
             if word.state.is_clients() {
                 sighting.seats |= here;
-                let has_moved = earlier.map(beat) != Some(beat(word));
-                if has_moved && !is_first {
-                    (sighting.moved_at, sighting.lapse) = (Some(now), None);
+                if earlier.map(beat) != Some(beat(word)) {
+                    (sighting.renewed_at, sighting.lost_after) = (now, None);
+                    sighting.ran_at = sighting.ran_at.max(scanned_at);
                 }
-                if has_moved && sighting.lapse.is_none()
-                    || sighting.renewed_at == Instant::default()
-                {
-                    sighting.renewed_at = now;
-                }
-            } else {
-                // A seat that was lost before we looked says nothing of what its client has done since.
-                let was_held = |word: &LeaseWord| word.state.is_clients();
-                if earlier.map_or(planted!("old-loss-is-a-death"), was_held) {
-                    let watched = now - sighting.renewed_at.max(conn.opened_at);
-                    sighting.lapse.get_or_insert(watched.max(conn.layout.geometry.lease));
-                }
+            } else if earlier.is_some_and(|word| word.state.is_clients()) {
+                let watched = now - sighting.renewed_at.max(conn.opened_at);
+                sighting.lost_after.get_or_insert(watched.max(conn.layout.geometry.lease));
             }
         }
         self.scans.insert(server, Scan { at: now, words });
@@ -147,69 +164,82 @@ impl Presence {
         // Members may be on the other side of a cut, and no job can find the wardens without the servers.
         let counts = answering.len() >= silent.len() || planted!("time-runs-in-an-outage");
         let last = self.counted.0.replace(now).unwrap_or(since);
-        // After a cut has healed, it takes two scans to see that a member has been renewing behind it.
-        self.silent_at.retain(|_, at| now <= *at + SCAN_AGE_MAX);
-        self.silent_at.extend(silent.iter().map(|server| (server, now)));
-        let shut = std::mem::take(&mut self.shut);
         if !counts {
             self.stood_at = now;
+        }
+        let holders = self.digest_holders(answering);
+        let may_have_joined =
+            holders != groups.holders_seen() && !planted!("absence-outlasts-a-gap");
+        let mut tick = Tick { seen: groups.serial(), holders, ..Tick::default() };
+        for (&id, client) in groups.clients() {
+            let seen = self.sightings.entry(id).or_default();
+            let called_at = seen.call.map(|(at, _)| at);
+            seen.is_watched &= counts && since <= last && now < last + SCAN_AGE_MAX;
+            let has_seat = !seen.seats.and(answering).is_empty()
+                && (seen.lost_after.is_none() || !planted!("one-lost-seat-outweighs-the-rest"));
+            if has_seat || called_at.is_some_and(|at| now < at + CALL_AGE_MAX) {
+                seen.hidden_since = None;
+                tick.back
+                    .extend((client.is_absent() && !planted!("absent-for-good")).then_some(id));
+                continue;
+            }
+            let own = || client.groups.iter().filter_map(|&it| groups.get(it));
+            // Were every gap to count, one failover a week would keep a group of seven days for ever.
+            let ends_soon = |it| groups.time_left(it).is_some_and(|left| left < LEASE);
+            if groups.is_long_absent(client) && !own().any(ends_soon) {
+                seen.is_watched = true;
+                continue;
+            }
+            let may_hide_on = |server: usize| {
+                let has_share = own().any(|it| it.shares.contains_key(&server));
+                let was_member = !client.is_absent() && !client.groups.is_empty();
+                has_share && !planted!("silent-share-expires")
+                    || was_member && seen.may_sit_on(server, self.scans.get(&server), since)
+            };
+            let is_hidden = silent.iter().any(may_hide_on)
+                && !planted!("silent-homes-are-absence")
+                && !(planted!("lost-seat-is-a-death") && seen.lost_after.is_some());
+            seen.hidden_since = seen.hidden_since.or(Some(now)).filter(|_| is_hidden);
+            if is_hidden {
+                seen.hidden_at = now;
+                tick.back.extend(client.is_absent().then_some(id));
+            } else if !client.is_absent() {
+                // A fence proves at least a lease of silence, which counts towards the keep time.
+                let unseen_at = self.stood_at.max(seen.hidden_at);
+                let silence = now - seen.renewed_at.max(called_at.unwrap_or(since)).max(unseen_at);
+                let silence = silence.min(seen.lost_after.unwrap_or_default());
+                tick.absent.push((id, silence.saturating_sub(RENEWAL_AGE_MAX)));
+                seen.is_watched = counts;
+            } else if !seen.is_watched && !client.groups.is_empty() {
+                tick.absent.extend(may_have_joined.then_some((id, Duration::ZERO)));
+                seen.is_watched = counts;
+            }
+        }
+        if !counts {
             return None;
         }
         self.counted.1 += (now - last).min(2 * PERIOD) / 101 * 100;
-
-        let (mut tick, unseen) =
-            (Tick { seen: groups.serial(), shut, ..Tick::default() }, Sighting::default());
-        tick.silent.extend(self.silent_at.keys());
-        for (&id, client) in groups.clients() {
-            let seen = self.sightings.get(&id).unwrap_or(&unseen);
-            let called_at = seen.call.map(|(at, _)| at);
-            let has_called = called_at.is_some_and(|at| now < at + CALL_AGE_MAX);
-            let is_dead = seen.lapse.is_some();
-            // A seat that nobody has fenced may only have been out of sight.
-            let has_moved = !is_dead && seen.moved_at.is_some_and(|at| now < at + SCAN_AGE_MAX);
-            let seats = seen.seats.and(answering);
-            let homes = client.homes.iter().copied().filter(|&at| at < SERVERS_MAX);
-            let homes = ServerSet::from_iter(homes).and(answering);
-            if client.is_absent() {
-                let is_back = has_called || has_moved && !seen.seats.is_empty();
-                tick.back.extend((is_back && !planted!("absent-for-good")).then_some(id));
-                continue;
-            } else if has_called || !is_dead && !seats.is_empty() {
-                if has_moved
-                    && seats != homes
-                    && !client.groups.is_empty()
-                    && !planted!("homes-stay-as-at-the-join")
-                {
-                    tick.moved.push((id, seen.seats.iter().collect()));
-                }
-                continue;
-            }
-            // An earlier leader may have seen it lose a seat.
-            let is_missed = seen.moved_at.or(called_at).is_none()
-                && !homes.is_empty()
-                && !planted!("new-leader-misses-a-death");
-            let may_sit_on = |server: usize| match (self.scans.get(&server), seen.call) {
-                _ if seen.seats.contains(server) => true,
-                (Some(scan), Some((at, _))) if scan.at > at + PERIOD => false,
-                (_, Some((_, homes))) => homes.contains(server),
-                (scan, None) => scan.is_none(),
-            };
-            let is_in_doubt = !is_dead
-                && !is_missed
-                && silent.iter().any(may_sit_on)
-                && !planted!("silent-homes-are-absence");
-            if !is_in_doubt {
-                // A fence proves at least a lease of silence, which counts towards the keep time.
-                let silence =
-                    now - seen.renewed_at.max(called_at.unwrap_or(since)).max(self.stood_at);
-                let silence = silence.min(seen.lapse.unwrap_or_default());
-                tick.absent.push((id, silence.saturating_sub(RENEWAL_AGE_MAX)));
-            }
-        }
         let is_due = groups
             .next_due()
             .is_some_and(|left| self.counted.1 >= left.min(COMMIT_PERIOD - PERIOD / 2));
-        (is_due || !tick.absent.is_empty() || !tick.back.is_empty() || !tick.moved.is_empty())
+        (is_due || !tick.absent.is_empty() || !tick.back.is_empty())
             .then(|| Tick { elapsed: std::mem::take(&mut self.counted.1), ..tick })
+    }
+
+    /// Changes whenever a client takes a seat on one of these servers, since a holder's word outlasts its holder.
+    fn digest_holders(&self, servers: ServerSet) -> u64 {
+        let seats = servers.iter().flat_map(|server| &self.scans[&server].words);
+        seats.fold(0, |sum: u64, (_, holder)| {
+            (sum ^ holder.0).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
+        })
+    }
+
+    /// For how long only hidden members have kept a group.
+    pub fn hidden_for(&self, groups: &Groups, group: &Group, now: Instant) -> Duration {
+        let hidden_for = |id| match self.sightings.get(id).and_then(|it| it.hidden_since) {
+            Some(since) => Some(now - since),
+            None => (!groups.clients()[id].is_absent()).then_some(Duration::ZERO),
+        };
+        group.members.iter().filter_map(hidden_for).min().unwrap_or_default()
     }
 }

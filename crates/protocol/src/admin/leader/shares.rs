@@ -91,7 +91,7 @@ impl Leader {
     }
 
     async fn scan(&self, post: &Post) -> Result<Infallible, Fault> {
-        let (conn, mut is_first) = (&post.conn, true);
+        let conn = &post.conn;
         loop {
             self.expect_current(conn)?;
             let has_teams = self.map().teams().next().is_some();
@@ -101,44 +101,21 @@ impl Leader {
             let places = if is_counted { read_places(conn).await? } else { Vec::new() };
             post.places.replace(places);
             if self.has_groups() || has_teams {
-                let shut = self.shut_overdue(conn).await?;
                 let words = conn.read_lease_words(steps::PRESENCE).await?;
                 let holders = conn.read_holders(steps::PRESENCE, words.len()).await?;
                 let seats = words.iter().copied().zip(holders).collect();
                 self.presence.borrow_mut().see(
-                    (conn, std::mem::take(&mut is_first)),
+                    conn,
                     seats,
                     self.leadership.state().groups(),
                     self.now(),
                 );
-                self.presence
-                    .borrow_mut()
-                    .shut
-                    .extend(shut.into_iter().map(|id| (conn.server, id)));
                 if has_teams {
                     self.count_teams(post, &words).await?;
                 }
             }
             self.sleep(PERIOD).await;
         }
-    }
-
-    /// Gives the groups whose shares it has shut. A crash leaves them to be opened again by their next seals.
-    async fn shut_overdue(&self, conn: &Connection) -> Result<BTreeSet<GroupId>, Fault> {
-        let overdue = self.read_groups(|it| it.overdue_on(conn.server));
-        if overdue.is_empty() {
-            return Ok(BTreeSet::new());
-        }
-        let mut places = read_places(conn).await?;
-        places.retain(|at| {
-            let may_open =
-                |&id| at.word.is(id, GroupState::Live) || at.word.state == GroupState::Free;
-            overdue.get(&at.number).is_some_and(may_open)
-        });
-        let shut = |at: &Place| at.change(conn, "share.shut", at.word.shut());
-        let are_shut =
-            conn.cas_all(&Vec::from_iter(places.iter().map(shut))).await? == places.len();
-        Ok(overdue.into_values().filter(|_| are_shut).collect())
     }
 
     /// Writes the labels that are spoiled, or whose keep times have grown.
@@ -200,9 +177,6 @@ impl Leader {
             let ended = Vec::from_iter(self.leadership.state().groups().ended_on(server));
             let mut pause = PERIOD;
             if !ended.is_empty() {
-                if self.read_groups(|it| ended.iter().any(|(id, _)| it.get(id.ghost()).is_some())) {
-                    map::publish(conn, &self.map()).await?;
-                }
                 let progress = ender.round(conn, &ended).await?;
                 let reached = |least| {
                     let shares = ended.iter().zip(&progress);

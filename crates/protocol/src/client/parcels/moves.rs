@@ -124,7 +124,7 @@ pub(crate) async fn seal(
     let mut work = WorkList::labelled("seal.finish");
     work.faa(layout.group_pages(place), pages.len() as u64);
     let word = seat.finish_behind(conn, work, layout.group_word(place)).await?;
-    Ok(ShareWord::from_word(word).is_open(group))
+    Ok(ShareWord::from_word(word).is(group, GroupState::Live))
 }
 
 /// Frees the parts in these FULL slots, whose pages are then in `arrived`. Says of each part whether it

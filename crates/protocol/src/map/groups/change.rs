@@ -6,15 +6,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Attendance, Closing, GROUPS_MAX, Group, Groups, INDEXES, KEEP_MAX, Left, Stay, Survey, millis,
+    Attendance, Closing, GROUPS_MAX, Group, Groups, INDEXES, KEEP_MAX, Left, Stay, Survey, Tick,
 };
 use crate::layout::{Copies, GroupId, Label, NAME_LEN_MAX};
 use crate::map::servers::Revision;
 use crate::map::view::Map;
 use crate::planted;
-
-/// A client that has been absent for so long is forgotten. If it comes back, it says where it is a member.
-const FORGET_AFTER: Duration = Duration::from_secs(300);
 
 /// A change to the groups. These lie on disks, so variants are only appended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,29 +38,8 @@ pub enum Change {
     Mended { groups: Vec<GroupId>, silent: BTreeSet<usize>, seen: (Revision, u64) },
     /// Notes that a server may have copies again that nothing replaces.
     Uncover { server: usize },
-    /// Begins a group's keep time anew, because a seal has met a share that was shut.
-    Prolong(GroupId),
     /// Ends a group, and takes its name from all earlier ones.
     Close(Closing),
-}
-
-/// What the leader has seen since its last tick.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tick {
-    /// The serial of the state on which this was decided.
-    pub seen: u64,
-    /// The time that counts.
-    pub elapsed: Duration,
-    /// The clients that have become absent, and for how long each had already been silent.
-    pub absent: Vec<(u64, Duration)>,
-    /// The clients that are present again.
-    pub back: Vec<u64>,
-    /// The running clients whose homes have changed.
-    pub moved: Vec<(u64, Vec<usize>)>,
-    /// The servers on which the leader could not have seen a renewal.
-    pub silent: Vec<usize>,
-    /// The servers and groups of the shares that it had shut before it last read those servers' seats.
-    pub shut: BTreeSet<(usize, GroupId)>,
 }
 
 impl Groups {
@@ -82,9 +58,6 @@ impl Groups {
                     self.living.get_mut(&group).filter(|it| it.shares.contains_key(&server));
                 group.into_iter().for_each(|it| it.exposure.allow(server, copies));
             }
-            Change::Prolong(group) => {
-                self.living.entry(group).and_modify(|it| it.left = Left::Lately(self.serial));
-            }
             Change::End(group) => self.end(group),
             Change::Close(closing) => self.close(&closing),
             Change::Damaged { group, server } => {
@@ -98,10 +71,7 @@ impl Groups {
                 self.forget(groups);
             }
             Change::Survey(it) if has_format(it.server, it.format_id) => self.survey(it),
-            Change::Tick(tick) => {
-                self.lengthen_keep_times(lease);
-                self.tick(&tick);
-            }
+            Change::Tick(tick) => self.tick(&tick, lease),
             Change::MakeIndexes { random } => {
                 let (name, owner) = (INDEXES.into(), String::new());
                 self.find_or_make(Label { name, owner, keep: KEEP_MAX, born: self.serial }, random);
@@ -127,14 +97,13 @@ impl Groups {
 
     fn attend(
         &mut self,
-        Attendance { client: id, name, ticket, stay, joins, renews, .. }: Attendance,
+        Attendance { client: id, name, ticket, stay, joins, .. }: Attendance,
         random: u64,
         lease: Duration,
     ) {
         let mut client = self.clients.remove(&id).unwrap_or_default();
         if ticket > client.ticket || planted!("late-attendance-counts") {
             (client.ticket, client.heard_at, client.absent_since) = (ticket, self.serial, None);
-            client.homes = renews;
             let (leaves, stays) = match stay {
                 Stay::Except(leaves) => (leaves, BTreeSet::new()),
                 Stay::Only(stays) => {
@@ -192,8 +161,8 @@ impl Groups {
         let bygone = self.shadowed_as(&label.name).filter(|_| !planted!("bygone-group-is-no-loss"));
         let lost_on =
             lost_on.or(bygone.flat_map(|it| self.living[&it].shares.keys()).next().copied());
-        let (members, shares, exposure, spared, lapsed) = Default::default();
-        let group = Group { label, members, shares, lost_on, exposure, spared, lapsed, left };
+        let (members, shares, exposure) = Default::default();
+        let group = Group { label, members, shares, lost_on, exposure, left };
         self.living.insert(id, group);
     }
 
@@ -207,13 +176,8 @@ impl Groups {
         let mut used = taken.keys().copied().peekable();
         let mut free =
             (0..=u16::MAX).take(places as usize).filter(|at| used.next_if_eq(at).is_none());
-        let is_new =
-            |&at: &u16| !group.lapsed.contains(&(server, at)) || planted!("lapsed-place-is-reused");
-        if let Some(place) = free.find(is_new) {
+        if let Some(place) = free.next() {
             taken.insert(place, id);
-            // Parts that are moved here keep the time that they have left.
-            let least = group.shares.keys().map(|at| group.spared.get(at).copied()).min();
-            group.spared.extend(least.flatten().map(|start| (server, start)));
             group.shares.insert(server, place);
         }
     }
@@ -230,61 +194,5 @@ impl Groups {
         self.bygones.entry(id).and_modify(|has_ended| *has_ended = true);
         self.remnants.entry(id).or_insert(group.label);
         self.forget([id]);
-    }
-
-    /// A group may be older than the wardens' record of a server with this lease.
-    fn lengthen_keep_times(&mut self, lease: Duration) {
-        for Group { label, .. } in self.living.values_mut() {
-            if label.keep < lease && !planted!("older-group-keeps-a-shorter-time") {
-                label.keep = lease;
-                self.relabelled += 1;
-            }
-        }
-    }
-
-    fn tick(&mut self, tick: &Tick) {
-        let &Tick { seen, elapsed, ref absent, ref back, ref moved, ref silent, .. } = tick;
-        let elapsed = if self.inherited.is_some() { Duration::ZERO } else { elapsed };
-        let spared = self.grace.min(millis(elapsed));
-        self.grace -= spared;
-        self.clock += millis(elapsed) - spared;
-        for (id, homes) in moved {
-            self.clients.entry(*id).and_modify(|it| it.homes.clone_from(homes));
-        }
-        let absent = absent.iter().map(|&(id, span)| (id, Some(self.clock - millis(span))));
-        for (id, since) in absent.chain(back.iter().map(|&id| (id, None))) {
-            // A client that has spoken since the leader looked is present, whatever the leader saw.
-            if let Some(client) = self.clients.get_mut(&id)
-                && (client.heard_at <= seen || planted!("tick-overrides-a-join"))
-            {
-                client.absent_since = since;
-            }
-        }
-        for group in self.living.values_mut() {
-            if matches!(group.left, Left::Lately(serial) if serial <= seen) {
-                group.left = Left::At(self.clock);
-            }
-        }
-        self.expire(tick, millis(elapsed) - spared);
-
-        let long_ago = self.clock - millis(FORGET_AFTER);
-        let may_be_renewed = |id: &GroupId| {
-            silent.iter().any(|server| self.living[id].shares.contains_key(server))
-                && !planted!("member-behind-a-cut-is-forgotten")
-        };
-        let gone = self.clients.extract_if(.., |_, it| {
-            it.absent_since.is_some_and(|at| at < long_ago) && !it.groups.iter().any(may_be_renewed)
-        });
-        for (id, client) in Vec::from_iter(gone) {
-            for group in client.groups {
-                let group = self.living.get_mut(&group).expect("a client is in living groups only");
-                group.members.remove(&id);
-                group.left = match (group.left, client.absent_since.unwrap_or(long_ago)) {
-                    (Left::Never, since) => Left::At(since),
-                    (Left::At(left), since) => Left::At(left.max(since)),
-                    (lately, _) => lately,
-                };
-            }
-        }
     }
 }

@@ -1,105 +1,95 @@
-//! What the end of its keep time takes from a group.
-//!
-//! A member that is absent may be running behind a cut, and renewing on the servers that are silent. So each
-//! share has its own keep time, which stands still while its server is silent. The group ends with its last
-//! share. An earlier one *lapses*, and the group is then partly lost, as if that server had lost its memory.
-//! A share with pairs never does, because a client takes a missing root for a free of both copies.
-//!
-//! 1. A tick finds the share *overdue*.
-//! 2. The leader *shuts* its word, and then reads the seats. Only the wardens can confirm a seal into a shut share.
-//! 3. If it is still overdue at the next tick, it passes to the group's [ghost](GroupId::ghost), and is freed like
-//!    the share of any ended group. That raises the map's revision, so wardens with older disks know that they have forgotten.
+//! The ticks by which keep times run. A group expires as a whole, once all its members have left or have been
+//! absent for its keep time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use super::{Group, Groups, Tick, Time};
-use crate::layout::{Copies, GroupId, ServerState};
-use crate::map::view::Map;
+use serde::{Deserialize, Serialize};
+
+use super::{Client, Group, Groups, Left, millis};
 use crate::planted;
 
+/// A client that has been absent for so long is forgotten, unless it is a member.
+const FORGET_AFTER: Duration = Duration::from_secs(300);
+
+/// How many such members are remembered. One that is not says where it is a member, if it reaches the wardens.
+const LONG_ABSENT_MAX: usize = 1 << 14;
+
+/// What the leader has seen since its last tick.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tick {
+    /// The serial of the state on which this was decided.
+    pub seen: u64,
+    /// The time that counts.
+    pub elapsed: Duration,
+    /// The clients that have become absent, and for how long each had already been silent.
+    pub absent: Vec<(u64, Duration)>,
+    /// The clients that are present again.
+    pub back: Vec<u64>,
+    /// A digest of the seats' last holders.
+    pub holders: u64,
+}
+
 impl Groups {
-    /// Ends what is due. The tick's servers have been silent for the time `elapsed`.
-    pub(super) fn expire(&mut self, Tick { silent, absent, shut, .. }: &Tick, elapsed: Time) {
-        let vanished = BTreeSet::from_iter(absent.iter().map(|(id, _)| *id));
-        let unattended =
-            self.living().filter_map(|(id, it)| Some((id, self.unattended_since(it)?)));
-        let unattended = Vec::from_iter(unattended);
-        self.overdue.clear();
-        for (id, since) in unattended {
-            let (clock, group) = (self.clock, self.living.get_mut(&id).expect("it lives"));
-            let is_hidden = |server: &&usize| {
-                let may_be_renewed = !group.members.is_empty() && !planted!("silent-share-expires");
-                // All its parts were replaced while a member was still in sight.
-                let is_spent = group.exposure.covered.contains(server)
-                    && !group.exposure.has(**server, Copies::One)
-                    && (group.spared.get(server) < Some(&since) || planted!("repair-ends-a-group"));
-                may_be_renewed && group.shares.contains_key(server) && !is_spent
-            };
-            let hidden = Vec::from_iter(silent.iter().filter(is_hidden).copied());
-            for &server in &hidden {
-                let start = group.spared.entry(server).or_insert(since);
-                *start = match group.members.is_disjoint(&vanished) {
-                    true => since.max(*start).saturating_add(elapsed).min(clock),
-                    false => clock,
+    /// A group may be older than the wardens' record of a server with this lease.
+    fn lengthen_keep_times(&mut self, lease: Duration) {
+        for Group { label, .. } in self.living.values_mut() {
+            if label.keep < lease && !planted!("older-group-keeps-a-shorter-time") {
+                label.keep = lease;
+                self.relabelled += 1;
+            }
+        }
+    }
+
+    pub(super) fn tick(&mut self, tick: &Tick, lease: Duration) {
+        let &Tick { seen, elapsed, ref absent, ref back, holders } = tick;
+        self.holders_seen = holders;
+        self.lengthen_keep_times(lease);
+        let elapsed = if self.inherited.is_some() { Duration::ZERO } else { elapsed };
+        let spared = self.grace.min(millis(elapsed));
+        self.grace -= spared;
+        self.clock += millis(elapsed) - spared;
+        let absent = absent.iter().map(|&(id, span)| (id, Some(self.clock - millis(span))));
+        for (id, since) in absent.chain(back.iter().map(|&id| (id, None))) {
+            // A client that has spoken since the leader looked is present, whatever the leader saw.
+            if let Some(client) = self.clients.get_mut(&id)
+                && (client.heard_at <= seen || planted!("tick-overrides-a-join"))
+            {
+                client.absent_since = since;
+            }
+        }
+        for group in self.living.values_mut() {
+            if matches!(group.left, Left::Lately(serial) if serial <= seen) {
+                group.left = Left::At(self.clock);
+            }
+        }
+        let is_over = |group: &Group| self.time_left(group) == Some(Duration::ZERO);
+        for id in Vec::from_iter(self.living().filter(|it| is_over(it.1)).map(|it| it.0)) {
+            self.end(id);
+        }
+        self.forget_clients();
+    }
+
+    pub(crate) fn is_long_absent(&self, client: &Client) -> bool {
+        client.absent_since.is_some_and(|at| at < self.clock - millis(FORGET_AFTER))
+    }
+
+    fn forget_clients(&mut self) {
+        let may_stay = |it: &Client| !it.groups.is_empty() && !planted!("member-is-forgotten");
+        let absent = self.clients.iter().filter(|(_, it)| self.is_long_absent(it));
+        let (mut members, others): (Vec<_>, Vec<_>) = absent.partition(|(_, it)| may_stay(it));
+        members.sort_by_key(|(_, it)| it.absent_since);
+        members.truncate(members.len().saturating_sub(LONG_ABSENT_MAX));
+        for id in Vec::from_iter(members.into_iter().chain(others).map(|(id, _)| *id)) {
+            let client = self.clients.remove(&id).expect("it was just listed");
+            for group in client.groups {
+                let group = self.living.get_mut(&group).expect("a client is in living groups only");
+                group.members.remove(&id);
+                group.left = match (group.left, client.absent_since.unwrap_or(self.clock)) {
+                    (Left::Never, since) => Left::At(since),
+                    (Left::At(left), since) => Left::At(left.max(since)),
+                    (lately, _) => lately,
                 };
             }
-            let keep = super::millis(group.label.keep);
-            if clock < since.saturating_add(keep) {
-                continue;
-            }
-            let is_due = |server: &usize| {
-                !hidden.contains(server)
-                    && group.spared.get(server).is_none_or(|at| clock >= at + keep)
-            };
-            if group.shares.keys().all(is_due) {
-                self.end(id);
-                continue;
-            }
-            for server in Vec::from_iter(group.shares.keys().copied().filter(is_due)) {
-                let places = self.servers.entry(server).or_default();
-                // An earlier share that has lapsed there must be freed first.
-                if places.ended.contains_key(&id.ghost())
-                    || group.exposure.has(server, Copies::Two) && !planted!("one-twin-expires")
-                    || planted!("no-share-lapses")
-                {
-                    continue;
-                } else if !shut.contains(&(server, id)) && !planted!("open-share-lapses") {
-                    self.overdue.insert((server, id));
-                    continue;
-                }
-                let place = group.shares.remove(&server).expect("it was just listed");
-                places.taken.insert(place, id.ghost());
-                places.ended.insert(id.ghost(), place);
-                group.exposure.retire(server);
-                group.lapsed.insert((server, place));
-                group.lost_on = Some(server).filter(|_| !planted!("lapse-goes-unnoted"));
-                self.lapses += 1;
-            }
         }
-    }
-
-    /// Parts that leave a draining server keep the time that they have left, in whichever share they arrive.
-    pub(super) fn carry_keep_times(&mut self, map: &Map) {
-        if !map.shelves().values().any(|it| it.is_moving) || planted!("move-shortens-a-keep-time") {
-            return;
-        }
-        for Group { shares, spared, .. } in self.living.values_mut() {
-            let drains = |(at, _): &(&usize, _)| map.server_state(**at) == ServerState::Draining;
-            let Some(latest) = spared.iter().filter(drains).map(|it| *it.1).max() else { continue };
-            for &server in shares.keys() {
-                spared.entry(server).and_modify(|it| *it = latest.max(*it)).or_insert(latest);
-            }
-        }
-    }
-
-    /// The shares of a server that lapse once they are shut, by their places.
-    pub(crate) fn overdue_on(&self, server: usize) -> BTreeMap<u16, GroupId> {
-        let here = self.overdue.range((server, GroupId(0))..(server + 1, GroupId(0)));
-        here.filter_map(|&(_, id)| Some((*self.get(id)?.shares.get(&server)?, id))).collect()
-    }
-
-    /// Counts the shares that have lapsed.
-    pub(crate) fn lapses(&self) -> u64 {
-        self.lapses
     }
 }

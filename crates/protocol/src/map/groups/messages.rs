@@ -24,7 +24,7 @@ pub struct Attendance {
     pub joins: Vec<(String, Duration)>,
     /// The servers on which it has seats.
     pub homes: Vec<usize>,
-    /// Those of them on which it has just renewed.
+    /// Those of them on which it has just renewed. Only version 2 of the log read this.
     pub renews: Vec<usize>,
 }
 
@@ -103,7 +103,8 @@ pub struct GroupRecord {
     pub label: Label,
     /// How many clients are its members, and are present.
     pub members: usize,
-    /// For how long it lasts if no member is present from now on.
+    /// For how long it lasts if no member is present from now on. It is zero while only a silent server keeps it,
+    /// on which a member may be running.
     pub time_left: Duration,
     /// Its shares. While any limit is set, each has the pages that the leader last saw there.
     pub shares: Vec<(Share, u64)>,

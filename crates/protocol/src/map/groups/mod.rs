@@ -17,7 +17,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use change::{Change, Tick};
+pub use change::Change;
+pub use expiry::Tick;
 pub use exposure::Exposure;
 pub use messages::{Attendance, GroupRecord, Share, Stay};
 pub(crate) use messages::{Attended, Closed, Entered, Records, digest};
@@ -64,9 +65,8 @@ pub struct Groups {
     unproven: BTreeMap<GroupId, bool>,
     /// Until an upgraded pool has been surveyed, the groups that were found so far.
     inherited: Option<BTreeSet<GroupId>>,
-    /// The servers and groups of the shares that would have lapsed at the last tick, had they been shut.
-    overdue: BTreeSet<(usize, GroupId)>,
-    lapses: u64,
+    /// The last tick's digest of the seats' holders.
+    holders_seen: u64,
     clock: Time,
     /// How much time must pass before the clock runs again.
     grace: Time,
@@ -91,10 +91,6 @@ pub struct Group {
     pub lost_on: Option<usize>,
     /// Which further losses it could bear.
     pub exposure: Exposure,
-    /// When the keep time of a share began, if its server's silence has put that off.
-    spared: BTreeMap<usize, Time>,
-    /// The servers and places of the shares that have lapsed. A deposed leader may still be ending those.
-    lapsed: BTreeSet<(usize, u16)>,
     left: Left,
 }
 
@@ -112,8 +108,6 @@ enum Left {
 pub(crate) struct Client {
     pub ticket: u64,
     pub groups: BTreeSet<GroupId>,
-    /// The servers on which it had seats when it was last known to run.
-    pub homes: Vec<usize>,
     absent_since: Option<Time>,
     /// The serial of its last change.
     heard_at: u64,
@@ -178,6 +172,10 @@ impl Groups {
 
     pub(crate) fn serial(&self) -> u64 {
         self.serial
+    }
+
+    pub(crate) fn holders_seen(&self) -> u64 {
+        self.holders_seen
     }
 
     pub(crate) fn relabelled(&self) -> u64 {

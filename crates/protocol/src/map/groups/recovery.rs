@@ -86,7 +86,6 @@ impl Groups {
         {
             self.uncover(server);
         }
-        self.carry_keep_times(after);
         let has_joined_a_rack = |at| after.rack(at).is_some_and(|it| Some(it) != before.rack(at));
         // A lost server's rack is known only by its number, which a server of another rack may get.
         let counts = |&at: &usize| before.lists(at) || !planted!("lost-number-changes-its-rack");
@@ -178,7 +177,7 @@ impl Groups {
         };
         let (holder, ghost) = (self.holder(server, *place), word.group.ghost());
         if holder == Some(ghost) {
-            // The share is about to be marked as lapsed, or else the wardens have forgotten that it has.
+            // The share is about to be marked as the ghost's, or else the wardens have forgotten that it is.
             return self.get(ghost).is_some();
         }
         word.state != GroupState::Free && holder != Some(word.group)

@@ -12,6 +12,10 @@ mod state;
 mod teams;
 mod view;
 
+use std::collections::BTreeMap;
+
+use groups::Groups;
+use serde::Serialize;
 use state::State;
 
 use crate::council::{decode, encode};
@@ -25,8 +29,34 @@ pub(super) fn fold(saved: Option<&[u8]>, commands: &[Vec<u8>]) -> Option<Vec<u8>
     Some(convert(&state))
 }
 
-/// A struct is encoded as the tuple of its fields. Today's state has the same fields.
+/// A struct is encoded as the tuple of its fields.
 fn convert(state: &State) -> Vec<u8> {
     let State { map, groups, geometries, runs, era, done } = state;
-    encode(&(map, groups, geometries, runs, era, done))
+    encode(&(map, convert_groups(groups), geometries, runs, era, done))
+}
+
+/// Leaves out the clients' homes, and the keep times of single shares. The start that follows begins each group's anew.
+fn convert_groups(old: &Groups) -> impl Serialize {
+    let living = BTreeMap::from_iter(old.living.iter().map(|(id, it)| {
+        (id, (&it.label, &it.members, &it.shares, it.lost_on, &it.exposure, it.left))
+    }));
+    let clients = BTreeMap::from_iter(
+        old.clients
+            .iter()
+            .map(|(id, it)| (id, (it.ticket, &it.groups, it.absent_since, it.heard_at))),
+    );
+    let holders_seen = 0u64;
+    (
+        (living, &old.names, &old.shadowed, &old.remnants, &old.bygones, clients, &old.servers),
+        (&old.unsurveyed, old.started_at, old.remembered, old.has_forgotten, &old.unproven),
+        (
+            &old.inherited,
+            holders_seen,
+            old.clock,
+            old.grace,
+            old.serial,
+            old.relabelled,
+            old.uncoverings,
+        ),
+    )
 }

@@ -22,30 +22,31 @@ play!("groups/dead-joiner", "2 servers, steady: b join 4s; b seal 0; b seal 1; b
     & at point [#6] 1s then a crash; a may join 1h; await; down [0|1] 2s; b visit 1h; wait 16s; b join 4s; b list");
 
 // A job starts again late in its keep time, misses the server that has its parcel, and dies at once.
-// Whatever then befalls the other servers, the keep time begins again.
+// Whatever then befalls the other servers, the keep time begins again, once they answer or are removed.
 play!("groups/rejoin-unseen", "3 servers: a join 20s; a seal 0; a leave; wait 14s~15s;
     [a cut 0 1h|down 0 1s|freeze 0 300ms~1350ms|down 0,1 2s]; a join 20s; a crash;
-    [wait 0s|wipe 2|reformat 2|abandon 2|abandon 2; add 2|drain 2; remove 2|down 2 15s]; expires after 2s");
+    [let T 2s|let T 2s; wipe 2|let T 7s; reformat 2|let T 2s; abandon 2|let T 2s; abandon 2; add 2|let T 2s; drain 2; remove 2|let T 17s; down 2 15s];
+    expires after $T");
 
-// The joiner may live on beside the silent servers, unless those are a minority.
+// The joiner may live on beside the silent servers.
 play!(
     "groups/rejoin-and-lose-the-others",
     "3 servers: a join 20s; a seal 0; a leave; wait 15s;
     [freeze 0 300ms~1350ms|a far 500ms; down 0 500ms; wait 1s~2s]; a join 20s; a crash;
-    [down 1 1h; expires after 1.5s|down 1,2 30s; expires after 32s]"
+    [down 1 1h; wait 30s; abandon 1; expires after 31.5s|down 1,2 30s; expires after 32s]"
 );
 
 play!(
     "groups/rejoin-and-lose-the-other",
     "2 servers: a join 20s; a seal 0; a leave; wait 15s;
-    freeze 0 300ms~1350ms; a join 20s; a crash; down 1 30s; expires after 2s"
+    freeze 0 300ms~1350ms; a join 20s; a crash; down 1 30s; wait 45s; expires after 32s"
 );
 
-// Another server stays down for good. The leader may change just before the dead member's lease runs out, or be
+// Another server stays down until it is removed. The leader may change just before the dead member's lease runs out, or be
 // away until its seats are free again.
 play!("groups/rejoin-beside-a-dead-server", "3 servers, steady: a join 20s; a seal 0; a leave; wait 14s~15s;
     [a cut 0 1h|down 0 1s|freeze 0 300ms~1350ms|down 0,1 2s]; a join 20s; a crash; down 2 1h;
-    [expires after 2s|wait 3.9s; leader killed 1s; expires after 2s|leader killed 40s; expires after 40s]");
+    [wait 45s|wait 3.9s; leader killed 1s; wait 41.1s|leader killed 40s; wait 45s]; abandon 2; expires after 47s");
 
 // Two joiners in turn reach one server each, and die.
 play!(

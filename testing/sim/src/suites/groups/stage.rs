@@ -15,7 +15,7 @@ use futures_util::future::{join_all, select};
 use keelring_protocol::Policy;
 use keelring_protocol::client::cache::{Handle, Refusal};
 use keelring_protocol::client::parcels::{Failure, Member, ParcelError};
-use keelring_protocol::layout::GroupId;
+use keelring_protocol::layout::{GroupId, Term};
 use keelring_verbs::Pending;
 
 use self::runner::Runner;
@@ -82,6 +82,9 @@ pub(super) fn perform(
             "seats" => scenario.geometry.seats = count,
             "slots" => scenario.geometry.parcel_slots = count,
             "s to a lease" => scenario.geometry.lease = Duration::from_secs(count.into()),
+            "s to a term" => {
+                scenario.term = Term::at_least(Duration::from_secs(count.into())).expect("a term")
+            }
             "disorder" => scenario.disorder = count.into(),
             "steady" => is_restless = false,
             "rdma" => scenario.rdma = true,

@@ -21,7 +21,7 @@ use crate::council::{Unanswered, within};
 use crate::layout::{ClientId, GroupId, HolderWord};
 use crate::map::Request;
 use crate::map::groups::{Attendance, Attended, Stay, digest};
-use crate::{Instant, ServerId, ServerSet, planted};
+use crate::{Instant, ServerId, planted};
 
 /// How often a member looks whether the leader can see it.
 const PERIOD: Duration = RENEWAL.saturating_mul(2);
@@ -61,8 +61,6 @@ pub(super) struct Clerk {
 struct Assurance {
     /// The servers on which the leader has seen our seats.
     seen_on: Vec<usize>,
-    /// The servers on which we could not renew our seats at the last look.
-    failing_on: ServerSet,
     /// How many adoptions the map had had. Wardens that adopt the pool again may have forgotten us.
     adoptions: u64,
     checked_at: Instant,
@@ -166,13 +164,7 @@ impl Groups {
         let is_valid = |&server: &usize| cache.is_valid(ServerId::new(server), self.now());
         let has_paused =
             self.now() > std::mem::replace(&mut assurance.checked_at, self.now()) + PAUSE;
-        // The leader may have found further seats since its reply, and takes the loss of any for our death.
-        let failing_on =
-            ServerSet::from_iter(self.sessions.pool().filter(|at| had_seat(at) && !is_valid(at)));
-        let known = std::mem::replace(&mut assurance.failing_on, failing_on);
-        let is_seen = !assurance.seen_on.is_empty()
-            && assurance.seen_on.iter().all(is_valid)
-            && (failing_on.without(known).is_empty() || planted!("later-seat-fails-unreported"));
+        let is_seen = !assurance.seen_on.is_empty() && assurance.seen_on.iter().all(is_valid);
         let is_remembered = assurance.adoptions == self.sessions.settings().adoptions();
         self.clerk.members.borrow().is_empty()
             || (is_seen && !has_paused || planted!("unseen-member-stays-silent"))

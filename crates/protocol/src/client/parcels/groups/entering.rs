@@ -113,7 +113,7 @@ impl Groups {
         }
     }
 
-    /// Fails unless a share is still live, and is not about to lapse.
+    /// Fails unless a share is still live.
     pub async fn expect_live(
         &self,
         member: &Member,
@@ -127,12 +127,7 @@ impl Groups {
             })
         };
         let word = self.sessions.on_server(share.server, until - self.now(), read).await?;
-        let mut is_live = word.is_some_and(|it| it.is(member.id, GroupState::Live));
-        if is_live && word.is_some_and(|it| it.is_shut) {
-            let copies = if share.has_singles { Copies::One } else { Copies::Two };
-            let now = self.enter(member, (share.server, copies), until).await?;
-            is_live = (now.format_id, now.place) == (share.format_id, share.place);
-        }
+        let is_live = word.is_some_and(|it| it.is(member.id, GroupState::Live));
         is_live.then_some(()).ok_or(ParcelError::GroupEnded { server: share.server }.into())
     }
 

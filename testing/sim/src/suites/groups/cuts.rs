@@ -1,0 +1,118 @@
+//! A group loses nothing while a member may be running on a silent server, and expires in time afterwards.
+
+// A cut leaves a member with some servers, and the wardens with the others.
+play!("groups/split", "[2 servers, steady: let C 1 D 0|3 servers, steady: let C 1,2 D 0|4 servers, steady: let C 1,2 D 0,3];
+    a join [4s|20s]; a seal 0; a seal 1; a alone 40s; a cut $C 40s; leader cut $D 40s; wait 35s; sealed 2; a read 0; wait 12s;
+    a list; a read 1; a seal 1; wait 30s; a tidy; a crash; expires");
+
+// The member dies behind the cut, just before that heals. Its keep time begins only then.
+play!(
+    "groups/death-behind-a-cut",
+    "3 servers, steady: a join 20s; a seal 0; let T [15s|60s];
+    a alone 1h; a cut 1,2 1h; leader cut 0 $T; wait $T; a crash; expires"
+);
+
+// The group has no share on the member's side, and the leader may change.
+play!("groups/split-from-all-shares", "3 servers, steady: a join 4s; a seal 1; a pair 1,2; a alone 40s; a cut 1,2 40s; leader cut 0 40s;
+    wait [1s|15s]; [wait 0s|leader killed 1s]; wait 50s; a list; a tidy; a crash; expires");
+
+// The member had no seat on the server that the cut leaves it, and takes one there.
+play!(
+    "groups/split-from-all-homes",
+    "5 servers, steady: a cut 0 20s; wait 18s; a join 4s; a seal 1; wait 2s;
+    a alone 40s; a cut 1,2,3,4 40s; leader cut 0 40s; wait 50s; a list; a tidy"
+);
+
+// A dead member's pages wait for the silent server. Its job's next run finds them all.
+play!("groups/death-beside-a-silent-share", "[2|3] servers, steady: a join 4s; a seal 0; a seal 1; a crash; leader cut 0 30s;
+    wait 29s; sealed 2; wait 1s; [lapsing; back 9s|b start now; b join 4s; wait 2s; b list; b seal 1; b tidy]");
+
+// The next run begins during the silence, perhaps under wardens with old disks, and its seals stay.
+play!("groups/restart-beside-a-silent-share", "3 servers, steady: a join 4s; a seal 0; a seal 1; wardens saved; a crash; down 0 25s;
+    let N [#8]; & wait 3s~15s then [b join 1h then b seal 1|wardens restored 1s]; wait 27s; b join 1h; b list; b tidy");
+
+// A member is absent, and then wakes up behind a cut that lasts for longer than its keep time, or than the wardens' memory of it.
+play!(
+    "groups/return-behind-a-cut",
+    "3 servers, steady: let T [40s|320s]; a join 20s; a seal 0; a seal 1; a pause 12s; wait 10s;
+    a alone $T; a cut 1,2 $T; leader cut 0 $T; wait $T; wait 10s; a list; a tidy"
+);
+
+// An absent member comes back, seals and stops again, and no leader can see any of that.
+play!("groups/unseen-return", "3 servers, steady: a join 30s; a seal 0; a pause 22s; wait 21.9s; a alone 1h;
+    [leader cut 0,1,2 20s|leader killed 20s|wardens pause 20s|a cut 1,2 1h; leader cut 0 20s]; wait 5s; a seal 0; a crash; c start now;
+    wait 29s; sealed 2; expires after 15s");
+
+// A member wakes up after over five minutes, and reaches no warden. The leader may not reach its server.
+play!(
+    "groups/late-return",
+    "3 servers, steady: a join 335s; a seal 0; a seal 1; a pause 315s; wait 314s; a alone 60s;
+    [wait 0s|a cut 1,2 60s; leader cut 0 60s]; wait 70s; a list"
+);
+
+// A member with a long lease loses one seat, and is paused. Its other seats stay.
+play!(
+    "groups/pause-beside-a-lost-seat",
+    "3 servers, 30 s to a term, steady: a join 4s; a seal 0; a seal 1; a cut 0 50s; wait 25s;
+    a pause 20s; wait 30s; a list"
+);
+
+// A job that leaves in good order waits for no server.
+play!(
+    "groups/departure-beside-a-silent-share",
+    "3 servers, steady: a join 4s; a seal 0; a pair 1,2; down 0 1h; a leave; expires"
+);
+
+// A member has lost a home long ago. That says nothing to a new leader, which cannot see its other homes.
+play!(
+    "groups/member-that-has-moved",
+    "5 servers, steady: a join 4s; b join 4s; b seal 4; b leave; a cut 2,3,4 1h; wait 20s;
+    a alone 60s; down 0,1 40s; leader killed 1s; wait 64s; b join 4s; b list"
+);
+
+// The cut lasts for longer than the wardens remember other absent clients.
+play!("groups/long-split", "3 servers, steady: a join 4s; a seal 0; a seal 1; a alone 320s; a cut 1,2 320s; leader cut 0 320s;
+    wait 330s; a list; a tidy");
+
+// The wardens replace the copy that is beside the member, so its parcel then lives only on their side.
+play!(
+    "groups/split-with-pairs",
+    "3 servers, steady: a join [4s|20s]; a pair 0,1; a alone 40s; a cut 1,2 40s; leader cut 0 40s;
+    wait 50s; a list; whole 60s"
+);
+
+// A server that has been dead for long keeps no later job's pairs.
+play!(
+    "groups/death-after-a-repair",
+    "3 servers, steady: a:other join 1h; a:other pair 0,1; down 0 90s; whole 20s; wait 5s;
+    b start; b join 4s; b pair 1,2; b crash; kept; wait 5s; living 2"
+);
+
+// A member that has lost its seats comes back and seals, at any moment, or while a tick is on its way.
+play!("groups/return-beside-a-silent-share", "3 servers, steady: a join 4s; a seal 0; a seal 1; let N [#20]; leader far 200ms from 1 for 20s; wait 4s;
+    down 0 25s; a alone 20s; a cut 2 20s; a cut 1 5s~8s; wait 5s; 2 times a may within 3s seal 1; wait 25s; a list");
+
+play!("groups/return-behind-a-tick", "3 servers, steady: a join 4s; a seal 0; a seal 1; wait 4s; down 0 25s;
+    a alone 7s; a cut 1,2 7s; wait 4s; & at point [#12] 4s then wait 4s; wait 3s; 2 times a may within 3s seal 1; wait 25s; a list");
+
+// A job dies together with a server, or after its pairs have been repaired. An operator's removal lets its keep time begin.
+play!("groups/death-beside-a-silent-twin", "3 servers, steady: a join 4s; a pair 0,1; [a crash; down 0 1h|down 0 1h; whole 20s; wait 5s; a crash];
+    wait 30s; b read; abandon 0; lapsing; wait 9s; sealed 0");
+
+// The leader is far from a server whose watchers are near.
+play!(
+    "groups/end-from-afar",
+    "3 servers, steady: a join 4s; a seal 1; leader far [200ms|300ms] from 1; wait 5s~6s; a close"
+);
+
+// A split meets singles, pairs, repairs and a drain on either side.
+play!("groups/split-with-moves", "4 servers, steady: a join 4s; a seal 0; a seal 3; a pair 0,1; a pair 1,2; a seal 1; let N [#4];
+    & wait 0s~40s then drain [0|1|2]; a alone 40s; a cut 1,2,3 40s; leader cut 0 40s; wait 50s; await; a list; whole 60s");
+
+// A drain moves a parcel off the server on which its member ran until just now.
+play!("groups/drain-after-a-split", "3 servers, steady: a join 60s; a seal 0; a seal 1; a:other join 1h; a:other seal 2*30;
+    a alone 1h; a cut 1,2 1h; leader cut 0 50s; wait 50s; a crash; drain 0; [wait 0s|remove 0]; wait 40s; b read 0");
+
+// A repair discards a root that has moved. Its first server lacks it too, which proves no free of the silent twin.
+play!("groups/discarded-guest", "3 servers, steady: a join 1h; a pair 0,1; drain 0; wait 5s; add 0; a exit; let N [#8]; damage 2 root; repair 2;
+    [wait 0s|drain 2; remove 2]; wait 20s; down 1 10s; b start; b may read; b may within 3s free; wait 12s; b read; risky");
