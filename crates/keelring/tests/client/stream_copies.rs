@@ -286,9 +286,12 @@ fn a_draining_server_keeps_its_copy_while_the_other_is_repaired() {
     admin::drain_server(&fixture.pool, 1).unwrap();
     assert_eq!(client.next_drain(TIMEOUT).unwrap(), Some(1));
     fixture.stop(0);
+    // Until server 0 counts as failed, the drain itself would move the copies.
+    std::thread::sleep(Duration::from_secs(12));
+    let lacking = PAGES + taken.len() as u64 - client.stats().servers[2].held;
+    let written = client.stats().writes.completed + lacking / (PAGES / CHUNKS as u64);
     drop(taken);
-    // The repair begins after 10 s of silence, when those pages have long gone.
-    eventually(|| (client.stats().servers[2].held < PAGES).then_some(()));
+    eventually(|| (client.stats().writes.completed >= written).then_some(()));
     await_held(&client, 2..3, PAGES);
     fixture.stop(1);
     assert_whole(&stream);

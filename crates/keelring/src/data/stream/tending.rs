@@ -107,7 +107,8 @@ impl Body {
         let home = self.target.home_for_all();
         for replica in replicas {
             let is_fit = |server: ServerId| {
-                (pass.goal == Goal::Repair || !sites.is_draining(server))
+                (pass.goal == Goal::Repair && !planted!("drain-stops-a-streams-repair")
+                    || !sites.is_draining(server))
                     && !pass.failed.contains(server.get())
                     && home.is_none_or(|home| home == server)
                     && kept.iter().all(|other| sites.are_apart(server, other.server()))
