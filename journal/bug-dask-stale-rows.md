@@ -11,3 +11,5 @@
 **Test.** `test_a_new_graph_sees_a_changed_source` in `dask_tests/test_reruns.py`.
 
 **The first fix was not enough.** An independent test of it found stale rows behind two shuffles in a row. The search stopped at the last barrier, which had a result. It now repeats until it uncovers no further shuffle.
+
+A second test found the same after `Future.retry()`, which submits no graph. A retry now ends those shuffles too, as `test_a_retry_sees_a_changed_source` checks.

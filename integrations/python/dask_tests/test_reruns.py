@@ -27,6 +27,19 @@ def test_a_new_graph_sees_a_changed_source(client: Client, columns: list[str]) -
     assert frame.compute().lot.sum() == len(ALL)
 
 
+def test_a_retry_sees_a_changed_source(client: Client) -> None:
+    def stamp(rows: pd.DataFrame) -> pd.DataFrame:
+        return rows.assign(lot=float(change.opened.is_set()))
+
+    change = Gate()
+    parts = mix(seeded().map_partitions(stamp, meta=META), "id").to_delayed()
+    job = client.compute(dask.delayed(lambda all: 1 / int(pd.concat(all).lot.sum()))(parts))
+    assert isinstance(job.exception(rig.PATIENCE_S), ZeroDivisionError)
+    change.opened.set()
+    job.retry()
+    assert job.result(rig.PATIENCE_S) == 1 / len(ALL)
+
+
 def joined() -> dd.DataFrame:
     source = seeded()
     other = source.map_partitions(lambda rows: rows[["id"]])

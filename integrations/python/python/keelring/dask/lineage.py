@@ -24,7 +24,7 @@ def behind(tasks: Iterable[TaskState]) -> set[TaskState]:
 
 def needed_for(tasks: Iterable[TaskState]) -> set[TaskState]:
     """The tasks and their inputs, back to those that have a result or are already under way."""
-    return _reach(tasks, lambda task: task.dependencies if task.state == "released" else ())
+    return _reach(tasks, lambda at: at.dependencies if at.state in ("released", "erred") else ())
 
 
 def behind_shuffles(scheduler: Scheduler) -> set[TaskState]:

@@ -5,7 +5,7 @@ import dataclasses
 import logging
 import time
 import uuid
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 
 from dask.typing import Key
@@ -56,6 +56,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
     def __init__(self, scheduler: Scheduler, pool: Pool) -> None:
         super().__init__(scheduler)
         scheduler.handlers.update(
+            retry=self._retry,
             shuffle_get_or_create=self._open_and_get,
             keelring_barrier=self._check_attempts,
             keelring_make_room=self._make_room,
@@ -103,9 +104,21 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
     def update_graph(
         self, scheduler: Scheduler, *, tasks: Iterable[Key], keys: Iterable[Key], **_: Any
     ) -> None:
-        # Dask would have dropped a finished shuffle, so a new graph must read the sources again.
+        self._end_finished_behind(keys)
+        # Without its scattered inputs, a shuffle that loses a parcel could not restart.
+        barriers = filter(None, map(scheduler.tasks.get, filter(id_from_key, tasks)))
+        if keys := {task.key for task in lineage.behind(barriers) if not task.run_spec}:
+            self._scattered |= keys
+            scheduler.client_desires_keys(keys, KEEPER)
+
+    def _retry(self, keys: Collection[Key], client: str | None = None) -> Any:
+        self._end_finished_behind(keys)
+        return self.scheduler.stimulus_retry(keys, client)
+
+    def _end_finished_behind(self, keys: Iterable[Key]) -> None:
+        # Dask would have dropped a finished shuffle, so these tasks must read the sources again.
         # Each shuffle that ends here can uncover an earlier one.
-        wanted = [scheduler.tasks[key] for key in keys]
+        wanted = [self.scheduler.tasks[key] for key in keys]
         seen: set[TaskState] = set()
         while needed := lineage.needed_for(wanted) - seen:
             seen |= needed
@@ -113,11 +126,6 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
                 if (id := id_from_key(task.key)) and not task.waiters:
                     self._promised.pop(id, None)
                     self._let_go([task.key])
-        # Without its scattered inputs, a shuffle that loses a parcel could not restart.
-        barriers = filter(None, map(scheduler.tasks.get, filter(id_from_key, tasks)))
-        if keys := {task.key for task in lineage.behind(barriers) if not task.run_spec}:
-            self._scattered |= keys
-            scheduler.client_desires_keys(keys, KEEPER)
 
     async def _open_and_get(self, shuffle_id: str, key: Key, worker: str) -> Any:
         def is_new() -> bool:
