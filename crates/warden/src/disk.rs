@@ -8,11 +8,16 @@ use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
+use keelring_protocol::{Instant, planted};
 use redb::{Database, DatabaseError, ReadableTable, TableDefinition};
 use tokio::sync::oneshot;
 
-use crate::host::{host, spawn};
+use crate::host::{host, now, spawn};
+
+/// A sync that has lasted for so long hangs. An idle disk is tried after as long.
+const SYNC_MAX: Duration = Duration::from_secs(5);
 
 pub const ROWS: TableDefinition<u64, &[u8]> = TableDefinition::new("rows");
 
@@ -101,6 +106,8 @@ pub struct Disk {
     file: Arc<File>,
     queue: RefCell<Vec<(Vec<Change>, OnSync)>>,
     is_syncing: Cell<bool>,
+    /// When the last sync began.
+    tried_at: Cell<Instant>,
     failure: RefCell<Option<String>>,
 }
 
@@ -122,7 +129,8 @@ impl Disk {
         });
         let rows = reading.await?;
         let (queue, is_syncing, failure) = Default::default();
-        Ok((Rc::new(Disk { file: file.clone(), queue, is_syncing, failure }), rows))
+        let (file, tried_at) = (file.clone(), now().into());
+        Ok((Rc::new(Disk { file, queue, is_syncing, tried_at, failure }), rows))
     }
 
     /// Makes these changes, all or none, and then calls `on_sync`.
@@ -133,6 +141,7 @@ impl Disk {
     ) {
         self.queue.borrow_mut().push((changes, Box::new(on_sync)));
         if !self.is_syncing.replace(true) {
+            self.tried_at.set(now());
             drop(spawn(self.clone().drain()));
         }
     }
@@ -149,6 +158,22 @@ impl Disk {
         self.failure.borrow().clone().map_or(Ok(()), |why| Err(io::Error::other(why)))
     }
 
+    /// Whether a sync is overdue. Its warden then keeps silent, so that the others do without it.
+    pub fn hangs(&self) -> bool {
+        self.is_syncing.get() && self.is_untried() && !planted!("hung-disk-counts-as-up")
+    }
+
+    /// Tries a disk that has been idle, so that a hang shows before its warden is needed.
+    pub fn probe(self: &Rc<Self>) {
+        if !self.is_syncing.get() && self.is_untried() && !planted!("idle-disk-is-never-tried") {
+            self.submit(Vec::new(), drop);
+        }
+    }
+
+    fn is_untried(&self) -> bool {
+        now() - self.tried_at.get() > SYNC_MAX
+    }
+
     /// Refuses every change that has not begun, so that none lands among the next run's.
     pub fn close(&self) {
         self.failure.borrow_mut().get_or_insert("the run has ended".into());
@@ -156,6 +181,7 @@ impl Disk {
 
     async fn drain(self: Rc<Self>) {
         while !self.queue.borrow().is_empty() {
+            self.tried_at.set(now());
             let (changes, waiting): (Vec<_>, Vec<_>) = self.queue.take().into_iter().unzip();
             let writing = self.file.offload(|_, database| {
                 let database = database.as_ref().ok_or(redb::Error::DatabaseClosed)?;
@@ -163,7 +189,7 @@ impl Disk {
             });
             if self.check().is_ok()
                 && let Err(error) = writing.await
-                && !keelring_protocol::planted!("warden-ignores-a-failed-write")
+                && !planted!("warden-ignores-a-failed-write")
             {
                 self.failure.replace(Some(error.to_string()));
             }

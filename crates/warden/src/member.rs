@@ -23,7 +23,8 @@ pub struct Member {
 
 impl Member {
     pub async fn start(run: RunId, config: Arc<Config>, store: Store) -> io::Result<Member> {
-        let raft = Raft::new(run, config, Network(store.era), store.clone(), store.clone()).await;
+        let network = Network { era: store.era, disk: store.disk.clone() };
+        let raft = Raft::new(run, config, network, store.clone(), store.clone()).await;
         Ok(Member { raft: raft.map_err(|why| io::Error::other(why.to_string()))?, store })
     }
 

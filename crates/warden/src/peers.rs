@@ -1,6 +1,7 @@
 //! What wardens say to each other.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use futures_util::future::join_all;
 use keelring_protocol::council::roll::Card;
@@ -15,6 +16,7 @@ use openraft::{AnyError, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::disk::Disk;
 use crate::host::{host, within};
 use crate::raft::{RunId, SNAPSHOT_PATIENCE, Snapshot, SnapshotMeta, Types, Vote};
 use crate::record::{Candidates, Era, Tip};
@@ -88,10 +90,15 @@ pub async fn survey(addresses: &BTreeSet<String>, message: &Message) -> Vec<Stat
 }
 
 /// The library's network, within one era.
-pub struct Network(pub Era);
+#[derive(Clone)]
+pub struct Network {
+    pub era: Era,
+    /// Nothing is sent while this hangs.
+    pub disk: Rc<Disk>,
+}
 
 pub struct Peer {
-    era: Era,
+    network: Network,
     run: RunId,
     address: String,
 }
@@ -100,7 +107,9 @@ type Sent<T> = Result<T, RPCError<Types>>;
 
 impl Peer {
     async fn send<T: DeserializeOwned>(&self, message: RaftMessage) -> Sent<T> {
-        let reply = ask(&self.address, &Message::Raft(self.run, self.era, message)).await;
+        let message = Message::Raft(self.run, self.network.era, message);
+        let reply =
+            if self.network.disk.hangs() { None } else { ask(&self.address, &message).await };
         reply.ok_or_else(|| Unreachable::new(&AnyError::error("no answer")).into())
     }
 }
@@ -109,7 +118,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Peer;
 
     async fn new_client(&mut self, run: RunId, card: &Card) -> Peer {
-        Peer { era: self.0, run, address: card.address.clone() }
+        Peer { network: self.clone(), run, address: card.address.clone() }
     }
 }
 

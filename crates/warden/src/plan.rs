@@ -14,10 +14,6 @@ const VOTERS_MAX: usize = 5;
 /// After this long a silence, a standby is forgotten, or takes the place of a voter.
 const REPLACE_AFTER: Duration = Duration::from_secs(10);
 
-/// After this long a silence, a voter is dropped although nobody can take its place. That leaves
-/// fewer copies of each commit, but no cold start has to wait for it.
-const DROP_AFTER: Duration = Duration::from_secs(60);
-
 /// How many of so many wardens vote. An even number would survive no more failures than one fewer.
 pub fn voter_count(wardens: usize) -> usize {
     let most = wardens.clamp(1, VOTERS_MAX);
@@ -65,6 +61,7 @@ pub struct Plan {
 
 /// `may_vote` says which of the standbys can be chosen.
 pub fn plan(leader: RunId, members: &[Seen], may_vote: impl Fn(&Seen) -> bool) -> Plan {
+    const SILENT: u8 = 3;
     let standbys = || members.iter().filter(|it| !it.votes && it.is_up && may_vote(it));
     let succeeds = |standby: &Seen, voter: &Seen| {
         voter.votes && !voter.is_up && is_same_warden(&standby.card, &voter.card)
@@ -74,14 +71,18 @@ pub fn plan(leader: RunId, members: &[Seen], may_vote: impl Fn(&Seen) -> bool) -
         _ if voter.run == leader => Some((0, voter)),
         _ if voter.is_struck || standbys().any(|standby| succeeds(standby, voter)) => None,
         silence if silence < REPLACE_AFTER || keeps_all => Some((1, voter)),
-        silence => (silence < DROP_AFTER).then_some((3, voter)),
+        _ => Some((SILENT, voter)),
     });
     let newcomers = standbys().map(|standby| {
         (if members.iter().any(|voter| succeeds(standby, voter)) { 1 } else { 2 }, standby)
     });
     let mut ranked = Vec::from_iter(voters.chain(newcomers));
     ranked.sort_by_key(|(rank, member)| (*rank, member.silence));
-    ranked.truncate(voter_count(ranked.len()));
+    // Only an operator lowers the number of voters. With fewer, the return of a silent one would not
+    // make up for the next failure.
+    let seats = members.iter().filter(|it| it.votes && !planted!("silence-lowers-the-voters"));
+    let heard = ranked.iter().filter(|(rank, _)| *rank < SILENT).count();
+    ranked.truncate(voter_count(seats.count().clamp(heard, ranked.len())));
     let is_gone =
         |it: &&Seen| !it.votes && (it.has_ended || it.is_struck || it.silence >= REPLACE_AFTER);
     Plan {

@@ -128,6 +128,9 @@ impl Replica {
     /// What this warden says of itself.
     pub fn report(&self) -> Report {
         let run = self.run.borrow();
+        if run.as_ref().is_some_and(|run| run.disk.hangs()) {
+            return Report::Waits("its disk does not answer".into());
+        }
         let leader = self.leader.borrow().upgrade().filter(|leader| leader.check().is_ok());
         match (run.as_ref().and_then(|run| Some((run.member()?, &run.card))), leader) {
             (Some(_), Some(leader)) => Report::Leads(leader.standings()),

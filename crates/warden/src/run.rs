@@ -28,7 +28,7 @@ pub struct Run {
     id: Cell<RunId>,
     config: Arc<Config>,
     machine: Rc<dyn Machine>,
-    disk: Rc<Disk>,
+    pub disk: Rc<Disk>,
     record: Rc<RefCell<Record>>,
     /// This is set a moment before `member`.
     era: OnceCell<Era>,
@@ -72,6 +72,7 @@ impl Run {
     /// Fails if the disk or Raft has.
     pub async fn check(&self) -> io::Result<()> {
         self.disk.check()?;
+        self.disk.probe();
         let Some(member) = self.member() else { return Ok(()) };
         let outcome = member.raft.is_initialized().await;
         outcome.map(drop).map_err(|why| io::Error::other(why.to_string()))
@@ -95,6 +96,7 @@ impl Run {
     /// Answers another warden, or refuses to.
     pub async fn answer(&self, message: Message) -> Option<Vec<u8>> {
         match message {
+            _ if self.disk.hangs() => None,
             Message::Status => Some(encode(&self.status())),
             Message::Promise(candidate, era) => {
                 self.promise(candidate, era).await.map(|()| encode(&self.status()))

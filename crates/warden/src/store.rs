@@ -29,8 +29,8 @@ pub struct Contents {
     pub era: Era,
     /// Whether the disk has everything that was committed before this run was admitted.
     pub has_caught_up: Cell<bool>,
+    pub disk: Rc<Disk>,
     run: RunId,
-    disk: Rc<Disk>,
     record: Rc<RefCell<Record>>,
     vote: Cell<Option<Vote>>,
     log: RefCell<BTreeMap<u64, Entry>>,

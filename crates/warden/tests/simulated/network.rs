@@ -19,7 +19,7 @@ pub struct Process {
     pub life: Rc<Life>,
     /// For how long the clock has stood still.
     pub lag: Rc<Cell<Time>>,
-    disk_busy_until: Rc<Cell<Time>>,
+    pub disk_busy_until: Rc<Cell<Time>>,
 }
 
 impl Process {

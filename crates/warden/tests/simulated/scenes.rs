@@ -255,7 +255,9 @@ pub async fn a_warden_waits_for_a_candidate_that_it_has_promised(world: Rc<World
     world.settle(0..2).await;
 }
 
-pub async fn the_leader_replaces_a_voter_that_is_gone_and_at_last_drops_one(world: Rc<World>) {
+pub async fn the_leader_replaces_a_voter_that_is_gone_and_drops_one_only_by_order(
+    world: Rc<World>,
+) {
     let first = world.settle(0..3).await;
     world.settle(0..4).await;
     let [second, third] = others(first);
@@ -263,11 +265,39 @@ pub async fn the_leader_replaces_a_voter_that_is_gone_and_at_last_drops_one(worl
     world.settle([second, third, 3]).await;
     world.kill(second);
     world.clients_rest.set(true);
-    world.sleep(ms(50_000)).await;
+    world.sleep(ms(90_000)).await;
     assert_eq!(world.voters(), 3);
+    world.remove(&[world.address(second)], false).await.unwrap();
     world.settle([third, 3]).await;
     restart(&world, [third, 3]);
     world.settle([third, 3]).await;
+    world.settle(0..4).await;
+}
+
+pub async fn a_voter_that_was_away_for_long_makes_up_for_the_leader(world: Rc<World>) {
+    let leader = world.settle(0..3).await;
+    world.freeze(others(leader)[0], ms(70_000));
+    world.sleep(ms(69_900)).await;
+    world.kill(leader);
+    world.sleep(ms(100)).await;
+    world.next_commit().await;
+    world.settle(0..3).await;
+}
+
+pub async fn a_standby_replaces_a_voter_whose_disk_hangs(world: Rc<World>) {
+    world.settle(0..3).await;
+    world.settle(0..4).await;
+    let hung = world.pick(3);
+    world.clients_rest.set(world.below(2) == 0);
+    world.sleep(ms(500)).await;
+    world.hang_disk(hung, ms(100_000));
+    world.sleep(ms(30_000)).await;
+    assert!(matches!(world.reports()[&hung], Report::Waits(_)));
+    world.kill(others(hung)[0]);
+    world.sleep(ms(100)).await;
+    world.clients_rest.set(false);
+    world.next_commit().await;
+    world.sleep(ms(70_000)).await;
     world.settle(0..4).await;
 }
 

@@ -265,6 +265,12 @@ impl World {
         }
     }
 
+    pub fn hang_disk(&self, machine: usize, span: Duration) {
+        if let Some((process, _)) = &self.machines[machine].borrow().running {
+            process.disk_busy_until.set(self.executor.now() + span);
+        }
+    }
+
     /// What `keelring warden remove` does.
     pub async fn remove(
         self: &Rc<Self>,
