@@ -153,6 +153,11 @@ impl Disk {
         receiver.await.map_err(io::Error::other)?
     }
 
+    /// Waits until all earlier changes are on the disk.
+    pub async fn flush(self: &Rc<Self>) -> io::Result<()> {
+        if self.is_syncing.get() { self.write(Vec::new()).await } else { self.check() }
+    }
+
     /// Fails if a change has.
     pub fn check(&self) -> io::Result<()> {
         self.failure.borrow().clone().map_or(Ok(()), |why| Err(io::Error::other(why)))

@@ -150,7 +150,8 @@ impl RaftLogStorage<Types> for Store {
 
     async fn save_vote(&mut self, vote: &Vote) -> Result<()> {
         self.vote.set(Some(*vote));
-        Ok(())
+        // Once this returns, the library takes every earlier entry for stored, and acknowledges it.
+        if planted!("vote-overtakes-an-append") { Ok(()) } else { self.disk.flush().await }
     }
 
     async fn append<I: IntoIterator<Item = Entry>>(

@@ -301,6 +301,21 @@ pub async fn a_standby_replaces_a_voter_whose_disk_hangs(world: Rc<World>) {
     world.settle(0..4).await;
 }
 
+/// The leader hands over, so the followers' votes change while their disks are busy with its entries.
+pub async fn a_new_vote_acknowledges_no_entry_before_its_sync(world: Rc<World>) {
+    let (leader, caller) = (world.settle(0..3).await, world.caller());
+    let question = world.witness.borrow_mut().question(false);
+    assert!(world.ask(&caller, question, ms(1000)).await);
+    world.clients_rest.set(true);
+    world.cut([Warden(leader)], world.servers().last());
+    world.nap(4000).await;
+    others(leader).into_iter().for_each(|machine| world.hang_disk(machine, ms(4000)));
+    let question = world.witness.borrow_mut().question(true);
+    assert!(!world.ask(&caller, question, ms(3000)).await, "a commit is on one disk");
+    world.heal();
+    world.settle(0..3).await;
+}
+
 pub async fn a_voter_that_was_replaced_behind_a_cut_enrols_again(world: Rc<World>) {
     world.settle(0..3).await;
     world.settle(0..4).await;
