@@ -95,7 +95,8 @@ fn is_damage(error: &redb::Error) -> bool {
     use io::ErrorKind::{InvalidData, UnexpectedEof};
     match error {
         redb::Error::Io(error) => matches!(error.kind(), InvalidData | UnexpectedEof),
-        other => matches!(other, redb::Error::Corrupted(_)),
+        // No warden has written an older format of `redb`, which reads that number before its checksum.
+        other => matches!(other, redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(1 | 2)),
     }
 }
 

@@ -24,6 +24,9 @@ pub trait Host {
 
     /// Runs work that waits for the disk, after all earlier such work, and not on this thread.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
+
+    /// Hears the state that an earlier run has left on the disk. It may be old, or never have been committed.
+    fn recall(&self, _state: &[u8]) {}
 }
 
 thread_local!(static HOST: RefCell<Option<Rc<dyn Host>>> = const { RefCell::new(None) });

@@ -45,6 +45,7 @@ impl Run {
     ) -> io::Result<Run> {
         let (disk, rows) = Disk::open(file).await?;
         let record = Record::inherit(&disk, rows, card.id, &*machine.blank()).await?;
+        record.legacy.iter().for_each(|legacy| host().recall(&legacy.state));
         Ok(Run {
             card: Card { id: record.id, ..card.clone() },
             id: Cell::new(random()),

@@ -2,12 +2,18 @@
 
 use std::net::Ipv4Addr;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
 use keelring::{Options, Pool, Warden};
+use keelring_protocol::map::Map;
+use keelring_protocol::planted;
 
-use crate::office;
+use crate::office::{self, State};
 use crate::os::{Error, Place, Running};
+
+/// For so long after a start, the servers may show a later map than the one on the warden's disk.
+const TRUST_DISK_AFTER: Duration = Duration::from_secs(5);
 
 /// Lets a warden that is reclaiming take part in the pool's decisions too.
 ///
@@ -15,8 +21,19 @@ use crate::os::{Error, Place, Running};
 ///
 /// Fails as [`Running::start`] does. The warden goes on reclaiming.
 pub fn enrol(reclaimer: Arc<Warden>, place: &Place) -> Result<Running, Error> {
-    let informant = reclaimer.clone();
-    Running::start(place, move || informant.pool(), move |term| office::open(&reclaimer, term))
+    let (informant, began) = (reclaimer.clone(), Instant::now());
+    let logged = Arc::<Mutex<Map>>::default();
+    let recalled = logged.clone();
+    let pool = move || {
+        if began.elapsed() < TRUST_DISK_AFTER || planted!("power-cut-leaves-only-the-file") {
+            return informant.pool();
+        }
+        informant.pool_or(&logged.lock().unwrap_or_else(PoisonError::into_inner))
+    };
+    let recall = move |state: State| {
+        recalled.lock().unwrap_or_else(PoisonError::into_inner).clone_from(state.map());
+    };
+    Running::start(place, pool, recall, move |term| office::open(&reclaimer, term))
 }
 
 /// Starts a whole warden on threads of this process, for a pool whose clients are on this machine.

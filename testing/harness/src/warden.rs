@@ -32,7 +32,7 @@ impl Warden {
             followed.clone()
         };
         let open = move |term| Rc::new(Leader::new(term, surroundings(&file))) as _;
-        Warden { running: Some(Running::start(&place, current, open).unwrap()), dir }
+        Warden { running: Some(Running::start(&place, current, drop, open).unwrap()), dir }
     }
 
     /// Stops the warden. Its directory stays, and the servers go on listing it.

@@ -93,6 +93,11 @@ fn a_lone_warden_leads_again_after_its_log_is_lost_or_damaged() {
     std::fs::write(&log, [0x5a; 9000]).unwrap();
     lead();
     assert_eq!(std::fs::read(log.with_extension("damaged")).unwrap(), [0x5a; 9000]);
+    // This bit makes the file pass for one of an older database.
+    let mut flipped = std::fs::read(&log).unwrap();
+    flipped[64] ^= 1;
+    std::fs::write(&log, flipped).unwrap();
+    lead();
 }
 
 #[test]
@@ -130,6 +135,30 @@ fn a_warden_on_an_old_disk_reads_the_maps_of_nodes_that_wait_for_it() {
     succeeds(&file, "server rack 0 east");
     let limits = succeeds(&file, "limit");
     assert!(limits.contains("222"), "{limits}");
+}
+
+#[test]
+fn after_a_power_cut_a_warden_counts_the_servers_of_its_log_and_not_of_its_file() {
+    let site = Site::new("tide", 3, &[], Transport::Tcp, 0).unwrap();
+    let file = site.pool_file();
+    let first_file = file.with_file_name("first.toml");
+    std::fs::copy(&file, &first_file).unwrap();
+    let node = |server| {
+        let region = site.region(server);
+        let line = format!("memnode --server {server} --size 8MiB --region {}", region.display());
+        start(command(&file, &line)).0
+    };
+    let nodes = [0, 1, 2].map(node);
+    succeeds(&file, "format --seats 16");
+    let leader = warden(&first_file);
+    for server in [1, 2] {
+        succeeds(&file, &format!("server drain {server}"));
+        succeeds(&file, &format!("server remove {server} --wait-s 20"));
+    }
+    drop((leader, nodes));
+    std::fs::remove_file(site.region(0)).unwrap();
+    let _running = (node(0), warden(&first_file));
+    eventually(|| admin::geometry(&site.pool, 0).ok());
 }
 
 #[test]

@@ -49,8 +49,10 @@ pub enum Error {
     /// The address cannot be bound.
     #[error("cannot listen on {0}: {1}; choose another address with --listen")]
     Listen(SocketAddr, io::Error),
-    /// No server's address can be looked up or routed to, so the warden cannot tell its own.
-    #[error("this machine has no route to any server; give the warden's address with --listen")]
+    /// No other machine's server can be looked up or routed to, so the warden cannot tell its own.
+    #[error(
+        "this machine has no route to any server on another; give the warden's address with --listen"
+    )]
     NoRoute,
     /// The advertised address is malformed.
     #[error("--advertise {0:?} must be written as host:port, in {ADDRESS_LEN_MAX} bytes")]
@@ -139,7 +141,7 @@ impl Home {
         let listener = match place.listen {
             Some(address) => bind(address)?,
             None => {
-                let ip = own_ip(pool)?;
+                let ip = own_ip(&pool.servers)?;
                 let spares = (0..16).map(|attempt| {
                     SPARE_PORTS.start
                         + (hash(&[path, &[attempt]]) % SPARE_PORTS.len() as u64) as u16
@@ -151,7 +153,7 @@ impl Home {
         };
         let mut local = listener.local_addr()?;
         if local.ip().is_unspecified() && place.advertise.is_none() {
-            local.set_ip(own_ip(pool)?);
+            local.set_ip(own_ip(&pool.servers)?);
         }
         let address = place.advertise.clone().unwrap_or_else(|| local.to_string());
         let parts = address.rsplit_once(':').filter(|_| is_address(&address));
@@ -184,20 +186,21 @@ pub fn is_address(text: &str) -> bool {
 
 /// The address from which this machine reaches the servers. It is a loopback address only if all
 /// of theirs are. Connecting a UDP socket sends nothing.
-fn own_ip(pool: &Pool) -> Result<IpAddr, Error> {
+fn own_ip(servers: &[String]) -> Result<IpAddr, Error> {
     let source = |server: SocketAddr| {
         let socket = UdpSocket::bind(if server.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
         socket.connect(server).and_then(|()| socket.local_addr()).ok().map(|local| local.ip())
     };
-    let servers = pool.servers.iter().filter_map(|it| it.to_socket_addrs().ok()).flatten();
-    let mut found = Err(Error::NoRoute);
-    for ip in servers.filter_map(source) {
-        if !ip.is_loopback() {
-            return Ok(ip);
+    let mut are_all_local = true;
+    for server in servers.iter().filter(|it| !it.is_empty()) {
+        let sources = server.to_socket_addrs().into_iter().flatten().filter_map(source);
+        match sources.min_by_key(IpAddr::is_loopback) {
+            Some(ip) if !ip.is_loopback() => return Ok(ip),
+            // The network may not be up yet.
+            found => are_all_local &= found.is_some(),
         }
-        found = Ok(Ipv4Addr::LOCALHOST.into());
     }
-    found
+    are_all_local.then_some(Ipv4Addr::LOCALHOST.into()).ok_or(Error::NoRoute)
 }
 
 impl Medium for Home {
@@ -209,5 +212,18 @@ impl Medium for Home {
 
     fn set_aside(&self) -> io::Result<()> {
         fs::rename(&self.file, self.file.with_extension("damaged"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loopback_is_chosen_only_if_every_server_is_known_to_be_there() {
+        let own_ip_beside = |other: &str| own_ip(&["127.0.0.1:7400".into(), other.into()]);
+        assert!(own_ip_beside("").unwrap().is_loopback());
+        // This fails as a name does while the network is down, but without a lookup.
+        assert!(matches!(own_ip_beside("no port"), Err(Error::NoRoute)));
     }
 }

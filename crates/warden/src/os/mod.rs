@@ -13,7 +13,7 @@ use std::thread::{self, JoinHandle};
 
 use keelring::Pool;
 use keelring::parts::{PoolReach, outrank_workers, run_event_loop};
-use keelring_protocol::council::{Leadership, Office, Reach, Replicated};
+use keelring_protocol::council::{Leadership, Office, Reach, Replicated, decode};
 use keelring_verbs::Pending;
 use tokio::sync::oneshot;
 
@@ -25,12 +25,13 @@ use listener::Listener;
 
 const SNAPSHOT_EVERY: u64 = 5000;
 
-struct Process {
+struct Process<R> {
     reach: PoolReach,
     disk: mpsc::Sender<Box<dyn FnOnce() + Send>>,
+    recall: R,
 }
 
-impl Host for Process {
+impl<R: Fn(&[u8])> Host for Process<R> {
     fn reach(&self) -> &dyn Reach {
         &self.reach
     }
@@ -41,6 +42,10 @@ impl Host for Process {
 
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         _ = self.disk.send(work);
+    }
+
+    fn recall(&self, state: &[u8]) {
+        (self.recall)(state);
     }
 }
 
@@ -58,6 +63,7 @@ pub struct Running {
 impl Running {
     /// Starts the warden, and does not wait for a leader. `pool` gives the pool with its servers as
     /// they are at the time. `open_office` is called on Raft's thread whenever this warden begins to lead.
+    /// `recall` hears the state that each run finds on the disk.
     ///
     /// # Errors
     ///
@@ -65,6 +71,7 @@ impl Running {
     pub fn start<S: Replicated>(
         place: &Place,
         pool: impl Fn() -> Pool + Send + 'static,
+        recall: impl Fn(S) + Send + 'static,
         open_office: impl Fn(Rc<dyn Leadership<S>>) -> Rc<dyn Office> + Send + 'static,
     ) -> Result<Running, Error> {
         let first = pool();
@@ -89,7 +96,8 @@ impl Running {
                 }
                 now
             };
-            let process = Rc::new(Process { reach: PoolReach::new(pool), disk });
+            let recall = move |state: &[u8]| _ = decode(state).map(&recall);
+            let process = Rc::new(Process { reach: PoolReach::new(pool), disk, recall });
             let setup = Setup { card, medium: Box::new(home), snapshot_every: SNAPSHOT_EVERY };
             let outcome = run_event_loop(hosted(process, async {
                 let replica = Replica::new(setup, open_office);

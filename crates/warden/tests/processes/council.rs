@@ -24,6 +24,7 @@ pub fn clerk(pool: &Pool, dir: &Path, address: &str) -> Running {
     Running::start(
         &place,
         move || pool.clone(),
+        drop,
         move |leadership| Rc::new(Clerk { leadership, duties: duties() }),
     )
     .unwrap()
