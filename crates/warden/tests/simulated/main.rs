@@ -65,7 +65,7 @@ scenes! {
     the_leader_replaces_a_voter_that_is_gone_and_drops_one_only_by_order: 8,
     a_voter_that_was_away_for_long_makes_up_for_the_leader: 4,
     a_standby_replaces_a_voter_whose_disk_hangs: 8,
-    a_new_vote_acknowledges_no_entry_before_its_sync: 32,
+    a_new_vote_acknowledges_no_entry_before_its_sync: 8,
     a_voter_that_was_replaced_behind_a_cut_enrols_again: 8,
     one_command_removes_most_voters_and_keeps_the_history: 8,
     a_forced_removal_does_without_most_servers: 8,

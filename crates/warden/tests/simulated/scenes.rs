@@ -1,11 +1,12 @@
 //! Scenes that aim at one rule each.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use keelring_executor::ms;
-use keelring_protocol::council::{NotRemoved, Report, Unanswered, encode};
-use keelring_warden::has_its_place;
+use keelring_protocol::council::{NotRemoved, Report, Request, Unanswered, decode, encode};
+use keelring_warden::{Host, has_its_place, hosted};
 
 use crate::world::Party::{Client, Server, Warden};
 use crate::world::World;
@@ -301,18 +302,29 @@ pub async fn a_standby_replaces_a_voter_whose_disk_hangs(world: Rc<World>) {
     world.settle(0..4).await;
 }
 
-/// The leader hands over, so the followers' votes change while their disks are busy with its entries.
+/// The leader stands still, so the followers vote while their disks are busy with its last entry.
+/// It gets their replies, but not their requests.
 pub async fn a_new_vote_acknowledges_no_entry_before_its_sync(world: Rc<World>) {
-    let (leader, caller) = (world.settle(0..3).await, world.caller());
-    let question = world.witness.borrow_mut().question(false);
-    assert!(world.ask(&caller, question, ms(1000)).await);
+    let leader = world.settle(0..3).await;
     world.clients_rest.set(true);
-    world.cut([Warden(leader)], world.servers().last());
-    world.nap(4000).await;
-    others(leader).into_iter().for_each(|machine| world.hang_disk(machine, ms(4000)));
+    world.sleep(ms(500)).await;
+    others(leader).into_iter().for_each(|machine| world.hang_disk(machine, ms(4500)));
     let question = world.witness.borrow_mut().question(true);
-    assert!(!world.ask(&caller, question, ms(3000)).await, "a commit is on one disk");
-    world.heal();
+    let request = encode(&Request::Call(&encode(&question)));
+    let (process, replica) = world.machines[leader].borrow().running.clone().unwrap();
+    let (answer, began) = (Rc::new(Cell::new(None)), world.executor.now());
+    let noted = answer.clone();
+    process.spawn(Box::pin(hosted(process.clone(), async move {
+        noted.set(decode::<Option<Vec<u8>>>(&replica.serve(&request).await).unwrap());
+    })));
+    world.sleep(ms(30)).await;
+    world.machines[leader].borrow_mut().port += 1;
+    world.freeze(leader, ms(3000));
+    world.sleep(ms(2999)).await;
+    process.lag.set(ms(2999));
+    world.executor.sleep_until(began + ms(4400)).await;
+    assert!(answer.take().is_none(), "a commit is on one disk");
+    world.machines[leader].borrow_mut().port -= 1;
     world.settle(0..3).await;
 }
 
