@@ -7,7 +7,7 @@ use keelring_executor::{Time, ms};
 
 use crate::world::{MACHINES, Party, World};
 
-/// Less than the time after which a leader drops a voter by itself, and so has fewer copies.
+/// How long the faults go on.
 const LENGTH: Time = ms(50_000);
 
 /// What a leader has reported for so long is no leftover from before a fault.
