@@ -29,7 +29,7 @@ The checker first stated these three as limits in the manual. A second reader mo
 - **`Gone`, and then read.** The scene `pairs/reads-while-a-group-ends` confirms the inferred cause, for a close and for an expiry. In each case the leader is cut off from one server, so the group ends there last.
   The bug needs a third condition: the reader cannot promptly reach the copy that is left. [It then takes the missing root for a free](../../crates/protocol/src/client/parcels/lookup.rs), since a free marks both roots first. A group's end does not.
   All of 40 such seeds failed. All of 200 passed that had one copy, or a reader that reaches both servers.
-- **The blank node.** In [its test](../../testing/known-issues/blank_stop.py), it is still out after 25 s. When we ran the same steps in the old IPC namespace, the wardens formatted it.
+- **The blank node.** In its test, before [the fix](../bug-current-region-stayed-out.md), it is still out after 25 s. When we ran the same steps in the old IPC namespace, the wardens formatted it.
 - **The stream's read.** The manual of 325c1a76 said of parcels and streams that the `deadline` is "how long a call may take in all", and the C header still says so. So this breaks a promise.
   In [its test](../../testing/known-issues/long_stream_read.py), a read of 64 MiB succeeds after 5 s, with a deadline of 2 s. It is no regression, since that commit's reader also began a deadline for each chunk.
 

@@ -43,6 +43,8 @@ spec:
           image: keelring
           args: [memnode, --region=/var/lib/keelring/region, --size=4GiB, "--listen=0.0.0.0:7400"]
           env:
+            # This lets the wardens format a new pod. Delete it if you give the region a volume that outlives the pod.
+            - { name: KEELRING_ENDS_WITH_POD, value: /etc/pod/uid }
             - name: KEELRING_NEVER_RESTORED
               valueFrom:
                 secretKeyRef: { name: keelring, key: never-restored, optional: true }
@@ -67,11 +69,15 @@ spec:
           volumeMounts:
             - { name: pool, mountPath: /etc/keelring, readOnly: true }
             - { name: region, mountPath: /var/lib/keelring }
+            - { name: pod, mountPath: /etc/pod, readOnly: true }
       volumes:
         - name: pool
           secret: { secretName: keelring }
         - name: region
           emptyDir: { medium: Memory, sizeLimit: 4160Mi }
+        - name: pod
+          downwardAPI:
+            items: [{ path: uid, fieldRef: { fieldPath: metadata.uid } }]
 ---
 # Evicting a node's pod destroys its pages, so a drain of its machine waits for you.
 apiVersion: policy/v1

@@ -41,7 +41,7 @@ class Pod:
     def create(self, secret: dict[str, str]) -> None:
         self.env = {"PATH": os.environ["PATH"], "HOSTNAME": self.name}
         self.env.update(re.findall(r"ENV (\w+)=(.*)", DOCKERFILE))
-        fields = {"metadata.name": self.name, "metadata.namespace": NAMESPACE}
+        fields = {"metadata.name": self.name, "metadata.namespace": NAMESPACE, "metadata.uid": os.urandom(16).hex()}
         for entry in self.container["env"]:
             match entry:
                 case {"value": value}:
@@ -62,9 +62,12 @@ class Pod:
                 echo 1 > /proc/sys/net/ipv4/conf/eth0/arp_notify; ip link set eth0 up'
         """)
         secrets = [volume["name"] for volume in self.spec["volumes"] if "secret" in volume]
+        downward = {it["name"]: it["downwardAPI"]["items"] for it in self.spec["volumes"] if "downwardAPI" in it}
         for mount in self.container["volumeMounts"]:
             path = mount["mountPath"]
             shell(f"mkdir -p {path}; {self.enter} mount -t tmpfs -o mode=777 none {path}")
+            for item in downward.get(mount["name"], []):
+                Path(f"/proc/{pid}/root{path}/{item['path']}").write_text(fields[item["fieldRef"]["fieldPath"]])
             if mount["name"] in secrets:
                 for key, text in secret.items():
                     Path(f"/proc/{pid}/root{path}/{key}").write_text(text)

@@ -55,6 +55,13 @@ pub struct Args {
     /// KEELRING_NEVER_RESTORED=1 does. The node then needs no VMClock to serve other machines
     #[arg(long)]
     never_restored: bool,
+    // This spares a new pod a `keelring format`. It is no gain in speed, and nothing was measured. It is off by
+    // default, because a volume that outlives its pod and is mounted late would lose its pages. Turn it on for an
+    // `emptyDir`, or a container's own tmpfs. See journal/bug-late-volume-was-formatted.md.
+    /// Promise that the region ends with the pod whose id is in this file, as KEELRING_ENDS_WITH_POD
+    /// does. The wardens then format a new pod's blank region
+    #[arg(long, value_name = "FILE")]
+    ends_with_pod: Option<PathBuf>,
     /// The device by which the hypervisor tells of a restore, which stops the node; or `none`
     #[arg(long, value_name = "PATH", default_value = Config::VMCLOCK)]
     vmclock: PathBuf,
@@ -111,6 +118,7 @@ pub fn run(args: Args) -> Result<()> {
         assume_current: args.assume_current,
         vmclock: Some(args.vmclock).filter(|path| path != "none"),
         never_restored: args.never_restored || defaults.never_restored,
+        ends_with_pod: args.ends_with_pod.or(defaults.ends_with_pod),
         keep_alive: !args.no_keep_alive,
         threads: args.threads.map_or(defaults.threads, usize::from),
         ..defaults

@@ -72,6 +72,13 @@ pub struct Config {
     /// because a restore would then give pages two holders. Turn it on in a virtual machine that is never
     /// restored, if that has no VMClock or uses RDMA. See `journal/310-ask-the-hypervisor.md`.
     pub never_restored: bool,
+    /// The operator's word that the region ends with its pod, as in an `emptyDir`, and a file that holds the pod's id.
+    /// The wardens then take a new id, as they take a reboot, for proof that the memory is gone.
+    ///
+    /// It spares a new pod a `keelring format`, and is no gain in speed. It is off unless `KEELRING_ENDS_WITH_POD`
+    /// names the file, because a volume that outlives its pod and is mounted late would lose its pages. See
+    /// `journal/bug-late-volume-was-formatted.md`.
+    pub ends_with_pod: Option<PathBuf>,
     /// Clients must prove one of these keys. A session ends when its key is taken off the ring.
     pub keyring: Keyring,
     /// Where to listen. The default is a free port on loopback.
@@ -107,6 +114,9 @@ impl Config {
             assume_current: false,
             vmclock: Some(Self::VMCLOCK.into()),
             never_restored: std::env::var_os("KEELRING_NEVER_RESTORED").is_some_and(|it| it == "1"),
+            ends_with_pod: std::env::var_os("KEELRING_ENDS_WITH_POD")
+                .filter(|it| !it.is_empty())
+                .map(Into::into),
             keyring: keyring.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             number: ServerNumber::default(),
@@ -209,6 +219,9 @@ pub enum Error {
     /// The region's files could not be used.
     #[error("cannot use {0}: {1}; name a file in a directory that this user can write to")]
     File(PathBuf, io::Error),
+    /// The file of [`Config::ends_with_pod`] gives no id.
+    #[error("cannot read the pod's id from {0}: {1}; correct --ends-with-pod")]
+    PodId(PathBuf, io::Error),
     /// The region must have all of its memory, and its file system cannot hold all of it.
     #[error(
         "this node takes all of {path} when it starts, and its file system lacks {missing} bytes for that; enlarge the \

@@ -61,8 +61,8 @@ pub use handshake::{
 };
 pub use rdma_device::RdmaDevice;
 pub use session::{
-    ConnectError, Fabric, InDoubt, KEEP_ALIVE, KeepAliveToken, Pending, SHORTAGE_MAX, SILENCE_MAX,
-    ServerHello, Session, VOUCHED,
+    ConnectError, Fabric, InDoubt, KEEP_ALIVE, KeepAliveToken, Lifetime, Pending, SHORTAGE_MAX,
+    SILENCE_MAX, ServerHello, Session, VOUCHED,
 };
 pub use silence::Silence;
 pub use work_list::{

@@ -101,12 +101,14 @@ pub trait Session {
 pub struct ServerHello {
     /// The size of the node's region in bytes.
     pub region_len: u64,
-    /// A number that differs for each start of the node, as a remote key does.
+    /// A number that differs for each start of the node, as a remote key does. See [`Self::continues`].
     pub incarnation: u64,
     /// Zero, or an earlier incarnation at whose stop a copy of the region may have been taken and since put back.
     pub doubted_stop: u64,
     /// A digest of the machine's identity and of the region's path. A reboot does not change it.
     pub place: u64,
+    /// What the region's memory cannot outlive.
+    pub lifetime: Lifetime,
     /// How long ago the node started.
     pub uptime: Duration,
     /// For how long the node's machine had run when the node started. With the uptime, that gives a clock
@@ -114,6 +116,30 @@ pub struct ServerHello {
     pub started_at: Duration,
     /// Whether the node ends sessions that stop acking, and sessions that a newer session replaces.
     pub keep_alive: bool,
+}
+
+impl ServerHello {
+    /// Whether this proves that the memory is gone which a node served at that place, and in that lifetime.
+    pub fn has_outlived(&self, place: u64, earlier: Lifetime) -> bool {
+        let Lifetime { boot, pod } = self.lifetime;
+        let is_new_pod = pod != earlier.pod && pod != 0 && earlier.pod != 0;
+        self.place == place && (boot != earlier.boot || is_new_pod)
+    }
+
+    /// Whether an incarnation is that `earlier` one, or has come from it by starts that were in no doubt of
+    /// the region. Such a start adds a little to the incarnation, and any other draws a new one.
+    pub fn continues(incarnation: u64, earlier: u64) -> bool {
+        incarnation.wrapping_sub(earlier) < 1 << 32
+    }
+}
+
+/// What a region's memory cannot outlive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Lifetime {
+    /// A digest of the machine's boot id.
+    pub boot: u64,
+    /// A digest of the pod's id, if the operator has stated that the region ends with its pod. Otherwise zero.
+    pub pod: u64,
 }
 
 /// A timestamp on the node's clock. It counts nanoseconds from an unknown start.

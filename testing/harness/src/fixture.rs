@@ -32,7 +32,14 @@ impl Fixture {
             let config =
                 Config::new(site.region(server), geometry.region_len(), site.pool.key.clone());
             let listen = site.pool.servers[server].parse()?;
-            Ok(Node::start(Config { threads: 1, listen, never_restored: true, ..config })?)
+            let ends_with_pod = Some(crate::NEW_POD.into());
+            Ok(Node::start(Config {
+                threads: 1,
+                listen,
+                never_restored: true,
+                ends_with_pod,
+                ..config
+            })?)
         });
         let nodes = nodes.unwrap();
         Fixture { pool: nodes.pool.clone(), geometry, warden: None, nodes }

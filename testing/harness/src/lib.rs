@@ -18,3 +18,6 @@ pub use launcher::{Launcher, Site};
 pub use process::{Process, SERVER_PRIORITY, promote};
 pub use relay::Relay;
 pub use warden::Warden;
+
+/// A file for `--ends-with-pod` that makes each start a new pod, so that a deleted region is known to be gone.
+pub const NEW_POD: &str = "/proc/sys/kernel/random/uuid";

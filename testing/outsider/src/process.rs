@@ -30,6 +30,8 @@ impl Process {
         unsafe { command.pre_exec(take_priority) };
         // Clients come through proxies, or from other machines.
         command.env("KEELRING_NEVER_RESTORED", "1");
+        // Each start is a new pod, so a region that we delete is known to be gone, as after a reboot.
+        command.env("KEELRING_ENDS_WITH_POD", "/proc/sys/kernel/random/uuid");
         let (mut node, mut line) = (Process::spawn(command.stdout(Stdio::piped()))?, String::new());
         BufReader::new(node.0.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;
         ensure!(line.starts_with("listening"), "{command:?} did not start");

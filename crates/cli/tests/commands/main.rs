@@ -16,6 +16,7 @@ mod restored;
 mod restored_machines;
 mod scratch;
 mod setting_up;
+mod stand_ins;
 mod strays;
 mod unread_logs;
 mod upgrade;

@@ -169,6 +169,35 @@ fn a_rescued_region_and_a_refused_start_keep_their_stop() {
     eventually(|| admin::geometry(pool, 0).ok());
 }
 
+#[test]
+fn a_stop_is_confirmed_although_no_warden_has_met_its_run() {
+    if !has_namespaces() {
+        return eprintln!("skipped: this user cannot make namespaces");
+    }
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let (pool, file, region) = (&site.pool, site.pool_file(), site.region(0));
+    let line = format!("memnode --server 0 --size 8MiB --region {}", region.display());
+    let node = start(command(&file, &line)).0;
+    succeeds(&file, "format --seats 16");
+    let mut warden = Warden::start(pool);
+    let client = Client::connect(pool, Options::default()).unwrap();
+    client.join_group("job", Duration::from_secs(600)).unwrap().put(b"", b"precious").unwrap();
+    drop(client);
+    warden.stop();
+    stop(node);
+    stop(start(command(&file, &line)).0);
+    let node = start(contained(&file, &line)).0;
+    warden.restart(pool);
+    eventually(|| admin::geometry(pool, 0).ok());
+
+    // No warden notes the run of a blank region.
+    stop(node);
+    fs::remove_file(region).unwrap();
+    stop(start(contained(&file, &line)).0);
+    let _node = start(contained(&file, &line));
+    eventually(|| admin::geometry(pool, 0).err().filter(|it| it.to_string().contains("is blank")));
+}
+
 /// A node on this region stops, runs in another namespace, and returns to the first on a snapshot of that stop.
 fn return_on_a_snapshot(region: &Path, snapshot: impl FnOnce(), restore: impl FnOnce()) {
     let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();

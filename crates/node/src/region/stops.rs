@@ -34,6 +34,9 @@ const CONDITION: usize = 43;
 /// This word holds the token of the last start, or zero.
 const TOKEN: usize = 44;
 
+/// This word holds the incarnation that the next one [continues](keelring_verbs::ServerHello::continues), or zero.
+const CONTINUED: usize = 45;
+
 /// One start of a node on a region.
 pub(super) struct Run {
     /// The latest one that may have served. It is zero only if this run has served nothing, and follows no stop.
@@ -50,8 +53,13 @@ impl Run {
     }
 
     /// A node that reopens its device has been away, and so needs a new incarnation too.
-    pub(super) fn next_incarnation(&self) -> u64 {
-        let next = u64::from_le_bytes(keelring_verbs::random()).max(1);
+    pub(super) fn next_incarnation(&self, label: &[AtomicU64]) -> u64 {
+        let random = u64::from_le_bytes(keelring_verbs::random());
+        let next = match label[CONTINUED].load(SeqCst) {
+            0 => random.max(1),
+            last => last.wrapping_add(1 + random % (1 << 16)).max(1),
+        };
+        label[CONTINUED].store(next, SeqCst);
         self.incarnation.store(next, SeqCst);
         next
     }
@@ -80,9 +88,11 @@ impl Run {
         let stopped = label[STOPPED].load(SeqCst);
         let is_untouched = self.condition().ok() == Some(label[CONDITION].load(SeqCst));
         if assume_current {
+            label[CONTINUED].store(0, SeqCst);
             label[DOUBTED].store(0, SeqCst);
         } else if stopped != 0 && !(knows_age && is_untouched && self.follows_a_stop(label)) {
             // Our count has missed whatever a node in another namespace has done.
+            label[CONTINUED].store(0, SeqCst);
             label[DOUBTED].store(stopped, SeqCst);
         }
         // A start that fails before it serves leaves the stop that it has found.

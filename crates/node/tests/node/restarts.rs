@@ -6,6 +6,7 @@ use std::path::Path;
 
 use keelring_conformance::{Fixture, connect, load, run, store};
 use keelring_node::{Config, Error, Node, Origin};
+use sha2::{Digest, Sha256};
 
 use crate::TcpFixture;
 
@@ -37,6 +38,11 @@ impl TcpFixture {
     }
 }
 
+fn boot_id() -> [u8; 16] {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+    u128::from_str_radix(&boot.trim().replace('-', ""), 16).unwrap().to_le_bytes()
+}
+
 #[test]
 fn the_same_memory_is_kept_again_and_again() {
     let mut fixture = TcpFixture::holding(5);
@@ -44,6 +50,13 @@ fn the_same_memory_is_kept_again_and_again() {
         fixture.stop();
         assert_eq!(fixture.resumed(), (Origin::Kept, 5));
     }
+}
+
+#[test]
+fn a_node_names_the_boot_of_its_machine() {
+    let fixture = TcpFixture::start(true);
+    let hello = run(async { connect(&fixture).await.server_hello() });
+    assert_eq!(hello.lifetime.boot.to_le_bytes(), Sha256::digest(boot_id())[..8]);
 }
 
 #[test]
@@ -168,8 +181,7 @@ fn a_snapshot_of_both_files_that_is_restored_in_place_comes_up_blank() {
 fn a_region_from_before_a_reboot_comes_up_blank() {
     let mut fixture = TcpFixture::holding(5);
     fixture.stop();
-    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
-    let boot = u128::from_str_radix(&boot.trim().replace('-', ""), 16).unwrap().to_le_bytes();
+    let boot = boot_id();
     for file in ["region", "region.witness"].map(|name| fixture.directory.path().join(name)) {
         let at = fs::read(&file).unwrap().windows(16).position(|bytes| bytes == boot).unwrap();
         File::options().write(true).open(file).unwrap().write_all_at(&[1; 16], at as u64).unwrap();

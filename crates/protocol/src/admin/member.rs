@@ -83,7 +83,7 @@ impl Operator<'_> {
 
         // A crash here leaves a format that nobody else knows of. The leader records it, if it lies
         // where the last one did. Under a fixed map, the client that stamps the node tells the others.
-        let (id, geometry) = (record.id, format.geometry);
+        let (id, geometry, lifetime) = (record.id, format.geometry, hello.lifetime);
         let mut now = known;
         if is_fixed {
             now.map.record_fixed_format(server, record.clone());
@@ -94,7 +94,7 @@ impl Operator<'_> {
             // Wardens may have adopted the pool meanwhile, or have come back to it.
             let replaces = if is_fixed { now.map.latest_format_id(server) } else { replaces };
             now = self
-                .change(Command::Formatted { server, replaces, format: record, geometry })
+                .change(Command::Formatted { server, replaces, format: record, geometry, lifetime })
                 .await?;
         }
         if let Some(Err(Fault::Unusable(Unusable::Replaced | Unusable::OtherFounding))) =

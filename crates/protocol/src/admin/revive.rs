@@ -1,10 +1,12 @@
 //! Formatting a server without an operator, after it has lost its memory.
 //!
-//! A blank region proves nothing, because the node may have been started on the wrong path while
-//! the right memory still holds clients' pages. The leader therefore formats a region only if it lies
-//! on the machine and at the path of the server's latest format, and only after four leases.
+//! A blank region proves nothing, because the node may have the wrong path, or lack its volume, while the right
+//! memory still holds clients' pages. The leader therefore formats a region only if it lies on the machine and at the
+//! path of the server's latest format, only in a later boot or pod than that format's, and only after four leases.
 
 use std::time::Duration;
+
+use keelring_verbs::{Lifetime, ServerHello};
 
 use super::error::ChangeError;
 use super::format::{Format, RegionSurvey};
@@ -24,11 +26,33 @@ pub(super) enum Revival {
     #[error("its node has another machine or another --region, so it waits for `keelring format`")]
     Moved,
     #[error(
+        "nothing proves that its memory is gone, so it waits for that memory or for `keelring format`"
+    )]
+    Unproven,
+    #[error(
         "its format was cut short and its node has no keep-alive, so it waits for `keelring format`"
     )]
     Unguarded,
     #[error("it will be formatted after four leases")]
     TooEarly,
+}
+
+/// What the wardens know of a server's latest format.
+pub(super) struct LastFormat {
+    pub record: FormatRecord,
+    pub geometry: Geometry,
+    /// The lifetime in which it was last seen.
+    pub lifetime: Option<Lifetime>,
+}
+
+impl LastFormat {
+    /// Whether the hello of a node with a blank region proves that this format's memory is gone.
+    pub fn is_gone(&self, hello: ServerHello) -> bool {
+        let place =
+            if planted!("revival-ignores-the-path") { hello.place } else { self.record.place };
+        self.lifetime.is_some_and(|earlier| hello.has_outlived(place, earlier))
+            || place == hello.place && planted!("revival-without-a-reboot")
+    }
 }
 
 impl Operator<'_> {
@@ -37,7 +61,7 @@ impl Operator<'_> {
     pub(super) async fn revive(
         &self,
         (node, address): (&Server, &str),
-        last: Option<(FormatRecord, Geometry)>,
+        last: Option<LastFormat>,
         watched: Duration,
     ) -> Result<Option<Revival>, ChangeError> {
         let server = node.index as usize;
@@ -50,20 +74,23 @@ impl Operator<'_> {
             Err(Unusable::Unfinished) if first.word.is_claim() => watched.min(hello.uptime),
             _ => return Ok(None),
         };
-        let is_early = |(_, geometry): &(_, Geometry)| {
+        let is_early = |LastFormat { geometry, .. }: &LastFormat| {
             waited < with_drift(MISPLACED_LEASES * geometry.lease) && !planted!("revival-too-early")
+        };
+        // Whoever has claimed the region had a proof or an order.
+        let is_due = |last: &LastFormat| {
+            last.is_gone(hello) || first.word.is_claim() && last.record.place == hello.place
         };
         let (replaces, geometry) = match last {
             _ if first.word.is_claim() && last.as_ref().is_none_or(is_early) => return Ok(None),
             _ if first.word.is_claim() && !hello.keep_alive => return Ok(Some(Revival::Unguarded)),
             None => return Ok(Some(Revival::Unknown)),
-            Some((last, _))
-                if last.place != hello.place && !planted!("revival-ignores-the-path") =>
-            {
+            Some(last) if !is_due(&last) && last.record.place != hello.place => {
                 return Ok(Some(Revival::Moved));
             }
+            Some(last) if !is_due(&last) => return Ok(Some(Revival::Unproven)),
             Some(last) if is_early(&last) => return Ok(Some(Revival::TooEarly)),
-            Some((last, geometry)) => (Some(last.id), geometry),
+            Some(last) => (Some(last.record.id), last.geometry),
         };
 
         let map = self.decided().await?;
@@ -80,7 +107,8 @@ impl Operator<'_> {
         let format = FormatRecord::new(&formatting.await.map_err(blame)?, hello);
 
         // A crash here leaves a format that lends nothing, and that the next leader records.
-        self.commit(Command::Formatted { server, replaces, format, geometry }).await?;
+        let lifetime = hello.lifetime;
+        self.commit(Command::Formatted { server, replaces, format, geometry, lifetime }).await?;
         Ok(Some(Revival::Formatted))
     }
 }

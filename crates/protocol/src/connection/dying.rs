@@ -41,6 +41,7 @@ impl Session for Dying {
             region_len: u64::MAX,
             incarnation,
             doubted_stop,
+            lifetime: Default::default(),
             place,
             uptime,
             started_at,

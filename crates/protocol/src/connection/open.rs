@@ -26,19 +26,28 @@ pub struct Server {
     pub runtime: Rc<dyn Runtime>,
 }
 
+/// What an attempt to open a session has found.
+#[derive(Default)]
+pub(crate) struct Found {
+    pub hello: Option<keelring_verbs::ServerHello>,
+    /// The format that the region's header names.
+    pub format_id: Option<u64>,
+}
+
 impl Server {
     /// Opens a session, if the server is formatted as this member of this pool.
     pub async fn open(&self) -> Result<Connection, Fault> {
-        self.open_noting(&mut None).await
+        self.open_noting(&mut Found::default()).await
     }
 
-    /// The same, and notes the id of the format that the header names, even if that is refused.
-    pub(crate) async fn open_noting(&self, named: &mut Option<u64>) -> Result<Connection, Fault> {
+    /// The same, and notes what it has found, even if that is refused.
+    pub(crate) async fn open_noting(&self, found: &mut Found) -> Result<Connection, Fault> {
         let dialled_at = self.runtime.now();
         let session = self.fabric.connect().await?;
+        found.hello = Some(session.server_hello());
         let (header, format_word) =
             with_probes(&*session, &*self.runtime, Duration::ZERO, read_header(&*session)).await?;
-        *named = Some(header.format_id);
+        found.format_id = Some(header.format_id);
         self.recognise(&header, format_word)?;
         let conn = Connection::new(session, self.runtime.clone(), &header)?;
         conn.with_probes(conn.read_counters()).await?;

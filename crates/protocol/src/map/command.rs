@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use keelring_verbs::Lifetime;
 use serde::{Deserialize, Serialize};
 
 use super::groups::Change;
@@ -38,13 +39,26 @@ pub enum Command {
     /// Keeps a free number for the node at an address.
     Reserve { server: usize, address: String },
     /// Makes the node for which a number is reserved a member.
-    Add { server: usize, address: String, rack: String, format: FormatRecord, geometry: Geometry },
+    Add {
+        server: usize,
+        address: String,
+        rack: String,
+        format: FormatRecord,
+        geometry: Geometry,
+        lifetime: Lifetime,
+    },
     /// Makes a server lend nothing more, or lend again.
     Drain { server: usize, added: Revision, is_draining: bool },
     /// Takes a draining server out of the pool. If it `is_lost`, so is whatever it held, or else its reservation.
     Remove { server: usize, drained: Revision, is_lost: bool },
     /// Gives a server's format up as lost, and records the one that takes its place.
-    Formatted { server: usize, replaces: Option<u64>, format: FormatRecord, geometry: Geometry },
+    Formatted {
+        server: usize,
+        replaces: Option<u64>,
+        format: FormatRecord,
+        geometry: Geometry,
+        lifetime: Lifetime,
+    },
     /// Declares a server's rack. An empty name means none.
     Rack { server: usize, added: Revision, rack: String },
     /// Changes the groups, and not the map. This needs no nonce.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use keelring_verbs::Lifetime;
 use serde::{Deserialize, Serialize};
 
 use super::command::{Command, Order};
@@ -33,6 +34,8 @@ pub struct State {
     era: Option<u32>,
     /// The nonces and the outcomes of the last commands, newest first.
     done: VecDeque<(u64, Result<(), String>)>,
+    /// The boot and the pod in which each server's latest format was last seen.
+    lifetimes: BTreeMap<usize, Lifetime>,
 }
 
 impl Replicated for State {
@@ -76,11 +79,14 @@ impl State {
         next.obey(&command)?;
         next.expect_room()?;
         self.geometries.retain(|&at, _| next.latest_format_id(at) == self.map.latest_format_id(at));
+        self.lifetimes.retain(|at, _| self.geometries.contains_key(at));
         match command {
             Command::Adopt { era, .. } => self.era = Some(era),
             _ if self.era.is_none() => return Err("the wardens have no map yet".into()),
-            Command::Add { server, geometry, .. } | Command::Formatted { server, geometry, .. } => {
+            Command::Add { server, geometry, lifetime, .. }
+            | Command::Formatted { server, geometry, lifetime, .. } => {
                 self.geometries.insert(server, geometry);
+                self.lifetimes.insert(server, lifetime);
             }
             _ => {}
         }
@@ -137,6 +143,10 @@ impl State {
     fn longest_lease(&self) -> Duration {
         let leases = self.map.members().filter_map(|at| Some(self.geometry(at)?.lease));
         leases.max().filter(|_| !planted!("keep-time-is-under-a-lease")).unwrap_or(LEASE)
+    }
+
+    pub(crate) fn lifetime(&self, server: usize) -> Option<Lifetime> {
+        self.lifetimes.get(&server).copied()
     }
 
     pub(crate) fn geometry(&self, server: usize) -> Option<Geometry> {

@@ -31,6 +31,7 @@ fn add(state: &mut State, server: usize, address: &str) -> Result<(), String> {
             rack: String::new(),
             format,
             geometry: Geometry::new(9),
+            lifetime: Default::default(),
         },
     )
 }

@@ -164,6 +164,7 @@ pub async fn answer(
     signer: &Signer,
     verdict: Verdict,
 ) -> io::Result<()> {
+    let refusal = |kind| [kind, 0, 0, 0, 0, 0, 0, 0, 0, 0];
     let words = match verdict {
         Verdict::Welcome(server_hello, token) | Verdict::WelcomeSigned(server_hello, token) => [
             if matches!(verdict, Verdict::Welcome(..)) { 0 } else { WELCOME_SIGNED },
@@ -175,12 +176,14 @@ pub async fn answer(
             token.0,
             server_hello.doubted_stop,
             server_hello.place,
+            server_hello.lifetime.boot,
+            server_hello.lifetime.pod,
         ],
-        Verdict::Stale => [1, 0, 0, 0, 0, 0, 0, 0],
-        Verdict::WrongTransport => [2, 0, 0, 0, 0, 0, 0, 0],
-        Verdict::WrongServer => [3, 0, 0, 0, 0, 0, 0, 0],
-        Verdict::NotDirect => [4, 0, 0, 0, 0, 0, 0, 0],
-        Verdict::OwnMachineOnly => [5, 0, 0, 0, 0, 0, 0, 0],
+        Verdict::Stale => refusal(1),
+        Verdict::WrongTransport => refusal(2),
+        Verdict::WrongServer => refusal(3),
+        Verdict::NotDirect => refusal(4),
+        Verdict::OwnMachineOnly => refusal(5),
     };
     stream.write_all(&signer.signed_answer(words.map(u64::to_le_bytes).as_flattened())).await
 }

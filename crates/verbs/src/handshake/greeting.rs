@@ -156,7 +156,7 @@ pub(crate) async fn receive_verdict(
     stream: &mut (impl AsyncRead + Unpin),
     signer: Signer,
 ) -> Result<Welcome, ConnectError> {
-    let verdict: [u8; 64] = receive(stream).await?;
+    let verdict: [u8; 80] = receive(stream).await?;
     signer.check_answer(&verdict, receive(stream).await?)?;
     let word = |index: usize| u64::from_le_bytes(verdict.as_chunks().0[index]);
     match word(0) {
@@ -166,6 +166,7 @@ pub(crate) async fn receive_verdict(
                 incarnation: word(2),
                 doubted_stop: word(6),
                 place: word(7),
+lifetime: crate::Lifetime { boot: word(8), pod: word(9) },
                 uptime: Duration::from_micros(word(3)),
                 started_at: Duration::from_micros(word(4) >> 1),
  keep_alive: word(4) & 1 != 0,

@@ -205,6 +205,8 @@ fn start_node(program: &Path, spec: &PoolSpec, site: &Site, server: usize) -> Re
     command.args((!spec.keep_alive).then_some("--no-keep-alive"));
     // Clients may come through relays, or from other machines. An earlier build has no such flag.
     command.env("KEELRING_NEVER_RESTORED", "1");
+    // Each start is a new pod, so a region that we delete is known to be gone, as after a reboot.
+    command.env("KEELRING_ENDS_WITH_POD", "/proc/sys/kernel/random/uuid");
     // Warnings about the hostile peers that we send would bury the report.
     command.env("KEELRING_LOG", std::env::var_os("KEELRING_LOG").unwrap_or("error".into()));
     let mut node = Process::spawn_server(command, is_real_time)?;

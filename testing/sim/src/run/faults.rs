@@ -174,7 +174,9 @@ pub(crate) fn crash_loop(world: &Rc<World>, up: Duration, down: Duration, span: 
     });
 }
 
+/// Reboots the node's machine.
 pub(crate) fn restart_blank(world: &World, downtime: Duration) {
+    world.node.boot.update(|boot| boot + 1);
     world.node.restart(world.now(), downtime);
     world.node.memory.borrow_mut().fill(0);
     world.node.rests.take();

@@ -30,7 +30,29 @@ const LONG: Duration = ms(60_000);
 /// The last seeds, in which a deposed leader meets a node that was removed since.
 pub(super) const HELD_UP: std::ops::Range<u64> = 300..304;
 
+scene!("reboots/late-volume", 0..8, |seed, traced| play(seed, traced, false, mount_late));
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
+    // The checker knows one region for each server.
+    let checked = seed % 10 < 4 && !HELD_UP.contains(&seed);
+    play(seed, traced, checked, async move |pool, world| match seed % 10 {
+        _ if HELD_UP.contains(&seed) => remove_behind_a_warden(pool, world).await,
+        0..4 => reboot(pool, world).await,
+        4 => replace_the_region(pool, world).await,
+        5 => mistake_the_path(world).await,
+        7 if seed % 20 == 7 => wait_for_an_operator(pool, world, false).await,
+        9 => wait_for_an_operator(pool, world, true).await,
+        case => heal(pool, world, case).await,
+    })
+}
+
+/// Runs a script on one server of a formatted pool.
+fn play(
+    seed: u64,
+    traced: bool,
+    checked: bool,
+    script: impl AsyncFnOnce(&[Rc<World>], &Rc<World>) + 'static,
+) -> Outcome {
     let rng = Rng::new(seed);
     let scenario = Scenario {
         rdma: rng.percent(30),
@@ -39,8 +61,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         drift: true,
         wake_period: ms(500),
         held_max: 2,
-        // The checker knows one region for each server.
-        checked: seed % 10 < 4 && !HELD_UP.contains(&seed),
+        checked,
         ..Scenario::calm(seed, 12, rng.pick(&[1, 3]), 1, 16)
     };
     World::run_pool(vec![scenario; rng.within(2..=3)], traced, async move |pool| {
@@ -54,16 +75,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         if seed % 20 != 4 {
             wardens::adopt(pool).await;
         }
-        let world = &pool[0].rng.pick(pool);
-        match seed % 10 {
-            _ if HELD_UP.contains(&seed) => remove_behind_a_warden(pool, world).await,
-            0..4 => reboot(pool, world).await,
-            4 => replace_the_region(pool, world).await,
-            5 => mistake_the_path(world).await,
-            7 if seed % 20 == 7 => wait_for_an_operator(pool, world, false).await,
-            9 => wait_for_an_operator(pool, world, true).await,
-            case => heal(pool, world, case).await,
-        }
+        script(pool, &pool[0].rng.pick(pool)).await;
     })
 }
 
@@ -179,7 +191,7 @@ async fn expect_untouched(world: &Rc<World>, case: &str) {
     world.count_fault("revival_refused");
 }
 
-/// The wardens need no reboot, and no other server's word.
+/// The wardens need no other server's word.
 async fn heal(pool: &[Rc<World>], world: &Rc<World>, case: u64) {
     match case {
         6 => restart_blank(world, ms(0)),
@@ -223,6 +235,21 @@ fn move_back(world: &Rc<World>, memory: Vec<u8>) {
     world.node.place.set(1);
     world.node.restart(world.now(), ms(0));
     world.node.memory.replace(memory);
+}
+
+/// The node runs for a long time before its volume is mounted. Neither the wardens nor a holder may give that memory up.
+async fn mount_late(pool: &[Rc<World>], world: &Rc<World>) {
+    let holder = start_holder(pool, world).await;
+    let (lease, blank) = (holder.lease(), vec![0; world.node.memory.borrow().len()]);
+    world.node.restart(world.now(), ms(0));
+    let volume = world.node.memory.replace(blank);
+    start_wardens(world);
+    expect_untouched(world, "its machine has not rebooted").await;
+    move_back(world, volume);
+    expect(world, "the old region serves again", NOTICE, || holder.is_served.get()).await;
+    if holder.lease() != lease {
+        world.fail("evicted", "a blank stand-in has cost a holder its lease".into());
+    }
 }
 
 /// The node has the wrong path for a long time.

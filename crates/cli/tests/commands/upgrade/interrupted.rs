@@ -84,6 +84,7 @@ impl Session for Way {
             region_len,
             incarnation: 1,
             doubted_stop: 0,
+            lifetime: Default::default(),
             place,
             uptime,
             started_at,

@@ -11,8 +11,9 @@ use super::Leader;
 use super::shares::Post;
 use crate::admin::census::{is_majority_beside, is_silence};
 use crate::admin::error::ChangeError;
+use crate::admin::revive::LastFormat;
 use crate::base::timing::RENEWAL;
-use crate::connection::Allowance;
+use crate::connection::{Allowance, Found};
 use crate::layout::{ServerState, SettingsWord};
 use crate::map::{self, Command, FormatRecord, Map, Revision, Stored};
 use crate::{Connection, Fault, Server, Unusable, planted};
@@ -30,8 +31,9 @@ impl Leader {
         let node = (self.around.dial)(server, &address);
         let (mut unusable_since, mut allowance) = (None, Allowance::default());
         while self.map().added_at(server) == added {
+            let mut found = Found::default();
             let attending = async {
-                let conn = Rc::new(node.open().await?);
+                let conn = Rc::new(node.open_noting(&mut found).await?);
                 unusable_since = None;
                 conn.link.allowance.set(allowance);
                 let outcome = try_join(self.attend(&conn, added), self.serve_groups(&conn)).await;
@@ -50,7 +52,18 @@ impl Leader {
             } else if !self.map().lists(server) {
                 return;
             } else {
-                self.told.borrow_mut().insert(server, Revision(u64::MAX));
+                let is_gone = self
+                    .last_format(server)
+                    .zip(found.hello)
+                    .is_some_and(|(last, hello)| last.is_gone(hello));
+                // A blank region may stand in for one that comes back, and vouches by an old map.
+                let may_return = fault == Unusable::Blank.into()
+                    && self.map().latest_format(server).is_some()
+                    && !is_gone;
+                match may_return {
+                    true => self.told.borrow_mut().remove(&server),
+                    false => self.told.borrow_mut().insert(server, Revision(u64::MAX)),
+                };
                 let since = *unusable_since.get_or_insert(node.runtime.now());
                 if matches!(fault, Fault::Unusable(Unusable::Blank | Unusable::Unfinished)) {
                     self.revive(&node, &address, node.runtime.now() - since).await;
@@ -128,6 +141,9 @@ impl Leader {
         let (server, format, geometry) =
             (conn.server, FormatRecord::of(conn), conn.layout.geometry);
         let (replaces, drained) = (map.latest_format_id(server), map.revised_at(server));
+        let lifetime = conn.session.server_hello().lifetime;
+        let is_new = replaces != Some(format.id);
+        let formatted = Command::Formatted { server, replaces, format, geometry, lifetime };
         let is_foreign = map.is_foreign_to(&stored.map);
         let has_our_servers =
             || map.shares_a_region(&stored.map) && map.members().all(|at| stored.map.lists(at));
@@ -135,7 +151,7 @@ impl Leader {
             Some(Command::Adopt { found: stored.map, era: self.leadership.era() })
         } else if !map.lists(server) {
             None
-        } else if replaces != Some(format.id) {
+        } else if is_new {
             let is_sibling = |it: &Rc<Post>| {
                 it.conn.server != server && it.conn.standing.founding == conn.standing.founding
             };
@@ -144,14 +160,9 @@ impl Leader {
                 && !planted!("sibling-region-is-refused");
             let is_half_ours = has_sibling && conn.standing.founding != map.founding
                 || is_foreign && map.shares_a_region(&stored.map);
-            is_successor(conn, map, &stored, is_half_ours).then_some(Command::Formatted {
-                server,
-                replaces,
-                format,
-                geometry,
-            })
-        } else if self.leadership.state().geometry(server).is_none() {
-            Some(Command::Formatted { server, replaces, format, geometry })
+            is_successor(conn, map, &stored, is_half_ours).then_some(formatted)
+        } else if self.leadership.state().lifetime(server) != Some(lifetime) {
+            Some(formatted)
         } else if is_foreign
             && map.could_annex(&stored.map)
             && !planted!("new-founding-not-annexed")
@@ -169,10 +180,16 @@ impl Leader {
         }
     }
 
+    fn last_format(&self, server: usize) -> Option<LastFormat> {
+        let state = self.leadership.state();
+        let (record, geometry) =
+            (state.map().latest_format(server)?.clone(), state.geometry(server)?);
+        Some(LastFormat { record, geometry, lifetime: state.lifetime(server) })
+    }
+
     async fn revive(&self, node: &Server, address: &str, watched: Duration) {
         let (server, _turn) = (node.index as usize, self.formats.take().await);
-        let geometry = self.leadership.state().geometry(server);
-        let last = self.map().latest_format(server).cloned().zip(geometry);
+        let last = self.last_format(server);
         let news = match self.operator().revive((node, address), last, watched).await {
             Ok(Some(revival)) => revival.to_string(),
             Err(ChangeError::Server { fault, .. }) if fault != Unusable::Contested.into() => {

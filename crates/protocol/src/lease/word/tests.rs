@@ -28,9 +28,18 @@ struct Distant {
 
 impl Session for Distant {
     fn server_hello(&self) -> ServerHello {
-        let (incarnation, doubted_stop, place, uptime, started_at) = Default::default();
+        let (incarnation, doubted_stop, place, lifetime, uptime, started_at) = Default::default();
         let (region_len, keep_alive) = (u64::MAX, true);
-        ServerHello { region_len, incarnation, doubted_stop, place, uptime, started_at, keep_alive }
+        ServerHello {
+            region_len,
+            incarnation,
+            doubted_stop,
+            place,
+            lifetime,
+            uptime,
+            started_at,
+            keep_alive,
+        }
     }
 
     fn post(&self, work: WorkList) -> Pending<'_, Result<Replies, InDoubt>> {

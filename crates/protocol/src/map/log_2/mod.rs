@@ -29,10 +29,11 @@ pub(super) fn fold(saved: Option<&[u8]>, commands: &[Vec<u8>]) -> Option<Vec<u8>
     Some(convert(&state))
 }
 
-/// A struct is encoded as the tuple of its fields.
+/// A struct is encoded as the tuple of its fields. The lifetimes are new, and the leader fills them in.
 fn convert(state: &State) -> Vec<u8> {
     let State { map, groups, geometries, runs, era, done } = state;
-    encode(&(map, convert_groups(groups), geometries, runs, era, done))
+    let lifetimes = BTreeMap::<usize, keelring_verbs::Lifetime>::new();
+    encode(&(map, convert_groups(groups), geometries, runs, era, done, lifetimes))
 }
 
 /// Leaves out the clients' homes, and the keep times of single shares. The start that follows begins each group's anew.

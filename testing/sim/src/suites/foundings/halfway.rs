@@ -103,6 +103,7 @@ async fn undrain_beside_a_hidden_removal(pool: &[Rc<World>]) {
         pool[2].fail("guessed", "a drain is called off beside a silent server".into());
     }
     expect_no_seat(pool, 2).await;
+    pool[0].node.boot.update(|boot| boot + 1);
     serve(&pool[0], vec![0; memory(&pool[0]).len()], 1);
     pool[0].executor.sleep_until(pool[0].node.away.until()).await;
     expect_failure(pool, add(false)).await;

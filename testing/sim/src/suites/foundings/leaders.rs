@@ -364,6 +364,7 @@ async fn split_a_new_pool(pool: &[Rc<World>], seed: u64) {
     let unheard = ours.iter().filter(|_| seed >= 4).map(|it| Command::Formatted {
         server: it.index,
         replaces: found.latest_format_id(it.index),
+        lifetime: Default::default(),
         format: map::FormatRecord {
             revision: Default::default(),
             id: 1,
