@@ -47,6 +47,13 @@ fn check_node(mut pool: Pool, server: usize, alive_at: Option<String>) -> Result
         return Ok(format!("server {server} answers"));
     }
     admin::geometry(&pool, server)?;
+    // Only the other servers can say that a region was replaced. Their silence is not this node's fault.
+    let (sender, refusal) = mpsc::channel();
+    std::thread::Builder::new()
+        .spawn(move || sender.send(admin::configuration(&pool).ok()?.refusal(server)?).ok())?;
+    if let Ok(why) = refusal.recv_timeout(PATIENCE / 8) {
+        bail!("server {server} cannot be used: {why}");
+    }
     Ok(format!("server {server} answers, and is formatted"))
 }
 

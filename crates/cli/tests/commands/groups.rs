@@ -134,3 +134,19 @@ fn status_prints_no_control_codes_of_a_groups_owner() {
     let said = eventually(|| Some(status()).filter(|it| it.contains("shuffle")));
     assert!(!said.contains('\x1b'), "{said:?}");
 }
+
+#[test]
+fn a_silent_server_does_not_keep_a_team_full() {
+    let mut cluster = governed(&spec(2));
+    let (file, mut pages) = (cluster.pool_file(), Vec::new());
+    let first = connect(&file, "red-1");
+    first.grab_exact(2 * PAGES as usize, TIMEOUT, &mut pages).unwrap();
+    succeeds(&file, "limit 100 --client red-* --together");
+    let settings = || keelring::admin::configuration(cluster.pool()).unwrap().settings;
+    eventually(|| settings().teams().all(|it| it.1.used == 2 * u64::from(PAGES)).then_some(()));
+    cluster.kill(1);
+    pages.clear();
+    drop(first);
+    let second = connect(&file, "red-2");
+    eventually(|| second.grab().ok());
+}

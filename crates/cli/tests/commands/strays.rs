@@ -88,7 +88,7 @@ fn every_view_of_the_pool_refuses_a_region_that_was_replaced() {
     let (file, [new, _other]) = machines.replace_a_region();
     drop(new);
     let _old = machines.node(&file, 0, "old");
-    for line in ["status", "audit", "audit --repair", "doctor"] {
+    for line in ["status", "audit", "audit --repair", "doctor", "health --server 0"] {
         fails(&file, line, "replaced by a later format");
     }
     // `top` shows the view from which the metrics are made.

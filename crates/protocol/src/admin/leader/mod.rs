@@ -72,7 +72,7 @@ pub struct Leader {
     posts: RefCell<BTreeMap<usize, Rc<Post>>>,
     presence: RefCell<Presence>,
     /// The pages of each team, by server.
-    team_counts: RefCell<BTreeMap<usize, BTreeMap<String, u64>>>,
+    team_counts: RefCell<BTreeMap<usize, teams::Count>>,
     /// How many parcels of each group are known to lack a copy.
     lacking: RefCell<BTreeMap<GroupId, u64>>,
 }
