@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use keelring::{Pool, Transport, admin};
-use keelring_harness::{Process, Site, free_address};
+use keelring_harness::{NEW_POD, Process, Site, free_address};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::fixture::{Holder, cluster, command, eventually, fails, spec, start, succeeds};
@@ -146,7 +146,7 @@ fn after_a_power_cut_a_warden_counts_the_servers_of_its_log_and_not_of_its_file(
     let node = |server| {
         let region = site.region(server);
         let line = format!("memnode --server {server} --size 8MiB --region {}", region.display());
-        start(command(&file, &line)).0
+        start(command(&file, &format!("{line} --ends-with-pod {NEW_POD}"))).0
     };
     let nodes = [0, 1, 2].map(node);
     succeeds(&file, "format --seats 16");
