@@ -1,5 +1,7 @@
 # 551. Each share has its own keep time
 
+**Status:** gone. [A running member behind a cut lost its parcels](bug-member-behind-a-cut-lost-its-parcels.md), so a group now stays whole while a member may be hidden.
+
 ## The problem
 
 A member that was fenced on the servers that answer, and had a seat on a silent one, is either dead or cut off together with that server. Nobody can tell which.

@@ -201,7 +201,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 520 | [A table that grows](520-a-table-that-grows.md) | stands |
 | 521 | [A put in three round trips](521-a-put-in-three-round-trips.md) | stands |
 | 673 | [A full list has room for its serial](673-a-full-list-has-room-for-its-serial.md) | stands |
-| 551 | [Each share has its own keep time](551-each-share-has-its-own-keep-time.md) | stands |
+| 551 | [Each share has its own keep time](551-each-share-has-its-own-keep-time.md) | **gone**; superseded by [a fix](bug-member-behind-a-cut-lost-its-parcels.md) |
 
 ## The memory node and RDMA
 
@@ -253,6 +253,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 603 | [Probes, pods and a dashboard](603-probes-pods-and-a-dashboard.md) | stands |
 | 530 | [An upgrade is a format around the parts](530-an-upgrade-is-a-format-around-the-parts.md) | stands |
 | 531 | [The wardens confirm an orderly stop](531-an-orderly-stop-is-confirmed.md) | stands |
+| 710 | [An old log keeps its code](710-an-old-log-keeps-its-code.md) | stands |
 
 ## C and Python
 
@@ -353,6 +354,48 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 The bugs that are still open, in whole or in part, are the [known issues](../README.md#known-issues).
 
+- [A blank stand-in shut the real region out](bug-stand-in-shut-the-region-out.md)
+- [A client that was out of files lost its pages to a node's pause](bug-out-of-files-at-a-node-pause.md)
+- [A copy that was taken after a crash was served](bug-copy-of-a-crash-was-served.md)
+- [A drain made pairs depend on one rack](bug-index-left-a-drained-rack.md)
+- [A failed name lookup cost a lease](bug-failed-lookup-cost-a-lease.md)
+- [A forgotten member lost its group](bug-forgotten-member-lost-its-group.md)
+- [A format founded an empty pool beside one of format 7](bug-format-founded-a-pool-beside-format-7.md)
+- [A group ended before one lease](bug-group-ended-before-one-lease.md)
+- [A keep time missed its member's return](bug-keep-time-missed-a-return.md)
+- [A late request undid a finished upgrade](bug-late-request-undid-an-upgrade.md)
+- [A log that nobody read stopped a node or a warden](bug-unread-log-stopped-a-service.md)
+- [A new vote acknowledged entries that were not on the disk](bug-vote-overtakes-an-append.md)
+- [A node with a current region stayed out](bug-current-region-stayed-out.md)
+- [A pair was gone or freed, and was then read whole](bug-freed-pair-came-back.md)
+- [A put with two copies called an empty pool full](bug-empty-pool-was-called-full.md)
+- [A repair never ended in a full pool](bug-repair-waited-in-a-full-pool.md)
+- [A repair stuck at one full table](bug-repair-stuck-at-a-full-table.md)
+- [A retired key was still trusted](bug-retired-key-was-still-trusted.md)
+- [A running member behind a cut lost its parcels](bug-member-behind-a-cut-lost-its-parcels.md)
+- [A scratch directory waited for ever](bug-scratch-waited-for-ever.md)
+- [A server that was added again forgot its rack](bug-grown-server-forgot-its-rack.md)
+- [A server that was removed by force went on confirming puts](bug-removed-server-confirmed-puts.md)
+- [A short deadline outran a team's limit](bug-short-deadline-outran-a-teams-limit.md)
+- [A silent server kept a team full](bug-silent-server-kept-a-team-full.md)
+- [A stream's second copy was not restored, and streams blocked a drain](bug-streams-were-not-repaired.md)
+- [A warden was healthy before it had the log or its vote](bug-healthy-warden-has-not-caught-up.md)
+- [An upgrade lost a group named `keelring:indexes`](bug-upgrade-lost-a-group-named-like-the-indexes.md)
+- [Calls on a stream took many times their deadline](bug-stream-calls-outlasted-their-deadlines.md)
+- [Calls that failed or were refused still changed things](bug-failed-calls-changed-things.md)
+- [One lost seat ended a paused member's group](bug-one-lost-seat-ended-a-group.md)
+- [Python's `writelines` stored wrong bytes](bug-writelines-stored-wrong-bytes.md)
+- [The library freed parcels that a list had shown, and dropped an interrupted free](bug-listed-parcels-were-freed.md)
+- [The original of a region was served after its copy](bug-original-served-after-its-copy.md)
+- [The wardens formatted a server whose volume was late](bug-late-volume-was-formatted.md)
+- [Three commands believed a replaced region](bug-commands-believed-a-replaced-region.md)
+- [Two running wardens of three had no leader](bug-two-running-wardens-have-no-leader.md)
+- [Unread servers vouched for a warden's old disk](bug-unread-servers-vouch-for-an-old-disk.md)
+- [Wardens stayed out after a power cut, an early start or a flipped bit](bug-wardens-stay-out-after-a-restart.md)
+- [`group end` confirmed an end that it ignored](bug-group-end-confirmed-what-it-ignored.md)
+- [`server add` ignored its flags for a member](bug-server-add-ignored-its-flags.md)
+- [`status` printed a client's control codes](bug-status-printed-control-codes.md)
+- [`upgrade` called a restarted node lost](bug-upgrade-called-a-restarted-node-lost.md)
 - [Dask repeated finished writes after a server's reboot](bug-dask-repeated-finished-writes.md)
 - [A new Dask query gave stale rows](bug-dask-stale-rows.md)
 - [A node wiped the only copy of a region](bug-node-wiped-the-only-copy.md)
@@ -402,7 +445,7 @@ The bugs that are still open, in whole or in part, are the [known issues](../REA
 - [A repair hid lost parcels](bug-repair-hides-lost-parcels.md)
 - [A replaced server made parcels seem gone](bug-replaced-server-says-gone.md)
 - [A replaced server was shown as up](bug-replaced-server-was-shown-as-up.md)
-- [A lapse lost parcels that had to stay](bug-lapses-lost-living-parcels.md)
+- [A lapse lost parcels that had to stay](bug-lapses-lost-living-parcels.md); lapses are **gone**
 - [A name goes back to an earlier group](bug-name-goes-back.md)
 - [Two foundings split a pool, and a warden lost its directory](bug-two-foundings-split-a-pool.md)
 - [An earlier namespace vouched for an old copy](bug-old-namespace-vouched-for-a-copy.md)

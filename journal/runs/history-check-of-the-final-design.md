@@ -31,7 +31,7 @@ The checker first stated these three as limits in the manual. A second reader mo
   All of 40 such seeds failed. All of 200 passed that had one copy, or a reader that reaches both servers.
 - **The blank node.** In its test, before [the fix](../bug-current-region-stayed-out.md), it is still out after 25 s. When we ran the same steps in the old IPC namespace, the wardens formatted it.
 - **The stream's read.** The manual of 325c1a76 said of parcels and streams that the `deadline` is "how long a call may take in all", and the C header still says so. So this breaks a promise.
-  In [its test](../../testing/known-issues/long_stream_read.py), a read of 64 MiB succeeds after 5 s, with a deadline of 2 s. It is no regression, since that commit's reader also began a deadline for each chunk.
+  In its test, before [the fix](../bug-stream-calls-outlasted-their-deadlines.md), a read of 64 MiB succeeds after 5 s, with a deadline of 2 s. It is no regression, since that commit's reader also began a deadline for each chunk.
 
 ## The histories
 

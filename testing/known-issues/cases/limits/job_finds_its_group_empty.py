@@ -1,4 +1,4 @@
-"""Promise: (known issue ): a list is complete, or comes with an error. The only server of a group reboots while
+"""Promise: a list is complete, or comes with an error. The only server of a group reboots while
 the warden restarts on an empty disk. The job lists nothing, with no error. --control keeps that disk.
 Cause: crates/protocol/src/map/groups/recovery.rs:62 flags only the groups that the wardens know.
 """
