@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, CString};
 use std::ptr::{null, null_mut};
+use std::time::{Duration, Instant};
 
 use keelring_ffi::Status::*;
 use keelring_ffi::*;
@@ -119,5 +120,30 @@ fn a_run_is_addressed_by_byte_and_its_holder_is_told_of_a_drain() {
         drop(client);
         assert_eq!(keelring_read_run(run, 0, read.as_mut_ptr().cast(), 1), KEELRING_CLOSED);
         ok(keelring_return_run(run));
+    }
+}
+
+#[test]
+fn a_read_of_many_chunks_has_one_deadline() {
+    let mut fixture = pool_of(1, 20_000);
+    let (relay, far) = fixture.relayed_pool();
+    fixture.pool = far;
+    let (client, mut bytes) = (C::connect(&fixture), vec![0; 64 << 20]);
+    let (size, deadline_us) = (size_of::<StoreOptions>(), 2_000_000);
+    let options =
+        StoreOptions { size, full_wait_us: deadline_us, deadline_us, one_server: 0, copies: 1 };
+    let (mut stream, mut reader) = (null_mut(), null_mut());
+    unsafe {
+        ok(keelring_open_stream(client.0, &options, null(), &mut stream));
+        bytes.chunks(512 << 10).for_each(|chunk| ok(append(stream, chunk)));
+        ok(keelring_trim_stream(stream));
+        ok(keelring_open_reader(stream, &mut reader));
+        // At three chunks to a round trip, the whole read would take over 4 s.
+        relay.delay(Duration::from_millis(100));
+        let began = Instant::now();
+        _ = keelring_read_stream(reader, bytes.as_mut_ptr().cast(), bytes.len(), &mut 0);
+        assert!(began.elapsed() < Duration::from_secs(3));
+        ok(keelring_close_reader(reader));
+        ok(keelring_close_stream(stream));
     }
 }
