@@ -218,6 +218,27 @@ fn a_server_that_is_removed_and_added_again_keeps_its_rack_unless_it_gets_anothe
 }
 
 #[test]
+fn servers_that_come_back_blank_in_another_order_keep_their_numbers_and_racks() {
+    let mut cluster = governed(&spec(3));
+    let (file, addresses) =
+        (copy_of(&cluster.pool_file(), "operator"), cluster.pool().servers.clone());
+    for server in [1, 2] {
+        succeeds(&file, &format!("server rack {server} east"));
+        succeeds(&file, &format!("server drain {server}"));
+        succeeds(&file, &format!("server remove {server}"));
+        cluster.kill(server);
+        fs::remove_file(cluster.region(server)).unwrap();
+        cluster.restart(server).unwrap();
+    }
+    for server in [2, 1] {
+        succeeds(&file, &format!("server add {} --pages {PAGES}", addresses[server]));
+    }
+    let now = keelring::admin::configuration(cluster.pool()).unwrap();
+    assert_eq!(now.pool.servers, addresses);
+    assert_eq!([1, 2].map(|server| now.settings.rack(server)), [Some("east"); 2]);
+}
+
+#[test]
 fn an_evicted_writer_is_told_and_stays_out_and_its_pages_wait_a_lease() {
     let cluster = cluster(&spec(2));
     let file = cluster.pool_file();

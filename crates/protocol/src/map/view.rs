@@ -112,10 +112,10 @@ impl Map {
         }
     }
 
-    /// The rack that the last server at this address had, even if that server was removed.
-    pub(crate) fn last_rack_at(&self, address: &str) -> &str {
-        let here = self.servers.values().filter(|entry| entry.address == address);
-        here.max_by_key(|entry| entry.added).map_or("", |entry| &entry.rack)
+    /// The number of the last server at this address, even if that server was removed.
+    pub(crate) fn last_number_at(&self, address: &str) -> Option<usize> {
+        let here = self.servers.iter().filter(|(_, entry)| entry.address == address);
+        here.max_by_key(|(_, entry)| entry.added).map(|(&server, _)| server)
     }
 
     /// The rack that an operator has declared for a server.
