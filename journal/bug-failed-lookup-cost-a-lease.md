@@ -10,6 +10,8 @@
 
 We considered racing the last handshake's address against the lookup, and did not build that. An old address that still accepts connections could win that race every time.
 
+**The first fix had a bug of its own.** An independent test moved a node to a new address, left the old one silent, and made lookups take 2.6 s. One holder in eight lost its pages, because a dial spent its whole second on the old address although the answer had come. A dial now goes on looking the name up, and turns to a new address at once.
+
 **Cost.** With a slow resolver, each dial waits 50 ms, and goes to a moved name's old address until the lookup ends. A dialer's first connection still needs the resolver.
 
-**Test.** `the_last_address_serves_until_a_lookup_gives_another` in `crates/verbs/src/handshake/dial/tests.rs`.
+**Test.** `the_last_address_serves_until_a_lookup_gives_another`, and the next test, in `crates/verbs/src/handshake/dial/tests.rs`.

@@ -4,7 +4,7 @@
 
 **Cause.** The thread that logged also wrote. Python, unlike a Rust program, leaves a closed descriptor's number free, and a socket took it.
 
-**Fix.** The command and the C library put lines in one queue of 1 MiB, which a thread of its own writes. Further lines are dropped and counted. A service waits at most a second for its first line on standard output, since a supervisor may restart it on the same full pipe. An exit waits as long for the queue. The wheel's command opens `/dev/null` on closed standard descriptors.
+**Fix.** The command and the C library put lines in one queue of 1 MiB, which a thread of its own writes. Further lines are dropped and counted. A service waits at most a second for its first line on standard output, since a supervisor may restart it on the same full pipe. An exit waits as long for the queue, and for its error, which an independent test of the first fix found still blocking. The wheel's command opens `/dev/null` on closed standard descriptors.
 
 We considered `tracing-appender`. Its thread does not come back in a forked child, and it flushes only when a guard is dropped, which `exit` does not do.
 

@@ -121,7 +121,7 @@ pub fn run_program(body: impl FnOnce() -> Result<()>) -> ExitCode {
     logger::install();
     if let Err(error) = body() {
         log::logger().flush();
-        eprintln!("error: {error:#}");
+        output::complain(format!("error: {error:#}"));
         return ExitCode::FAILURE;
     }
     ExitCode::SUCCESS

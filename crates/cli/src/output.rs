@@ -23,12 +23,22 @@ pub fn say(line: impl Display) {
 
 /// Prints a service's first lines. If nobody reads them, the service goes on after a second.
 pub fn announce(lines: String) -> io::Result<()> {
-    let (done, said) = std::sync::mpsc::channel::<()>();
+    briefly(move || say(lines))
+}
+
+/// Prints to standard error likewise. Without a thread to spare, it waits for the reader.
+pub fn complain(lines: String) {
+    let print = move || _ = writeln!(io::stderr(), "{lines}");
+    briefly(print.clone()).unwrap_or_else(|_| print());
+}
+
+fn briefly(print: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let (done, printed) = std::sync::mpsc::channel::<()>();
     std::thread::Builder::new().spawn(move || {
-        say(lines);
+        print();
         drop(done);
     })?;
-    _ = said.recv_timeout(std::time::Duration::from_secs(1));
+    _ = printed.recv_timeout(std::time::Duration::from_secs(1));
     Ok(())
 }
 

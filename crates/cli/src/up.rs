@@ -13,7 +13,7 @@ use keelring_node::Room;
 
 use crate::flags::PoolFile;
 use crate::launch::LocalPool;
-use crate::output::{grouped, say};
+use crate::output::{complain, grouped, say};
 use crate::parallel::at_once;
 use crate::signals::stop_signals_and_hang_up;
 
@@ -84,13 +84,13 @@ pub fn run(args: Args) -> Result<()> {
         // The others go on serving, as they would in a real pool.
         for server in 0..servers {
             if let Some(status) = local.reap(server) {
-                eprintln!(
+                complain(format!(
                     "Memory node {server} ended ({status}). To bring it back with its pages:\n  \
                      keelring memnode --pool {} --server {server} --region {} --size {}",
                     path.display(),
                     local.region(server).display(),
                     geometry.region_len()
-                );
+                ));
             }
         }
     }

@@ -77,3 +77,19 @@ def test_a_loss_in_a_later_querys_run_leaves_a_finished_job_alone(
         rig.wipe(pool)
     assert ids(*later) == ALL and "lost" in events(client)
     assert (ids(*writes), len(write.runs)) == (ALL, PARTS)
+
+
+def test_a_job_that_reads_the_same_source_again_outdates_no_other(pool: LocalPool) -> None:
+    def recover(dask_scheduler: distributed.Scheduler) -> None:
+        dask_scheduler.plugins["shuffle"].remove_worker(dask_scheduler, "idle", stimulus_id="left")
+
+    with cluster(pool.pool_file, threads_per_worker=PARTS, n_workers=2) as client:
+        read, write = Gate(PARTS), Gate(2)
+        source = dd.from_delayed([*map(dask.delayed(read), seeded().to_delayed())], meta=META)
+        writes = mix(source).map_partitions(write, meta=META).persist()
+        with write.holding(PARTS):
+            other = client.compute(mix(source, "id"))
+            with read.holding():
+                client.run_on_scheduler(recover)
+        assert ids(other) == ALL
+        assert (ids(*client.futures_of(writes)), len(write.runs)) == (ALL, PARTS)

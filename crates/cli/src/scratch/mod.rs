@@ -19,7 +19,7 @@ use keelring::{Client, Options, PAGE_SIZE};
 use self::blocks::Blocks;
 use self::mounts::MountPoint;
 use crate::flags::PoolFile;
-use crate::output::announce;
+use crate::output::{announce, complain};
 use crate::signals::stop_signals_and_hang_up;
 
 const SIZE_MIN: ByteSize = ByteSize::mib(8);
@@ -49,7 +49,9 @@ pub fn run(args: Args) -> Result<()> {
     let _namespace = File::open("/proc/self/ns/mnt").context("cannot read /proc")?;
     // When we need memory, the kernel must not wait for a writeback that only we can finish.
     if let Err(error) = rustix::process::configure_io_flusher_behavior(true) {
-        eprintln!("warning: without CAP_SYS_RESOURCE, a lack of memory may stall us: {error}");
+        complain(format!(
+            "warning: without CAP_SYS_RESOURCE, a lack of memory may stall us: {error}"
+        ));
     }
     let mut point = MountPoint::claim(&args.directory, image::name())?;
 

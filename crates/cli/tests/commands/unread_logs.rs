@@ -50,3 +50,9 @@ fn a_warden_goes_on_reclaiming_and_its_lines_wait_for_their_reader() {
     }
     assert!(BufReader::new(log).lines().any(|line| line.unwrap().contains("second")));
 }
+
+#[test]
+fn a_start_that_fails_ends_although_its_error_is_not_read() {
+    let (mut warden, _unread) = start_unread(command("/no/pool.toml".as_ref(), "warden"));
+    assert_eq!(eventually(|| warden.exited()).code(), Some(1));
+}

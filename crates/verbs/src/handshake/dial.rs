@@ -274,23 +274,38 @@ impl Dialer {
     }
 
     async fn connect_afresh(&self) -> io::Result<KeptSocket> {
-        let stream = reach(&self.resolve().await?).await?;
+        let stream = self.reach_address().await?;
         let peer = stream.peer_addr()?;
         Ok(self.spare.keep(stream, peer))
     }
 
-    /// The newest addresses that we know of. A lease must not depend on the resolver, so the last
+    /// Dials the newest addresses that we know of. A lease must not depend on the resolver, so the last
     /// answer serves for as long as lookups fail, are slow, or cannot be started.
-    async fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
+    async fn reach_address(&self) -> io::Result<TcpStream> {
         if let Ok(literal) = self.address.parse() {
-            return Ok(vec![literal]);
+            return reach(&[literal]).await;
         }
         if self.found.borrow().is_empty() {
             self.found.replace(self.look_up().await?);
         } else if let Ok(Ok(found)) = timeout(LOOKUP_WAIT, self.look_up()).await {
             self.found.replace(found);
         }
-        Ok(self.found.borrow().clone())
+        let known = self.found.borrow().clone();
+        let moved = match select(pin!(reach(&known)), pin!(self.moved_from(&known))).await {
+            Either::Left((outcome, _)) => return outcome,
+            Either::Right((moved, _)) => moved,
+        };
+        self.found.replace(moved.clone());
+        reach(&moved).await
+    }
+
+    /// Ends if the next answer has a new address, so that no dial goes on waiting for a silent old one.
+    async fn moved_from(&self, known: &[SocketAddr]) -> Vec<SocketAddr> {
+        sleep(LOOKUP_WAIT).await;
+        match self.look_up().await {
+            Ok(found) if found.iter().any(|it| !known.contains(it)) => found,
+            _ => std::future::pending().await,
+        }
     }
 
     async fn look_up(&self) -> io::Result<Vec<SocketAddr>> {

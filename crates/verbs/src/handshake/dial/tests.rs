@@ -37,6 +37,26 @@ fn the_last_address_serves_until_a_lookup_gives_another() {
 }
 
 #[test]
+fn a_dial_leaves_a_silent_address_as_soon_as_the_name_has_moved() {
+    run(async {
+        let old = tokio::net::TcpSocket::new_v4().unwrap();
+        old.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (old, new) = (old.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let dialer = Dialer::new("no name".into(), Key::generate());
+        plant_lookup(&dialer).await.send(Ok(vec![old.local_addr().unwrap()])).unwrap();
+        // This fills the backlog, so the old address answers no further dial.
+        let _first = dialer.connect().await.unwrap();
+        let slow = plant_lookup(&dialer).await;
+        let answer = async {
+            sleep(3 * LOOKUP_WAIT).await;
+            slow.send(Ok(vec![new.local_addr().unwrap()])).unwrap();
+        };
+        let (stream, ()) = futures_util::future::join(dialer.connect(), answer).await;
+        assert_eq!(stream.unwrap().peer_addr().unwrap(), new.local_addr().unwrap());
+    });
+}
+
+#[test]
 fn a_dialer_with_one_socket_waits_for_its_handshake_and_then_dials_again() {
     // The limit of files binds a whole process, so the test runs in one of its own.
     if std::env::var_os("IS_ALONE").is_none() {

@@ -9,8 +9,6 @@ from distributed.shuffle._core import id_from_key
 # The plug-in keeps a result as if a client of this name had a future for it.
 KEEPER = "keelring-shuffle"
 
-_PENDING = "waiting", "queued", "no-worker", "processing"
-
 
 def after(task: TaskState) -> set[TaskState]:
     """The task, and all that is computed from it."""
@@ -29,7 +27,7 @@ def needed_for(tasks: Iterable[TaskState]) -> set[TaskState]:
 
 def behind_shuffles(scheduler: Scheduler) -> set[TaskState]:
     """The same for the barriers of all shuffles that have outputs yet to be read."""
-    return behind(at for key, at in scheduler.tasks.items() if id_from_key(key) and at.waiters)
+    return behind(_open_barriers(scheduler))
 
 
 def outdated(scheduler: Scheduler, checked: Container[str]) -> set[TaskState]:
@@ -38,12 +36,36 @@ def outdated(scheduler: Scheduler, checked: Container[str]) -> set[TaskState]:
     A second run may give other rows, and a shuffle that took some of each would lose or repeat
     rows. Dask itself keeps such results, as when a source is read again for one side of a join.
     The `checked` shuffles give the same rows again or fail, so they outdate nothing.
+    Nor does a task that runs again only for another job, since its two runs never meet.
     """
-    inputs = behind_shuffles(scheduler)
-    inputs -= {task for task in inputs if id_from_key(task.key) in checked}
-    pending = [task for task in inputs if task.state in _PENDING]
-    later = _reach(pending, lambda task: filter(_may_drop, task.dependents & inputs))
+    found: set[TaskState] = set()
+    for barriers, job in _jobs(_open_barriers(scheduler)):
+        inputs = {task for task in behind(barriers) if id_from_key(task.key) not in checked}
+        pending = _reach(filter(_is_pending, job), lambda at: filter(_is_pending, at.dependencies))
+        found |= _results_of(pending & inputs, inputs)
+    return found
+
+
+def _results_of(tasks: set[TaskState], among: set[TaskState]) -> set[TaskState]:
+    later = _reach(tasks, lambda task: filter(_may_drop, task.dependents & among))
     return {task for task in later if task.state == "memory"}
+
+
+def _open_barriers(scheduler: Scheduler) -> set[TaskState]:
+    return {at for key, at in scheduler.tasks.items() if id_from_key(key) and at.waiters}
+
+
+def _jobs(barriers: set[TaskState]) -> list[tuple[set[TaskState], set[TaskState]]]:
+    """The barriers whose outputs meet somewhere, each time with all that is computed from them."""
+    jobs: list[set[TaskState]] = []
+    for job in map(after, barriers):
+        job.update(*[other for other in jobs if other & job])
+        jobs = [other for other in jobs if not other & job] + [job]
+    return [(barriers & job, job) for job in jobs]
+
+
+def _is_pending(task: TaskState) -> bool:
+    return task.state in ("waiting", "queued", "no-worker", "processing")
 
 
 def may_repeat(task: TaskState) -> bool:
