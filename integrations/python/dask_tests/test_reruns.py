@@ -83,13 +83,13 @@ def test_a_job_that_reads_the_same_source_again_outdates_no_other(pool: LocalPoo
     def recover(dask_scheduler: distributed.Scheduler) -> None:
         dask_scheduler.plugins["shuffle"].remove_worker(dask_scheduler, "idle", stimulus_id="left")
 
-    with cluster(pool.pool_file, threads_per_worker=PARTS, n_workers=2) as client:
-        read, write = Gate(PARTS), Gate(2)
+    with cluster(pool.pool_file, threads_per_worker=1, n_workers=2) as client:
+        read, write = Gate(), Gate(2)
         source = dd.from_delayed([*map(dask.delayed(read), seeded().to_delayed())], meta=META)
         writes = mix(source).map_partitions(write, meta=META).persist()
-        with write.holding(PARTS):
+        with write.holding(4):
             other = client.compute(mix(source, "id"))
-            with read.holding():
-                client.run_on_scheduler(recover)
+            eventually(lambda: other.key in client.cluster.scheduler.tasks)
+            client.run_on_scheduler(recover)
         assert ids(other) == ALL
         assert (ids(*client.futures_of(writes)), len(write.runs)) == (ALL, PARTS)
