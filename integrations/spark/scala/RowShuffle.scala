@@ -21,18 +21,18 @@ private class RowShuffle(val dependency: ShuffleDependency[_, _, _], val compres
     }
     metrics.incRemoteBlocksFetched(outputs.maps.foldLeft(0L)(_ + _.blocks.size))
     metrics.incRemoteBytesRead(outputs.bytes.length)
-    val reading = new Reading(context)
-    val rows = new RowReader(outputs.bytes, sections, fields, { (count, isOver) =>
-      context.killTaskIfInterrupted()
-      metrics.incRecordsRead(count)
-      if (isOver) reading.end()
-    })
+    val (reading, count) = (new Reading(context), new RowCount)
+    // If the reader is abandoned, this stays until the task ends. So it must not refer to the reader.
     reading.atEnd = () => {
       outputs.bytes.close()
-      metrics.incRecordsRead(rows.takeCount())
+      metrics.incRecordsRead(count.take())
       context.taskMetrics().mergeShuffleReadMetrics()
     }
-    rows
+    new RowReader(outputs.bytes, sections, fields, count, { isOver =>
+      context.killTaskIfInterrupted()
+      metrics.incRecordsRead(count.take())
+      if (isOver) reading.end()
+    })
   }
 }
 

@@ -48,7 +48,7 @@ private class RowWriter[K, V](
         metrics.incBytesWritten(index.sizes.foldLeft(0L)(_ + _))
       case None =>
         val sections = index.extents.map { case (partition, length) => Section(map, partition, length, () => Upload.damaged) }
-        val again = new RowReader(upload.takeBack(), sections, shuffle.fields, (_, _) => context.killTaskIfInterrupted())
+        val again = new RowReader(upload.takeBack(), sections, shuffle.fields, new RowCount, _ => context.killTaskIfInterrupted())
         fallback = Some(toFile())
         // The pool gets its pages back as soon as their rows have been read.
         fallback.get.write(again.asInstanceOf[Iterator[Product2[K, V]]] ++ {

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import pyspark
 from harness import (
     Application,
     Pool,
@@ -48,7 +49,9 @@ STRICT = {
 @contextlib.contextmanager
 def sql_on(pool: Pool, master: str, settings: Settings) -> Iterator[Application]:
     with tempfile.TemporaryDirectory() as classes:
-        subprocess.run(["javac", "-d", classes, Path(__file__).with_name("Hold.java")], check=True)
+        sources = [Path(__file__).with_name(name) for name in ("Hold.java", "First.java")]
+        jars = f"{pyspark.__path__[0]}/jars/*"
+        subprocess.run(["javac", "-proc:none", "-cp", jars, "-d", classes, *sources], check=True)
         ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
         for key in "spark.driver.extraClassPath", "spark.executor.extraClassPath":
             ours[key] = f"{classes}:{ours[key]}" if key in ours else classes
@@ -370,4 +373,19 @@ def abandoned() -> None:
     say(f"abandoned readers left {mib} MiB of buffers")
 
 
-SCENARIOS = [rows, losses, wardens, tight, spread, abandoned]
+def firsts() -> None:
+    """One task takes a row of 3 MB from each of 400 readers. Together, those outgrow the heap."""
+    with Pool(128) as pool:
+        pool.start()
+        with sql_on(pool, "local[2]", {"spark.driver.memory": "600m"}) as app:
+            wait_until_used(app)
+            ids = app.spark.range(0, 800, 1, 2)
+            filled = len(set(ids.selectExpr("pmod(hash(id), 400)").collect()))
+            table = ids.selectExpr("id", "concat(id, repeat('x', 3000000))").repartition(400, "id")
+            found = table._jdf.toJavaRDD().mapPartitions(app.sc._jvm.First()).coalesce(1)
+            assert len(set(found.collect())) == filled and None not in app.servers()
+            assert total(app.task_ends(), "Read", "Total Records Read") == filled
+    say(f"{filled} abandoned readers kept none of their rows, and each row was counted")
+
+
+SCENARIOS = [rows, losses, wardens, tight, spread, abandoned, firsts]
