@@ -1,9 +1,10 @@
 package org.apache.spark.shuffle.keelring
 
 import java.util.UUID
+import java.util.concurrent.CompletableFuture
+import java.util.concurrent.TimeUnit.MILLISECONDS
 
 import scala.collection.concurrent.TrieMap
-import scala.concurrent.Future
 
 import org.apache.spark.{MapOutputTrackerMaster, SparkConf, SparkContext, SparkEnv}
 import org.apache.spark.internal.Logging
@@ -34,8 +35,12 @@ private object Driver {
   // These tag the executors' messages, which are tuples. The driver's network threads load only Spark's own classes.
   val MayUsePool = "may use pool"
   val InFile = "in file"
+  val Samples = "samples"
   val ReadFailed = "read failed"
   val Silent = "silent"
+
+  /** How long a reader's failure waits while the driver tries the same servers. A dead one would take the whole read timeout. */
+  private val SecondOpinionMs = 1000L
 }
 
 /**
@@ -103,20 +108,21 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
     .flatMap(_.withMapStatuses(_.filter(_ != null).map(_.location)))
     .filter(Location.isInPool)
 
-  /**
-   * A reader knows only the servers of one shuffle, and its stage may read many. This reads the oldest
-   * output on each other server, and gives the shuffle and the place of those that fail.
-   */
-  private def probe(except: Set[String]): Future[Seq[(Int, BlockManagerId)]] = {
-    val outputs = for {
-      (shuffle, status) <- tracker.shuffleStatuses.toSeq
-      (task, at) <- status.withMapStatuses(_.filter(_ != null).map(it => it.mapId -> it.location)).toSeq
-      if Location.isInPool(at) && at != Location.Empty && !except(at.executorId)
-    } yield (task, shuffle, at)
-    val oldest = outputs.groupBy(_._3.executorId).values.map(_.minBy(_._1)).toSeq
-    pool.probe(oldest.map(_._3)).map { failed =>
-      for ((_, shuffle, at) <- oldest if failed.exists(_._1 == at)) yield shuffle -> at
-    }(ThreadUtils.sameThread)
+  /** The task and the place of each parcel, of all shuffles. */
+  private def allParcels: Seq[(Long, BlockManagerId)] = for {
+    status <- tracker.shuffleStatuses.values.toList
+    (task, at) <- status.withMapStatuses(_.filter(_ != null).map(it => it.mapId -> it.location)).toSeq
+    if Location.isInPool(at) && at != Location.Empty
+  } yield task -> at
+
+  /** The oldest output on each server. */
+  private def samples: Array[BlockManagerId] = allParcels.groupBy(_._2.executorId).values.map(_.minBy(_._1)._2).toArray
+
+  /** In a large pool the driver has sessions with only some servers, and learns whether another answers by reading from it. */
+  private def afterTrying(parcels: Seq[BlockManagerId])(work: => Unit): Unit = {
+    val tried = new CompletableFuture[Unit]().completeOnTimeout((), Driver.SecondOpinionMs, MILLISECONDS)
+    pool.probe(parcels).onComplete(_ => tried.complete(()))(ThreadUtils.sameThread)
+    tried.thenRun(() => work)
   }
 
   /** What an executor's [[Pool.answeringDespiteFailure]] gave. */
@@ -134,22 +140,21 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
       case (Driver.InFile, shuffle: Int, task: Long, executor: BlockManagerId) =>
         if (!dropped.get(shuffle).exists(task < _)) localFiles.foreach(_.written(shuffle, executor))
         context.reply(true)
+      case Driver.Samples => context.reply(samples)
       // A reader names a parcel of each server that failed it. Spark allows a stage only four attempts,
       // so all servers that the reader cannot use are given up at once. A replaced parcel is old news.
-      case (Driver.ReadFailed, shuffle: Int, parcels: Array[BlockManagerId], executor: String, reached: Reached @unchecked) =>
-        val missed = Location.executors(missedBy(reached))
-        if (missed.nonEmpty && cutOff.put(executor, ()).isEmpty) {
-          logWarning(s"Executor $executor cannot reach ${missed.mkString(", ")}. Until it can, all outputs stay in files.")
-        }
-        def lost = outputsInPool(shuffle).intersect(parcels).map(_.executorId)
-        if (lost.isEmpty) context.reply(true)
-        else probe(except = (lost ++ missed).toSet).foreach { others =>
+      case (Driver.ReadFailed, parcels: Array[BlockManagerId], executor: String, reached: Reached @unchecked) =>
+        def lost = allParcels.map(_._2).intersect(parcels)
+        afterTrying(lost) {
+          val missed = Location.executors(missedBy(reached))
+          if (missed.nonEmpty && cutOff.put(executor, ()).isEmpty) {
+            logWarning(s"Executor $executor cannot reach ${missed.mkString(", ")}. Until it can, all outputs stay in files.")
+          }
           tasks.betweenEvents {
-            val more = others.collect { case (at, place) if outputsInPool(at).contains(place) => place.executorId }
-            val all = if (lost.isEmpty) more else lost ++ missed ++ more
-            all.distinct.foreach(tracker.removeOutputsOnExecutor)
+            val servers = lost.map(_.executorId)
+            if (servers.nonEmpty) (servers ++ missed).distinct.foreach(tracker.removeOutputsOnExecutor)
           }.onComplete(_ => context.reply(true))(ThreadUtils.sameThread)
-        }(ThreadUtils.sameThread)
+        }
       case (Driver.Silent, executor: String, reached: Reached @unchecked) =>
         if (missedBy(reached).isEmpty) cutOff -= executor
         context.reply(true)

@@ -128,10 +128,10 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
       val shuffle = handle.asInstanceOf[BaseShuffleHandle[K, _, C]]
       new BlockStoreShuffleReader(shuffle, blocks, context, metrics, shouldBatchFetch = isBatched).read()
     }
-    def giveUp(parcels: Array[BlockManagerId]) =
-      tellSilent((Driver.ReadFailed, handle.shuffleId, parcels, env.executorId, _))
+    def samples() = driver.askSync[Array[BlockManagerId]](Driver.Samples)
+    def giveUp(parcels: Array[BlockManagerId]) = tellSilent((Driver.ReadFailed, parcels, env.executorId, _))
     () => if (maps.isEmpty) sparks(maps) else {
-      def open(maps: Array[MapOutput]) = new PoolOutputs(pool, dependency(handle), maps, metrics, giveUp)
+      def open(maps: Array[MapOutput]) = new PoolOutputs(pool, dependency(handle), maps, metrics, () => samples(), giveUp)
       RowShuffle.of(dependency(handle), conf) match {
         case Some(shuffle) =>
           val outputs = open(MapOutput.staggered(maps, firstPartition))

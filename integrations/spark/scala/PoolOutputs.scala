@@ -42,6 +42,7 @@ private object MapOutput {
 /**
  * What one reduce task reads of one shuffle from the pool: the blocks of all `maps`, as one run of bytes.
  *
+ * @param samples asks the driver for a parcel on each server that has outputs of any shuffle
  * @param giveUp tells the driver of a parcel on each server that has failed this task
  */
 private class PoolOutputs(
@@ -49,6 +50,7 @@ private class PoolOutputs(
     shuffle: ShuffleDependency[_, _, _],
     val maps: Array[MapOutput],
     metrics: ShuffleReadMetricsReporter,
+    samples: () => Array[BlockManagerId],
     giveUp: Array[BlockManagerId] => Unit) {
   private val partitions = shuffle.partitioner.numPartitions
 
@@ -88,7 +90,8 @@ private class PoolOutputs(
    */
   def report(failed: Seq[(BlockManagerId, String)]): FetchFailedException = {
     val known = failed.map(_._1.executorId).toSet
-    val others = maps.iterator.map(_.at).filterNot(at => known(at.executorId)).take(Download.ExtentsMax)
+    // The stage may read other shuffles too, and only this executor can find out which servers it reaches.
+    val others = (samples().iterator ++ maps.iterator.map(_.at)).filterNot(at => known(at.executorId)).take(Download.ExtentsMax)
     val lost = failed ++ Await.result(pool.probe(others.toVector), Duration.Inf)
     giveUp(lost.map(_._1).toArray)
     val reasons = lost.map { case (at, why) => s"${at.host}: $why" }

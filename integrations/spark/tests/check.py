@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import cut_checks
 import numpy
 import pyspark
 import row_checks
@@ -557,7 +558,7 @@ def run_apart(name: str) -> bool:
 
 def main(names: list[str]) -> None:
     every = [queries, examples, servers, copies, executors, fallback, *row_checks.SCENARIOS]
-    every += [room, stall, wide, order, pause, damage, early, settings]
+    every += [cut_checks.cut, room, stall, wide, order, pause, damage, early, settings]
     scenarios = {each.__name__: each for each in every}
     if names == ["--list"]:
         return print(*scenarios, sep="\n")
