@@ -25,3 +25,9 @@
 
 **Tests.** These are in `crates/keelring/tests/client/stream_copies.rs`, in the table's order:
 `streams_that_wait_for_a_silent_server_hold_up_no_repair`, `a_full_server_stops_no_repair_that_another_can_take`, `two_copies_that_a_drain_leaves_one_server_for_go_to_the_overflow`, `a_stream_on_one_server_leaves_a_drain_although_its_next_home_is_too_small` and `a_draining_server_keeps_its_copy_while_the_other_is_repaired`.
+
+## The fix let a pause split a stream
+
+An independent test of the fix paused a node for 20 s while a chunk of a `one_server` stream was being written. The keeper took the silent home for one that is too small, and kept that mark. When the node was back, it moved chunks until a small server was full, and left the stream split. That server's reboot then lost it.
+
+Now only a lack of room makes a home give way. A silent home has the only copies, so the keeper waits for it. The cost is that a drain also waits if the stream's new home falls silent. `a_stream_on_one_server_waits_out_its_servers_pause` fails without this.

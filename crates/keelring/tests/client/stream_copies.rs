@@ -317,6 +317,35 @@ fn streams_that_wait_for_a_silent_server_hold_up_no_repair() {
     relay.hold(0..0);
 }
 
+#[test]
+fn a_stream_on_one_server_waits_out_its_servers_pause() {
+    let mut fixture = Fixture::new(2, small(16_384));
+    let (relay, client) = fixture.relayed_client(None);
+    let client = Arc::new(client);
+    let options = StoreOptions::default().with_one_server(true);
+    let (options, mut tried) = (options.with_deadline(Duration::from_secs(5)), Vec::new());
+    eventually(|| {
+        let stream = Stream::new(client.clone(), options);
+        stream.append(&noise(PAGE_SIZE)).and_then(|()| stream.trim()).unwrap();
+        tried.push(stream);
+        (client.stats().servers[0].held > 0).then_some(())
+    });
+    let stream = tried.into_iter().next_back().unwrap();
+    stream.append(&noise(PAGE_SIZE)).unwrap();
+    relay.hold(1..usize::MAX);
+    stream.append(&noise(CHUNK_LEN - 1)).unwrap();
+    relay.hold(0..usize::MAX);
+    // The keeper takes a server for failed after 10 s.
+    std::thread::sleep(Duration::from_secs(16));
+    relay.hold(0..0);
+    eventually(|| stream.trim().ok());
+    assert_eq!(client.stats().servers[1].held, 0);
+    fixture.stop(1);
+    assert!(
+        contents(&stream).unwrap() == [PAGE_SIZE, PAGE_SIZE, CHUNK_LEN - 1].map(noise).concat()
+    );
+}
+
 /// Wipes server 0, and waits until the client has a new lease there. Nobody is told of the old one.
 fn lose_first_lease(fixture: &Fixture, client: &Client) {
     let lost = client.stats().leases_lost;

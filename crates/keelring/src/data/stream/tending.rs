@@ -89,11 +89,10 @@ impl Body {
                 return true;
             }
         }
-        // The client's limit is the same everywhere.
+        // The client's limit is the same everywhere. A silent home is waited for, since it has the only copies.
         let is_full = |why: &Error| why.is_full() && !matches!(why, Error::Busy(Busy::OverLimit));
         if let Some(home) = wish.home
-            && (pass.refusal(wish, chunk.len).is_some_and(is_full)
-                || pass.failed.contains(home.get()))
+            && pass.refusal(wish, chunk.len).is_some_and(is_full)
             && !planted!("stream-keeps-a-full-home")
         {
             target.outgrow(home);
@@ -109,7 +108,7 @@ impl Body {
             let is_fit = |server: ServerId| {
                 (pass.goal == Goal::Repair && !planted!("drain-stops-a-streams-repair")
                     || !sites.is_draining(server))
-                    && !pass.failed.contains(server.get())
+                    && (!pass.failed.contains(server.get()) || self.target.options.one_server)
                     && home.is_none_or(|home| home == server)
                     && kept.iter().all(|other| sites.are_apart(server, other.server()))
             };
