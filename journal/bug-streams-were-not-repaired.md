@@ -31,3 +31,11 @@
 An independent test of the fix paused a node for 20 s while a chunk of a `one_server` stream was being written. The keeper took the silent home for one that is too small, and kept that mark. When the node was back, it moved chunks until a small server was full, and left the stream split. That server's reboot then lost it.
 
 Now only a lack of room makes a home give way. A silent home has the only copies, so the keeper waits for it. The cost is that a drain also waits if the stream's new home falls silent. `a_stream_on_one_server_waits_out_its_servers_pause` fails without this.
+
+## A slow drain still put repairs off
+
+The same test drained a server over a link of 40 Mbit/s. Two reboots that were 50 s apart then lost a stream of 16 MiB with two copies. The keeper looked for failures only between passes, and a pass of moves had no bound.
+
+Such a pass now ends 2 s after its first moved chunk, and the next look follows at once. Counting from the first success keeps a slow refusal from starving the chunks behind it. The cost is that each of these passes meets such a refusal again.
+
+The tester's script lost the stream in 2 of 2 runs before, and kept it in the one run after. CI has no test of this yet. An attempt slowed the drain's target with a relay's delay of 350 ms or 700 ms, but then no chunk was seen to move in 30 s, with the fix or without.

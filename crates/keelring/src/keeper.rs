@@ -92,8 +92,11 @@ fn news(shared: &Shared) -> News {
 
 fn run(lane: &Lane, goals: &[Goal], shared: &Weak<Shared>, mut tended: Option<News>) {
     let (mut silent_since, mut before) = (BTreeMap::<ServerId, Instant>::new(), tended);
+    let mut has_yielded = false;
     loop {
-        std::thread::sleep(PERIOD);
+        if !std::mem::take(&mut has_yielded) {
+            std::thread::sleep(PERIOD);
+        }
         let is_needed = |it: &Arc<Shared>| !it.cache.is_closing() && lane.has_streams();
         let Some(shared) = shared.upgrade().filter(is_needed) else { return };
         let (cache, now) = (&shared.cache, clock::now());
@@ -111,6 +114,7 @@ fn run(lane: &Lane, goals: &[Goal], shared: &Weak<Shared>, mut tended: Option<Ne
                 for stream in streams.iter().filter_map(Weak::upgrade) {
                     is_done &= stream.tend(&mut pass);
                 }
+                has_yielded = pass.must_yield();
             }
             // A loss is counted just before its lease ends, so fresh news needs a second round.
             tended = if is_done && news == before { news } else { None };

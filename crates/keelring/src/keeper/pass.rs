@@ -3,7 +3,15 @@
 //! A failure can take seconds. So a pass meets each one once, however many chunks and streams it would strike,
 //! and goes on with the chunks that need other servers.
 
+use std::time::Duration;
+
+use keelring_protocol::Instant;
+
+use crate::os::clock;
 use crate::{Error, Result, ServerSet};
+
+/// For how long moves may put off the keeper's next look for failures.
+const MOVING_MAX: Duration = Duration::from_secs(2);
 
 /// Which copies a pass replaces.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,11 +39,22 @@ pub(crate) struct Pass {
     pub stalled: Vec<ServerSet>,
     /// The writes that have failed, with their lengths.
     refusals: Vec<(Wish, usize, Error)>,
+    first_move: Option<Instant>,
 }
 
 impl Pass {
     pub(super) fn new(goal: Goal, failed: ServerSet) -> Pass {
-        Pass { goal, failed, stalled: Vec::new(), refusals: Vec::new() }
+        Pass { goal, failed, stalled: Vec::new(), refusals: Vec::new(), first_move: None }
+    }
+
+    /// Hears that a chunk has got its new copies.
+    pub fn note_move(&mut self) {
+        self.first_move.get_or_insert_with(clock::now);
+    }
+
+    /// Whether the pass must give way to repairs. Its time counts from its first success, so that every pass gains.
+    pub fn must_yield(&self) -> bool {
+        self.goal == Goal::Move && self.first_move.is_some_and(|at| clock::now() >= at + MOVING_MAX)
     }
 
     /// Why such a write has failed before. A full server may still have room for a shorter chunk.

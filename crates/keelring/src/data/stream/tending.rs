@@ -27,6 +27,9 @@ impl Tended for Body {
         while let Some(chunk) = self.chunks.from(offset, 1).pop()
             && Arc::strong_count(&self) > 1
         {
+            if pass.must_yield() {
+                return false;
+            }
             let is_mended = self.mend(&chunk, pass);
             if !is_mended && planted!("refused-chunk-ends-a-streams-repair") {
                 return false;
@@ -86,6 +89,7 @@ impl Body {
             };
             if let Ok(place) = place {
                 chunk.move_to(place);
+                pass.note_move();
                 return true;
             }
         }
