@@ -19,3 +19,12 @@ Neither wait outlasts the waiting call's deadline. A first version of the close 
 **Cost.** A program must free what a failed `put_many` has made, or the pages stay until the group ends. A close after an interrupted free can take the client's whole deadline. As before, a seal that passes its deadline in mid-commit can become visible after a later list.
 
 **Tests.** In `integrations/python/tests`, these fail without the fix: `test_the_error_of_a_full_pool_names_the_parcels_that_stay`, `test_the_first_list_after_an_interrupted_seal_is_final` and `test_an_interrupted_free_outlasts_its_deadline_or_holds_up_a_close`. The first replaces `test_a_full_pool_leaves_none_of_them`, which demanded the free that was the bug. So did the seal's case of `test_ctrl_c_ends_a_call_and_leaves_nothing`.
+
+## What an independent test of the fix found
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| The end of `with Client(...)` dropped an interrupted free, and said nothing. | The close gave `Unreachable` in the place of `Unfreed`, and `__exit__` swallows that. | `Unfreed` comes first. | `test_the_end_of_a_block_tells_of_a_dropped_free` |
+| Ctrl-C in a `put_many` of under 100 ms gave an exception with no `made` and no note. | The call never looked for signals, so the interpreter raised just after it. | Puts and seals look once more as they end. A signal in the instant after that look still belongs to the caller's code. | `test_ctrl_c_in_a_short_put_names_its_parcels` |
+
+It also showed the list that misses a put which has timed out, and that is still open. Waiting for the seal's call would not be enough, because `seal_part` hands a commit in doubt to `resolve_later` and returns. A list must wait for those doubts too.

@@ -397,8 +397,9 @@ impl Client {
         let (calls, until) = (&self.shared.calls, clock::now() + self.shared.io.deadline());
         let has_freed = calls.await_leftovers(&Work::Free, until) == Ok(true);
         self.shared.close();
-        thread.join().unwrap_or(Err(Error::Closed))?;
-        has_freed.then_some(()).ok_or(crate::Busy::Unfreed.into())
+        let outcome = thread.join().unwrap_or(Err(Error::Closed));
+        // The pool takes a silent server's pages back by itself, but only the caller can repeat a free.
+        if has_freed { outcome } else { Err(crate::Busy::Unfreed.into()) }
     }
 }
 

@@ -11,6 +11,7 @@ use crate::convert::{file_object, seconds, store_options};
 use crate::error::{InvalidError, of_seal, with_doubt};
 use crate::handle::{Handle, SharedClient};
 use crate::pages::Pages;
+use crate::signals::unless_signalled;
 
 /// Names a parcel. It is plain data, which may be pickled and sent anywhere.
 #[pyclass(frozen, eq, ord, hash, from_py_object, module = "keelring")]
@@ -105,6 +106,7 @@ impl Group {
         );
         self.group
             .call_within(py, timeout, |group| Ok(ParcelRef(group.put_with(key, bytes, options)?)))
+            .and_then(|made| unless_signalled(py, made))
             .map_err(|error| with_doubt(py, error))
     }
 
@@ -137,6 +139,7 @@ impl Group {
             };
             Ok(outcome.map(drop).map_err(|failure| failure.error)?)
         });
+        let outcome = outcome.and_then(|()| unless_signalled(py, ()));
         let Err(error) = outcome else { return Ok(made.into_iter().flatten().collect()) };
         // A signal handler's exception may refuse these, and is raised all the same.
         if let count @ 1.. = made.iter().flatten().count() {
@@ -194,6 +197,7 @@ impl Group {
                     keelring::with_deadline(deadline, || group.seal(key, &mut pages, size));
                 Ok(ParcelRef(sealed.map_err(of_seal)?))
             })
+            .and_then(|made| unless_signalled(py, made))
             .map_err(|error| with_doubt(py, error))
     }
 
@@ -257,6 +261,7 @@ impl RawParcelWriter {
         self.writer.call(py, |writer| Ok(writer.check()?))?;
         self.writer
             .consume(py, |writer| Ok(ParcelRef(writer.seal(key).map_err(of_seal)?)))
+            .and_then(|made| unless_signalled(py, made))
             .map_err(|error| with_doubt(py, error))
     }
 

@@ -44,6 +44,12 @@ pub fn detach<T: Send>(py: Python<'_>, call: impl FnOnce() -> Result<T> + Send) 
     Err(raised)
 }
 
+/// Runs the handlers of signals that a call was too short to see, so that their exception can say what it has done.
+/// Otherwise the interpreter would raise it just after the call, and drop the result.
+pub fn unless_signalled<T>(py: Python<'_>, result: T) -> PyResult<T> {
+    py.check_signals().map(|()| result)
+}
+
 fn should_end() -> bool {
     let is_nested = IS_IN_HANDLER.replace(true);
     let why =

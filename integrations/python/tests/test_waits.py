@@ -1,6 +1,9 @@
 """Ctrl-C and timeouts end the calls that wait for a frozen pool, and leave everything usable."""
 
+import _thread
 import contextlib
+import functools
+import operator
 import os
 import signal
 import threading
@@ -163,6 +166,28 @@ def test_an_interrupted_free_outlasts_its_deadline_or_holds_up_a_close(
             return isinstance(outcome, keelring.ParcelGoneError)
 
         eventually(is_gone)
+
+
+def test_the_end_of_a_block_tells_of_a_dropped_free(
+    processes: Processes, job: SimpleNamespace
+) -> None:
+    client = keelring.Client(job.pool_file, timeout=3)
+    client.read_parcel(job.parcel, timeout=30)
+    with processes.frozen(), pytest.raises(keelring.BusyError, match="interrupted free"), client:
+        interrupt(lambda: client.free_parcels(job.parcel))
+
+
+def test_ctrl_c_in_a_short_put_names_its_parcels(job: SimpleNamespace) -> None:
+    # No bytecode runs between these two, so the signal is pending as the put begins.
+    calls = [_thread.interrupt_main, functools.partial(job.group.put_many, [b"rows"])]
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt, match="may exist") as raised:
+            list(map(operator.call, calls))
+    finally:
+        signal.signal(signal.SIGINT, before)
+    [made] = vars(raised.value)["made"]
+    assert made is None or job.client.read_parcel(made) == b"rows"
 
 
 def test_a_stream_keeps_the_chunks_that_were_in_flight(processes, job):
