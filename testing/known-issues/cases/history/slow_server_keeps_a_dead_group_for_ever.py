@@ -16,7 +16,8 @@ def test(control):
     pool = _pool.Pool(servers=3, wardens=1, size="32MiB")
     job, reader = Job(pool, "c0"), keelring.Client(pool.file, timeout=3)
     job("(group := keelring.Client(pool, timeout=10).join_group('job', keep=20, timeout=30))")
-    references = job("[group.put(b'x' * 900000) for _ in range(80)]")
+    references = job("[group.put(b'x' * 90000, copies=2) for _ in range(40)]")
+    print(pool.run("status")[1])
     job.process.kill()
     died = time.monotonic()
     time.sleep(8)
@@ -25,9 +26,9 @@ def test(control):
     pool.start("n0")
     while time.monotonic() < died + 120:
         time.sleep(3)
-        if gone(reader, references):
+        if "\njob " not in (status := pool.run("status"))[1] and not status[0]:
             return False, f"the group had ended {time.monotonic() - died:.0f} s after the kill"
     print(said := pool.run("doctor")[1], pool.run("status")[1])
-    return True, f"120 s after the kill, with a keep time of 20 s, no parcel is Gone; doctor names the group: {'keep time' in said}"
+    return True, f"120 s after the kill, with a keep time of 20 s, the group lives; doctor names the group: {'keep time' in said}"
 
 _pool.main(test)
