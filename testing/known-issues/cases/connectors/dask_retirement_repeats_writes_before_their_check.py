@@ -1,12 +1,10 @@
-"""With no fault, a worker's orderly retirement makes Dask repeat finished writes. Plain Dask does not.
+"""With no fault, an idle worker's retirement repeats finished writes.
 
-Promises: "With no fault, the rows are exactly Dask's"; a worker that retires takes no finished part with it.
+Symptom: job A appends a shuffled table to CSV files. The user then submits a check, which waits for A's futures and counts the source's rows.
+While that reads the source, an idle worker retires. All of A runs again, all futures succeed, and the files have rows twice.
 
-Symptom: job A appends a shuffled table to CSV files. Job B, which shuffles the same table, is still reading it. A further worker
-joins and is retired, as in adaptive scaling. All of A runs again, both jobs succeed, and A's files have rows twice.
-
-Cause: dask/scheduler.py. `remove_worker` always calls `_recover`, even if nothing is due. `lineage.outdated` takes B's
-pending source tasks for a rerun behind A's barrier. A is neither harmless nor promised, so all tasks after it are dropped.
+Cause: `lineage._jobs` puts all that follows A's barrier into A's job, even beyond the user's futures. So the check's pending reads pass
+for a rerun behind A's shuffle, and `remove_worker` always calls `_recover`, although nothing was lost.
 
 The control runs the same program without the plug-in. With --stay, the worker is not retired.
 """
@@ -29,6 +27,10 @@ def slowly(rows):
     return rows
 
 
+def verify(writes, counts):
+    return sum(counts)
+
+
 def main():
     import dask, dask.dataframe as dd, distributed
 
@@ -41,7 +43,7 @@ def main():
             if done == 3:
                 break
         (pool.dir / "hold-table").touch()
-        other = client.persist(table.shuffle("id"), priority=10)
+        other = client.compute(dask.delayed(verify)(writes, [dask.delayed(len)(it) for it in table.to_delayed()]), priority=10)
         time.sleep(2)
         before = set(client.nthreads())
         client.cluster.scale(3)
