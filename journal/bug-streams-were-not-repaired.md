@@ -38,4 +38,4 @@ The same test drained a server over a link of 40 Mbit/s. Two reboots that were 5
 
 Such a pass now ends 2 s after its first moved chunk, and the next look follows at once. Counting from the first success keeps a slow refusal from starving the chunks behind it. The cost is that each of these passes meets such a refusal again.
 
-The tester's script lost the stream in 2 of 2 runs before, and kept it in the one run after. CI has no test of this yet. An attempt slowed the drain's target with a relay's delay of 350 ms or 700 ms, but then no chunk was seen to move in 30 s, with the fix or without.
+The tester's script lost the stream in 2 of 2 runs before, and kept it in the one run after. `a_slow_drain_holds_up_no_repair` adds 150 ms to the round trip of the drain's target, and fails without the fix. Its first draft added 350 ms, and then no chunk moved in 30 s, with the fix or without. The likely cause is the 3 s deadline of a move.

@@ -346,6 +346,28 @@ fn a_stream_on_one_server_waits_out_its_servers_pause() {
     );
 }
 
+#[test]
+fn a_slow_drain_holds_up_no_repair() {
+    let (mut fixture, _) = pool(&["a", "a", "b", "b"]);
+    let (relay, client) = fixture.relayed_client(None);
+    let client = Arc::new(client);
+    // The copies of rack a begin on server 1, and take over 30 s to reach server 0.
+    let mut taken = drain(&client);
+    taken.retain(|page| page.server() == 0);
+    let _streams = [(); 4].map(|()| filled(&client, twice()));
+    drop(taken);
+    client.flush(TIMEOUT).unwrap();
+    let held = |server: usize| client.stats().servers[server].held;
+    relay.delay(Duration::from_millis(150));
+    admin::drain_server(&fixture.pool, 1).unwrap();
+    eventually(|| (held(1) < 4 * PAGES).then_some(()));
+    let (failing, spare) = if held(2) > held(3) { (2, 3) } else { (3, 2) };
+    let before = held(spare);
+    fixture.stop(failing);
+    eventually(|| (held(spare) > before).then_some(()));
+    relay.delay(Duration::ZERO);
+}
+
 /// Wipes server 0, and waits until the client has a new lease there. Nobody is told of the old one.
 fn lose_first_lease(fixture: &Fixture, client: &Client) {
     let lost = client.stats().leases_lost;
