@@ -8,6 +8,8 @@
 
 We considered `tracing-appender`. Its thread does not come back in a forked child, and it flushes only when a guard is dropped, which `exit` does not do.
 
-**Cost.** One more thread. SIGKILL or an abort can lose the last lines. A Rust client's logger belongs to its program, and can still block.
+At first every process kept its thread. The main job, with 640 processes of 48 workers, then ran into a `kernel.pid_max` of 32,768. A client's thread now runs only while lines wait.
+
+**Cost.** One more thread in each command. SIGKILL or an abort can lose the last lines. A Rust client's logger belongs to its program, and can still block.
 
 **Tests.** `crates/cli/tests/commands/unread_logs.rs`, and the last test of `integrations/python/tests/test_command.py`.

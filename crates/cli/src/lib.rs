@@ -88,6 +88,7 @@ pub enum Command {
 impl Command {
     /// Does what the command line asked for.
     pub fn run(self) -> Result<()> {
+        keelring::parts::LogQueue::keep_a_thread();
         // `doctor` first reports the limit that a client would have.
         if !matches!(self, Command::Doctor(_)) {
             parallel::allow_all_files();

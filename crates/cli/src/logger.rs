@@ -21,7 +21,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// the reclaims of a warden.
 pub fn install() {
     let filter = env_logger::Env::new().filter_or("KEELRING_LOG", "warn,keelring::reclaim=info");
-    let queue = env_logger::Target::Pipe(Box::new(LogQueue::start()));
+    let queue = env_logger::Target::Pipe(Box::new(LogQueue));
     let inner = env_logger::Builder::from_env(filter).target(queue).build();
     log::set_max_level(inner.filter());
     let logger = Box::leak(Box::new(Limited { inner, places: Mutex::default() }));

@@ -148,7 +148,7 @@ pub unsafe extern "C" fn keelring_connect(
 /// the cause of an error. `journal/95-a-node-that-is-behind-says-so.md` has an example.
 fn start_logging() {
     if let Ok(filter) = std::env::var("KEELRING_LOG") {
-        let queue = env_logger::Target::Pipe(Box::new(keelring::parts::LogQueue::start()));
+        let queue = env_logger::Target::Pipe(Box::new(keelring::parts::LogQueue));
         // This fails if the process has a logger already, and that logger then stays.
         _ = env_logger::Builder::new().parse_filters(&filter).target(queue).try_init();
     }

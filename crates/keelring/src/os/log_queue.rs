@@ -1,14 +1,16 @@
 //! Standard error for a log, behind a queue, so that a reader that has stopped holds nobody up.
 
 use std::io::{self, Write};
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
 use rustix::io::Errno;
+
+use super::lock::lock;
 
 /// A line is dropped if so many bytes wait already.
 const WAITING_MAX: usize = 1 << 20;
@@ -21,20 +23,22 @@ const POLL: Duration = Duration::from_millis(2);
 static QUEUE: ArcSwapOption<Queue> = ArcSwapOption::const_empty();
 
 /// Each write is one line, and never waits. Lines that find no room are counted, and the log says how many.
+///
+/// A thread runs only while lines wait, since a machine may have very many clients.
 #[derive(Debug)]
-pub struct LogQueue(());
+pub struct LogQueue;
 
 impl LogQueue {
-    /// Starts the writing thread now, since a later line may be about a lack of threads.
-    pub fn start() -> LogQueue {
-        _ = Queue::ours_or_new();
-        LogQueue(())
+    /// Starts a thread that stays, so that even a lack of threads can be logged.
+    pub fn keep_a_thread() {
+        Queue::ours_or_new().attend(Duration::MAX);
     }
 
     /// Gives the reader a second to take the lines that wait. The process's exit does that too.
     pub extern "C" fn drain() {
         let (Some(queue), began) = (Queue::ours(), Instant::now()) else { return };
-        while queue.counts.waiting.load(SeqCst) > 0 && began.elapsed() < FLUSH_MAX {
+        while queue.waiting.load(SeqCst) > 0 && began.elapsed() < FLUSH_MAX {
+            queue.attend(Duration::ZERO);
             std::thread::sleep(POLL);
         }
     }
@@ -42,13 +46,14 @@ impl LogQueue {
 
 impl Write for LogQueue {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        let queue = Queue::ours_or_new()?;
-        if queue.counts.waiting.load(SeqCst) >= WAITING_MAX {
-            queue.counts.dropped.fetch_add(1, SeqCst);
+        let queue = Queue::ours_or_new();
+        if queue.waiting.load(SeqCst) >= WAITING_MAX {
+            queue.dropped.fetch_add(1, SeqCst);
         } else {
-            queue.counts.waiting.fetch_add(line.len(), SeqCst);
+            queue.waiting.fetch_add(line.len(), SeqCst);
             queue.lines.send(line.into()).map_err(io::Error::other)?;
         }
+        queue.attend(POLL);
         Ok(line.len())
     }
 
@@ -62,11 +67,8 @@ struct Queue {
     /// A forked child lacks the thread, and so needs a queue of its own.
     process: u32,
     lines: Sender<Vec<u8>>,
-    counts: Arc<Counts>,
-}
-
-#[derive(Default)]
-struct Counts {
+    queued: Mutex<Receiver<Vec<u8>>>,
+    has_thread: AtomicBool,
     /// Bytes that are not yet written.
     waiting: AtomicUsize,
     /// Lines whose loss is not yet reported.
@@ -78,29 +80,47 @@ impl Queue {
         QUEUE.load_full().filter(|queue| queue.process == std::process::id())
     }
 
-    fn ours_or_new() -> io::Result<Arc<Queue>> {
-        if let Some(queue) = Queue::ours() {
-            return Ok(queue);
-        }
-        let ((lines, queued), counts) = (channel(), Arc::<Counts>::default());
-        let queue = Arc::new(Queue { process: std::process::id(), lines, counts: counts.clone() });
-        let thread = std::thread::Builder::new().name("keelring-log".into());
-        thread.spawn(move || write_lines(&queued, &counts))?;
-        QUEUE.store(Some(queue.clone()));
-        // SAFETY: the function lives as long as the process, and may run more than once.
-        unsafe { libc::atexit(LogQueue::drain) };
-        Ok(queue)
+    fn ours_or_new() -> Arc<Queue> {
+        Queue::ours().unwrap_or_else(|| {
+            let ((lines, queued), (has_thread, waiting, dropped)) = (channel(), Default::default());
+            let (process, queued) = (std::process::id(), Mutex::new(queued));
+            let queue = Arc::new(Queue { process, lines, queued, has_thread, waiting, dropped });
+            QUEUE.store(Some(queue.clone()));
+            // SAFETY: the function lives as long as the process, and may run more than once.
+            unsafe { libc::atexit(LogQueue::drain) };
+            queue
+        })
     }
-}
 
-fn write_lines(queued: &Receiver<Vec<u8>>, counts: &Counts) {
-    for line in queued {
-        write_unlocked(&line);
-        if let dropped @ 1.. = counts.dropped.swap(0, SeqCst) {
-            let note = format!("keelring: the log was not read, so {dropped} lines were dropped\n");
-            write_unlocked(note.as_bytes());
+    /// Starts a thread unless one runs. If that fails, the lines wait for the next attempt.
+    fn attend(self: &Arc<Self>, idle_max: Duration) {
+        if !self.has_thread.swap(true, SeqCst) {
+            let (thread, queue) =
+                (std::thread::Builder::new().name("keelring-log".into()), self.clone());
+            if thread.spawn(move || queue.write_lines(idle_max)).is_err() {
+                self.has_thread.store(false, SeqCst);
+            }
         }
-        counts.waiting.fetch_sub(line.len(), SeqCst);
+    }
+
+    fn write_lines(&self, idle_max: Duration) {
+        let queued = lock(&self.queued);
+        loop {
+            while let Ok(line) = queued.recv_timeout(idle_max) {
+                write_unlocked(&line);
+                if let dropped @ 1.. = self.dropped.swap(0, SeqCst) {
+                    let note =
+                        format!("keelring: {dropped} unread lines of the log were dropped\n");
+                    write_unlocked(note.as_bytes());
+                }
+                self.waiting.fetch_sub(line.len(), SeqCst);
+            }
+            // A line that comes after our last look starts a thread of its own.
+            self.has_thread.store(false, SeqCst);
+            if self.waiting.load(SeqCst) == 0 || self.has_thread.swap(true, SeqCst) {
+                return;
+            }
+        }
     }
 }
 

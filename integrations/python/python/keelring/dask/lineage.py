@@ -1,7 +1,8 @@
 """What the scheduler's graph says about where results have come from."""
 
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Mapping
 
+from dask.typing import Key
 from distributed import Scheduler
 from distributed.scheduler import TaskState
 from distributed.shuffle._core import id_from_key
@@ -30,16 +31,19 @@ def behind_shuffles(scheduler: Scheduler) -> set[TaskState]:
     return behind(_open_barriers(scheduler))
 
 
-def outdated(scheduler: Scheduler, checked: Container[str]) -> set[TaskState]:
+def outdated(
+    scheduler: Scheduler, checked: Container[str], graphs: Mapping[Key, set[Key]]
+) -> set[TaskState]:
     """The results behind shuffles that came from an earlier run of a task which will run again.
 
     A second run may give other rows, and a shuffle that took some of each would lose or repeat
     rows. Dask itself keeps such results, as when a source is read again for one side of a join.
     The `checked` shuffles give the same rows again or fail, so they outdate nothing.
     Nor does a task that runs again only for another job, since its two runs never meet.
+    For each barrier, `graphs` has those that were submitted together with it.
     """
     found: set[TaskState] = set()
-    for barriers, job in _jobs(_open_barriers(scheduler)):
+    for barriers, job in _jobs(_open_barriers(scheduler), graphs):
         inputs = {task for task in behind(barriers) if id_from_key(task.key) not in checked}
         pending = _reach(filter(_is_pending, job), lambda at: filter(_is_pending, at.dependencies))
         found |= _results_of(pending & inputs, inputs)
@@ -55,10 +59,14 @@ def _open_barriers(scheduler: Scheduler) -> set[TaskState]:
     return {at for key, at in scheduler.tasks.items() if id_from_key(key) and at.waiters}
 
 
-def _jobs(barriers: set[TaskState]) -> list[tuple[set[TaskState], set[TaskState]]]:
-    """The barriers whose outputs meet somewhere, each time with all that is computed from them."""
+def _jobs(
+    barriers: set[TaskState], graphs: Mapping[Key, set[Key]]
+) -> list[tuple[set[TaskState], set[TaskState]]]:
+    """The barriers that share a graph or a result, with what follows them up to users' futures."""
     jobs: list[set[TaskState]] = []
-    for job in map(after, barriers):
+    for barrier in barriers:
+        job = _reach([barrier], lambda task: () if _is_wanted(task) else task.dependents)
+        job |= {other for other in barriers if other.key in graphs.get(barrier.key, ())}
         job.update(*[other for other in jobs if other & job])
         jobs = [other for other in jobs if not other & job] + [job]
     return [(barriers & job, job) for job in jobs]
@@ -77,7 +85,11 @@ def _may_drop(task: TaskState) -> bool:
 
 
 def _is_persisted(task: TaskState) -> bool:
-    return task.state == "memory" and any(at.client_key != KEEPER for at in task.who_wants or ())
+    return task.state == "memory" and _is_wanted(task)
+
+
+def _is_wanted(task: TaskState) -> bool:
+    return any(at.client_key != KEEPER for at in task.who_wants or ())
 
 
 def _reach(

@@ -73,6 +73,8 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self._promised: dict[str, str] = {}
         # During the restart after a loss: the runs that were not used, or whose rows are promised.
         self._harmless: set[str] = set()
+        # For each barrier, those that were submitted together with it.
+        self._graphs: dict[Key, set[Key]] = {}
         self._scattered: set[Key] = set()
         self._opening = asyncio.Lock()
         self._opened: keelring.Group | None = None
@@ -86,6 +88,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
 
     def restart(self, scheduler: Scheduler) -> None:
         super().restart(scheduler)
+        self._graphs.clear()
         self._losses.clear()
         self._promised.clear()
         self._close_groups()
@@ -105,8 +108,11 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self, scheduler: Scheduler, *, tasks: Iterable[Key], keys: Iterable[Key], **_: Any
     ) -> None:
         self._end_finished_behind(keys)
+        together = set(filter(id_from_key, tasks))
+        for key in together:
+            self._graphs.setdefault(key, set()).update(together)
         # Without its scattered inputs, a shuffle that loses a parcel could not restart.
-        barriers = filter(None, map(scheduler.tasks.get, filter(id_from_key, tasks)))
+        barriers = filter(None, map(scheduler.tasks.get, together))
         if keys := {task.key for task in lineage.behind(barriers) if not task.run_spec}:
             self._scattered |= keys
             scheduler.client_desires_keys(keys, KEEPER)
@@ -182,6 +188,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
                 self.scheduler.client_desires_keys([key], KEEPER)
             copy_result(self.scheduler, task, stimulus_id)
         elif finish == "forgotten":
+            self._graphs.pop(key, None)
             self._losses.pop(id_from_key(key), None)
             self._promised.pop(id_from_key(key), None)
             for source in task.dependencies:
@@ -357,7 +364,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         for id in broken:
             self._start_again(id, stimulus_id)
         dropped: set[TaskState] = set()
-        while outdated := lineage.outdated(self.scheduler, self._promised) - dropped:
+        while outdated := lineage.outdated(self.scheduler, self._promised, self._graphs) - dropped:
             dropped |= outdated
             for id in filter(None, (id_from_key(task.key) for task in outdated)):
                 self._report("outdated", id, "a task behind it must run again")
