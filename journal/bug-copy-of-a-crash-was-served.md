@@ -10,6 +10,8 @@
 
 **What is left.** A restore of the whole block device brings that file back too. A missing file shows nothing, so the count alone decides then.
 
+An independent test of the fix found that a start emptied a user's file that had the token's name. A node now refuses to start beside such a file.
+
 **Cost.** One more empty file beside each region.
 
 **Tests.** `a_copy_of_a_crashed_node_is_not_served_after_a_run_in_another_namespace`, and `a_label_that_names_an_earlier_start_is_served_only_by_order` with the planted bug `missed-start-is-unnoticed`.

@@ -17,3 +17,5 @@ Keeping finished results as P2P does would mix two runs. P2P also repeats the ba
 **The first fix was not enough.** An independent test of it lost a server while a later query was shuffling the same frame again. Nobody had used that new run, so no digest was promised, and the restart dropped the finished job's results. Now a loss drops nothing after a run that was not used either. Shuffles also count as one if they share sources only through a third. The test is `test_a_loss_in_a_later_querys_run_leaves_a_finished_job_alone`.
 
 A second test found two more ways, both with two jobs on one source. When any worker left, or another shuffle was lost, the second job's pending reads passed for a rerun behind the first job's shuffle. A rerun now outdates only results that it can meet downstream. The test is `test_a_job_that_reads_the_same_source_again_outdates_no_other`.
+
+A third test found that rule wrong in both directions. The two halves of a random split meet only in the program, and were mixed. A later job that took the first one's futures made them one job. So shuffles of one graph now count as one job, and a job ends at its futures. The tests of joins and of two jobs each have a case for that.

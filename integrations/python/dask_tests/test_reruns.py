@@ -79,7 +79,10 @@ def test_a_loss_in_a_later_querys_run_leaves_a_finished_job_alone(
     assert (ids(*writes), len(write.runs)) == (ALL, PARTS)
 
 
-def test_a_job_that_reads_the_same_source_again_outdates_no_other(pool: LocalPool) -> None:
+@pytest.mark.parametrize("takes_results", [False, True])
+def test_a_job_that_reads_the_same_source_again_outdates_no_other(
+    pool: LocalPool, takes_results: bool
+) -> None:
     def recover(dask_scheduler: distributed.Scheduler) -> None:
         dask_scheduler.plugins["shuffle"].remove_worker(dask_scheduler, "idle", stimulus_id="left")
 
@@ -88,7 +91,8 @@ def test_a_job_that_reads_the_same_source_again_outdates_no_other(pool: LocalPoo
         source = dd.from_delayed([*map(dask.delayed(read), seeded().to_delayed())], meta=META)
         writes = mix(source).map_partitions(write, meta=META).persist()
         with write.holding(4):
-            other = client.compute(mix(source, "id"))
+            taken = client.futures_of(writes) if takes_results else []
+            other = client.submit(lambda rows, _: rows, client.compute(mix(source, "id")), taken)
             eventually(lambda: other.key in client.cluster.scheduler.tasks)
             client.run_on_scheduler(recover)
         assert ids(other) == ALL

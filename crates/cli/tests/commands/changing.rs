@@ -622,6 +622,7 @@ fn a_running_client_follows_servers_that_come_and_go_and_keeps_its_pages() {
     let mut last = pages.swap_remove(pages.iter().position(|page| page.server() == 1).unwrap());
     pages.retain(|page| page.server() != 1);
     fails(&file, "server remove 1 --force", "1 clients still use the server");
+    fails(&file, "server remove 1 --force --stopped", "1 clients still use the server");
     last.write(0, b"still mine").unwrap();
     drop(last);
     for _ in 0..2 {

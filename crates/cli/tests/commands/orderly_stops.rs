@@ -176,7 +176,10 @@ fn a_stop_is_confirmed_although_no_warden_has_met_its_run() {
     }
     let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
     let (pool, file, region) = (&site.pool, site.pool_file(), site.region(0));
-    let line = format!("memnode --server 0 --size 8MiB --region {}", region.display());
+    let pod = file.with_file_name("pod");
+    fs::write(&pod, "first").unwrap();
+    let flags = format!("--region {} --ends-with-pod {}", region.display(), pod.display());
+    let line = format!("memnode --server 0 --size 8MiB {flags}");
     let node = start(command(&file, &line)).0;
     succeeds(&file, "format --seats 16");
     let mut warden = Warden::start(pool);
@@ -193,9 +196,21 @@ fn a_stop_is_confirmed_although_no_warden_has_met_its_run() {
     // No warden notes the run of a blank region.
     stop(node);
     fs::remove_file(region).unwrap();
+    fs::write(pod, "second").unwrap();
     stop(start(contained(&file, &line)).0);
     let _node = start(contained(&file, &line));
-    eventually(|| admin::geometry(pool, 0).err().filter(|it| it.to_string().contains("is blank")));
+    eventually(|| admin::geometry(pool, 0).ok());
+}
+
+#[test]
+fn a_start_replaces_no_file_that_has_the_name_of_its_token() {
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let script = site.region(0).with_added_extension("run");
+    fs::write(&script, "precious").unwrap();
+    let line = format!("memnode --server 0 --size 8MiB --region {}", site.region(0).display());
+    let mut node = Process::spawn(command(&site.pool_file(), &line)).unwrap();
+    assert_eq!(eventually(|| node.exited()).code(), Some(1));
+    assert_eq!(fs::read(script).unwrap(), b"precious");
 }
 
 /// A node on this region stops, runs in another namespace, and returns to the first on a snapshot of that stop.

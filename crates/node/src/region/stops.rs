@@ -85,6 +85,12 @@ impl Run {
         knows_age: bool,
         assume_current: bool,
     ) -> io::Result<u64> {
+        let has_bytes = |path: &&PathBuf| path.symlink_metadata().is_ok_and(|it| it.len() > 0);
+        if let Some(foreign) = self.token.iter().find(has_bytes) {
+            return Err(io::Error::other(format!(
+                "the node needs the name {foreign:?}; move that file"
+            )));
+        }
         let stopped = label[STOPPED].load(SeqCst);
         let is_untouched = self.condition().ok() == Some(label[CONDITION].load(SeqCst));
         if assume_current {

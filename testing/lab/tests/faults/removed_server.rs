@@ -73,7 +73,7 @@ fn a_forced_removal_waits_for_half_of_the_other_servers() {
     let file = cluster.pool_file();
     (1..4).for_each(|server| cluster.kill(server));
     succeeds(&file, "server drain 1");
-    fails(&file, "server remove 1 --force", "half of the other servers must store");
+    fails(&file, "server remove 1 --force --stopped", "half of the other servers must store");
     cluster.restart(2).unwrap();
     succeeds(&file, "server remove 1 --force --stopped");
 }
