@@ -103,7 +103,9 @@ def test_both_sides_of_a_join_see_one_run_of_their_source(
         both = client.compute([mix(left), mix(right)])
     with dying.holding(), living.holding():
         remove(client, dying.runs[0])
-    assert ids(job if joiner == "Dask" else client.submit(pd.merge, *both, on="lot")) == ALL
+    if joiner != "Dask":
+        job = client.submit(pd.merge, *client.gather(both), on="lot")
+    assert ids(job) == ALL
 
 
 def test_a_late_copy_of_a_dropped_receipt_restarts_the_shuffle(client: Client) -> None:

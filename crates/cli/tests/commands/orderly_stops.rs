@@ -205,9 +205,10 @@ fn a_stop_is_confirmed_although_no_warden_has_met_its_run() {
 #[test]
 fn a_start_replaces_no_file_that_has_the_name_of_its_token() {
     let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
-    let script = site.region(0).with_added_extension("run");
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let script = folder.path().join("job.run");
     fs::write(&script, "precious").unwrap();
-    let line = format!("memnode --server 0 --size 8MiB --region {}", site.region(0).display());
+    let line = format!("memnode --server 0 --size 8MiB --region {}/job", folder.path().display());
     let mut node = Process::spawn(command(&site.pool_file(), &line)).unwrap();
     assert_eq!(eventually(|| node.exited()).code(), Some(1));
     assert_eq!(fs::read(script).unwrap(), b"precious");
