@@ -97,3 +97,19 @@ def test_a_job_that_reads_the_same_source_again_outdates_no_other(
             client.run_on_scheduler(recover)
         assert ids(other) == ALL
         assert (ids(*client.futures_of(writes)), len(write.runs)) == (ALL, PARTS)
+
+
+def test_the_halves_of_a_split_see_one_run_of_their_source(pool: LocalPool) -> None:
+    def hold_first(rows: pd.DataFrame) -> pd.DataFrame:
+        return dying(rows) if rows.id.min() < len(ALL) // PARTS else rows
+
+    with cluster(pool.pool_file, threads_per_worker=3, n_workers=3) as client:
+        dying, last = Gate(0), Gate(0)
+        *parts, end = (dask.delayed(rig.draw)(at) for at in range(PARTS))
+        table = dd.from_delayed([*parts, dask.delayed(last)(end)], meta=META)
+        high = table[table.lot >= 0.5].map_partitions(hold_first, meta=META)
+        halves = client.compute([mix(table[table.lot < 0.5], "id"), mix(high, "id")])
+        with dying.holding(1), last.holding(1):
+            rig.await_copies(client, "transfer", 2 * PARTS - 3)
+            rig.remove(client, dying.runs[0])
+        assert ids(*halves) == ALL

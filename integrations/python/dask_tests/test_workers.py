@@ -77,11 +77,8 @@ def test_a_death_behind_shared_random_work_mixes_nothing(client: Client, first: 
     assert ids(job) == ALL
 
 
-@pytest.mark.parametrize("joiner", ["Dask", "the program"])
 @pytest.mark.parametrize("survivor", ["stored", "on its way"])
-def test_both_sides_of_a_join_see_one_run_of_their_source(
-    client: Client, survivor: str, joiner: str
-) -> None:
+def test_both_sides_of_a_join_see_one_run_of_their_source(client: Client, survivor: str) -> None:
     """One side's rows die with a worker, when the source that both came from has been dropped."""
 
     def side(worker: str, gate: Gate) -> dd.DataFrame:
@@ -96,15 +93,9 @@ def test_both_sides_of_a_join_see_one_run_of_their_source(
     dying, living = Gate(0), Gate(PARTS - 1 if survivor == "stored" else 0)
     victim, other, _ = client.nthreads()
     right = side(victim, dying).rename(columns={"id": "same"})
-    left = side(other, living)
-    if joiner == "Dask":
-        job = client.compute(left.merge(right, on="lot", broadcast=False))
-    else:
-        both = client.compute([mix(left), mix(right)])
+    job = client.compute(side(other, living).merge(right, on="lot", broadcast=False))
     with dying.holding(), living.holding():
         remove(client, dying.runs[0])
-    if joiner != "Dask":
-        job = client.submit(pd.merge, *client.gather(both), on="lot")
     assert ids(job) == ALL
 
 
