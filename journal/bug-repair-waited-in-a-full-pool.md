@@ -1,13 +1,18 @@
 # A repair never ended in a full pool
 
+**This bug is open again.**
+
 An independent check of clients' histories found it. A server of a full pool rebooted, and then had 20,000 free pages. No copy was restored there, and the next reboot lost pairs.
 
-**Cause.** A shelf whose index lay in two racks had to get its next index in two racks, even in a repair. The other servers lacked the one page for it, so each round threw its copies away.
-A drain that waited for such room also took the repairs of its round with it.
+**Causes.**
 
-**Fix.** A repair's index needs only one rack. If a round's indexes cannot be stored, its repairs are tried again alone (`admin/leader/mover/round.rs`).
+1. A shelf whose index lies in two racks must get its next index in two racks, even in a repair. The other servers lack the one page for it, so each round throws its copies away.
+2. A drain that waits for such room takes the repairs of its round with it.
 
-**Cost.** Until another rack has room, such an index has one stored copy, and one in the leader's memory. The pages of the old index usually make that room.
-Meanwhile that server's silence keeps the shelf's parcels from being read, and its loss together with the leader loses those that have moved.
+**A failed attempt.** We let a repair's index need only one rack, and guessed that the old index's pages would make room for more copies. An independent test of that change showed otherwise.
+The repair replaced indexes of three racks by ones on the rebooted server alone. They stayed there, since `tidy_shelves` rewrites all due shelves or none, and `status` showed nothing lacking.
+When the same server failed again, about 27 of 60 pairs could not be read, and they were lost if the warden restarted too.
 
-**Test.** The scene `moves/repair-in-a-full-pool`, which fails with either of its planted bugs.
+The attempt was undone, because it lost pairs to the failures of one server, where the old bug needs two. A fix must keep the old index readable until the new one lies in two racks, or set pages aside for indexes.
+
+The attempt also tried a round's repairs again alone, for the second cause. That went too, since a scene for it by itself passed without it.

@@ -1,11 +1,12 @@
 # A short deadline outran a team's limit
 
+**This bug is open again.**
+
 **Found by** an independent test of the operator's tools. One thread with a deadline of 90 ms sealed 125,184 pages under a limit of 5,000.
 
-**Cause.** A seal that waited for the team's next count went ahead once its deadline was a tick away.
+**Cause.** A seal that waits for the team's next count goes ahead once its deadline is a tick away (`Allowance::seal`).
 
-**Fix.** It is refused with `OverLimit`.
+**A failed attempt.** We refused such a seal with `OverLimit`. But the client's sum of its last two seconds does not see other clients' frees, so it proves nothing.
+In an independent test of that change, a consumer freed each parcel before the producer sealed the next. With a timeout of 1 s, the team was refused at 256 of its 10,000 pages, and the writer's bytes were used up.
 
-**Cost.** A client that seals its team's whole room within two seconds, with a shorter deadline than that, now gets this error.
-
-**Test.** `puts_with_a_short_deadline_do_not_outrun_a_teams_limit`, with the planted bug `hasty-seal-passes`.
+The attempt was undone, because it refused plain use. A refusal needs a fresh count.

@@ -1,11 +1,12 @@
 # A silent server kept a team full
 
+**This bug is open again.**
+
 **Found by** an independent test of the operator's tools. A server died under a team's job. The job closed and started again, and got `OverLimit` for as long as that server was down, while `status` showed no page in use.
 
-**Cause.** The leader kept a silent server's last sum for good, with the clients that had left and the groups that had ended.
+**Cause.** The leader keeps a silent server's last sum for good, with the clients that have left and the groups that have ended.
 
-**Fix.** It keeps seats and groups apart. A silent server's seats count for one lease, and its groups while they live.
+**A failed attempt.** We counted a silent server's seats for one lease, and its groups while they lived. That also dropped the pages of clients that still ran.
+In an independent test of that change, a node's pause of 10 s let a full team take 10,900 pages under a limit of 6,000, and keep them.
 
-**Cost.** A running client's pages on a silent server no longer count. The team can replace them, and is then over its limit when that server returns, until it gives pages back.
-
-**Test.** `a_silent_server_does_not_keep_a_team_full`, with the planted bug `silent-seats-count-for-ever`.
+The attempt was undone, because silence does not show that a client has left. A fix must drop only the seats of clients that are known to have gone.

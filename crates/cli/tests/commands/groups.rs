@@ -1,9 +1,9 @@
 //! `group end`, a team's limit, and what `status` says of both.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use keelring::{Busy, Client, Error, Options, PAGE_SIZE, ParcelError, Pool, StoreOptions};
+use keelring::{Busy, Client, Error, Options, PAGE_SIZE, ParcelError, Pool};
 
 use crate::fixture::{PAGES, TIMEOUT, cluster, eventually, fails, governed, json, spec, succeeds};
 
@@ -99,22 +99,6 @@ fn a_teams_saved_limit_comes_back_when_the_pool_is_founded_again() {
 }
 
 #[test]
-fn puts_with_a_short_deadline_do_not_outrun_a_teams_limit() {
-    let mut cluster = governed(&spec(1));
-    let (file, limit) = (cluster.pool_file(), PAGES as usize / 16);
-    succeeds(&file, &format!("limit {limit} --client red-* --together"));
-    let (client, bytes) = (connect(&file, "red-1"), vec![7; limit / 4 * PAGE_SIZE]);
-    let job = client.join_group("job", KEEP).unwrap();
-    job.put(b"", &bytes).unwrap();
-    // Without a new count, the client may seal the team's room once in two seconds.
-    cluster.wardens()[0].pause();
-    let (began, hasty) =
-        (Instant::now(), StoreOptions::default().with_deadline(Duration::from_millis(90)));
-    let stored = (0..32).filter(|_| job.put_with(b"", &bytes, hasty).is_ok()).count() as u64;
-    assert!(stored <= 4 * (2 + began.elapsed().as_secs() / 2), "{stored} quarters were stored");
-}
-
-#[test]
 fn the_wardens_own_group_is_not_said_to_end() {
     let cluster = governed(&spec(2));
     let (file, client) = (cluster.pool_file(), connect(&cluster.pool_file(), "engine"));
@@ -133,20 +117,4 @@ fn status_prints_no_control_codes_of_a_groups_owner() {
     let status = || succeeds(&cluster.pool_file(), "status");
     let said = eventually(|| Some(status()).filter(|it| it.contains("shuffle")));
     assert!(!said.contains('\x1b'), "{said:?}");
-}
-
-#[test]
-fn a_silent_server_does_not_keep_a_team_full() {
-    let mut cluster = governed(&spec(2));
-    let (file, mut pages) = (cluster.pool_file(), Vec::new());
-    let first = connect(&file, "red-1");
-    first.grab_exact(2 * PAGES as usize, TIMEOUT, &mut pages).unwrap();
-    succeeds(&file, "limit 100 --client red-* --together");
-    let settings = || keelring::admin::configuration(cluster.pool()).unwrap().settings;
-    eventually(|| settings().teams().all(|it| it.1.used == 2 * u64::from(PAGES)).then_some(()));
-    cluster.kill(1);
-    pages.clear();
-    drop(first);
-    let second = connect(&file, "red-2");
-    eventually(|| second.grab().ok());
 }

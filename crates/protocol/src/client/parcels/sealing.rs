@@ -331,7 +331,7 @@ impl Parcels {
         }
         let pages = parts.iter().map(|(_, part, _)| part.pages.len()).sum();
         self.check_limit(member, pages).await?;
-        self.team.seal(pages, &*self.runtime, until).await.map_err(Failure::Refused)?;
+        self.team.seal(pages, &*self.runtime, until).await;
         let servers = BTreeSet::from_iter(parts.iter().map(|(at, ..)| at.server()));
         let shares =
             servers.into_iter().map(|server| self.groups.share(member, (server, copies), until));

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use crate::base::timing::TICK;
-use crate::client::cache::{Cache, Platform, Refusal};
+use crate::client::cache::{Cache, Platform};
 use crate::layout::PAGE_SIZE;
 use crate::map::{Map, Team};
 use crate::{Instant, Runtime, planted};
@@ -41,30 +41,18 @@ impl Allowance {
         map.limit_of(name).into_iter().chain(by_team).min()
     }
 
-    /// Sealed pages leave room for new grabs. So a client that has sealed all its allowance waits for the next count,
-    /// and is refused if its deadline comes first.
-    pub async fn seal(
-        &self,
-        pages: usize,
-        runtime: &dyn Runtime,
-        until: Instant,
-    ) -> Result<(), Refusal> {
+    /// Sealed pages leave room for new grabs. So a client that has sealed all its allowance waits for the next count.
+    pub async fn seal(&self, pages: usize, runtime: &dyn Runtime, until: Instant) {
         while let Some((team, had)) = self.count.get() {
             let (now, (sealed, since)) = (runtime.now(), self.sealed.get());
             let (sealed, since) =
                 if sealed == 0 || now > since + LAG { (0, now) } else { (sealed, since) };
             let fits = sealed == 0 || sealed + pages as u64 <= had.saturating_add(team.room());
-            let is_due = now + TICK >= until;
-            if fits || planted!("seals-outrun-the-count") || is_due && planted!("hasty-seal-passes")
-            {
-                self.sealed.set((sealed + pages as u64, since));
-                break;
-            } else if is_due {
-                return Err(Refusal::OverLimit);
+            if fits || now + TICK >= until || planted!("seals-outrun-the-count") {
+                return self.sealed.set((sealed + pages as u64, since));
             }
             runtime.sleep_until(now + TICK / 8).await;
         }
-        Ok(())
     }
 
     /// Hears that we have freed parcels of these lengths.

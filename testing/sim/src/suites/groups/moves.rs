@@ -274,13 +274,6 @@ play!(
     wait 50s; drain 0; wait 40s; remove 0 from 1ms"
 );
 
-// A shelf's index lies in two racks, and only the server that has lost its memory has room for the next one.
-play!(
-    "moves/repair-in-a-full-pool",
-    "3 servers, steady: a join 1h; a pair 0,1; wipe 0; whole 60s; a pair 0,1; a pair 1,2; wait 40s; 70 times a may within 1s grab 1 then a may within 1s grab 2;
-    [wait 0s|drain 2]; wipe 0; whole 60s; a list"
-);
-
 // One rack of two drains, so its pair stays there, under a name that needs an index. The other rack falls silent.
 play!(
     "moves/pairs-in-a-drained-rack",

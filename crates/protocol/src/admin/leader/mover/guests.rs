@@ -34,12 +34,6 @@ pub(super) struct Guest {
     is_abandoned: bool,
 }
 
-impl Guest {
-    pub fn is_repair(&self) -> bool {
-        !self.kind.replaces_source
-    }
-}
-
 /// A server that may get guests in this round.
 struct Host {
     server: usize,

@@ -32,10 +32,6 @@ use crate::planted;
 /// running clients have the new index before any free succeeds.
 const NOTICE: Duration = Duration::from_secs(1);
 
-fn shelves_of(guests: &[Guest]) -> BTreeSet<usize> {
-    guests.iter().map(|it| it.job.name.shelf.into()).collect()
-}
-
 impl Mover<'_> {
     /// Does some of the jobs, and says whether any part has moved.
     pub(super) async fn round(&mut self, jobs: &mut Jobs) -> Result<bool, Deposed> {
@@ -43,7 +39,7 @@ impl Mover<'_> {
         if sealed.is_empty() {
             return self.leader.leadership.confirm().await.map(|()| false);
         }
-        let shelves = shelves_of(&sealed);
+        let shelves = BTreeSet::from_iter(sealed.iter().map(|it| usize::from(it.job.name.shelf)));
         let hold = |at, shelf: Option<&Shelf>| match shelves.contains(&at)
             && !planted!("move-holds-no-free")
         {
@@ -56,15 +52,7 @@ impl Mover<'_> {
         for (guest, is_good) in sealed.into_iter().zip(verdicts) {
             if is_good { guests.push(guest) } else { garbage.push(guest.spot) }
         }
-        let mut has_moved = self.replace_indexes(&shelves, &guests).await?;
-        // The other moves may lack room for their indexes, and no repair waits for them.
-        if !has_moved
-            && guests.iter().any(Guest::is_repair)
-            && !planted!("repair-waits-for-a-drain")
-        {
-            garbage.extend(guests.extract_if(.., |it| !it.is_repair()).map(|it| it.spot));
-            has_moved = self.replace_indexes(&shelves_of(&guests), &guests).await?;
-        }
+        let has_moved = self.replace_indexes(&shelves, &guests).await?;
         for Guest { kind, job, spot, .. } in &guests {
             match (has_moved, kind.replaces_source) {
                 (false, _) => garbage.push(*spot),
@@ -178,12 +166,8 @@ impl Mover<'_> {
     }
 
     /// In how many racks a shelf's next index must lie. A pair that can bear the loss of a rack now must
-    /// still do so afterwards, so its move waits for room. A repair takes what it can get.
+    /// still do so afterwards, so its move waits for room. So does a repair, if the index lies in two racks now.
     fn racks_needed(&self, number: usize, guests: &[Guest]) -> usize {
-        let only_repairs = !guests.is_empty() && guests.iter().all(Guest::is_repair);
-        if only_repairs && !planted!("repair-waits-for-two-racks") {
-            return 1;
-        }
         let sight = &self.sight;
         let moves_a_pair =
             guests.iter().any(|it| it.kind.replaces_source && it.kind.copies == Copies::Two);
