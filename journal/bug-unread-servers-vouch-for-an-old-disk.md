@@ -19,3 +19,9 @@ In the second way, one server of three has missed a change, one is blank, and th
 **Cost.** With one server current, one blank and one silent, a cold start now waits even on current disks. It goes on when the silent server answers, even blank, or has `""` in the warden's pool file. It also waits while most nodes' stops cannot be confirmed.
 
 **Tests.** `a_warden_on_an_old_disk_reads_the_maps_of_nodes_that_wait_for_it`, and the scene `foundings/blank-witness`, whose odd seeds demand that a power cut still needs no operator. The planted bugs are `adoption-confirms-no-stop` and `blank-server-vouches-for-a-disk`.
+
+## A third way
+
+An independent test of the wardens lost every moved parcel while all nodes ran. The drained server was blank, and the old disk could not confirm the other's stop. No map was read, so the exception for a power cut applied.
+
+It now applies only if no region is unconfirmed. A blank region is always confirmed, so a plain power cut still needs no operator. The cost: blank servers beside an unconfirmed one stay blank until an operator has dealt with that one. Waiting for *every* unconfirmed region was not built, since one restored machine would then stop the decisions of an otherwise whole pool. The test is `a_blank_server_lets_no_old_disk_past_a_region_that_it_cannot_confirm`, and the planted bug `unconfirmed-region-passes-for-blank`.

@@ -19,6 +19,9 @@ use crate::host::{host, now, spawn};
 /// A sync that has lasted for so long hangs. An idle disk is tried after as long.
 const SYNC_MAX: Duration = Duration::from_secs(5);
 
+/// A prompt sync proves nothing for so long after a hang, since it may slip in between two.
+const PROBATION: Duration = Duration::from_secs(1);
+
 pub const ROWS: TableDefinition<u64, &[u8]> = TableDefinition::new("rows");
 
 pub type Rows = BTreeMap<u64, Vec<u8>>;
@@ -109,6 +112,8 @@ pub struct Disk {
     is_syncing: Cell<bool>,
     /// When the last sync began.
     tried_at: Cell<Instant>,
+    /// When the last overdue sync ended, until the disk has proved well again.
+    hung_until: Cell<Option<Instant>>,
     failure: RefCell<Option<String>>,
 }
 
@@ -129,9 +134,9 @@ impl Disk {
             Ok(rows)
         });
         let rows = reading.await?;
-        let (queue, is_syncing, failure) = Default::default();
+        let (queue, is_syncing, hung_until, failure) = Default::default();
         let (file, tried_at) = (file.clone(), now().into());
-        Ok((Rc::new(Disk { file, queue, is_syncing, tried_at, failure }), rows))
+        Ok((Rc::new(Disk { file, queue, is_syncing, tried_at, hung_until, failure }), rows))
     }
 
     /// Makes these changes, all or none, and then calls `on_sync`.
@@ -164,14 +169,18 @@ impl Disk {
         self.failure.borrow().clone().map_or(Ok(()), |why| Err(io::Error::other(why)))
     }
 
-    /// Whether a sync is overdue. Its warden then keeps silent, so that the others do without it.
+    /// Whether a sync is overdue, or one was and none has been prompt since. Its warden then keeps
+    /// silent, so that the others do without it.
     pub fn hangs(&self) -> bool {
-        self.is_syncing.get() && self.is_untried() && !planted!("hung-disk-counts-as-up")
+        let is_overdue = self.is_syncing.get() && self.is_untried();
+        (is_overdue || self.hung_until.get().is_some()) && !planted!("hung-disk-counts-as-up")
     }
 
-    /// Tries a disk that has been idle, so that a hang shows before its warden is needed.
+    /// Tries a disk that has been idle, so that a hang shows before its warden is needed, and one
+    /// that has hung, so that its recovery does.
     pub fn probe(self: &Rc<Self>) {
-        if !self.is_syncing.get() && self.is_untried() && !planted!("idle-disk-is-never-tried") {
+        let is_idle = self.is_untried() && !planted!("idle-disk-is-never-tried");
+        if !self.is_syncing.get() && (is_idle || self.hangs()) {
             self.submit(Vec::new(), drop);
         }
     }
@@ -198,6 +207,11 @@ impl Disk {
                 && !planted!("warden-ignores-a-failed-write")
             {
                 self.failure.replace(Some(error.to_string()));
+            }
+            if self.is_untried() && !planted!("overdue-sync-is-forgotten") {
+                self.hung_until.set(Some(now()));
+            } else if self.hung_until.get().is_some_and(|it| self.tried_at.get() - it > PROBATION) {
+                self.hung_until.set(None);
             }
             waiting.into_iter().for_each(|on_sync| on_sync(self.check()));
         }

@@ -61,7 +61,6 @@ pub struct Plan {
 
 /// `may_vote` says which of the standbys can be chosen.
 pub fn plan(leader: RunId, members: &[Seen], may_vote: impl Fn(&Seen) -> bool) -> Plan {
-    const SILENT: u8 = 3;
     let standbys = || members.iter().filter(|it| !it.votes && it.is_up && may_vote(it));
     let succeeds = |standby: &Seen, voter: &Seen| {
         voter.votes && !voter.is_up && is_same_warden(&standby.card, &voter.card)
@@ -71,7 +70,7 @@ pub fn plan(leader: RunId, members: &[Seen], may_vote: impl Fn(&Seen) -> bool) -
         _ if voter.run == leader => Some((0, voter)),
         _ if voter.is_struck || standbys().any(|standby| succeeds(standby, voter)) => None,
         silence if silence < REPLACE_AFTER || keeps_all => Some((1, voter)),
-        _ => Some((SILENT, voter)),
+        _ => Some((3, voter)),
     });
     let newcomers = standbys().map(|standby| {
         (if members.iter().any(|voter| succeeds(standby, voter)) { 1 } else { 2 }, standby)
@@ -79,10 +78,10 @@ pub fn plan(leader: RunId, members: &[Seen], may_vote: impl Fn(&Seen) -> bool) -
     let mut ranked = Vec::from_iter(voters.chain(newcomers));
     ranked.sort_by_key(|(rank, member)| (*rank, member.silence));
     // Only an operator lowers the number of voters. With fewer, the return of a silent one would not
-    // make up for the next failure.
+    // make up for the next failure. So only members that are up raise it: the others may be gone for good.
     let seats = members.iter().filter(|it| it.votes && !planted!("silence-lowers-the-voters"));
-    let heard = ranked.iter().filter(|(rank, _)| *rank < SILENT).count();
-    ranked.truncate(voter_count(seats.count().clamp(heard, ranked.len())));
+    let up = ranked.iter().filter(|(_, it)| it.is_up || planted!("dead-voter-raises-the-voters"));
+    ranked.truncate(voter_count(seats.count().clamp(up.count(), ranked.len())));
     let is_gone =
         |it: &&Seen| !it.votes && (it.has_ended || it.is_struck || it.silence >= REPLACE_AFTER);
     Plan {

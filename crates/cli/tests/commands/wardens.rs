@@ -108,25 +108,13 @@ fn a_warden_on_an_old_disk_reads_the_maps_of_nodes_that_wait_for_it() {
     let warden_line = format!("warden --dir {} --listen 127.0.0.1:0", state(&file).display());
     let mut node = start(command(&file, &node_line)).0;
     succeeds(&file, "format --seats 16");
-    let set_limit = |pages: u32| {
-        let _warden = start(command(&file, &warden_line));
-        doctor_says(&file, &["voters up: 1 of 1"]);
-        succeeds(&file, &format!("limit {pages}"));
-        // The leader notes the node's run as soon as it has met it.
-        std::thread::sleep(std::time::Duration::from_secs(2));
-    };
-    set_limit(111);
+    set_limit(&file, &warden_line, 111);
     let log = state(&file).read_dir().unwrap().next().unwrap().unwrap().path();
     let old = std::fs::read(&log).unwrap();
-    set_limit(222);
+    set_limit(&file, &warden_line, 222);
     std::fs::write(&log, old).unwrap();
 
-    kill_process(Pid::from_child(node.child()), Signal::TERM).unwrap();
-    node.child().wait().unwrap();
-    // A receipt that has been touched since the stop proves nothing.
-    std::thread::sleep(std::time::Duration::from_millis(50));
-    let receipt = region.with_added_extension("stop");
-    std::fs::set_permissions(receipt, Permissions::from_mode(0o600)).unwrap();
+    stop_in_doubt(&mut node, &region);
     let _node = start(command(&file, &node_line));
     fails(&file, "status", "--assume-current");
     let _warden = start(command(&file, &warden_line));
@@ -135,6 +123,61 @@ fn a_warden_on_an_old_disk_reads_the_maps_of_nodes_that_wait_for_it() {
     succeeds(&file, "server rack 0 east");
     let limits = succeeds(&file, "limit");
     assert!(limits.contains("222"), "{limits}");
+}
+
+#[test]
+fn a_blank_server_lets_no_old_disk_past_a_region_that_it_cannot_confirm() {
+    let site = Site::new("tide", 2, &[], Transport::Tcp, 0).unwrap();
+    let file = site.pool_file();
+    let node = |server, flags: &str| {
+        let region = site.region(server);
+        let line = format!("memnode --server {server} --size 8MiB --region {}", region.display());
+        start(command(&file, &(line + flags))).0
+    };
+    let in_a_pod = format!(" --ends-with-pod {NEW_POD}");
+    let (first, mut second) = (node(0, &in_a_pod), node(1, ""));
+    succeeds(&file, "format --seats 16");
+    let warden_line = format!("warden --dir {} --listen 127.0.0.1:0", state(&file).display());
+    set_limit(&file, &warden_line, 111);
+    let log = state(&file).read_dir().unwrap().next().unwrap().unwrap().path();
+    let old = std::fs::read(&log).unwrap();
+    stop_in_doubt(&mut second, &site.region(1));
+    second = node(1, " --assume-current");
+    set_limit(&file, &warden_line, 222);
+    std::fs::write(&log, old).unwrap();
+
+    drop(first);
+    std::fs::remove_file(site.region(0)).unwrap();
+    let _first = node(0, &in_a_pod);
+    stop_in_doubt(&mut second, &site.region(1));
+    second = node(1, "");
+    let (mut warden, said) = (command(&file, &warden_line), file.with_file_name("said"));
+    warden.stderr(std::fs::File::create(&said).unwrap());
+    let _warden = start(warden);
+    eventually(|| std::fs::read_to_string(&said).unwrap().find("[1] may have a newer map"));
+    stop_in_doubt(&mut second, &site.region(1));
+    let _second = node(1, " --assume-current");
+    eventually(|| admin::geometry(&site.pool, 0).ok());
+    let limits = succeeds(&file, "limit");
+    assert!(limits.contains("222"), "{limits}");
+}
+
+/// Runs a lone warden for one decision.
+fn set_limit(file: &Path, warden_line: &str, pages: u32) {
+    let _warden = start(command(file, warden_line));
+    doctor_says(file, &["voters up: 1 of 1"]);
+    succeeds(file, &format!("limit {pages}"));
+    // The leader notes a node's run as soon as it has met it.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+}
+
+fn stop_in_doubt(node: &mut Process, region: &Path) {
+    kill_process(Pid::from_child(node.child()), Signal::TERM).unwrap();
+    node.child().wait().unwrap();
+    // A receipt that has been touched since the stop proves nothing.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    let receipt = region.with_added_extension("stop");
+    std::fs::set_permissions(receipt, Permissions::from_mode(0o600)).unwrap();
 }
 
 #[test]

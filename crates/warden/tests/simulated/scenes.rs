@@ -328,6 +328,29 @@ pub async fn a_new_vote_acknowledges_no_entry_before_its_sync(world: Rc<World>) 
     world.settle(0..3).await;
 }
 
+pub async fn a_voter_whose_disk_stalls_again_and_again_loses_its_vote(world: Rc<World>) {
+    world.settle(0..3).await;
+    world.settle(0..4).await;
+    let (slow, gap) = (world.pick(3), 100 * world.below(2));
+    for _ in 0..4 {
+        world.hang_disk(slow, ms(12_000));
+        world.sleep(ms(12_000 + gap)).await;
+    }
+    let (_, standings) = world.leader().unwrap();
+    assert!(!standings.iter().any(|it| it.votes && it.address == world.address(slow)));
+    world.settle(0..4).await;
+}
+
+pub async fn three_wardens_that_move_one_at_a_time_stay_three_voters(world: Rc<World>) {
+    world.settle(0..3).await;
+    world.settle(0..4).await;
+    for old in 0..3 {
+        world.kill(old);
+        world.sleep(ms(2000)).await;
+        world.settle(old + 1..old + 5).await;
+    }
+}
+
 pub async fn a_voter_that_was_replaced_behind_a_cut_enrols_again(world: Rc<World>) {
     world.settle(0..3).await;
     world.settle(0..4).await;

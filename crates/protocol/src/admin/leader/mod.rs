@@ -184,8 +184,12 @@ impl Leader {
         let silent = Vec::from_iter(found.unheard().map(|it| it.0).filter(|it| !is_given_up(it)));
         let has_forgotten = has_forgotten && !planted!("forgetful-wardens-skip-a-server");
         // A blank server may have had a map that only a silent one has now. But where no server has a map,
-        // as after a power cut, nothing is served until we format some.
-        let unread = match found.intact.is_empty() || planted!("blank-server-vouches-for-a-disk") {
+        // as after a power cut, nothing is served until we format some. A region that we could not confirm
+        // is not blank, and may have seen runs that our disks have not.
+        let hides_a_map = found.unheard().any(|(at, it)| it.is_unconfirmed() && !is_given_up(&at));
+        let hides_a_map = hides_a_map && !planted!("unconfirmed-region-passes-for-blank");
+        let seems_blank = found.intact.is_empty() && !hides_a_map;
+        let unread = match seems_blank || planted!("blank-server-vouches-for-a-disk") {
             true => silent.len(),
             false => {
                 let is_unread = |at: &&usize| !found.intact.contains(at) && !is_given_up(at);
