@@ -4,7 +4,7 @@ Symptom: server 0 of two is drained, and its machine then reboots. The lone ward
 which has every parcel and the newest map, is paused for 5 s. The warden adopts its old map without having read any server's,
 overwrites server 1's, and frees every moved parcel.
 With --unconfirmed, server 1 is not paused, but waits for confirmation after a second stop, and then gets the advised
---assume-current. With --three, there are three servers, of which two are drained and reboot.
+--assume-current; that variant holds. With --three, there are three servers, of which two are drained and reboot.
 
 Cause: `Leader::awaited` (crates/protocol/src/admin/leader/mod.rs) counts only silent servers when `intact` is empty,
 so it is laxer when it has read no map than when it has read one.
