@@ -231,8 +231,8 @@ impl Leader {
         Ok([from, to].contains(&conn.post_and_read_counters(work).await?.word(found)))
     }
 
-    fn time_left(&self, groups: &Groups, group: &Group) -> Duration {
-        let hidden_for = self.presence.borrow().hidden_for(groups, group, self.now());
+    fn time_left(&self, groups: &Groups, id: GroupId, group: &Group) -> Duration {
+        let hidden_for = self.presence.borrow().hidden_for(groups, (id, group), self.now());
         groups.time_left(group).unwrap_or(group.label.keep).saturating_sub(hidden_for)
     }
 
@@ -251,7 +251,7 @@ impl Leader {
                 id,
                 label: group.label.clone(),
                 members: groups.present(group),
-                time_left: self.time_left(groups, group),
+                time_left: self.time_left(groups, id, group),
                 shares: group
                     .shares
                     .keys()

@@ -6,14 +6,14 @@
 //! So a hidden member stays present until that server answers or is removed, whatever seats it loses elsewhere.
 //!
 //! An absent member may wake up, seal and stop again while we cannot see that. So it is hidden too while one of its
-//! groups has a share on a silent server, and its absence begins anew after a gap in the leaders' watch,
+//! groups has a share on a silent server. Its absence begins anew after that, or after a gap in the leaders' watch,
 //! unless nobody has taken a seat meanwhile. After five minutes of absence, both hold only as a group is about to end.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::base::timing::{LEASE, RENEWAL};
-use crate::layout::{HolderWord, LeaseWord, SeatState};
+use crate::layout::{GroupId, HolderWord, LeaseWord, SeatState};
 use crate::map::groups::{Group, Groups, Tick};
 use crate::{Connection, Instant, ServerSet, planted};
 
@@ -44,12 +44,33 @@ pub(super) struct Presence {
     counted: (Option<Instant>, Duration),
     /// The last round in which time stood still.
     stood_at: Instant,
+    /// When each group last had a member in sight. It is kept only while a server is silent.
+    attended_at: BTreeMap<GroupId, Instant>,
 }
 
 /// The seats of one server.
 struct Scan {
     at: Instant,
+    format_id: u64,
     words: Vec<(LeaseWord, HolderWord)>,
+}
+
+impl Scan {
+    /// Whether nobody has taken a seat between an earlier scan and this one.
+    fn has_holders_of(&self, earlier: &Scan) -> bool {
+        self.format_id == earlier.format_id
+            && self.words.iter().map(|it| it.1).eq(earlier.words.iter().map(|it| it.1))
+    }
+}
+
+/// An absence that stands still while its client is hidden.
+struct Suspended {
+    /// When it began, on the groups' clock.
+    since: i64,
+    /// How long it had lasted by the tick that suspended it.
+    lasted: Option<Duration>,
+    /// The servers that have been silent since. Each must show that nobody has taken a seat.
+    behind: ServerSet,
 }
 
 /// What is known of one client.
@@ -67,6 +88,7 @@ struct Sighting {
     ran_at: Option<Instant>,
     /// For how long a seat that it has lost since then was silent.
     lost_after: Option<Duration>,
+    suspended: Option<Suspended>,
     /// The last round in which it was hidden, and since when it has been, if it still is.
     hidden_at: Instant,
     hidden_since: Option<Instant>,
@@ -75,6 +97,29 @@ struct Sighting {
 }
 
 impl Sighting {
+    /// Forgets the signs of its death.
+    fn revive(&mut self) {
+        (self.lost_after, self.suspended) = (None, None);
+    }
+
+    /// Notes a round in which the client is hidden.
+    fn suspend(&mut self, groups: &Groups, client: u64, silent: ServerSet) {
+        if let Some(since) = groups.absent_since(client) {
+            self.suspended = Some(Suspended { since, lasted: None, behind: silent });
+        } else if let Some(absence) = &mut self.suspended {
+            absence.lasted.get_or_insert(groups.counted_since(absence.since));
+            absence.behind |= silent;
+        }
+    }
+
+    /// Gives the length of a suspended absence, if the client cannot have come back meanwhile.
+    fn resume(&mut self, groups: &Groups, answering: ServerSet) -> Option<Duration> {
+        let Suspended { since, lasted, behind } = self.suspended.take()?;
+        let is_proven = self.is_watched && behind.without(answering).is_empty();
+        (is_proven && !planted!("silence-restarts-a-keep-time"))
+            .then(|| lasted.unwrap_or(groups.counted_since(since)))
+    }
+
     /// Whether the client may have a seat on a silent server, for a leader that began at `since`.
     fn may_sit_on(&self, server: usize, scan: Option<&Scan>, since: Instant) -> bool {
         let had_seat = match (scan, self.call) {
@@ -100,7 +145,8 @@ impl Presence {
         let sighting = self.sightings.entry(client).or_default();
         if call > sighting.calls {
             (sighting.calls, sighting.call) = (call, Some((now, homes)));
-            (sighting.ran_at, sighting.lost_after) = (Some(now), None);
+            sighting.ran_at = Some(now);
+            sighting.revive();
         }
         let answers =
             |server: &usize| self.scans.get(server).is_some_and(|it| now < it.at + SCAN_AGE_MAX);
@@ -116,6 +162,14 @@ impl Presence {
         now: Instant,
     ) {
         let server = conn.server;
+        let scan = Scan { at: now, format_id: conn.layout.format_id, words };
+        if !self.scans.get(&server).is_some_and(|it| scan.has_holders_of(it))
+            && !planted!("absence-outlasts-a-silence")
+        {
+            for sighting in self.sightings.values_mut() {
+                sighting.suspended.take_if(|it| it.behind.contains(server));
+            }
+        }
         let (scanned_at, before) = self.scans.remove(&server).map(|it| (it.at, it.words)).unzip();
         let before = before.unwrap_or_default();
         let here = ServerSet::only(server);
@@ -125,7 +179,7 @@ impl Presence {
                 .and_modify(|it| it.seats = it.seats.without(here));
         }
         for (seat, (word, holder)) in
-            words.iter().enumerate().filter(|it| it.1.0.state != SeatState::Free)
+            scan.words.iter().enumerate().filter(|it| it.1.0.state != SeatState::Free)
         {
             if !groups.clients().contains_key(&holder.client()) {
                 continue;
@@ -136,7 +190,8 @@ impl Presence {
             if word.state.is_clients() {
                 sighting.seats |= here;
                 if earlier.map(beat) != Some(beat(word)) {
-                    (sighting.renewed_at, sighting.lost_after) = (now, None);
+                    sighting.renewed_at = now;
+                    sighting.revive();
                     sighting.ran_at = sighting.ran_at.max(scanned_at);
                 }
             } else if earlier.is_some_and(|word| word.state.is_clients()) {
@@ -144,7 +199,7 @@ impl Presence {
                 sighting.lost_after.get_or_insert(watched.max(conn.layout.geometry.lease));
             }
         }
-        self.scans.insert(server, Scan { at: now, words });
+        self.scans.insert(server, scan);
     }
 
     /// Counts one round of a leader that began at `since`, and gives the tick to commit, if one is due.
@@ -167,6 +222,7 @@ impl Presence {
         if !counts {
             self.stood_at = now;
         }
+        self.attended_at.retain(|&id, _| !silent.is_empty() && groups.get(id).is_some());
         let holders = self.digest_holders(answering);
         let may_have_joined =
             holders != groups.holders_seen() && !planted!("absence-outlasts-a-gap");
@@ -178,7 +234,10 @@ impl Presence {
             let has_seat = !seen.seats.and(answering).is_empty()
                 && (seen.lost_after.is_none() || !planted!("one-lost-seat-outweighs-the-rest"));
             if has_seat || called_at.is_some_and(|at| now < at + CALL_AGE_MAX) {
-                seen.hidden_since = None;
+                (seen.hidden_since, seen.suspended) = (None, None);
+                if !silent.is_empty() {
+                    self.attended_at.extend(client.groups.iter().map(|&it| (it, now)));
+                }
                 tick.back
                     .extend((client.is_absent() && !planted!("absent-for-good")).then_some(id));
                 continue;
@@ -202,13 +261,15 @@ impl Presence {
             seen.hidden_since = seen.hidden_since.or(Some(now)).filter(|_| is_hidden);
             if is_hidden {
                 seen.hidden_at = now;
+                seen.suspend(groups, id, silent);
                 tick.back.extend(client.is_absent().then_some(id));
             } else if !client.is_absent() {
                 // A fence proves at least a lease of silence, which counts towards the keep time.
                 let unseen_at = self.stood_at.max(seen.hidden_at);
                 let silence = now - seen.renewed_at.max(called_at.unwrap_or(since)).max(unseen_at);
                 let silence = silence.min(seen.lost_after.unwrap_or_default());
-                tick.absent.push((id, silence.saturating_sub(RENEWAL_AGE_MAX)));
+                let resumed = seen.resume(groups, answering);
+                tick.absent.push((id, resumed.unwrap_or(silence.saturating_sub(RENEWAL_AGE_MAX))));
                 seen.is_watched = counts;
             } else if !seen.is_watched && !client.groups.is_empty() {
                 tick.absent.extend(may_have_joined.then_some((id, Duration::ZERO)));
@@ -235,11 +296,17 @@ impl Presence {
     }
 
     /// For how long only hidden members have kept a group.
-    pub fn hidden_for(&self, groups: &Groups, group: &Group, now: Instant) -> Duration {
+    pub fn hidden_for(
+        &self,
+        groups: &Groups,
+        (id, group): (GroupId, &Group),
+        now: Instant,
+    ) -> Duration {
         let hidden_for = |id| match self.sightings.get(id).and_then(|it| it.hidden_since) {
             Some(since) => Some(now - since),
             None => (!groups.clients()[id].is_absent()).then_some(Duration::ZERO),
         };
-        group.members.iter().filter_map(hidden_for).min().unwrap_or_default()
+        let shortest = group.members.iter().filter_map(hidden_for).min().unwrap_or_default();
+        self.attended_at.get(&id).map_or(shortest, |&at| shortest.min(now - at))
     }
 }

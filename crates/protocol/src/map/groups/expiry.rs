@@ -69,6 +69,15 @@ impl Groups {
         self.forget_clients();
     }
 
+    pub(crate) fn absent_since(&self, client: u64) -> Option<i64> {
+        self.clients.get(&client)?.absent_since
+    }
+
+    /// The time that has counted since the clock showed `then`.
+    pub(crate) fn counted_since(&self, then: i64) -> Duration {
+        Duration::from_millis((self.clock - then).try_into().unwrap_or_default())
+    }
+
     pub(crate) fn is_long_absent(&self, client: &Client) -> bool {
         client.absent_since.is_some_and(|at| at < self.clock - millis(FORGET_AFTER))
     }

@@ -43,6 +43,12 @@ play!("groups/unseen-return", "3 servers, steady: a join 30s; a seal 0; a pause 
     [leader cut 0,1,2 20s|leader killed 20s|wardens pause 20s|a cut 1,2 1h; leader cut 0 20s]; wait 5s; a seal 0; a crash; c start now;
     wait 29s; sealed 2; expires after 15s");
 
+// Short silences, in which nobody takes a seat, only hold a dead job's keep time up.
+play!(
+    "groups/short-silences",
+    "3 servers, steady: a join 30s; a seal 0; a seal 1; a crash; wait 15s; leader cut 0 2s; wait 10s; leader cut 0 2s; expires after 6s"
+);
+
 // A member wakes up after over five minutes, and reaches no warden. The leader may not reach its server.
 play!(
     "groups/late-return",
@@ -85,7 +91,7 @@ play!(
 play!(
     "groups/death-after-a-repair",
     "3 servers, steady: a:other join 1h; a:other pair 0,1; down 0 90s; whole 20s; wait 5s;
-    b start; b join 4s; b pair 1,2; b crash; kept; wait 5s; living 2"
+    b start; b join 4s; b pair 1,2; b crash; kept; wait 5s; living 2; at-most 3"
 );
 
 // A member that has lost its seats comes back and seals, at any moment, or while a tick is on its way.
