@@ -54,7 +54,8 @@ A freer that is fenced now tries once more with a client's lease.
 ## A discarded guest passed for freed
 
 A repair discarded a damaged root that had moved, and the index dropped its entry. Clients then looked on its first server, which showed no damage. While the twin was silent, a read gave `Gone`, and a free succeeded without effect.
-An index now keeps its entries for a damaged share, and those for lost servers while a group with pairs is partly lost.
+An index now keeps its entries for lost servers while a group with pairs is partly lost.
+It also kept those for a damaged share, until clients began to [ask about both copies](bug-freed-pair-came-back.md). That rule's planted bug then survived, since no lookup reads the sign of damage any more, and we deleted both. The scene `groups/discarded-guest` stays.
 
 ## A stray outlives its index
 

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use keelring_verbs::WorkList;
 
 use super::sight::{Sight, fetch, slot_of};
-use crate::client::parcels::read_places;
 use crate::connection::steps;
 use crate::layout::{Index, IndexCopy, Name, PAGE_SIZE, Part, ServerState, Shelf, SlotState, Spot};
 use crate::{Connection, Fault, planted};
@@ -116,14 +115,8 @@ impl Indexes {
             }
             for (server, (names, slots)) in guests {
                 let now = sight.conns[&server].reread_slots(steps::ORPHANS, &slots).await;
-                // Only its entry leads a client to the sign that a repair has discarded a guest, and nobody has freed it.
-                let Ok(mut damaged) = read_places(&sight.conns[&server]).await else { continue };
-                damaged
-                    .retain(|at| at.word.is_damaged && !planted!("discarded-guest-is-forgotten"));
                 for ((name, before), now) in names.iter().zip(slots).zip(now.unwrap_or_default()) {
-                    if (now.word.stamp != before.word.stamp || now.word.state == SlotState::Empty)
-                        && damaged.iter().all(|at| at.number != before.word.stamp.group())
-                    {
+                    if now.word.stamp != before.word.stamp || now.word.state == SlotState::Empty {
                         index.remove(name);
                     }
                 }
