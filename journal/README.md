@@ -398,6 +398,7 @@ The bugs that are still open, in whole or in part, are the [known issues](../REA
 - [`upgrade` called a restarted node lost](bug-upgrade-called-a-restarted-node-lost.md)
 - [Abandoned readers kept their rows on Spark's heap](bug-spark-abandoned-readers-keep-rows.md)
 - [One executor that was cut off aborted a Spark job in a large pool](bug-spark-cut-executor-in-large-pool.md)
+- [Short silences kept a dead job's group](bug-short-silences-kept-a-dead-group.md)
 - [Dask repeated finished writes after a server's reboot](bug-dask-repeated-finished-writes.md)
 - [A new Dask query gave stale rows](bug-dask-stale-rows.md)
 - [A node wiped the only copy of a region](bug-node-wiped-the-only-copy.md)
