@@ -4,7 +4,7 @@ Promise: "Programs need no change", and docs/dask.md: a result is not computed a
 Symptom: one `compute` has appends of one shuffle, and counts of another shuffle of the same source. The counts end.
 A later query reads the second shuffle again, while the appends go on. A third worker joins and retires in good order.
 The finished appends run again, and the files have rows twice.
-Cause: `_graphs` (583e10ef) ties two barriers until they are forgotten, so the later query's reads pass for the first job's.
+Cause: `_graphs` ties two barriers until they are forgotten, so the later query's reads pass for the first job's.
 The control keeps the worker. `--apart` submits the appends and the counts by two calls, and `--plain` is plain Dask.
 """
 import sys, time
