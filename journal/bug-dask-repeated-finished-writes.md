@@ -18,4 +18,8 @@ Keeping finished results as P2P does would mix two runs. P2P also repeats the ba
 
 A second test found two more ways, both with two jobs on one source. When any worker left, or another shuffle was lost, the second job's pending reads passed for a rerun behind the first job's shuffle. A rerun now outdates only results that it can meet downstream. The test is `test_a_job_that_reads_the_same_source_again_outdates_no_other`.
 
-A third test found that rule wrong in both directions. The two halves of a random split meet only in the program, and were mixed. A later job that took the first one's futures made them one job. So shuffles of one graph now count as one job, and a job ends at its futures. The tests are the last two of `test_reruns.py`.
+A third test found that rule wrong in both directions. The two halves of a random split meet only in the program, and were mixed. A later job that took the first one's futures made them one job. So shuffles of one graph now count as one job, and a job ends at its futures.
+
+A fourth test broke that in turn. Halves that were persisted by separate calls were mixed, and a shuffle that was submitted again stayed tied to its first graph. Now all unfinished shuffles also count as one job, since their restart repeats no output, and only a shuffle's last graph counts. The tests are the last ones of `test_reruns.py`.
+
+So many repairs suggest that "job" is the wrong notion. Demanding the same digest of every used shuffle, after a worker's death too, would need none. We have not tried that.

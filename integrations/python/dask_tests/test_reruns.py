@@ -10,6 +10,7 @@ from distributed import Client
 from rig import ALL, META, PARTS, Gate, cluster, events, eventually, ids, mix, seeded
 
 from keelring import LocalPool
+from keelring.dask import lineage
 
 
 @pytest.mark.parametrize("columns", [["id"], ["lot", "id"]])
@@ -79,13 +80,14 @@ def test_a_loss_in_a_later_querys_run_leaves_a_finished_job_alone(
     assert (ids(*writes), len(write.runs)) == (ALL, PARTS)
 
 
+def recover(dask_scheduler: distributed.Scheduler) -> None:
+    dask_scheduler.plugins["shuffle"].remove_worker(dask_scheduler, "idle", stimulus_id="left")
+
+
 @pytest.mark.parametrize("takes_results", [False, True])
 def test_a_job_that_reads_the_same_source_again_outdates_no_other(
     pool: LocalPool, takes_results: bool
 ) -> None:
-    def recover(dask_scheduler: distributed.Scheduler) -> None:
-        dask_scheduler.plugins["shuffle"].remove_worker(dask_scheduler, "idle", stimulus_id="left")
-
     with cluster(pool.pool_file, threads_per_worker=1, n_workers=2) as client:
         read, write = Gate(), Gate(2)
         source = dd.from_delayed([*map(dask.delayed(read), seeded().to_delayed())], meta=META)
@@ -99,7 +101,8 @@ def test_a_job_that_reads_the_same_source_again_outdates_no_other(
         assert (ids(*client.futures_of(writes)), len(write.runs)) == (ALL, PARTS)
 
 
-def test_the_halves_of_a_split_see_one_run_of_their_source(pool: LocalPool) -> None:
+@pytest.mark.parametrize("graphs", [1, 2])
+def test_the_halves_of_a_split_see_one_run_of_their_source(pool: LocalPool, graphs: int) -> None:
     def hold_first(rows: pd.DataFrame) -> pd.DataFrame:
         return dying(rows) if rows.id.min() < len(ALL) // PARTS else rows
 
@@ -108,8 +111,26 @@ def test_the_halves_of_a_split_see_one_run_of_their_source(pool: LocalPool) -> N
         *parts, end = (dask.delayed(rig.draw)(at) for at in range(PARTS))
         table = dd.from_delayed([*parts, dask.delayed(last)(end)], meta=META)
         high = table[table.lot >= 0.5].map_partitions(hold_first, meta=META)
-        halves = client.compute([mix(table[table.lot < 0.5], "id"), mix(high, "id")])
+        frames = [mix(table[table.lot < 0.5], "id"), mix(high, "id")]
+        halves = client.compute(frames) if graphs == 1 else [*map(client.compute, frames)]
         with dying.holding(1), last.holding(1):
             rig.await_copies(client, "transfer", 2 * PARTS - 3)
             rig.remove(client, dying.runs[0])
         assert ids(*halves) == ALL
+
+
+def test_a_shuffle_that_is_submitted_again_leaves_its_first_graphs_job(client: Client) -> None:
+    def jobs(dask_scheduler: distributed.Scheduler) -> list[int]:
+        graphs = dask_scheduler.plugins["shuffle"]._graphs
+        return [
+            len(each) for each, _ in lineage._jobs(lineage._open_barriers(dask_scheduler), graphs)
+        ]
+
+    source = rig.drawn(gate := Gate(0))
+    counts = [dask.delayed(len)(mix(source, on).to_delayed()) for on in ("id", "lot")]
+    both = client.compute(counts)
+    with gate.holding(1):
+        eventually(lambda: client.run_on_scheduler(jobs) == [2])
+        again = client.compute(counts[0] + 1)
+        eventually(lambda: client.run_on_scheduler(jobs) == [1, 1])
+    assert client.gather([*both, again]) == [PARTS, PARTS, PARTS + 1]

@@ -32,7 +32,7 @@ def behind_shuffles(scheduler: Scheduler) -> set[TaskState]:
 
 
 def outdated(
-    scheduler: Scheduler, checked: Container[str], graphs: Mapping[Key, set[Key]]
+    scheduler: Scheduler, checked: Container[str], graphs: Mapping[Key, object]
 ) -> set[TaskState]:
     """The results behind shuffles that came from an earlier run of a task which will run again.
 
@@ -40,10 +40,13 @@ def outdated(
     rows. Dask itself keeps such results, as when a source is read again for one side of a join.
     The `checked` shuffles give the same rows again or fail, so they outdate nothing.
     Nor does a task that runs again only for another job, since its two runs never meet.
-    For each barrier, `graphs` has those that were submitted together with it.
+    For each barrier, `graphs` stands for the last graph that had it.
     """
     found: set[TaskState] = set()
-    for barriers, job in _jobs(_open_barriers(scheduler), graphs):
+    every = _open_barriers(scheduler)
+    # Unfinished shuffles have given nothing out, so it is safe to take them all for one job too.
+    unfinished = set(filter(_is_pending, every))
+    for barriers, job in *_jobs(every, graphs), (unfinished, unfinished):
         inputs = {task for task in behind(barriers) if id_from_key(task.key) not in checked}
         pending = _reach(filter(_is_pending, job), lambda at: filter(_is_pending, at.dependencies))
         found |= _results_of(pending & inputs, inputs)
@@ -60,13 +63,13 @@ def _open_barriers(scheduler: Scheduler) -> set[TaskState]:
 
 
 def _jobs(
-    barriers: set[TaskState], graphs: Mapping[Key, set[Key]]
+    barriers: set[TaskState], graphs: Mapping[Key, object]
 ) -> list[tuple[set[TaskState], set[TaskState]]]:
     """The barriers that share a graph or a result, with what follows them up to users' futures."""
     jobs: list[set[TaskState]] = []
     for barrier in barriers:
         job = _reach([barrier], lambda task: () if _is_wanted(task) else task.dependents)
-        job |= {other for other in barriers if other.key in graphs.get(barrier.key, ())}
+        job |= {other for other in barriers if graphs.get(other.key) is graphs.get(barrier.key)}
         job.update(*[other for other in jobs if other & job])
         jobs = [other for other in jobs if not other & job] + [job]
     return [(barriers & job, job) for job in jobs]

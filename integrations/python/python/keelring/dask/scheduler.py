@@ -73,8 +73,8 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self._promised: dict[str, str] = {}
         # During the restart after a loss: the runs that were not used, or whose rows are promised.
         self._harmless: set[str] = set()
-        # For each barrier, those that were submitted together with it.
-        self._graphs: dict[Key, set[Key]] = {}
+        # For each barrier, a token of the last graph that had it.
+        self._graphs: dict[Key, object] = {}
         self._scattered: set[Key] = set()
         self._opening = asyncio.Lock()
         self._opened: keelring.Group | None = None
@@ -109,8 +109,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
     ) -> None:
         self._end_finished_behind(keys)
         together = set(filter(id_from_key, tasks))
-        for key in together:
-            self._graphs.setdefault(key, set()).update(together)
+        self._graphs.update(dict.fromkeys(together, object()))
         # Without its scattered inputs, a shuffle that loses a parcel could not restart.
         barriers = filter(None, map(scheduler.tasks.get, together))
         if keys := {task.key for task in lineage.behind(barriers) if not task.run_spec}:
