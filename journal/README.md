@@ -757,3 +757,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [history-check-of-the-final-design.md](runs/history-check-of-the-final-design.md) | A check of commit 35f86110 by its history, on 4 and 32 servers |
 | [the-29-known-issues.md](runs/the-29-known-issues.md) | What became of each known issue of 325c1a76 |
 | [second-reading-of-the-final-changes.md](runs/second-reading-of-the-final-changes.md) | Three failures of CI, and a review of the fault tests that changed after 24c1a698 |
+| [after-the-first-fixes.md](runs/after-the-first-fixes.md) | What the fixes since e47feb22 cost, and what a history check still found |
