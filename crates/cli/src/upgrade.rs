@@ -1,4 +1,4 @@
-//! `keelring upgrade` turns a pool of format 7 into today's format.
+//! `keelring upgrade` turns a pool of format 7 or 11 into today's format.
 
 use anyhow::Result;
 use keelring::admin;

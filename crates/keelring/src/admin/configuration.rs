@@ -54,7 +54,7 @@ impl Configuration {
     pub fn awaits_upgrade(&self) -> bool {
         use Unusable::{Upgrading, Version};
         let is_old =
-            |it: &Error| matches!(it, Error::Unusable { reason: Version(7) | Upgrading, .. });
+            |it: &Error| matches!(it, Error::Unusable { reason: Version(7 | 11) | Upgrading, .. });
         !self.is_founded && self.missed.iter().any(is_old)
     }
 

@@ -113,8 +113,7 @@ impl<'a> FormatClaim<'a> {
     }
 
     fn renewed(&self) -> FormatWord {
-        let next = if self.word.is_upgrade() { FormatWord::upgrade } else { FormatWord::claim };
-        next(self.word.0 + 1)
+        self.word.with_count(self.word.0 + 1)
     }
 
     async fn post(&mut self, mut work: WorkList, next: FormatWord) -> Result<(), Fault> {

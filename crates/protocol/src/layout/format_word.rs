@@ -33,6 +33,7 @@ impl FormatWord {
     const CLAIM_BITS: u32 = 40;
     const CLAIM_TAG: u64 = 0xf0_4a7d;
     const UPGRADE_TAG: u64 = 0xf0_4a7e;
+    const CONVERSION_TAG: u64 = 0xf0_4a7f;
 
     /// The word while a formatter looks whether the format with this id is in use. The nonce tells
     /// one formatter's review from another's.
@@ -43,7 +44,7 @@ impl FormatWord {
     /// The word while a formatter rewrites the region. The formatter raises the count with each
     /// work list, which shows that the formatter is alive.
     pub fn claim(count: u64) -> FormatWord {
-        FormatWord((Self::CLAIM_TAG << Self::CLAIM_BITS) | (count % (1 << Self::CLAIM_BITS)))
+        FormatWord(Self::CLAIM_TAG << Self::CLAIM_BITS).with_count(count)
     }
 
     /// Whether a formatter has claimed the region, and has not finished.
@@ -53,12 +54,29 @@ impl FormatWord {
 
     /// The word while an upgrade rewrites the region. Unlike a formatter's claim, it still has parcels to protect.
     pub fn upgrade(count: u64) -> FormatWord {
-        FormatWord((Self::UPGRADE_TAG << Self::CLAIM_BITS) | (count % (1 << Self::CLAIM_BITS)))
+        FormatWord(Self::UPGRADE_TAG << Self::CLAIM_BITS).with_count(count)
     }
 
     /// Whether an upgrade has claimed the region, and has not finished.
     pub fn is_upgrade(self) -> bool {
-        self.0 >> Self::CLAIM_BITS == Self::UPGRADE_TAG
+        self.0 >> Self::CLAIM_BITS == Self::UPGRADE_TAG || self.is_conversion()
+    }
+
+    /// The word of an upgrade that keeps the ring and the ledgers, and must never be finished by one that does not.
+    pub fn conversion(count: u64) -> FormatWord {
+        FormatWord(Self::CONVERSION_TAG << Self::CLAIM_BITS).with_count(count)
+    }
+
+    /// Whether this is such a word.
+    pub fn is_conversion(self) -> bool {
+        self.0 >> Self::CLAIM_BITS == Self::CONVERSION_TAG
+    }
+
+    /// The claim of the same kind that has this count.
+    pub(crate) fn with_count(self, count: u64) -> FormatWord {
+        FormatWord(
+            (self.0 >> Self::CLAIM_BITS << Self::CLAIM_BITS) | (count % (1 << Self::CLAIM_BITS)),
+        )
     }
 
     /// Checks that the format with this id may be used. A review does not hinder that.

@@ -1,10 +1,11 @@
-//! Turning a pool of format 7 into today's format, in place and by the four verbs.
+//! Turning a pool of format 7 or 11 into today's format, in place and by the four verbs.
 //!
 //! Today's nodes serve the old regions. They admit no client of the old release, and today's clients refuse
 //! the old format, so nobody else uses the pool. Parts and pages stay where they are, under the same format's
 //! id, so every reference stays valid. All servers finish a step before any begins the next.
 //! See `journal/530-an-upgrade-is-a-format-around-the-parts.md`.
 
+mod format_11;
 mod format_7;
 mod plan;
 mod steps;
@@ -22,6 +23,9 @@ use survey::{Member, Stage, Survey};
 
 /// So many servers are read or rebuilt at once. More would hold up each other's sessions.
 const AT_ONCE: usize = 4;
+
+const LEFT_OUT: &str = "serves a region that the upgrade has left out; correct the node's --region, or \
+    give the server up with --lost";
 
 /// What a run has done.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,15 +45,15 @@ impl Operator<'_> {
     /// Fails if any other server cannot be used, or if another upgrade is running. Running this again is safe.
     pub async fn upgrade(&self, lost: &[usize]) -> Result<Upgraded, ChangeError> {
         let (mut survey, mut done) = (Survey::take(self, lost).await?, Upgraded::default());
+        if survey.members.iter().any(|it| matches!(it.stage, Stage::Converting(_))) {
+            return convert(survey).await;
+        }
         let plans =
             if survey.is_decided() { None } else { Some(plans(&mut survey, &mut done).await?) };
         let mut due = survey.members;
         due.retain(|it| !matches!(it.stage, Stage::Done(_)));
         if let Some(left_out) = due.iter().find(|it| plans.is_none() && !it.word.is_upgrade()) {
-            return Err(left_out.refusal(
-                "serves a region that the upgrade has left out; correct the node's --region, or \
-                 give the server up with --lost",
-            ));
+            return Err(left_out.refusal(LEFT_OUT));
         }
         on_each(&mut due, usize::MAX, Member::claim).await?;
         if let Some(plans) = plans {
@@ -59,6 +63,16 @@ impl Operator<'_> {
         on_each(&mut due, usize::MAX, Member::publish).await?;
         Ok(Upgraded { servers: due.iter().map(Member::number).collect(), ..done })
     }
+}
+
+/// Upgrades a pool of format 11.
+async fn convert(Survey { members: mut due, map, .. }: Survey) -> Result<Upgraded, ChangeError> {
+    due.retain(|it| !matches!(it.stage, Stage::Done(_)));
+    if let Some(older) = due.iter().find(|it| !matches!(it.stage, Stage::Converting(_))) {
+        return Err(older.refusal(LEFT_OUT));
+    }
+    format_11::convert(&mut due, &map).await?;
+    Ok(Upgraded { servers: due.iter().map(Member::number).collect(), ..Upgraded::default() })
 }
 
 /// Works out each server's plan, and changes nothing.

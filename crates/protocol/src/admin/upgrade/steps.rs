@@ -7,7 +7,7 @@ use keelring_verbs::WorkList;
 
 use super::format_7::{Entry, Kept, Region, settled_table};
 use super::plan::{DECIDED, DECISION, OLD_HEADER, Plan};
-use super::survey::Member;
+use super::survey::{Member, Stage};
 use crate::admin::claim::FormatClaim;
 use crate::admin::format::{furnish, lay_out};
 use crate::connection::CHUNK;
@@ -26,7 +26,7 @@ pub(super) struct Stock {
 }
 
 impl Member {
-    async fn open(&self) -> Result<(Connection, Region), Fault> {
+    pub async fn open(&self) -> Result<(Connection, Region), Fault> {
         let session = self.server.fabric.connect().await?;
         let conn = Connection::new(session.clone(), self.server.runtime.clone(), &self.header)?;
         Ok((conn, Region::new(session, self.header.clone())))
@@ -67,7 +67,9 @@ impl Member {
                 return Err(Unusable::Contested.into());
             }
         }
-        self.swap_word(&conn, FormatWord::upgrade(nonce)).await
+        let is_kept = matches!(self.stage, Stage::Converting(_));
+        let claim = if is_kept { FormatWord::conversion } else { FormatWord::upgrade };
+        self.swap_word(&conn, claim(nonce)).await
     }
 
     async fn swap_word(&mut self, conn: &Connection, ours: FormatWord) -> Result<(), Fault> {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use futures_util::future::join_all;
 
 use super::format_7::{Region, Settings, decode_header, read};
+use super::format_11;
 use super::plan::{DECIDED, DECISION, OLD_HEADER, Plan};
 use crate::admin::census::members;
 use crate::admin::error::ChangeError;
@@ -20,6 +21,8 @@ pub(super) enum Stage {
     Old(Settings),
     /// It may be half rebuilt, and all other servers have their plans.
     Decided(Map),
+    /// It has format 11, or its conversion from that is unfinished.
+    Converting(Map),
     Done(Map),
 }
 
@@ -40,7 +43,10 @@ impl Member {
         let (session, word) = (survey.session.clone(), survey.word);
         let old_header =
             async |address| read(&*session, address, HEADER_LEN).await.map(|it| decode_header(&it));
+        let is_converting = word.is_conversion() || survey.header == Err(Unusable::Version(11));
         let header = match survey.header.clone() {
+            _ if is_converting => format_11::decode_header(&read(&*session, 0, HEADER_LEN).await?)
+                .ok_or(Unusable::CorruptHeader),
             Err(why) if word.is_upgrade() => {
                 old_header(0).await?.or(old_header(OLD_HEADER).await?).ok_or(why)
             }
@@ -53,16 +59,21 @@ impl Member {
         )?;
         let (region, is_new) =
             (Region::new(session.clone(), header.clone()), survey.header.is_ok());
-        let stage =
-            if word.is_upgrade() && (is_new || region.words(DECISION, 1).await? == [DECIDED]) {
-                Stage::Decided(Plan::read(&region).await?.ok_or(Unusable::CorruptHeader)?.map)
-            } else if is_new {
-                Stage::Done(map::load(&server.open().await?).await?.map)
-            } else {
-                Stage::Old(Settings::read(&region).await?)
-            };
+        let stage = if is_converting {
+            Stage::Converting(Map::default())
+        } else if word.is_upgrade() && (is_new || region.words(DECISION, 1).await? == [DECIDED]) {
+            Stage::Decided(Plan::read(&region).await?.ok_or(Unusable::CorruptHeader)?.map)
+        } else if is_new {
+            Stage::Done(map::load(&server.open().await?).await?.map)
+        } else {
+            Stage::Old(Settings::read(&region).await?)
+        };
         let format = FormatRecord::new(&header, survey.hello());
-        Ok(Member { server, address, header, format, word, stage })
+        let mut member = Member { server, address, header, format, word, stage };
+        if is_converting {
+            member.stage = Stage::Converting(map::load(&member.reader().await?).await?.map);
+        }
+        Ok(member)
     }
 
     pub fn number(&self) -> usize {
@@ -110,7 +121,13 @@ impl Survey {
             answers.remove(&key).expect("all were asked").map_err(|fault| without(key, &fault))
         };
         let members = wanted(&map).into_iter().map(member).collect::<Result<Vec<_>, _>>()?;
-        if let Some(it) = members.iter().find(|it| settings.has_replaced(&it.header)) {
+        let is_replaced = |it: &&Member| match it.stage {
+            Stage::Converting(_) => map
+                .latest_format(it.number())
+                .is_some_and(|last| last.revision.0 > it.header.revision),
+            _ => settings.has_replaced(&it.header),
+        };
+        if let Some(it) = members.iter().find(is_replaced) {
             return Err(without((it.number(), it.address.clone()), &Unusable::Replaced.into()));
         } else if members.is_empty() || !map.is_founded() {
             return Err(ChangeError::Refused(
@@ -141,7 +158,9 @@ fn conclude(found: &[&Member], lost: &[usize]) -> Result<(Settings, Map), Change
     for member in found {
         match &member.stage {
             Stage::Old(copy) => copies.push((&member.header, copy)),
-            Stage::Decided(copy) | Stage::Done(copy) => _ = map.advance(copy),
+            Stage::Decided(copy) | Stage::Converting(copy) | Stage::Done(copy) => {
+                _ = map.advance(copy)
+            }
         }
     }
     let mut settings = Settings::merged(copies.into_iter());

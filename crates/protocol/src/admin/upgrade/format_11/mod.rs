@@ -1,0 +1,57 @@
+//! Converting servers of format 11. Today's format has every area in the same place, so the ring, the ledgers,
+//! the parts and the map stay as they are, and the wardens reclaim what the stopped clients held.
+//!
+//! 1. Claim every server. A crash leaves regions that everybody but the next run refuses.
+//! 2. [`migrate`] adds what today's format has more. After a crash it is simply done again.
+//! 3. Give each server today's header. A crash leaves a mix of both headers, which the next run reads.
+//! 4. Publish each server under its old format id.
+
+mod header;
+
+use super::survey::Member;
+use super::{ChangeError, on_each};
+use crate::admin::claim::FormatClaim;
+use crate::map::Map;
+use crate::{Connection, Fault};
+pub(super) use header::decode_header;
+
+/// Converts the servers that are `due`. The `map` is the newest that any server has.
+pub(super) async fn convert(due: &mut [Member], map: &Map) -> Result<(), ChangeError> {
+    on_each(due, usize::MAX, Member::claim).await?;
+    migrate(due, map).await?;
+    on_each(due, usize::MAX, Member::write_header).await?;
+    on_each(due, usize::MAX, Member::release).await.map(drop)
+}
+
+/// Each step here must be safe to repeat. A member of the map that is not among the `servers` was given up
+/// with `--lost`, or is converted already and may be in use.
+async fn migrate(_servers: &mut [Member], _map: &Map) -> Result<(), ChangeError> {
+    Ok(())
+}
+
+impl Member {
+    /// A new session, in which today's code can read the region even while it is claimed.
+    pub(super) async fn reader(&self) -> Result<Connection, Fault> {
+        let (conn, _) = self.open().await?;
+        conn.standing.is_upgrader.set(true);
+        conn.read_counters().await.map(|()| conn)
+    }
+
+    /// WRITEs bytes at addresses, in order, under our claim. None lands after another run has taken over.
+    async fn write(&mut self, changes: &[(u64, Vec<u8>)]) -> Result<(), Fault> {
+        let (conn, _) = self.open().await?;
+        let mut claim = FormatClaim::resume(&conn, self.word).await?;
+        for (address, bytes) in changes {
+            claim.write(*address, bytes).await?;
+        }
+        claim.suspend().await.map(|word| self.word = word)
+    }
+
+    async fn write_header(&mut self) -> Result<(), Fault> {
+        self.write(&[(0, self.header.encode())]).await
+    }
+
+    async fn release(&mut self) -> Result<(), Fault> {
+        FormatClaim::resume(&self.open().await?.0, self.word).await?.publish().await
+    }
+}
