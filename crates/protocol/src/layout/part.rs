@@ -42,6 +42,9 @@ const ENTRY_BITS: u32 = 14;
 /// The bits of the checksum that are flipped in a root that [is abandoned](Part::is_abandoned).
 const ABANDONED: u32 = 0x5a3c_96e1;
 
+/// Those that are flipped in a guest that [is named](Part::is_named).
+const NAMED: u32 = 0xc369_2d87;
+
 impl Stamp {
     /// The most groups that stamps can tell apart.
     pub(super) const GROUPS_MAX: u32 = 1 << ENTRY_BITS;
@@ -205,6 +208,8 @@ pub struct Part {
     pub birth: Option<Spot>,
     /// Whether somebody has begun to free this root's parcel.
     pub is_abandoned: bool,
+    /// Whether a committed index has led to this guest.
+    pub is_named: bool,
     /// Further parts.
     pub links: Vec<Link>,
     /// The pages that this part holds.
@@ -237,6 +242,11 @@ impl Part {
         first_word ^ u64::from(ABANDONED)
     }
 
+    /// What the first word of a guest's body becomes when the guest is named.
+    pub fn named(first_word: u64) -> u64 {
+        first_word ^ u64::from(NAMED)
+    }
+
     /// What the first bytes of its body say.
     pub fn head(&self) -> Head {
         let Part { nonce, len, origin, pair, birth, .. } = *self;
@@ -247,7 +257,8 @@ impl Part {
     /// The guest that replaces this copy, which lies `here`. Only a root of format 7 can lack the room
     /// for that, if it has over 130 links and a long key.
     pub fn as_guest(&self, here: Spot, pages: Vec<u32>) -> Option<Part> {
-        let guest = Part { birth: self.birth.or(Some(here)), pages, ..self.clone() };
+        let birth = self.birth.or(Some(here));
+        let guest = Part { birth, pages, is_named: false, ..self.clone() };
         (guest.encode().len() <= Part::LEN).then_some(guest)
     }
 
@@ -256,7 +267,7 @@ impl Part {
         let (pair, own) = (self.pair?, self.birth.unwrap_or(here));
         let twin = Spot::on(own.link.server, own.format).at(own.link.slot);
         let (birth, pair) = (Some(pair.twin), Some(Pair { twin, ..pair }));
-        Some(Part { birth, pair, pages, ..self.clone() })
+        Some(Part { birth, pair, pages, is_named: false, ..self.clone() })
     }
 
     /// Its body, with zeros for the checksum.
@@ -332,6 +343,7 @@ impl Layout {
         assert!(body.len() <= Part::LEN, "a part must fit its slot");
         let sum = self.sum_of_part(slot, stamp, part, &body);
         let sum = if part.is_abandoned { sum ^ ABANDONED } else { sum };
+        let sum = if part.is_named { sum ^ NAMED } else { sum };
         body[..4].copy_from_slice(&sum.to_le_bytes());
         body
     }
@@ -352,6 +364,7 @@ impl Layout {
             pair,
             birth,
             is_abandoned: false,
+            is_named: false,
             runs: (0..runs).map(|_| reader.u32().zip(reader.u16())).collect::<Option<_>>()?,
             links: (0..links)
                 .map(|_| Link::decode(&mut reader, flags & WIDE != 0))
@@ -360,6 +373,8 @@ impl Layout {
         };
         let used = &body[..body.len() - reader.0.len()];
         let flipped = sum ^ self.sum_of_part(slot, stamp, &part, used);
+        part.is_named = birth.is_some() && [NAMED, NAMED ^ ABANDONED].contains(&flipped);
+        let flipped = if part.is_named { flipped ^ NAMED } else { flipped };
         part.is_abandoned =
             flipped == ABANDONED && part.key.is_some() && (links > 0 || pair.is_some());
         (flipped == 0 || part.is_abandoned).then_some(part)
