@@ -56,7 +56,7 @@ pub enum Status {
     KEELRING_GROUP_ENDED = 18,
     /// A server has no room for another parcel, or for another group.
     KEELRING_TABLE_FULL = 19,
-    /// A parcel's list of pages is damaged. The pool needs a repair.
+    /// Stored bytes, or a parcel's list of pages, fail their checksum.
     KEELRING_CORRUPT = 20,
     /// keelring_grab_exact() asked for more pages than the whole pool has.
     KEELRING_TOO_LARGE = 21,

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod changing;
+mod damaged_pages;
 mod exhaustion;
 mod fixture;
 mod full_file_system;

@@ -11,6 +11,7 @@
 //! runs     (position u32, count u16) each: where the next pages lie in the parcel
 //! links    (server u8, slot u32, stamp u32) each: further parts
 //! pages    a page id u32 each
+//! sums     a checksum u32 of the parcel's bytes in each page; parts of formats 7 and 11 have none
 //! ```
 //!
 //! The flags say which fields are there, and whether each server takes two bytes. A part has that
@@ -31,6 +32,7 @@ const ROOT: u8 = 1;
 const WIDE: u8 = 2;
 const PAIR: u8 = 4;
 const GUEST: u8 = 8;
+const SUMS: u8 = 16;
 
 /// The word with the twin's slot. A CAS may change it, so the body's checksum leaves it out.
 const TWIN_WORD: Range<usize> = 32..40;
@@ -216,6 +218,8 @@ pub struct Part {
     pub pages: Vec<u32>,
     /// Their positions in the parcel, as a first position and a count.
     runs: Vec<(u32, u16)>,
+    /// The [`sum`](Part::sum) of each page, or of none.
+    pub(crate) sums: Vec<u32>,
 }
 
 impl Part {
@@ -229,6 +233,8 @@ impl Part {
     pub const KEY_LEN_MAX: usize = 64;
     /// The most pages in one part: 1 MiB.
     pub const PAGES_MAX: usize = 256;
+    /// The most pages in a part that has their checksums: 512 KiB.
+    pub const SUMMED_PAGES_MAX: usize = 128;
     /// The most links in a new part. That is even.
     pub const LINKS_MAX: usize = (Part::LEN - Head::LEN - Part::KEY_LEN_MAX) / (2 * LINK_LEN) * 2;
 
@@ -281,7 +287,8 @@ impl Part {
         let flags = (ROOT * u8::from(self.key.is_some()))
             | (WIDE * u8::from(is_wide))
             | (PAIR * u8::from(self.pair.is_some()))
-            | (GUEST * u8::from(self.birth.is_some()));
+            | (GUEST * u8::from(self.birth.is_some()))
+            | (SUMS * u8::from(!self.sums.is_empty()));
         let mut body = vec![0; 4];
         body.extend([self.nonce, self.len].map(u64::to_le_bytes).as_flattened());
         body.extend([flags, key.len() as u8]);
@@ -300,25 +307,33 @@ impl Part {
         }
         self.links.iter().for_each(|link| link.encode(&mut body, is_wide));
         put_ids(&mut body, &self.pages);
+        put_ids(&mut body, &self.sums);
         body
     }
 
     /// Whether the parts that this one links to may have links themselves.
     pub(crate) fn may_link_to_links(&self) -> bool {
-        // A part that is full has well over 100 pages, however they are scattered.
+        // A part that is full has over 80 pages, however they are scattered.
         let copies = 1 + usize::from(self.pair.is_some());
         let pages_max = match self.key {
             Some(_) => Part::PAGES_MAX * self.links.len() / copies,
-            None => 100 * (Part::LINKS_MAX / copies).pow(2),
+            None => 80 * (Part::LINKS_MAX / copies).pow(2),
         };
         !self.links.is_empty() && self.len > (pages_max * PAGE_SIZE) as u64
     }
 
-    /// Adds the page at this position of the parcel, and says whether there was room.
+    /// Adds the page at this position of the parcel without a checksum, and says whether there was room.
     pub(crate) fn push(&mut self, position: u32, page: u32) -> bool {
-        let used = RUN_LEN * self.runs.len() + LINK_LEN * self.links.len() + 4 * self.pages.len();
-        let is_full = HEADER_LEN + Part::KEY_LEN_MAX + used + RUN_LEN + 4 > Part::LEN;
-        if is_full || self.pages.len() == Part::PAGES_MAX {
+        self.push_with(position, page, None)
+    }
+
+    /// The same with the page's [`sum`](Self::sum). All pages of a part have one, or none has.
+    pub(crate) fn push_with(&mut self, position: u32, page: u32, sum: Option<u32>) -> bool {
+        let (each, most) = sum.map_or((4, Part::PAGES_MAX), |_| (8, Part::SUMMED_PAGES_MAX));
+        let used =
+            RUN_LEN * self.runs.len() + LINK_LEN * self.links.len() + each * self.pages.len();
+        let is_full = HEADER_LEN + Part::KEY_LEN_MAX + used + RUN_LEN + each > Part::LEN;
+        if is_full || self.pages.len() == most {
             return false;
         }
         match self.runs.last_mut() {
@@ -326,7 +341,27 @@ impl Part {
             _ => self.runs.push((position, 1)),
         }
         self.pages.push(page);
+        self.sums.extend(sum);
         true
+    }
+
+    /// The checksum of the bytes that a parcel has in one page.
+    pub fn sum(bytes: &[u8]) -> u32 {
+        checksum([], bytes)
+    }
+
+    /// The same for each page that these bytes fill.
+    pub fn sums(bytes: &[u8]) -> impl Iterator<Item = u32> {
+        bytes.chunks(PAGE_SIZE).map(Part::sum)
+    }
+
+    /// Whether a whole page may have what was sealed in the page that has this index in [`pages`](Self::pages).
+    pub(crate) fn is_sound(&self, index: usize, page: &[u8]) -> bool {
+        self.sums.get(index).is_none_or(|&sum| {
+            let position = self.placed_pages().nth(index).map_or(0, |it| u64::from(it.0));
+            let len = self.len.saturating_sub(position * PAGE_SIZE as u64).min(PAGE_SIZE as u64);
+            sum == Part::sum(&page[..len as usize])
+        })
     }
 
     /// Each page's position in the parcel, and its id.
@@ -370,6 +405,9 @@ impl Layout {
                 .map(|_| Link::decode(&mut reader, flags & WIDE != 0))
                 .collect::<Option<_>>()?,
             pages: reader.ids(pages.into(), self.geometry.pages)?,
+            sums: (0..pages * u16::from(flags & SUMS != 0))
+                .map(|_| reader.u32())
+                .collect::<Option<_>>()?,
         };
         let used = &body[..body.len() - reader.0.len()];
         let flipped = sum ^ self.sum_of_part(slot, stamp, &part, used);
@@ -437,11 +475,14 @@ mod tests {
         let layout = Layout::new(Geometry::new(4096), 7);
         let [links, far] =
             [31, 1023].map(|server| [Link { server, slot: 5, stamp: 6 }; Part::LINKS_MAX]);
-        for (links, stride) in [(&links[..], 1), (&far, 1), (&[], 1), (&[], 2)] {
+        let shapes = [(&links[..], 1), (&far, 1), (&[], 1), (&[], 2)].into_iter();
+        let kinds = [(None, Part::PAGES_MAX), (Some(8), Part::SUMMED_PAGES_MAX)];
+        for ((links, stride), (sum, most)) in shapes.flat_map(|it| kinds.map(|kind| (it, kind))) {
             let key = Some(vec![7; Part::KEY_LEN_MAX]);
             let mut part = Part { key, ..Part::new(1, 2, links) };
-            let count = (0..).take_while(|&at| part.push(at * stride, 4095 - at)).count();
-            assert_eq!(count == Part::PAGES_MAX, links.is_empty() && stride == 1);
+            let count = (0..).take_while(|&at| part.push_with(at * stride, 4095 - at, sum)).count();
+            assert_eq!(count == most, links.is_empty() && stride == 1);
+            assert!(count > 80 || !links.is_empty());
             assert!(part.placed_pages().eq((0..count as u32).map(|at| (at * stride, 4095 - at))));
 
             let body = layout.encode_part(3, Stamp(9), &part);

@@ -16,7 +16,7 @@ use keelring_protocol::client::store::StoreError;
 use keelring_protocol::client::transfer::Piece;
 use keelring_protocol::layout::{NAME_LEN_MAX, Part};
 use keelring_protocol::map::groups::INDEXES;
-use keelring_verbs::channel::Direction;
+use keelring_verbs::channel::{Direction, Extent};
 
 pub use batch::PutManyError;
 
@@ -34,6 +34,9 @@ use crate::{
 
 /// How many parcels a list opens together, to see whether they are whole.
 const OPENED_AT_ONCE: usize = 512;
+
+/// How many pages a seal reads together, for their checksums.
+const SUMMED_AT_ONCE: usize = 1024;
 
 /// A membership of a group: a named lease that holds the parcels of one job.
 ///
@@ -164,7 +167,8 @@ impl Group {
         let (earlier, put) = Default::default();
         let announce = |pages: &[_]| self.announce(&earlier, pages, &put);
         let mut pages = store.write_copies(bytes, options.copies, &earlier, &announce)?;
-        self.seal_until(key, &mut pages[..options.copies.into()], bytes.len() as u64, store.until())
+        let (copies, sums) = (&mut pages[..options.copies.into()], Part::sums(bytes).collect());
+        self.seal_until(key, copies, (bytes.len() as u64, Some(sums)), store.until())
     }
 
     /// Whether the pages of a lease belong to this group's client, as far as that client knows. Only
@@ -173,8 +177,8 @@ impl Group {
         self.client().get().is_ok_and(|shared| shared.holds(lease))
     }
 
-    /// Seals the first `len` bytes of pages. No byte is copied, and those that were never written
-    /// become zeros. From now on the group holds the pages, and they outlive this process.
+    /// Seals the first `len` bytes of pages. No byte moves, and those that were never written
+    /// become zeros. All are read once, for their checksums. From now on the group holds the pages, and they outlive this process.
     /// `pages` is left empty.
     ///
     /// # Errors
@@ -194,7 +198,7 @@ impl Group {
         self.seal_until(
             key,
             std::slice::from_mut(pages),
-            len,
+            (len, None),
             clock::now() + self.client().get()?.io.deadline(),
         )
     }
@@ -223,11 +227,12 @@ impl Group {
         });
     }
 
+    /// Without the pages' `sums`, this reads the first copy for them.
     pub(super) fn seal_until(
         &self,
         key: &[u8],
         copies: &mut [Vec<Page>],
-        len: u64,
+        (len, sums): (u64, Option<Vec<u32>>),
         until: Instant,
     ) -> Result<ParcelRef> {
         let shared = self.client().get()?;
@@ -238,12 +243,13 @@ impl Group {
         copies.iter().flatten().try_for_each(|page| shared.check(page.lease()))?;
         let copies = Vec::from_iter(copies.iter_mut().map(std::mem::take));
         copies.iter().try_for_each(|pages| zero_unwritten(shared, pages, len, until))?;
+        let sums = sums.map_or_else(|| read_sums(shared, &copies[0], len, until), Ok)?;
         let handles = |pages: Vec<Page>| pages.into_iter().map(Page::into_handle).collect();
         let copies: Vec<Vec<Handle>> = copies.into_iter().map(handles).collect();
         let key = key.to_vec();
         let seal = async move |parcels: &Parcels, member: &Member| {
             let copies = Vec::from_iter(copies.iter().map(Vec::as_slice));
-            parcels.seal_copies(member, &key, (&copies, len), until).await
+            parcels.seal_copies(member, &key, (&copies, len), &sums, until).await
         };
         let seal =
             || self.call(until, Late::Finish, seal).map_err(|failure| explain(shared, failure));
@@ -373,6 +379,27 @@ fn zero_unwritten(shared: &Shared, pages: &[Page], len: u64, until: Instant) -> 
     plan.wait_out_silence();
     // SAFETY: the plan has no local memory.
     unsafe { run(shared, plan) }
+}
+
+/// The checksum of each page's share of the first `len` bytes, all of which are written.
+fn read_sums(shared: &Shared, pages: &[Page], len: u64, until: Instant) -> Result<Vec<u32>> {
+    let (mut sums, mut bytes) = (Vec::with_capacity(pages.len()), Vec::new());
+    for pages in pages.chunks(SUMMED_AT_ONCE) {
+        bytes.resize((len as usize - sums.len() * PAGE_SIZE).min(pages.len() * PAGE_SIZE), 0);
+        let mut plan = TransferPlan::new(Direction::Read, until - clock::now());
+        for (page, into) in pages.iter().zip(bytes.chunks_mut(PAGE_SIZE)) {
+            let address = u64::from(page.0.index()) * PAGE_SIZE as u64;
+            plan.add_extent(
+                page.lease(),
+                Extent { address, local: into.as_mut_ptr(), len: into.len() },
+            );
+        }
+        plan.wait_out_silence();
+        // SAFETY: the extents are separate parts of `bytes`, which nothing else uses during the call.
+        unsafe { run(shared, plan) }?;
+        sums.extend(Part::sums(&bytes));
+    }
+    Ok(sums)
 }
 
 pub(super) fn check_key(key: &[u8]) -> Result<()> {

@@ -103,6 +103,7 @@ impl Parcel {
     ///
     /// - [`ParcelError::Gone`](crate::ParcelError::Gone): the parcel was freed, before or during
     ///   the read, or its group has ended, or a server has been removed or formatted again.
+    /// - [`ParcelError::Corrupt`](crate::ParcelError::Corrupt): a page that the range touches is damaged in every copy.
     /// - [`Invalid::OutsideParcel`]: the range runs past the parcel's end.
     /// - [`Error::Busy`](crate::Error::Busy): [`Options::transfer_deadline`](crate::Options::transfer_deadline) has
     ///   passed. Until then the read waits for a silent server.

@@ -8,7 +8,7 @@ use super::group::{Group, check_key};
 use crate::data::store::{BlockingStore, check_copies};
 use crate::{PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
 
-/// Small appends are gathered until they fill a part.
+/// Small appends are gathered until they fill two parts.
 const BUFFER_LEN: usize = Part::PAGES_MAX * PAGE_SIZE;
 
 /// A parcel that is being written. Its pages are this process's until it is sealed, and dropping it
@@ -34,6 +34,8 @@ pub struct ParcelWriter {
     options: StoreOptions,
     /// The pages of each copy. These are full, and `buffer` has the bytes that follow them.
     pages: [Vec<Page>; 2],
+    /// The checksum of each of those pages.
+    sums: Vec<u32>,
     buffer: Vec<u8>,
 }
 
@@ -46,7 +48,8 @@ impl Group {
 
     /// The same as [`writer`](Self::writer), with a choice of how to get pages.
     pub fn writer_with(&self, options: StoreOptions) -> ParcelWriter {
-        ParcelWriter { group: self.clone(), options, pages: Default::default(), buffer: Vec::new() }
+        let (pages, sums, buffer) = Default::default();
+        ParcelWriter { group: self.clone(), options, pages, sums, buffer }
     }
 }
 
@@ -85,6 +88,7 @@ impl ParcelWriter {
             self.pages.iter_mut().for_each(|copy| copy.truncate(before));
             return Err(error);
         }
+        self.sums.extend(Part::sums(&self.buffer).chain(Part::sums(whole)));
         self.buffer.clear();
         self.buffer.extend_from_slice(last);
         Ok(())
@@ -128,10 +132,11 @@ impl ParcelWriter {
         let announce = |last: &[_]| self.group.announce(&self.pages, last, &put);
         let last = store.write_copies(&self.buffer, self.options.copies, &self.pages, &announce)?;
         self.pages.iter_mut().zip(last).for_each(|(copy, last)| copy.extend(last));
+        self.sums.extend(Part::sums(&self.buffer));
         self.group.seal_until(
             key,
             &mut self.pages[..self.options.copies.into()],
-            len,
+            (len, Some(self.sums)),
             store.until(),
         )
     }

@@ -50,9 +50,10 @@ pub enum ParcelError {
     /// The parcel would take its group beyond the most pages that the operator lets it hold.
     #[error("the group is at its limit; free some parcels, or raise it with `keelring limit`")]
     OverLimit,
-    /// The record of which pages a parcel has fails its checksum.
+    /// Some of a parcel's bytes fail their checksum, or the record of its pages does, and no other copy has them.
     #[error(
-        "a parcel's list of pages on server {server} is damaged; run `keelring audit --repair`"
+        "a parcel on server {server} is damaged; free it and make it again, and run `keelring audit \
+         --repair` if it cannot be freed"
     )]
     Corrupt {
         /// The server's place in the pool file.

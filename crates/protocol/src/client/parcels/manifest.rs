@@ -3,6 +3,7 @@
 //! 1. READ the root's word and body, and then those of the parts that it links to.
 //! 2. READ the pages.
 //! 3. When those READs have run, READ the words of their parts and of the root again.
+//! 4. Check each page against the checksum in its part. A page that fails is read from the part's twin.
 //!
 //! A page leaves a part only after a free has changed that part's word, and the word comes back
 //! only if that free was never committed. So if step 3 finds the words unchanged, step 2 read the
@@ -14,9 +15,10 @@
 //! The root is what makes a parcel exist. Once a group has ended on the root's server, no free can
 //! find the parts on other servers, and those parts may outlast a free that has succeeded.
 
-use std::collections::BTreeMap;
+mod reading;
+
 use std::collections::btree_map::Entry;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
@@ -24,8 +26,9 @@ use arc_swap::ArcSwap;
 use super::lookup::{Finding, Goal, Lookup};
 use super::remote::{FoundPart, LEVELS_MAX, Outcomes, Remote, Sought, Span, layout_of, prepare};
 use super::{Failure, ParcelError, ParcelRef};
-use crate::layout::{Link, PAGE_SIZE, Shelves};
+use crate::layout::{Link, Name, PAGE_SIZE, Shelves, Spot};
 use crate::{ServerSet, planted};
+use reading::{Damaged, Reading};
 
 /// A parcel, an offset in it, and the buffer that is to be filled from there on.
 pub type RangeRead<'a> = (&'a Manifest, u64, &'a mut [u8]);
@@ -46,6 +49,8 @@ struct Plan {
     parts: Vec<Located>,
     /// For each position in the parcel, the number of a part and a page's address.
     pages: Vec<(u32, u64)>,
+    /// The checksum of each of those pages, unless the parcel is of an earlier format.
+    sums: Vec<u32>,
 }
 
 /// A part, under the format that it belongs to.
@@ -53,7 +58,7 @@ struct Plan {
 struct Located {
     link: Link,
     format_id: u64,
-    shelf: u16,
+    name: Name,
     /// The server of a copy that has not been tried.
     twin: Option<u16>,
     /// The address and the value of its slot's word, and of the first word of its body. That one shows a
@@ -90,7 +95,15 @@ impl Manifest {
         references: &[ParcelRef],
         silent: ServerSet,
     ) -> Outcomes<Manifest, R> {
-        let lookup = Lookup::new(remote, silent);
+        Manifest::load_sound(&Lookup::new(remote, silent), references, &[]).await
+    }
+
+    /// The same without the copies that are known to be `damaged`, for each of the first so many parcels.
+    async fn load_sound<R: Remote>(
+        lookup: &Lookup<'_, R>,
+        references: &[ParcelRef],
+        damaged: &[Damaged],
+    ) -> Outcomes<Manifest, R> {
         let mut trees: Vec<Result<Vec<_>, Failure>> =
             references.iter().map(|_| Ok(Vec::new())).collect();
         let mut wanted = Vec::from_iter(references.iter().map(Sought::roots).enumerate());
@@ -98,17 +111,22 @@ impl Manifest {
             for (tree, at) in wanted.iter().filter(|_| level == LEVELS_MAX) {
                 trees[*tree] = Err(ParcelError::Corrupt { server: at[0].server() }.into());
             }
-            let (owners, parts): (Vec<_>, Vec<_>) =
+            let (owners, mut parts): (Vec<_>, Vec<_>) =
                 wanted.drain(..).filter(|(tree, _)| trees[*tree].is_ok()).unzip();
             if parts.is_empty() {
                 break;
             }
-            for (tree, finding) in owners.into_iter().zip(lookup.find(&parts, Goal::Whole).await?) {
+            let mut lacks = vec![ParcelError::Gone; parts.len()];
+            for ((&tree, copies), lack) in owners.iter().zip(&mut parts).zip(&mut lacks) {
+                copies.retain(|copy| {
+                    let server = damaged.get(tree).and_then(|it| it.get(&copy.name));
+                    server.inspect(|&&server| *lack = ParcelError::Corrupt { server }).is_none()
+                });
+            }
+            let findings = lookup.find(&parts, Goal::Whole).await?;
+            for ((tree, finding), lack) in owners.into_iter().zip(findings).zip(lacks) {
                 let found = finding.and_then(|Finding { mut found, unread, .. }| {
-                    Ok((
-                        found.pop().ok_or(ParcelError::Gone)?,
-                        unread.last().map(|it| it.link.server),
-                    ))
+                    Ok((found.pop().ok_or(lack)?, unread.last().map(|it| it.link.server)))
                 });
                 match (&mut trees[tree], found) {
                     (Err(_), _) => {}
@@ -137,22 +155,25 @@ impl Manifest {
         for (number, &(FoundPart { link, ref layout, ref part, body, pointer, .. }, twin)) in
             (0..).zip(found)
         {
-            let shelf = part.birth.map_or(link, |birth| birth.link).server;
+            let name = part.head().name(Spot { link, format: 0 });
             let words = [(layout.slot(link.slot), link.sealed().word()), body];
             let pointer = layout
                 .pointer(link.slot)
                 .zip(pointer)
                 .filter(|_| !crate::planted!("old-body-vouches-for-its-pages"));
-            parts.push(Located { link, format_id: layout.format_id, shelf, twin, words, pointer });
-            placed.extend(part.placed_pages().map(|(at, page)| (at, (number, layout.page(page)))));
+            parts.push(Located { link, format_id: layout.format_id, name, twin, words, pointer });
+            let sums = part.sums.iter().copied().map(Some).chain(std::iter::repeat(None));
+            let pages = part.placed_pages().zip(sums);
+            placed.extend(pages.map(|((at, page), sum)| (at, (number, layout.page(page)), sum)));
         }
-        placed.sort_unstable_by_key(|(position, _)| *position);
-        let positions = placed.iter().map(|(position, _)| u64::from(*position));
+        placed.sort_unstable_by_key(|(position, ..)| *position);
+        let positions = placed.iter().map(|(position, ..)| u64::from(*position));
         if !positions.eq(0..reference.len.div_ceil(PAGE_SIZE as u64)) {
             return Err(ParcelError::Corrupt { server: parts[0].link.server.into() }.into());
         }
-        let pages = placed.into_iter().map(|(_, page)| page).collect();
-        let plan = ArcSwap::from_pointee(Plan { shelves: shelves.clone(), parts, pages });
+        let sums = placed.iter().map(|(.., sum)| *sum).collect::<Option<_>>().unwrap_or_default();
+        let pages = placed.into_iter().map(|(_, page, _)| page).collect();
+        let plan = ArcSwap::from_pointee(Plan { shelves: shelves.clone(), parts, pages, sums });
         Ok(Manifest { reference, key: found[0].0.part.key.clone().unwrap_or_default(), plan })
     }
 
@@ -173,7 +194,7 @@ impl Manifest {
         servers.flatten().map(usize::from).collect()
     }
 
-    /// Steps 2 and 3: fills `into` from `offset` on.
+    /// Steps 2 to 4: fills `into` from `offset` on.
     ///
     /// # Errors
     ///
@@ -218,55 +239,49 @@ impl Manifest {
         outcomes
     }
 
-    /// Steps 2 and 3. The buffer of a range that fails may have another holder's bytes.
+    /// Steps 2 to 4. The buffer of a range that fails may have another holder's bytes.
     async fn read_unscreened<R: Remote>(
         lookup: &Lookup<'_, R>,
         reads: &mut [RangeRead<'_>],
     ) -> Outcomes<(), R> {
         let mut outcomes = vec![None; reads.len()];
-        read_once(lookup, reads, &mut outcomes, true).await?;
-        if outcomes.contains(&None) {
-            let stale = reads.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_none());
-            let mut references = Vec::from_iter(stale.map(|(read, _)| read.0.reference));
-            references.sort_unstable();
-            references.dedup();
-            let loaded = Manifest::load_all(lookup.remote, &references, lookup.silent).await?;
-            let loaded = BTreeMap::from_iter(references.into_iter().zip(loaded));
-            for (read, outcome) in reads.iter().zip(&mut outcomes).filter(|(_, it)| it.is_none()) {
-                match &loaded[&read.0.reference] {
-                    Ok(fresh) => read.0.plan.store(fresh.plan.load_full()),
-                    Err(why) => *outcome = Some(Err(*why)),
+        let mut readings = Vec::from_iter(reads.iter().map(Reading::new));
+        read_once(lookup, (reads, &mut readings), &mut outcomes, true).await?;
+        // This ends, because no copy is found damaged twice.
+        let mut may_go_on = true;
+        while may_go_on && outcomes.contains(&None) {
+            let stale = Vec::from_iter((0..reads.len()).filter(|&at| outcomes[at].is_none()));
+            let keys =
+                stale.iter().map(|&at| (reads[at].0.reference, readings[at].damaged.clone()));
+            let keys = Vec::from_iter(keys);
+            let distinct = BTreeSet::from_iter(&keys);
+            let (references, damaged): (Vec<_>, Vec<_>) = distinct.iter().copied().cloned().unzip();
+            let fresh = Lookup::new(lookup.remote, lookup.silent);
+            let loaded = Manifest::load_sound(&fresh, &references, &damaged).await?;
+            let loaded = BTreeMap::from_iter(distinct.into_iter().zip(loaded));
+            for (at, key) in stale.into_iter().zip(&keys) {
+                match &loaded[key] {
+                    Ok(fresh) => readings[at].plan = fresh.plan.load_full(),
+                    Err(why) => outcomes[at] = Some(Err(*why)),
+                }
+                // A later read may need the other pages of a damaged copy.
+                if outcomes[at].is_none() && readings[at].damaged.is_empty() {
+                    reads[at].0.plan.store(readings[at].plan.clone());
                 }
             }
-            read_once(lookup, reads, &mut outcomes, false).await?;
+            may_go_on = read_once(lookup, (reads, &mut readings), &mut outcomes, false).await?;
         }
         Ok(outcomes.into_iter().map(|it| it.unwrap_or(Err(Failure::MOVING))).collect())
     }
 }
 
 impl Plan {
-    /// Where some of the parcel's bytes are, and the parts that hold them, after the root.
-    fn spans(&self, Range { mut start, end }: Range<u64>) -> (Vec<Span>, Vec<Located>) {
-        let (mut spans, mut numbers, page_size) = (Vec::new(), vec![0], PAGE_SIZE as u64);
-        while start < end {
-            let (number, address) = self.pages[(start / page_size) as usize];
-            let server = self.parts[number as usize].link.server.into();
-            let len = (end - start).min(page_size - start % page_size);
-            spans.push(Span { server, address: address + start % page_size, len: len as usize });
-            numbers.extend(Some(number).filter(|number| numbers.last() != Some(number)));
-            start += len;
-        }
-        numbers.sort_unstable();
-        numbers.dedup();
-        (spans, numbers.into_iter().map(|number| self.parts[number as usize]).collect())
-    }
-
     /// Whether a part may have been replaced, or has a twin that would answer much sooner.
     fn is_outdated<R: Remote>(&self, lookup: &Lookup<'_, R>, part: &Located) -> bool {
         let [then, now] = [&self.shelves, &lookup.shelves]
-            .map(|shelves| shelves.get(&part.shelf.into()).map_or(&[][..], |it| &it.index));
+            .map(|shelves| shelves.get(&part.name.shelf.into()).map_or(&[][..], |it| &it.index));
         let [doubts_then, doubts] = [&self.shelves, &lookup.shelves].map(|shelves| {
-            shelves.get(&part.shelf.into()).map(|it| &it.doubted).filter(|it| !it.is_empty())
+            shelves.get(&part.name.shelf.into()).map(|it| &it.doubted).filter(|it| !it.is_empty())
         });
         let is_better =
             |twin: u16| lookup.delay(twin.into()).beats(lookup.delay(part.link.server.into()));
@@ -276,21 +291,19 @@ impl Plan {
 }
 
 /// Makes the reads that have no outcome. One whose plan is out of date gets none. If we are `choosy`, so
-/// does one for which there may be a better plan.
+/// does one for which there may be a better plan. So does one that meets a damaged page, and this says whether any has.
 async fn read_once<R: Remote>(
     lookup: &Lookup<'_, R>,
-    reads: &mut [RangeRead<'_>],
+    (reads, readings): (&mut [RangeRead<'_>], &mut [Reading]),
     outcomes: &mut [Option<Result<(), Failure>>],
     choosy: bool,
-) -> Result<(), R::Error> {
-    let (mut spans, mut touched) = (vec![Vec::new(); reads.len()], vec![Vec::new(); reads.len()]);
-    for (number, (manifest, start, into)) in reads.iter().enumerate() {
-        let (plan, end) = (manifest.plan.load(), start + into.len() as u64);
-        assert!(end <= manifest.reference.len, "a read must lie inside its parcel");
+) -> Result<bool, R::Error> {
+    let mut touched = vec![Vec::new(); reads.len()];
+    for (number, reading) in readings.iter_mut().enumerate() {
         if outcomes[number].is_none() {
-            let (bytes, parts) = plan.spans(*start..end);
-            if !choosy || !parts.iter().any(|part| plan.is_outdated(lookup, part)) {
-                (spans[number], touched[number], outcomes[number]) = (bytes, parts, Some(Ok(())));
+            let parts = reading.locate();
+            if !choosy || !parts.iter().any(|part| reading.plan.is_outdated(lookup, part)) {
+                (touched[number], outcomes[number]) = (parts, Some(Ok(())));
             }
         }
     }
@@ -306,10 +319,11 @@ async fn read_once<R: Remote>(
         *if has_other { &mut hurried } else { &mut needed } |= ServerSet::only(server);
         words.extend(part.words().map(|(address, _)| Span { server, address, len: 8 }));
     }
-    let ranges = reads.iter_mut().zip(&spans).zip(&touched).filter(|(_, parts)| !parts.is_empty());
-    let pages = Vec::from_iter(ranges.map(|((read, spans), _)| (&spans[..], &mut *read.2)));
+    let ranges = reads.iter_mut().zip(&mut *readings).zip(&touched);
+    let ranges = ranges.filter(|(_, parts)| !parts.is_empty());
+    let pages = Vec::from_iter(ranges.flat_map(|((read, reading), _)| reading.reads(read.2)));
     let mut found = vec![0; 8 * words.len()];
-    if !pages.is_empty() {
+    if !words.is_empty() {
         lookup.remote.read_in_turn(pages, (&words, &mut found), hurried.without(needed)).await?;
     }
 
@@ -321,7 +335,15 @@ async fn read_once<R: Remote>(
             (*parts, *outcome) = Default::default();
         }
     }
-    check_servers(lookup, &mut touched, outcomes).await
+    check_servers(lookup, &mut touched, outcomes).await?;
+
+    let mut has_met_damage = false;
+    for number in (0..reads.len()).filter(|&number| !touched[number].is_empty()) {
+        if !readings[number].check(reads[number].2) {
+            (outcomes[number], has_met_damage) = (None, true);
+        }
+    }
+    Ok(has_met_damage)
 }
 
 /// Gives up each range that needs a silent server, or one that has been removed or formatted since the

@@ -50,7 +50,7 @@ impl Parcels {
     /// they are being written. Each copy has runs of so many pages on a server.
     pub fn announce(&self, member: &Member, copies: &[Vec<(ServerId, usize)>], put: &Weak<()>) {
         for runs in copies {
-            let leaves = |&(_, pages): &(_, usize)| pages.div_ceil(Part::PAGES_MAX);
+            let leaves = |&(_, pages): &(_, usize)| pages.div_ceil(Part::SUMMED_PAGES_MAX);
             let mut root = usize::from(runs.iter().map(leaves).sum::<usize>() > 1);
             for run @ &(server, _) in runs {
                 let slots = leaves(run) + std::mem::take(&mut root);
@@ -64,7 +64,8 @@ impl Parcels {
     }
 
     /// Seals pages that workers held into a parcel of `len` bytes, which just needs them all. No
-    /// write to them may be outstanding. The key has at most [`Part::KEY_LEN_MAX`] bytes.
+    /// write to them may be outstanding. The key has at most [`Part::KEY_LEN_MAX`] bytes. The parcel has no
+    /// checksums, so this is for simulations, whose pages have no contents.
     ///
     /// # Errors
     ///
@@ -77,10 +78,11 @@ impl Parcels {
         (pages, len): (&[Handle], u64),
         until: Instant,
     ) -> Result<ParcelRef, Failure> {
-        self.seal_copies(member, key, (&[pages], len), until).await
+        self.seal_copies(member, key, (&[pages], len), &[], until).await
     }
 
     /// The same for one copy of the bytes, or for two. The two pages at each position must be in different racks.
+    /// `sums` has the [`Part::sum`] of each position.
     ///
     /// # Errors
     ///
@@ -90,12 +92,13 @@ impl Parcels {
         member: &Member,
         key: &[u8],
         (pages, len): (&[&[Handle]], u64),
+        sums: &[u32],
         until: Instant,
     ) -> Result<ParcelRef, Failure> {
         let (nonce, count) = (self.runtime.random(u64::MAX), pages.len());
         let copies = if count == 1 { Copies::One } else { Copies::Two };
         let mut seal = Seal { member, copies, until, sealed: Vec::new(), riders: Cell::default() };
-        let mut level = self.cut_into_parts(pages, Part::new(nonce, len, &[])).await;
+        let mut level = self.cut_into_parts(pages, sums, Part::new(nonce, len, &[])).await;
         while level.len() < count {
             let lease = self.await_lender(level.first().map(|it| it.0), until).await?;
             level.push((lease, Part::new(nonce, len, &[]), Vec::new()));
@@ -288,14 +291,14 @@ impl Parcels {
     }
 
     /// Cuts a parcel's pages into clones of `empty`, each with the pages of one lease.
-    async fn cut_into_parts(&self, copies: &[&[Handle]], empty: Part) -> Vec<Draft> {
+    async fn cut_into_parts(&self, copies: &[&[Handle]], sums: &[u32], empty: Part) -> Vec<Draft> {
         let (mut parts, mut newest) = (Vec::<Draft>::new(), BTreeMap::new());
         for position in 0..copies[0].len() {
             let pages = copies.iter().map(|copy| copy[position]);
             let push = |twins: &mut [Draft]| {
                 pages.clone().zip(&*twins).all(|(page, (lease, ..))| *lease == page.lease())
                     && pages.clone().zip(twins).all(|(page, (_, part, held))| {
-                        part.push(position as u32, page.index())
+                        part.push_with(position as u32, page.index(), sums.get(position).copied())
                             .then(|| held.push(page.held()))
                             .is_some()
                     })

@@ -106,13 +106,18 @@ impl Group {
             let copies = written[..options.copies.into()].iter_mut();
             let copies =
                 copies.map(|copy| Vec::from_iter(copy.take(pages(put)).map(Page::into_handle)));
-            (key.to_vec(), Vec::from_iter(copies), bytes.len() as u64)
+            (
+                key.to_vec(),
+                Vec::from_iter(copies),
+                bytes.len() as u64,
+                Vec::from_iter(Part::sums(bytes)),
+            )
         }));
         let until = store.until();
         let outcomes = self.call(until, Late::Finish, async move |parcels, member| {
-            let seals = drafts.into_iter().map(async |(key, copies, len)| {
+            let seals = drafts.into_iter().map(async |(key, copies, len, sums)| {
                 let copies = Vec::from_iter(copies.iter().map(Vec::as_slice));
-                parcels.seal_copies(member, &key, (&copies, len), until).await
+                parcels.seal_copies(member, &key, (&copies, len), &sums, until).await
             });
             Ok(join_all(seals).await)
         });

@@ -1,5 +1,7 @@
 //! Sealing guests, and checking that they may replace what they were copied for.
 
+mod sources;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -7,7 +9,6 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 
 use super::Mover;
-use super::indexes::read_pages;
 use super::porter::Porter;
 use super::sight::{PARTS_AT_ONCE, fetch, room};
 use super::survey::{Job, Jobs, Kind};
@@ -15,6 +16,7 @@ use crate::council::Deposed;
 use crate::layout::{Copies, GroupId, PAGE_SIZE, Part, Spot};
 use crate::map::groups::{Change, Entered, INDEXES};
 use crate::{Fault, Instant, planted};
+use sources::Source;
 
 /// For how long a round copies.
 const ROUND: Duration = Duration::from_secs(5);
@@ -149,33 +151,35 @@ impl Mover<'_> {
         let found = porter.during(fetch(from, &wanted)).await?.unwrap_or_default();
         let pages = found.iter().flatten().map(|it| it.pages.len()).sum::<usize>().min(LOAD);
         let most = porter.stock(pages + all.reserve).await?.saturating_sub(all.reserve).min(pages);
-        let (mut load, mut parts, mut sources) = (Vec::new(), Vec::<Part>::new(), Vec::new());
+        let (mut load, mut count) = (Vec::new(), 0);
         for (job, part) in std::mem::take(jobs).into_iter().zip(found) {
             let make = if kind.replaces_source { Part::as_guest } else { Part::as_twin };
-            let Some(part) = part.and_then(|it| make(&it, job.source, it.pages.clone())) else {
-                continue;
-            };
-            if sources.len() + part.pages.len() > most {
+            let Some(part) = part else { continue };
+            let Some(guest) = make(&part, job.source, part.pages.clone()) else { continue };
+            if count + part.pages.len() > most {
                 jobs.push(job);
                 continue;
             }
-            sources.extend(&part.pages);
-            load.push(job);
-            parts.push(part);
+            count += part.pages.len();
+            load.push((job, guest, Source::new(job.source, part)));
         }
+        let sources = Vec::from_iter(load.iter().flat_map(|(.., source)| source.pages()));
         let source = async |pages: std::ops::Range<usize>| {
             let start = all.next_at.get().max(from.now());
             all.next_at
                 .set(start + Duration::from_secs_f64((pages.len() * PAGE_SIZE) as f64 / RATE));
             from.runtime.sleep_until(start).await;
-            read_pages(from, &sources[pages]).await.ok()
+            self.read_sources(kind.group, &sources[pages]).await
         };
-        let Some(held) = porter.fill(sources.len(), source).await? else { return Ok(()) };
-        parts
-            .iter_mut()
-            .flat_map(|it| &mut it.pages)
-            .zip(&held)
-            .for_each(|(id, page)| *id = page.index());
+        let Some(filled) = porter.fill(count, source).await? else { return Ok(()) };
+        let (mut filled, mut held) = (&filled[..], Vec::new());
+        let sound = load.into_iter().filter_map(|(job, mut guest, source)| {
+            let own = filled.split_off(..guest.pages.len()).filter(|_| !source.has_failed.get())?;
+            guest.pages = own.iter().map(|page| page.index()).collect();
+            held.extend_from_slice(own);
+            Some((job, guest))
+        });
+        let (mut load, parts): (Vec<_>, Vec<_>) = sound.unzip();
         let spots = porter.seal(share, &parts, &held).await?;
         jobs.extend(load.drain(spots.len()..));
         let sealed = load.into_iter().zip(spots).zip(parts);

@@ -176,7 +176,8 @@ impl Runner {
         let copies = Vec::from_iter(pages.chunks(pages.len() / copies));
         let (key, contents) =
             (number.to_le_bytes(), (&copies[..], (copies[0].len() * PAGE_SIZE) as u64));
-        let outcome = self.client().parcels.seal_copies(member, &key, contents, self.until()).await;
+        let outcome =
+            self.client().parcels.seal_copies(member, &key, contents, &[], self.until()).await;
         let reference = self.note(member, outcome)?;
         if !self.client().process.life.is_dead() {
             self.judge(self.stage.oracle().lived(member.id, began, true));
