@@ -24,7 +24,7 @@ pub struct Shape {
     /// Independent rings on each server [default: 8]
     #[arg(long, value_name = "N")]
     lanes: Option<u32>,
-    /// A fixed number of slots for each parcel table. A parcel takes one for each MiB or part of one
+    /// A fixed number of slots for each parcel table. A parcel takes one for each 512 KiB, and one more if it is larger
     /// [default: the table grows, to about one for every six pages]
     #[arg(long, value_name = "N")]
     parcel_slots: Option<u32>,

@@ -421,7 +421,7 @@ enum keelring_status keelring_put_parcel_with(const struct keelring_group *group
                                               struct keelring_parcel_ref *reference);
 
 // Seals the first `len` bytes of `count` pages that the caller has written. They must end in the
-// last page. No byte is copied.
+// last page. The pages are read once, for their checksums.
 //
 // The handles are spent, unless one of them is bad or an argument is out of range. If the seal
 // fails, the pages are returned.

@@ -116,7 +116,7 @@ fn a_drain_takes_a_damaged_page_from_its_twin() {
     assert!([3, 200, 300].into_iter().all(|page| flip(&cluster, servers[0], &bytes, page)));
     succeeds(&cluster.pool_file(), &format!("server drain {}", servers[0]));
     succeeds(&cluster.pool_file(), &format!("server remove {} --wait-s 30", servers[0]));
-    cluster.stop(servers[1]);
+    cluster.kill(servers[1]);
     assert!(is_sound(&client, &pair, &bytes, 0, LEN));
 }
 

@@ -29,7 +29,7 @@ pub struct Geometry {
     pub seats: u32,
     /// The size in bytes of a segment, which is the unit in which ledger space is claimed.
     pub segment_len: u32,
-    /// Slots in the parcel table. A parcel takes one for each MiB or part of one, on each server.
+    /// Slots in the parcel table. A parcel takes one for each 512 KiB or part of that, on each server.
     pub parcel_slots: u32,
     /// How far the parcel table can grow. An annex takes the place of two slots, and has 160 slots
     /// whose parts each need one more page.
@@ -56,7 +56,7 @@ impl Geometry {
             lanes: 8,
             seats: 4096,
             segment_len: 8192,
-            // Enough to seal every page in parts of 1 MiB, and for many small parcels on top.
+            // A slot for each MiB, and many for small parcels. Annexes supply the rest.
             parcel_slots: pages / 256 + (pages / 16).clamp(16, 1 << 15),
             annexes: 0,
             lease: LEASE,

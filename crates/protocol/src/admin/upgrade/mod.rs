@@ -7,6 +7,7 @@
 
 mod format_11;
 mod format_7;
+mod header_11;
 mod plan;
 mod steps;
 mod survey;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures_util::future::join_all;
 
 use super::format_7::{Region, Settings, decode_header, read};
-use super::format_11;
+use super::header_11;
 use super::plan::{DECIDED, DECISION, OLD_HEADER, Plan};
 use crate::admin::census::members;
 use crate::admin::error::ChangeError;
@@ -45,7 +45,7 @@ impl Member {
             async |address| read(&*session, address, HEADER_LEN).await.map(|it| decode_header(&it));
         let is_converting = word.is_conversion() || survey.header == Err(Unusable::Version(11));
         let header = match survey.header.clone() {
-            _ if is_converting => format_11::decode_header(&read(&*session, 0, HEADER_LEN).await?)
+            _ if is_converting => header_11::decode_header(&read(&*session, 0, HEADER_LEN).await?)
                 .ok_or(Unusable::CorruptHeader),
             Err(why) if word.is_upgrade() => {
                 old_header(0).await?.or(old_header(OLD_HEADER).await?).ok_or(why)

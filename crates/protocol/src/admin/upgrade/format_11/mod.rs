@@ -6,14 +6,11 @@
 //! 3. Give each server today's header. A crash leaves a mix of both headers, which the next run reads.
 //! 4. Publish each server under its old format id.
 
-mod header;
-
 use super::survey::Member;
 use super::{ChangeError, on_each};
 use crate::admin::claim::FormatClaim;
 use crate::map::Map;
 use crate::{Connection, Fault};
-pub(super) use header::decode_header;
 
 /// Converts the servers that are `due`. The `map` is the newest that any server has.
 pub(super) async fn convert(due: &mut [Member], map: &Map) -> Result<(), ChangeError> {
