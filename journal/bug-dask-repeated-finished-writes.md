@@ -22,6 +22,4 @@ A third test found that rule wrong in both directions. The two halves of a rando
 
 A fourth test broke that in turn. Halves that were persisted by separate calls were mixed, and a shuffle that was submitted again stayed tied to its first graph. Now all unfinished shuffles also count as one job, since their restart repeats no output, and only a shuffle's last graph counts. The tests are the last ones of `test_reruns.py`.
 
-So many repairs suggest that "job" is the wrong notion. Demanding the same digest of every used shuffle, after a worker's death too, would need none. We have not tried that.
-
-The last change was only read by its reviewer, who suspects two faults. A finished shuffle whose outputs are unread is not tied to an unfinished one of another graph, so their runs may mix. Writes before an unfinished shuffle may repeat for another job's reads.
+So many repairs showed that "job" was the wrong notion. [A later fix](bug-dask-reruns-mixed-or-repeated.md) replaced it, and the digests of bytes too.

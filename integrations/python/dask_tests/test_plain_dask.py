@@ -50,3 +50,12 @@ def test_a_join_of_unlike_dtypes_loses_rows(client: Client) -> None:
     assert len(seconds.merge(right.compute(), on="key")) == 4000
     assert len(left.merge(right, on="key").compute()) < 2000
     assert len(left.astype("M8[ns]").merge(right, on="key").compute()) == 4000
+
+
+def test_a_join_without_its_first_partition_is_refused(client: Client) -> None:
+    joined = drawn().merge(drawn(), on="id")
+    with pytest.raises((RuntimeError, ValueError), match="P2P|persist it first"):
+        joined.partitions[1:].compute()
+    joined = joined.persist()
+    halves = joined.partitions[:1], joined.partitions[1:]
+    assert sorted(pd.concat([half.compute() for half in halves]).id) == ALL

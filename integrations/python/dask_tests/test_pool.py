@@ -19,6 +19,7 @@ from rig import ALL, META, PARTS, Gate, cluster, drawn, events, eventually, ids,
 
 import keelring
 from keelring import LocalPool
+from keelring.dask import groups
 from keelring.dask.pool import Pool
 
 SERVE = """
@@ -233,6 +234,22 @@ def test_only_one_shuffle_waits_for_an_absent_pool(
         assert [ids(client.compute(mix(drawn()))) for _ in range(3)] == [ALL] * 3
     finally:
         answers.release(3)
+
+
+def test_closes_that_wait_hold_up_no_shuffle(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def close_many(dask_scheduler: distributed.Scheduler) -> None:
+        for _ in range(32):  # A loop has at most so many threads.
+            dask_scheduler.plugins["shuffle"]._groups.close(None)
+
+    close, answers = groups._close, threading.Event()
+    monkeypatch.setattr(groups, "_close", lambda group: close(group) if group else answers.wait())
+    try:
+        client.run_on_scheduler(close_many)
+        assert ids(client.compute(mix(drawn()))) == ALL
+    finally:
+        answers.set()
 
 
 @pytest.mark.parametrize("stored", [0, 8])

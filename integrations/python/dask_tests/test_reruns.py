@@ -1,5 +1,7 @@
 """A new graph reads its sources again, and a fault of the pool repeats no task that has output."""
 
+from collections.abc import Callable
+
 import dask
 import dask.dataframe as dd
 import distributed
@@ -9,8 +11,8 @@ import rig
 from distributed import Client
 from rig import ALL, META, PARTS, Gate, cluster, events, eventually, ids, mix, seeded
 
-from keelring import LocalPool
-from keelring.dask import lineage
+from keelring import LocalPool, LostError, PoolFullError
+from keelring.dask.store import Store
 
 
 @pytest.mark.parametrize("columns", [["id"], ["lot", "id"]])
@@ -119,18 +121,119 @@ def test_the_halves_of_a_split_see_one_run_of_their_source(pool: LocalPool, grap
         assert ids(*halves) == ALL
 
 
-def test_a_shuffle_that_is_submitted_again_leaves_its_first_graphs_job(client: Client) -> None:
-    def jobs(dask_scheduler: distributed.Scheduler) -> list[int]:
-        graphs = dask_scheduler.plugins["shuffle"]._graphs
-        return [
-            len(each) for each, _ in lineage._jobs(lineage._open_barriers(dask_scheduler), graphs)
-        ]
+def test_a_shuffle_that_is_submitted_again_leaves_its_first_graph_alone(pool: LocalPool) -> None:
+    with cluster(pool.pool_file, threads_per_worker=2 * PARTS) as client:
+        read, write = Gate(PARTS), Gate(2)
+        source = shared(seeded(), read)
+        written, counted = (mix(source, on).to_delayed() for on in ("id", "lot"))
+        count = dask.delayed(len)(counted)
+        first, *writes = client.compute([count, *map(dask.delayed(write), written)])
+        with write.holding():
+            assert first.result(rig.PATIENCE_S) == PARTS
+            again = client.compute(dask.delayed(pd.concat)(counted))
+            with read.holding(PARTS + 1):
+                client.run_on_scheduler(recover)
+        assert (ids(*writes), ids(again), len(write.runs)) == (ALL, ALL, PARTS)
 
-    source = rig.drawn(gate := Gate(0))
-    counts = [dask.delayed(len)(mix(source, on).to_delayed()) for on in ("id", "lot")]
-    both = client.compute(counts)
-    with gate.holding(1):
-        eventually(lambda: client.run_on_scheduler(jobs) == [2])
-        again = client.compute(counts[0] + 1)
-        eventually(lambda: client.run_on_scheduler(jobs) == [1, 1])
-    assert client.gather([*both, again]) == [PARTS, PARTS, PARTS + 1]
+
+def shared(frame: dd.DataFrame, gate: Gate) -> dd.DataFrame:
+    """Every graph has the same keys for these partitions, since Dask cannot fuse them."""
+    return dd.from_delayed([*map(dask.delayed(gate), frame.to_delayed())], meta=META)
+
+
+def test_another_jobs_reads_repeat_no_write_before_a_shuffle(client: Client) -> None:
+    source = shared(rig.drawn(), read := Gate(PARTS))
+    job = client.compute(mix(source.map_partitions(write := Gate(8), meta=META)))
+    with write.holding():
+        rig.await_copies(client, "transfer", 8)
+        other = client.compute(mix(source, "id"))
+        with read.holding(PARTS + 8):
+            client.run_on_scheduler(recover)
+    assert (ids(job), ids(other), len(write.runs)) == (ALL, ALL, PARTS)
+
+
+def test_a_partly_used_shuffle_may_come_again_in_another_order(pool: LocalPool) -> None:
+    with cluster(pool.pool_file, threads_per_worker=1, n_workers=2) as client:
+        frame = seeded().map_partitions(lambda rows: rows.sample(frac=1), meta=META)
+        writes = mix(frame).map_partitions(write := Gate(2), meta=META).persist()
+        with write.holding(4):
+            rig.wipe(pool)
+        assert (ids(*client.futures_of(writes)), len(write.runs)) == (ALL, PARTS)
+        assert "lost" in events(client)
+
+
+@pytest.mark.parametrize("other", ["is shuffled", "is kept", "was fetched"])
+def test_a_loss_starts_a_split_afresh_only_if_no_half_is_out(
+    client: Client, pool: LocalPool, other: str
+) -> None:
+    table = shared(rig.drawn(), Gate())
+    low = table[table.lot < 0.5].map_partitions(gate := Gate(8), meta=META)
+    high = table[table.lot >= 0.5]
+    if other == "is shuffled":
+        high = mix(high.map_partitions(gate, meta=META), "id")
+    halves = client.compute([mix(low, "id"), high])
+    with gate.holding():
+        rig.await_copies(client, "transfer", 8)
+        if other != "is shuffled":
+            distributed.wait(halves[1])
+        if other == "was fetched":
+            key = halves.pop().key
+            eventually(lambda: key not in client.cluster.scheduler.tasks)
+        rig.wipe(pool)
+    if error := halves[0].exception(rig.PATIENCE_S):
+        assert other != "is shuffled" and isinstance(error.__cause__, LostError)
+        client.sync(client.scheduler.retry, keys=[halves[0].key])
+        assert client.submit(len, halves[0]).exception(rig.PATIENCE_S)
+    else:
+        assert ids(*halves) == ALL
+
+
+def test_a_loss_starts_a_join_with_its_own_random_source_afresh(
+    client: Client, pool: LocalPool
+) -> None:
+    source = rig.drawn(gate := Gate(8))
+    job = client.compute(source.merge(source.map_partitions(lambda rows: rows[["lot"]]), on="lot"))
+    with gate.holding():
+        rig.await_copies(client, "transfer", 16)
+        rig.wipe(pool)
+    assert ids(job) == ALL
+
+
+def test_a_death_with_overflow_repeats_no_other_workers_write(
+    pool: LocalPool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def refuse(*_: object) -> None:
+        raise PoolFullError("the pool is full")
+
+    monkeypatch.setattr(Store, "_put_in_pool", refuse)
+    with cluster(pool.pool_file, threads_per_worker=1) as client:
+        frame = seeded().map_partitions(read := Gate(), meta=META)
+        writes = mix(frame).map_partitions(write := Gate(6), meta=META).persist()
+        with write.holding(7):
+            victim = min(read.runs, key=write.runs.count)
+            rig.remove(client, victim)
+        assert ids(*client.futures_of(writes)) == ALL
+        assert len(write.runs) - write.runs.count(victim) == PARTS
+
+
+@pytest.mark.parametrize("source", [seeded, rig.drawn])
+def test_a_persisted_frame_never_has_two_runs(pool: LocalPool, source: Callable) -> None:
+    with cluster(pool.pool_file, {"keelring.linger": "100ms"}, threads_per_worker=4) as client:
+        frame = mix(source()).map_partitions(gate := Gate(0), meta=META).persist()
+        with gate.holding(5):  # So more than one worker gets partitions.
+            parts = client.futures_of(frame)
+        distributed.wait(parts)
+        eventually(lambda: rig.sealed(pool) == 0)
+        rig.remove(client, gate.runs[0])
+        job = client.submit(pd.concat, parts)
+        if source is seeded:
+            assert ids(job) == ALL
+        else:
+            assert isinstance(job.exception(rig.PATIENCE_S).__cause__, LostError)
+
+
+def test_a_lingering_shuffle_meets_no_new_run_of_its_source(client: Client) -> None:
+    table = shared(rig.drawn(), Gate())
+    low, high = (mix(table[half], "id") for half in (table.lot < 0.5, table.lot >= 0.5))
+    distributed.wait(count := client.compute(dask.delayed(len)(low.to_delayed())))
+    assert (ids(*client.compute([low, high])), count.result()) == (ALL, PARTS)

@@ -6,7 +6,7 @@ import uuid
 from typing import Any
 
 import keelring
-from keelring.dask.pool import POOL_ERRORS, Pool, past_losses
+from keelring.dask.pool import POOL_ERRORS, Pool, close_apart, past_losses
 
 
 class Groups:
@@ -30,7 +30,7 @@ class Groups:
         return self._refusal
 
     def close(self, group: keelring.Group) -> None:
-        closing = asyncio.create_task(asyncio.to_thread(_close, group))
+        closing = asyncio.create_task(close_apart(lambda: _close(group)))
         self._closing.add(closing)
         closing.add_done_callback(self._closing.discard)
 

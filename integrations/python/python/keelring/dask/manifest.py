@@ -7,6 +7,7 @@ import numpy as np
 from dask.typing import Key
 
 import keelring
+from keelring.dask import digests
 from keelring.dask.pool import Pool, past_losses
 
 
@@ -19,21 +20,24 @@ class Overflow(NamedTuple):
 
 Place = keelring.ParcelRef | Overflow
 
+# A block reaches from its entry's start to the next one's.
+ENTRY = np.dtype([("start", np.int64), ("digest", f"V{digests.DIGEST_BYTES}")])
+
 
 @dataclasses.dataclass(frozen=True, eq=False)
 class Receipt:
-    """Where one input's blocks are. Output `n` has those from `offsets[n]` to `offsets[n + 1]`."""
+    """Where one input's blocks are. There is an entry for each output, and one for the end."""
 
     run_id: int
     # The task that made this, and the scheduler's number for that run of the task.
     attempt: tuple[Key, int]
     partition: Any
     place: Place
-    offsets: np.ndarray
+    entries: np.ndarray
     digest: bytes
 
     def __sizeof__(self) -> int:
-        return int(self.offsets.nbytes)
+        return int(self.entries.nbytes)
 
 
 class Block(NamedTuple):
@@ -41,27 +45,35 @@ class Block(NamedTuple):
     place: Place
     start: int
     size: int
+    digest: bytes
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
 class Manifest:
-    """All the receipts. `offsets` has a column for each, and is in a parcel if it is large."""
+    """All the receipts. `entries` has a column for each, and is in a parcel if it is large."""
 
     run_id: int
     inputs: tuple[tuple[Any, Place], ...]
-    offsets: np.ndarray | keelring.ParcelRef
+    entries: np.ndarray | keelring.ParcelRef
+    # The digest of each output's entries. These travel through Dask, and never through the pool.
+    seals: tuple[bytes, ...]
 
     def blocks(self, output: int, pool: Pool) -> list[Block]:
         """The blocks of one output that are not empty."""
-        if isinstance(self.offsets, keelring.ParcelRef):
-            rows: np.ndarray = np.empty((2, len(self.inputs)), np.int64)
+        if isinstance(self.entries, keelring.ParcelRef):
+            rows: np.ndarray = np.empty((2, len(self.inputs)), ENTRY)
             read = pool.client().read_parcel_into
-            past_losses(read, self.offsets, rows, offset=output * rows[0].nbytes)
+            past_losses(read, self.entries, rows.view(np.uint8), offset=output * rows[0].nbytes)
         else:
-            rows = self.offsets[output : output + 2]
+            rows = self.entries[output : output + 2]
+        digests.check(rows.tobytes(), self.seals[output])
         spans = zip(self.inputs, *rows.tolist(), strict=True)
-        return [Block(at, place, a, b - a) for (at, place), a, b in spans if b > a]
+        return [
+            Block(at, place, a, b - a, digest)
+            for (at, place), (a, digest), (b, _) in spans
+            if b > a
+        ]
 
     def __sizeof__(self) -> int:
-        inline = 0 if isinstance(self.offsets, keelring.ParcelRef) else int(self.offsets.nbytes)
-        return inline + 128 * len(self.inputs)
+        inline = 0 if isinstance(self.entries, keelring.ParcelRef) else int(self.entries.nbytes)
+        return inline + 128 * len(self.inputs) + 64 * len(self.seals)

@@ -1,5 +1,6 @@
 """The settings, and each process's one connection to the pool."""
 
+import asyncio
 import contextlib
 import dataclasses
 import functools
@@ -7,6 +8,7 @@ import math
 import os
 import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import ParamSpec, Self, TypeVar
 
@@ -20,6 +22,7 @@ POOL_ERRORS = keelring.KeelringError, OSError
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
 _connecting = threading.Lock()
+_closers = ThreadPoolExecutor(64, "keelring-close")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -64,6 +67,11 @@ def past_losses(call: Callable[_P, _T], *args: _P.args, **options: _P.kwargs) ->
     while True:
         with contextlib.suppress(keelring.LeaseLostError):
             return call(*args, **options)
+
+
+async def close_apart(close: Callable[[], None]) -> None:
+    """Closes can wait long for silent wardens. They must not take the threads of the loop."""
+    await asyncio.get_running_loop().run_in_executor(_closers, close)
 
 
 @functools.lru_cache(maxsize=4)

@@ -6,7 +6,7 @@ import logging
 import time
 import uuid
 from collections.abc import Collection, Iterable, Sequence
-from typing import Any
+from typing import Any, Literal
 
 from dask.typing import Key
 from distributed import Scheduler
@@ -19,9 +19,10 @@ from distributed.shuffle._shuffle import DataFrameShuffleSpec
 from tornado.ioloop import PeriodicCallback
 
 import keelring
-from keelring.dask import lineage
+from keelring.dask import lineage, reruns
 from keelring.dask.copies import copy_result
 from keelring.dask.groups import Groups
+from keelring.dask.history import History
 from keelring.dask.lineage import KEEPER
 from keelring.dask.pool import Pool
 from keelring.dask.worker import PoolSpec, PoolWorkerPlugin
@@ -44,10 +45,14 @@ class _Pooled:
     # The workers that keep blocks which the pool did not take.
     holders: set[str] = dataclasses.field(default_factory=set)
     needed_at: float = dataclasses.field(default_factory=time.monotonic)
-    # The digest of all inputs, and the run of each task that has been given an output.
-    digest: str = ""
+    # The run of each task that has been given an output.
     users: dict[Key, int | None] = dataclasses.field(default_factory=dict)
     is_lost: bool = False
+
+
+def _has_refused(barrier: TaskState) -> bool:
+    """A barrier that has itself failed must not pass for being tried again."""
+    return barrier.state == "erred" and barrier.exception_blame is barrier
 
 
 class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
@@ -58,23 +63,17 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         scheduler.handlers.update(
             retry=self._retry,
             shuffle_get_or_create=self._open_and_get,
-            keelring_barrier=self._check_attempts,
+            keelring_barrier=self._check_receipts,
             keelring_make_room=self._make_room,
             keelring_overflow=self._overflow,
             keelring_lost=self._lost,
-            keelring_agrees=self._agrees,
             keelring_use=self._use,
         )
         self._pool, self._groups = pool, Groups(pool)
         self._pooled: dict[str, _Pooled] = {}
         # How often each shuffle has lost a block. After that it avoids the pool.
         self._losses: dict[str, int] = {}
-        # The digests of lost runs that were partly used. Later runs must have the same.
-        self._promised: dict[str, str] = {}
-        # During the restart after a loss: the runs that were not used, or whose rows are promised.
-        self._harmless: set[str] = set()
-        # For each barrier, a token of the last graph that had it.
-        self._graphs: dict[Key, object] = {}
+        self._history = History()
         self._scattered: set[Key] = set()
         self._opening = asyncio.Lock()
         self._opened: keelring.Group | None = None
@@ -88,9 +87,8 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
 
     def restart(self, scheduler: Scheduler) -> None:
         super().restart(scheduler)
-        self._graphs.clear()
         self._losses.clear()
-        self._promised.clear()
+        self._history = History()
         self._close_groups()
 
     async def close(self) -> None:
@@ -108,10 +106,8 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self, scheduler: Scheduler, *, tasks: Iterable[Key], keys: Iterable[Key], **_: Any
     ) -> None:
         self._end_finished_behind(keys)
-        together = set(filter(id_from_key, tasks))
-        self._graphs.update(dict.fromkeys(together, object()))
         # Without its scattered inputs, a shuffle that loses a parcel could not restart.
-        barriers = filter(None, map(scheduler.tasks.get, together))
+        barriers = filter(None, map(scheduler.tasks.get, filter(id_from_key, tasks)))
         if keys := {task.key for task in lineage.behind(barriers) if not task.run_spec}:
             self._scattered |= keys
             scheduler.client_desires_keys(keys, KEEPER)
@@ -128,9 +124,12 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         while needed := lineage.needed_for(wanted) - seen:
             seen |= needed
             for task in needed:
-                if (id := id_from_key(task.key)) and not task.waiters:
-                    self._promised.pop(id, None)
+                if (id := id_from_key(task.key)) and not task.waiters and not _has_refused(task):
+                    self._history.forget(id)
                     self._let_go([task.key])
+        for task in seen:
+            if task.state in ("released", "erred"):
+                self._history.close(task)
 
     async def _open_and_get(self, shuffle_id: str, key: Key, worker: str) -> Any:
         def is_new() -> bool:
@@ -155,7 +154,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         spec = super()._retrieve_spec(shuffle_id)
         if self._opened and type(spec) in (DataFrameShuffleSpec, ArrayRechunkSpec):
             return PoolSpec(spec.id, spec.disk, spec, self._pool, self._opened.name)
-        if shuffle_id in self._promised:  # P2P has no digests.
+        if self._history.has_digests(shuffle_id):  # P2P has no digests.
             name = f"dask-{uuid.uuid4().hex}"
             return PoolSpec(spec.id, spec.disk, spec, self._pool, name, uses_pool=False)
         return spec
@@ -178,6 +177,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self, key: Key, start: str, finish: str, *args: Any, stimulus_id: str, **kwargs: Any
     ) -> None:
         task = self.scheduler.tasks[key]
+        self._history.note(task, finish)
         is_sent_again = (start, finish) == ("processing", "released") and task.waiters
         if is_sent_again and id_from_key(key) in self._pooled:
             return  # Dask would end the run and keep its receipts. Our barrier can simply repeat.
@@ -187,9 +187,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
                 self.scheduler.client_desires_keys([key], KEEPER)
             copy_result(self.scheduler, task, stimulus_id)
         elif finish == "forgotten":
-            self._graphs.pop(key, None)
             self._losses.pop(id_from_key(key), None)
-            self._promised.pop(id_from_key(key), None)
             for source in task.dependencies:
                 if not source.dependents and id_from_key(source.key) in self._pooled:
                     # No transition may begin inside another.
@@ -250,8 +248,8 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self, scheduler: Scheduler, worker: str, *, stimulus_id: str, **kwargs: Any
     ) -> None:
         for id, pooled in self._pooled.items():
-            if worker not in pooled.holders:
-                self.active_shuffles[id].participating_workers.discard(worker)
+            pooled.is_lost |= worker in pooled.holders
+            self.active_shuffles[id].participating_workers.discard(worker)
         # A restart can archive other shuffles, so Dask must not be iterating over those meanwhile.
         due: list[str] = []
         self._due = due
@@ -302,47 +300,33 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         return True
 
     def _restart_lost(self) -> None:
-        """A restart would repeat the running tasks that have their outputs, so it awaits them."""
-        for id in list(self._pooled):
-            lost = self._pooled.get(id)
-            if lost and lost.is_lost and not self._is_in_use(id):
-                kin = self._kin(id)
-                if any(run.users for run in kin.values()) or kin.keys() & self._promised.keys():
-                    self._promised = {at: run.digest for at, run in kin.items()} | self._promised
-                self._harmless = set(kin)
-                try:
-                    self._recover([id], f"keelring-lost-{time.time()}")
-                finally:
-                    self._harmless = set()
+        self._recover([], f"keelring-lost-{time.time()}")
 
-    def _kin(self, id: str) -> dict[str, _Pooled]:
-        """The finished runs whose sources a restart of this one can repeat, directly or not."""
-        runs = {at: run for at, run in self._pooled.items() if run.digest}
-        others = {at: lineage.behind([self._barrier(at)]) for at in runs}
-        sources = lineage.behind([self._barrier(id)])
-        while near := [at for at, theirs in others.items() if sources & theirs]:
-            sources.update(*map(others.pop, near))
-        return {at: run for at, run in runs.items() if at not in others}
+    def _restartable(self) -> list[str]:
+        """A restart would repeat the running tasks that have their outputs, so it awaits them."""
+        return [id for id, run in self._pooled.items() if run.is_lost and not self._is_in_use(id)]
 
     def _is_in_use(self, id: str) -> bool:
         users, outputs = self._pooled[id].users, self._barrier(id).dependents
         return any(at.state == "processing" and users.get(at.key) == at.run_id for at in outputs)
 
-    def _agrees(self, id: str, run_id: int, digest: str) -> bool:
+    def _check_receipts(
+        self, id: str, run_id: int, receipts: Sequence[tuple[Key, int, bytes]]
+    ) -> Literal["good", "outdated", "mixed"]:
         if not self._is_current(id, run_id):
-            return True  # No task gets to use this run.
-        self._pooled[id].digest = digest
-        return self._promised.get(id, digest) == digest
-
-    def _check_attempts(self, id: str, run_id: int, attempts: Sequence[tuple[Key, int]]) -> bool:
-        """Dask takes a late copy of a dropped receipt for the result of the task's next run."""
-        tasks = self.scheduler.tasks
-        if self._is_current(id, run_id) and any(
-            key in tasks and tasks[key].run_id != number for key, number in attempts
-        ):
+            return "outdated"
+        tasks, stimulus_id = self.scheduler.tasks, f"keelring-outdated-{time.time()}"
+        # Dask takes a late copy of a dropped receipt for the result of the task's next run.
+        if any(key in tasks and tasks[key].run_id != number for key, number, _ in receipts):
             self._report("outdated", id, "a receipt is from an earlier run of its task")
-            self._recover([id], f"keelring-outdated-{time.time()}")
-        return self._is_current(id, run_id)
+            self._recover([id], stimulus_id)
+        elif old := self._history.differing(id, {key: digest for key, _, digest in receipts}):
+            if (results := reruns.take_back(self.scheduler, self._history, old)) is None:
+                return "mixed"
+            self._drop(results, stimulus_id)
+            self._recover([], stimulus_id)
+        is_good = self._is_current(id, run_id) and self._barrier(id).state == "processing"
+        return "good" if is_good else "outdated"
 
     def get(self, id: str, worker: str) -> Any:
         """Recalls a barrier that has only an ended run's receipts, before it fails the job."""
@@ -362,15 +346,24 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         """Restarts some shuffles. Then drops outdated results, which can outdate further ones."""
         for id in broken:
             self._start_again(id, stimulus_id)
-        dropped: set[TaskState] = set()
-        while outdated := lineage.outdated(self.scheduler, self._promised, self._graphs) - dropped:
-            dropped |= outdated
-            for id in filter(None, (id_from_key(task.key) for task in outdated)):
-                self._report("outdated", id, "a task behind it must run again")
-                self._start_again(id, stimulus_id)
-            keys = [task.key for task in outdated if task.state == "memory"]
-            self.scheduler.transitions(dict.fromkeys(keys, "released"), stimulus_id)
+        while True:
+            if lost := self._restartable():
+                self._start_again(lost[0], stimulus_id)
+            elif replaced := self._history.take_replaced():
+                self._drop(reruns.outdated(self.scheduler, self._history, replaced), stimulus_id)
+            else:
+                break
         self.scheduler.stimulus_queue_slots_maybe_opened(stimulus_id=stimulus_id)
+
+    def _drop(self, results: set[TaskState], stimulus_id: str) -> None:
+        for id in filter(None, (id_from_key(task.key) for task in results)):
+            self._report("outdated", id, "a task behind it must run again")
+            if id in self._pooled:
+                self._pooled[id].is_lost = True
+            else:
+                self._start_again(id, stimulus_id)
+        keys = [at.key for at in results if at.state == "memory" and not id_from_key(at.key)]
+        self.scheduler.transitions(dict.fromkeys(keys, "released"), stimulus_id)
 
     def _start_again(self, id: str, stimulus_id: str) -> None:
         self._end(id, stimulus_id)
@@ -380,20 +373,13 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
             super()._restart_shuffle(id, self.scheduler, stimulus_id=stimulus_id)
 
     def _restart_recommendations(self, id: str) -> dict[Key, str]:
-        """P2P keeps what was computed from the old run's outputs. This drops that too.
-
-        But if no two runs can mix, then every finished task stays finished.
-        """
+        """P2P repeats its finished outputs, and their writes. Digests make that needless."""
         own: dict[Key, str] = super()._restart_recommendations(id)
-        if id in self._harmless | self._promised.keys() and self._barrier(id).state != "erred":
-            done = {task.key for task in self._barrier(id).dependents if task.state == "memory"}
-            return {key: "released" for key in own or [barrier_key(id)] if key not in done}
-        later = lineage.after(self._barrier(id))
-        if not all(map(lineage.may_repeat, later)):
-            # Dask gives up once one output has failed, but the pool must not fail the others.
-            is_done = self._barrier(id).state == "memory"
-            return own or ({barrier_key(id): "released"} if is_done else {})
-        return own | {task.key: "released" for task in sorted(later, key=lambda at: at.priority)}
+        if not self._history.has_digests(id) or self._barrier(id).state == "erred":
+            return own
+        done = {task.key for task in self._barrier(id).dependents if task.state == "memory"}
+        # Dask gives up once one output has failed, but the pool must not fail the others.
+        return {key: "released" for key in own or [barrier_key(id)] if key not in done}
 
     def _barrier(self, id: str) -> TaskState:
         return self.scheduler.tasks[barrier_key(id)]

@@ -17,6 +17,7 @@ from distributed.shuffle._exceptions import P2POutOfDiskError
 from distributed.utils import sync
 
 import keelring
+from keelring.dask import digests
 from keelring.dask.manifest import Block, Overflow, Place
 from keelring.dask.pool import POOL_ERRORS, Pool, past_losses
 
@@ -68,6 +69,8 @@ class Store:
             past_losses(self._pool.client().read_parcels_into, parcels)
         if kept:
             sync(self._worker.loop, self._fetch, kept)
+        for block, buffer in zip(blocks, buffers, strict=True):
+            digests.check(buffer, block.digest)
         return buffers
 
     def read_kept(self, name: str, start: int, size: int) -> bytes:

@@ -3,7 +3,6 @@
 import asyncio
 import copy
 import dataclasses
-import hashlib
 from collections.abc import Sequence
 from typing import Any
 
@@ -12,18 +11,20 @@ from dask.context import thread_state
 from distributed import Reschedule, Worker
 from distributed.protocol import Serialize
 from distributed.shuffle import ShuffleWorkerPlugin
-from distributed.shuffle._arrow import buffers_to_table
+from distributed.shuffle._arrow import buffers_to_table, concat_tables, deserialize_table
 from distributed.shuffle._core import ShuffleSpec
 from distributed.shuffle._exceptions import DataUnavailable
 from distributed.shuffle._pickle import pickle_bytelist, unpickle_bytestream
 from distributed.shuffle._shuffle import DataFrameShuffleSpec
 
 import keelring
-from keelring.dask.manifest import Manifest, Receipt
-from keelring.dask.pool import POOL_ERRORS, Pool
+from keelring.dask import digests
+from keelring.dask.history import INPUT
+from keelring.dask.manifest import ENTRY, Manifest, Receipt
+from keelring.dask.pool import POOL_ERRORS, Pool, close_apart
 from keelring.dask.store import Store
 
-# Every worker gets the manifest, so offsets of more bytes than this go into the pool.
+# Every worker gets the manifest, so entries of more bytes than this go into the pool.
 _INLINE_BYTES_MAX = 128 * 1024
 
 
@@ -72,30 +73,38 @@ class PoolRun:
     def add_partition(self, data: Any, partition_id: Any) -> Receipt:
         self._run.raise_if_closed()
         self._run.validate_data(data)
-        attempt = thread_state.key, self._worker.state.tasks[thread_state.key].run_id
-        encoded, offsets = self._encode(data, partition_id)
-        digest = hashlib.sha256(encoded)
-        digest.update(offsets.data)
+        task = self._worker.state.tasks[thread_state.key]
+        attempt = task.key, task.run_id
+        frames, entries = self._encode(data, partition_id)
+        if self._is_frame and frames:
+            digest = digests.of_rows(concat_tables(map(deserialize_table, frames)))
+        else:
+            digest = digests.of_bytes(entries.tobytes())
+        encoded = b"".join(frames)
+        del frames
         place = self.store.put(encoded)
-        return Receipt(self.run_id, attempt, partition_id, place, offsets, digest.digest())
+        task.metadata[INPUT] = self.id, digest
+        return Receipt(self.run_id, attempt, partition_id, place, entries, digest)
 
     def make_manifest(self, receipts: Sequence[Receipt]) -> Manifest:
-        if not self.store.ask("barrier", attempts=[each.attempt for each in receipts]):
-            raise Reschedule
-        in_order = sorted(receipts, key=lambda each: each.partition)
-        digest = hashlib.sha256(b"".join(each.digest for each in in_order)).hexdigest()
-        if not self.store.ask("agrees", digest=digest):
-            raise keelring.LostError(
-                "the pool lost a shuffle that was partly used, and its inputs gave other rows, or "
-                "another order, when they ran again; discard what the job has written, and run it "
-                "again"
-            )
+        told = [(*each.attempt, each.digest) for each in receipts]
+        match self.store.ask("barrier", receipts=told):
+            case "outdated":
+                raise Reschedule
+            case "mixed":
+                raise keelring.LostError(
+                    "a fault made a shuffle's inputs run again, and they gave other rows than "
+                    "those that are in use; discard what the job has written, and run it again"
+                )
         inputs = tuple((each.partition, each.place) for each in receipts)
-        offsets = np.stack([each.offsets for each in receipts], axis=1)
-        parcel = self.store.offer(offsets) if offsets.nbytes > _INLINE_BYTES_MAX else None
-        return Manifest(self.run_id, inputs, parcel or offsets)
+        entries = np.stack([each.entries for each in receipts], axis=1)
+        seals = tuple(digests.of_bytes(entries[n : n + 2].tobytes()) for n in self._slots.values())
+        is_large = entries.nbytes > _INLINE_BYTES_MAX
+        parcel = self.store.offer(entries.view(np.uint8)) if is_large else None
+        return Manifest(self.run_id, inputs, parcel or entries, seals)
 
     def read_output(self, manifest: Manifest, partition_id: Any) -> Any:
+        self._refuse_misnumbered(partition_id)
         try:
             blocks = manifest.blocks(self._slots[partition_id], self._pool)
             buffers = self.store.read(blocks)
@@ -112,16 +121,26 @@ class PoolRun:
 
     async def close(self) -> None:
         await self._run.close()
-        await asyncio.to_thread(self.store.close)
+        await close_apart(self.store.close)
 
-    def _encode(self, data: Any, partition_id: Any) -> tuple[bytes, np.ndarray]:
+    def _refuse_misnumbered(self, partition_id: Any) -> None:
+        """Dask 2026.11 does not renumber a join's chosen partitions, and gives keys for rows."""
+        key = thread_state.key
+        is_join = isinstance(key, tuple) and str(key[0]).startswith("hashjoinp2p-")
+        if is_join and key[-1] == partition_id and max(self._slots) >= len(self._slots):
+            raise ValueError("Dask cannot choose these partitions of a join; persist it first")
+
+    def _encode(self, data: Any, partition_id: Any) -> tuple[list[bytes], np.ndarray]:
         sizes: np.ndarray = np.zeros(len(self._slots) + 1, np.int64)
+        entries: np.ndarray = np.zeros(len(sizes), ENTRY)
         frames: list[bytes] = []
         for slot, (_, shard) in sorted(self._run._shard_partition(data, partition_id).items()):
             block = [shard] if self._is_frame else pickle_bytelist([piece for _, piece in shard])
             sizes[slot + 1] = sum(map(len, block))
+            entries["digest"][slot] = digests.of_bytes(*block)
             frames += block
-        return b"".join(frames), sizes.cumsum()
+        entries["start"] = sizes.cumsum()
+        return frames, entries
 
     def _decode(self, inputs: list[Any], buffers: list[memoryview]) -> list[Any]:
         if not buffers:

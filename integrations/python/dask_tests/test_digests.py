@@ -1,0 +1,84 @@
+"""Altered bytes count as lost and are never decoded, and an input's digest goes by its rows."""
+
+import decimal
+from typing import Any
+
+import dask.array as da
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+import rig
+from distributed import Client
+from rig import ALL, events, ids, mix, seeded
+
+from keelring.dask import digests
+from keelring.dask.store import Store
+
+COLUMNS = [
+    pd.array([0, 2**62 + 1, 2**62, None], "Int64"),
+    pd.array([True, False, True, None], "boolean"),
+    [0.0, -0.0, 1.5, None],
+    ["", "a\0b", "a\0c", None],
+    [b"", b"\xff", b"\xfe", None],
+    [[], [*range(2000)], [*range(999), 0, *range(1000, 2000)], None],
+    [{"a": 1}, {"a": 2}, {"a": None}, None],
+    [*map(decimal.Decimal, "012"), None],
+    pd.Categorical(["b", "a", "c", None]),
+    pd.to_datetime([0, 1, 2, None], utc=True),
+    pd.to_timedelta([0, 1, 2, None]),
+    pd.PeriodIndex(["2020", "2021", "2022", None], freq="Y"),
+    pd.arrays.IntervalArray.from_tuples([(0, 1), (0, 2), (1, 2), None]),
+]
+
+
+@pytest.mark.parametrize("column", COLUMNS)
+def test_a_digest_ignores_only_the_order_of_rows(column: Any) -> None:
+    def digest(keys: list[int], picks: list[int]) -> bytes:
+        rows = pd.DataFrame({"key": keys, "value": pd.Series(column).array.take(picks)})
+        table = pa.Table.from_pandas(rows)
+        return digests.of_rows(pa.concat_tables([table[:1], table[1:]]))
+
+    assert digest([0, 1, 2, 3], [0, 1, 2, 3]) == digest([3, 1, 0, 2], [3, 1, 0, 2])
+    picks = [0, 1], [1, 0], [0, 2], [3, 1], [3, 3], [1, 1]
+    assert len({digest([0, 1], each) for each in picks}) == len(picks)
+
+
+def test_a_digest_goes_by_the_values_of_categories() -> None:
+    tables = (pa.table({"kind": pd.Categorical([*"aab"], [*order])}) for order in ("ab", "cba"))
+    assert len(set(map(digests.of_rows, tables))) == 1
+
+
+def alter(monkeypatch: pytest.MonkeyPatch, kind: type, old: bytes, new: bytes) -> None:
+    """The pool seals other bytes than it was given, so its own checksums cannot tell."""
+
+    def put_altered(self: Store, data: Any) -> Any:
+        return put(self, bytes(data).replace(old, new, 1) if isinstance(data, kind) else data)
+
+    put = Store._put_in_pool
+    monkeypatch.setattr(Store, "_put_in_pool", put_altered)
+
+
+def test_altered_rows_are_made_again(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    alter(monkeypatch, bytes, b"right", b"wrong")
+    job = client.compute(mix(seeded().assign(text="right")))
+    assert (ids(job), set(job.result().text), events(client)) == (
+        ALL,
+        {"right"},
+        ["pooled", "lost"],
+    )
+
+
+@pytest.mark.parametrize("part", ["pickles", "manifest"])
+def test_altered_arrays_are_never_unpickled(
+    client: Client, monkeypatch: pytest.MonkeyPatch, part: str
+) -> None:
+    if part == "pickles":
+        alter(monkeypatch, bytes, b"numpy", b"dumpy")  # To unpickle this would fail the job.
+    else:
+        monkeypatch.setattr("keelring.dask.worker._INLINE_BYTES_MAX", 0)
+        alter(monkeypatch, np.ndarray, bytes(8), b"\x7f" * 8)  # A block would pass for empty.
+    values = np.arange(240 * 240).reshape(240, 240)
+    job = client.compute(da.from_array(values, (20, 240)).rechunk((240, 20), method="p2p"))
+    np.testing.assert_array_equal(job.result(rig.PATIENCE_S), values)
+    assert events(client) == ["pooled", "lost"]
