@@ -38,6 +38,9 @@ private object Driver {
   val Samples = "samples"
   val ReadFailed = "read failed"
   val Silent = "silent"
+  val Summed = "summed"
+  val Reads = "reads"
+  val Withdraws = "withdraws"
 
   /** How long a reader's failure waits while the driver tries the same servers. A dead one would take the whole read timeout. */
   private val SecondOpinionMs = 1000L
@@ -61,6 +64,9 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
   /** The executors that have failed to read from a server which answers the driver. */
   private val cutOff = TrieMap.empty[String, Unit]
 
+  private val reruns = TrieMap.empty[Int, Reruns]
+  private def rerunsOf(shuffle: Int) = reruns.getOrElseUpdate(shuffle, new Reruns)
+
   // The context is complete by the first shuffle.
   private lazy val sc = SparkContext.getActive.get
   private lazy val tasks = new KeelringTasks(sc)
@@ -73,7 +79,11 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
 
   override def initializeApplication(): java.util.Map[String, String] = {
     env.rpcEnv.setupEndpoint(Driver.Name, new Endpoint(env.rpcEnv))
-    pool.regularly(if (dropped.nonEmpty) sweep())
+    pool.regularly {
+      // A task may outlive its shuffle, and so begin a new record of it.
+      reruns --= reruns.keys.filterNot(tracker.containsShuffle)
+      if (dropped.nonEmpty) sweep()
+    }
     super.initializeApplication()
   }
 
@@ -81,6 +91,7 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
 
   override def removeShuffle(shuffle: Int, blocking: Boolean): Unit = {
     dropped(shuffle) = tasks.nextId
+    reruns -= shuffle
     val parcels = outputsInPool(shuffle)
     // Spark would otherwise look for a shuffle service on the invented hosts.
     tracker.shuffleStatuses.get(shuffle).foreach(_.removeOutputsByFilter(Location.isInPool))
@@ -139,6 +150,17 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
         context.reply(cutOff.isEmpty)
       case (Driver.InFile, shuffle: Int, task: Long, executor: BlockManagerId) =>
         if (!dropped.get(shuffle).exists(task < _)) localFiles.foreach(_.written(shuffle, executor))
+        context.reply(true)
+      case (Driver.Summed, shuffle: Int, map: Int, partitions: Int, sum: Long) =>
+        val record = rerunsOf(shuffle)
+        if (record.admitsAsSame(map, sum)) context.reply(true)
+        else tasks.betweenEvents(context.reply(record.admitsAsOther(map, partitions, tracker.getEpoch, tasks.isInJob)))
+      case (Driver.Reads, shuffle: Int, task: Long, stage: Int, maps: Range, partitions: Range) =>
+        context.reply(tasks.origin(task).exists { case (epoch, endsJob) =>
+          rerunsOf(shuffle).grants(task, epoch, Claim(stage, endsJob, maps, partitions))
+        })
+      case (Driver.Withdraws, shuffle: Int, task: Long) =>
+        reruns.get(shuffle).foreach(_.withdraw(task))
         context.reply(true)
       case Driver.Samples => context.reply(samples)
       // A reader names a parcel of each server that failed it. Spark allows a stage only four attempts,

@@ -65,8 +65,18 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
       map: Long,
       context: TaskContext,
       metrics: ShuffleWriteMetricsReporter): ShuffleWriter[K, V] = {
+    if (isPushed(handle)) return super.getWriter(handle, map, context, metrics)
+    val partitions = dependency(handle).partitioner.numPartitions
+    def isAdmitted(sum: Long) = driver.askSync[Boolean]((Driver.Summed, handle.shuffleId, context.partitionId(), partitions, sum))
+    new CheckedWriter(chooseWriter[K, V](handle, map, context, metrics), new RowDigest(dependency(handle)), isAdmitted)
+  }
+
+  private def chooseWriter[K, V](
+      handle: ShuffleHandle,
+      map: Long,
+      context: TaskContext,
+      metrics: ShuffleWriteMetricsReporter): ShuffleWriter[K, V] = {
     def sparks() = super.getWriter[K, V](handle, map, context, metrics)
-    if (isPushed(handle)) return sparks()
     val (shuffle, task) = (handle.shuffleId, context.taskAttemptId())
     // A stage that is run for the third time must not depend on a pool that keeps failing.
     val answer = if (context.stageAttemptNumber() < 2) Some(driver.ask[Boolean](Driver.MayUsePool)) else None
@@ -118,6 +128,15 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
     val (inPool, onDisk) = env.mapOutputTracker
       .getMapSizesByExecutorId(handle.shuffleId, firstMap, endMap, firstPartition, endPartition)
       .toArray.partition(output => Location.isInPool(output._1))
+    // Spark 3.5 gathers sorted rows in one partition for an OFFSET, and trusts that they come in the order of the map tasks.
+    if (inPool.nonEmpty && onDisk.nonEmpty && dependency(handle).partitioner.numPartitions == 1 && RowShuffle.isSql(dependency(handle))) {
+      val places = (inPool ++ onDisk).flatMap { case (at, blocks) => blocks.map(_._3 -> Location.isInPool(at)) }.sorted
+      val changes = for (((_, before), (map, now)) <- places.zip(places.tail) if now != before) yield map
+      return () => (firstMap +: changes).zip(changes :+ endMap).iterator.flatMap { case (first, end) =>
+        getReader[K, C](handle, first, end, firstPartition, endPartition, context, metrics).read()
+      }
+    }
+    claim(handle.shuffleId, firstMap until endMap, firstPartition until endPartition, context)
     // Unless they are staggered, rows come in the order of the map tasks, as they do from the files of a single executor.
     val maps = inPool.map { case (at, blocks) => new MapOutput(at, blocks) }
     java.util.Arrays.sort(maps, (one: MapOutput, other: MapOutput) => Integer.compare(one.index, other.index))
@@ -146,6 +165,15 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
           try CompletionIterator[Product2[K, C], Iterator[Product2[K, C]]](sparks(maps), reading.end())
           finally starting.remove()
       }
+    }
+  }
+
+  /** Until this task fails, the driver admits no run of these map tasks that has other rows. */
+  private def claim(shuffle: Int, maps: Range, partitions: Range, context: TaskContext): Unit = {
+    val task = context.taskAttemptId()
+    context.addTaskFailureListener((_, _) => driver.ask[Boolean]((Driver.Withdraws, shuffle, task)): Unit)
+    if (!driver.askSync[Boolean]((Driver.Reads, shuffle, task, context.stageId(), maps, partitions))) {
+      throw new MetadataFetchFailedException(shuffle, partitions.start, "an output has been replaced since this task was made")
     }
   }
 

@@ -48,10 +48,12 @@ private object RowShuffle {
     field
   }
 
+  def isSql(shuffle: ShuffleDependency[_, _, _]): Boolean = shuffle.serializer.getClass.getName == Serializer
+
   /** A job that has chosen another codec or cipher gets those, from Spark's own writers. */
   def of(shuffle: ShuffleDependency[_, _, _], conf: SparkConf): Option[RowShuffle] = {
     val compresses = conf.get(config.SHUFFLE_COMPRESS)
-    val isOurs = shuffle.serializer.getClass.getName == Serializer && fieldCount.isSuccess && dataSize.isSuccess &&
+    val isOurs = isSql(shuffle) && fieldCount.isSuccess && dataSize.isSuccess &&
       shuffle.partitioner.isInstanceOf[PartitionIdPassthrough] &&
       shuffle.aggregator.isEmpty && shuffle.keyOrdering.isEmpty &&
       (!compresses || conf.get(config.IO_COMPRESSION_CODEC).equalsIgnoreCase("lz4")) &&

@@ -1,0 +1,25 @@
+package org.apache.spark.shuffle.keelring
+
+import org.apache.spark.SparkException
+import org.apache.spark.scheduler.MapStatus
+import org.apache.spark.shuffle.ShuffleWriter
+import org.apache.spark.util.CompletionIterator
+
+/** Fails a map task after its last row, and so before it has an output, unless the driver's [[Reruns]] admit its sum. */
+private class CheckedWriter[K, V](writer: ShuffleWriter[K, V], digest: RowDigest, isAdmitted: Long => Boolean)
+    extends ShuffleWriter[K, V] {
+  override def write(rows: Iterator[Product2[K, V]]): Unit = {
+    val summed = rows.map { row => digest.add(row._1, row._2); row }
+    writer.write(CompletionIterator[Product2[K, V], Iterator[Product2[K, V]]](summed, check()))
+  }
+
+  override def getPartitionLengths(): Array[Long] = writer.getPartitionLengths()
+
+  override def stop(success: Boolean): Option[MapStatus] = writer.stop(success)
+
+  private def check(): Unit = if (!isAdmitted(digest.sum)) {
+    throw new SparkException(
+      "This map task ran again, and gave other rows or placed them differently than in its output that is partly read. " +
+        "Rows would be lost or repeated. Discard what the job has written, and build its query anew.")
+  }
+}

@@ -1,0 +1,123 @@
+"""Map tasks that run again. The answer must be one that Spark could give with no fault, or an error."""
+
+import random
+import tempfile
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from harness import Application, Pool, application, finished_maps
+from pyspark import RDD
+from row_checks import sql_on, wait_until_used
+from scenario import BRIEF, KEEP_SHUFFLES, say
+
+ALL = list(range(8000))
+REFUSAL = "gave other rows or placed them differently"
+QUERIES = [
+    "select key, count(*), sum(id), max(text), count(distinct id % 7) from t group by key",
+    "select /*+ merge(a) */ a.id, b.text from t a full join t b on a.key = b.id",
+    "select id, rank() over (partition by key order by id) from t",
+    "select key from t except all select id from t",
+    "select sum(id) from (select id from t order by text, id offset 2500)",
+    "select count(*) from (select /*+ repartition(5) */ * from t limit 1234)",
+]
+
+
+def wipe(app: Application, pool: Pool) -> None:
+    app.may_lose_outputs = True
+    pool.replace(0)
+    wait_until_used(app)
+
+
+def placements(app: Application) -> dict[str, RDD]:
+    """Shuffles of the same ids. Those named `random` place them anew in each run."""
+    # Spark gives `rand()` a seed when it plans the query.
+    lot = "reflect('java.util.UUID', 'randomUUID') as lot"
+    table, ids = (
+        app.spark.range(0, len(ALL), 1, 2).selectExpr("id", lot),
+        app.sc.parallelize(ALL, 2),
+    )
+    frames = {
+        "random keys": table.repartition(3, "lot"),
+        "random turns": table.sortWithinPartitions("lot").select("id").repartition(3),
+        "another order": table.sortWithinPartitions("lot").select("id").repartition(3, "id"),
+    }
+    return {name: frame.rdd.map(lambda row: row.id) for name, frame in frames.items()} | {
+        "random pairs": ids.keyBy(int)
+        .partitionBy(3, lambda _: random.SystemRandom().randrange(3))
+        .values(),
+        "fixed pairs": ids.keyBy(int).partitionBy(3).values(),
+    }
+
+
+def reruns() -> None:
+    def read(rows: RDD, *partitions: int) -> list[int]:
+        return app.sc.runJob(rows, list, partitions)
+
+    settings = KEEP_SHUFFLES | {"spark.sql.execution.sortBeforeRepartition": "false"}
+    with Pool(64, servers=1) as pool, sql_on(pool, "local[1]", settings) as app:
+        pool.start()
+        wait_until_used(app)
+        partly, wholly = placements(app), placements(app)
+        firsts = {name: read(rows, 0) for name, rows in partly.items()}
+        assert all(sorted(rows.collect()) == ALL for rows in wholly.values())
+        wipe(app, pool)
+        for name, rows in partly.items():
+            try:
+                found = firsts[name] + read(rows, 1, 2)
+            except Exception as error:
+                assert "random" in name and REFUSAL in str(error), (name, error)
+            else:
+                assert sorted(found) == ALL, f"{name}: {len(set(found))} ids in {len(found)} rows"
+                assert "random" not in name, f"{name} was placed as before"
+        say("a partly read output may come again in another order, and not placed anew")
+
+        for name, rows in wholly.items():
+            app.task_ends()
+            assert sorted(rows.collect()) == ALL, name
+            assert set(finished_maps(app.task_ends())) == {0, 1}, name
+        say("a job that has read nothing yet starts afresh")
+
+        noise = "transform(sequence(1, if(id < 10000, 1, 1000)), n -> xxhash64(id, n)) as noise"
+        rows = app.spark.range(0, 20_000, 1, 2).selectExpr("id", noise).orderBy("id").offset(100)
+        before = set(app.shuffles())
+        found = rows.selectExpr("min(id)", "count(*)", "max(xxhash64(noise))").first()[:2]
+        assert [0, None] in map(app.servers, set(app.shuffles()) - before)
+        assert found == (100, 19_900), found
+        say("an offset skips the first rows, although the last ones went to a file")
+
+
+def answers(app: Application, fault: Callable[[], None]) -> Iterator[list[Any]]:
+    """The source grows between two rounds. The fault strikes readers that have only begun."""
+    app.spark.conf.set("spark.sql.shuffle.partitions", 3)
+    with tempfile.TemporaryDirectory() as folder:
+        for round, is_adaptive in enumerate(["true", "false"]):
+            app.spark.conf.set("spark.sql.adaptive.enabled", is_adaptive)
+            ids = app.spark.range(4000 * round, 4000 * (round + 1), 1, 2)
+            rows = ids.selectExpr("id", "9000 div (id + 1) as key", "md5(string(id)) as text")
+            rows.repartition(2, "key").write.mode("append").parquet(folder)
+            app.spark.read.parquet(folder).createOrReplaceTempView("t")
+            queries = [*map(app.spark.sql, QUERIES)]
+            readers = [query.rdd for query in queries]
+            firsts = [app.sc.runJob(reader, list, [0]) for reader in readers]
+            fault()
+            for first, reader, query in zip(firsts, readers, queries):
+                rest = app.sc.runJob(reader, list, range(1, reader.getNumPartitions()))
+                yield sorted(first + rest, key=repr)
+                yield sorted(query.collect(), key=repr)
+
+
+def differential() -> None:
+    with application("local[2]", BRIEF) as app:
+        right = list(answers(app, lambda: None))
+    # Only LZ4 has the plug-in's own writer. All other codecs take one path.
+    for codec in "lz4", "zstd":
+        settings = KEEP_SHUFFLES | {"spark.io.compression.codec": codec}
+        with Pool(64, servers=1) as pool, sql_on(pool, "local[2]", settings) as app:
+            pool.start()
+            wait_until_used(app)
+            for number, found in enumerate(answers(app, lambda: wipe(app, pool))):
+                assert found == right[number], (codec, QUERIES[number // 2 % len(QUERIES)])
+        say(f"with {codec}, {len(right)} answers around a lost server are plain Spark's")
+
+
+SCENARIOS = [reruns, differential]
