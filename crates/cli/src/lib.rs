@@ -77,7 +77,7 @@ pub enum Command {
     Key(key::Args),
     /// Mount a directory whose files live in the pool, until Ctrl-C
     Scratch(scratch::Args),
-    /// Turn a pool of format 7 into this release's format, and keep its parcels
+    /// Turn a pool of format 7 or 11 into this release's format, and keep its parcels
     Upgrade(upgrade::Args),
     /// Print a script with which a shell completes this command
     Completions(reference::CompletionsArgs),

@@ -10,7 +10,7 @@ use crate::output::say;
 #[command(
     after_help = "Stop the clients and the wardens. Restart each memory node with this release, \
     on the same --region and --size, and reboot nothing. Run this command on any one machine, and then \
-    start the wardens. Parcels, groups, limits and evictions stay, and all other pages become free. \
+    start the wardens. Parcels, groups, limits and evictions stay, and all other pages come back. \
     If the command is interrupted, run it again. There is no way back."
 )]
 pub struct Args {
@@ -39,8 +39,8 @@ pub fn run(args: Args) -> Result<()> {
     let members = Vec::from_iter(admin::configuration(&pool)?.settings.members());
     for server in args.lost.iter().filter(|server| members.contains(server)) {
         eprintln!(
-            "warning: an earlier run has kept server {server} in the pool; once the wardens run, \
-             stop its node, drain it, and remove it with --force --stopped"
+            "warning: server {server} is still in the pool; once the wardens run, format it, or \
+             else stop its node, drain it, and remove it with --force --stopped"
         );
     }
     say(match &done.servers[..] {

@@ -127,7 +127,7 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
     })
 }
 
-/// Turns a pool of format 7 into this release's format, and removes the `lost` servers from it. The nodes must
+/// Turns a pool of format 7 or 11 into this release's format, without the `lost` servers. The nodes must
 /// be of this release. If this is interrupted, the pool is refused until it is repeated.
 #[cfg(feature = "upgrade")]
 pub fn upgrade(pool: &Pool, lost: &[usize]) -> Result<protocol::Upgraded> {

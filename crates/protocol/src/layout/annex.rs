@@ -73,19 +73,24 @@ impl Layout {
         self.direct_slots().end + annex
     }
 
-    /// Whether a [host](Self::host) with this word has its annex. Only a format changes that.
+    /// Whether a [host](Self::host) with this word has its annex. Only a format takes that away.
     pub(crate) fn is_marked(word: u64) -> bool {
         word as u32 == MARK || crate::planted!("old-part-passes-for-an-annex")
     }
 
+    /// What the word of an empty host becomes when it gets its annex.
+    pub(crate) fn marked(word: u64) -> u64 {
+        word | u64::from(MARK)
+    }
+
     /// Marks the annexes among the `words` that a format gives all slots, and lists the addresses of the
-    /// bodies that must be zeroed for them. An upgrade may find a part where an annex would be. That annex is left out.
+    /// bodies that must be zeroed for them. An upgrade may find a part where an annex would be. A sealer adds that annex later.
     pub(crate) fn mark_annexes(&self, words: &mut [u64]) -> Vec<u64> {
         let mut bodies = Vec::new();
         for host in self.host(0)..self.host(self.geometry.annexes) {
             let is_empty = |slot| Slot::from_word(words[slot as usize]).state == SlotState::Empty;
             if is_empty(host) && is_empty(host + self.geometry.annexes) {
-                words[host as usize] |= u64::from(MARK);
+                words[host as usize] = Layout::marked(words[host as usize]);
                 bodies.push(self.part(host));
             }
         }

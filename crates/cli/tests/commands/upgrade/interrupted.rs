@@ -9,7 +9,7 @@ use std::time::Duration;
 use keelring_conformance::run;
 use keelring_protocol::admin::{ChangeError, Format, Operator, Upgraded, Wardens, audit};
 use keelring_protocol::council::Unanswered;
-use keelring_protocol::layout::{Geometry, Layout, Slot, SlotState};
+use keelring_protocol::layout::{Geometry, HEADER_LEN, Layout, SETTINGS_WORD, Slot, SlotState};
 use keelring_protocol::{Event, Instant, Runtime, Server};
 use keelring_verbs::{
     ConnectError, Fabric, InDoubt, KeepAliveToken, Op, Pending, Replies, ServerHello, Session,
@@ -22,7 +22,7 @@ fn layout() -> Layout {
     Layout::new(Geometry::new(4096).with_seats(32).with_batch(64), 0)
 }
 
-/// The regions without their pages, which no verb may touch.
+/// Some regions, and the faults that await an upgrade of them.
 #[derive(Clone, Default)]
 struct World {
     regions: RefCell<Vec<Vec<u8>>>,
@@ -31,21 +31,32 @@ struct World {
     is_cut: Cell<bool>,
     /// The last CAS that was cut: its server, its address and its two words.
     cut_cas: Cell<Option<(usize, u64, u64, u64)>>,
+    /// After so many more work lists, the run stalls until another has finished and clients have used the pool.
+    lists_left: Cell<Option<usize>>,
+    /// What those have left.
+    used: RefCell<Vec<Vec<u8>>>,
     now: Cell<Instant>,
 }
 
-#[derive(Clone)]
-struct Way(Rc<World>, usize);
+/// The way to a server, and when the last token was issued that its session has acknowledged.
+struct Way(Rc<World>, usize, Cell<Instant>);
 
 impl Fabric for Way {
     fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>> {
-        Box::pin(ready(Ok(Rc::new(self.clone()) as _)))
+        Box::pin(ready(Ok(Rc::new(self.0.way(self.1)) as _)))
     }
 }
 
 impl Way {
     fn execute(&self, work: &WorkList) -> Option<Replies> {
         let (world, mut payload, mut replies) = (&self.0, work.payload(), Vec::new());
+        match world.lists_left.take() {
+            Some(0) => world.overtake(),
+            left => world.lists_left.set(left.map(|left| left - 1)),
+        }
+        if world.now() > self.2.get() + layout().geometry.lease {
+            return None;
+        }
         let region = &mut world.regions.borrow_mut()[self.1];
         for verb in work.verbs().iter().take_while(|_| !world.is_cut.get()) {
             let bytes = &mut region[verb.address as usize..];
@@ -97,10 +108,12 @@ impl Session for Way {
     }
 
     fn token(&self) -> KeepAliveToken {
-        KeepAliveToken(0)
+        KeepAliveToken(self.0.now().0)
     }
 
-    fn ack(&self, _: KeepAliveToken) {}
+    fn ack(&self, token: KeepAliveToken) {
+        self.2.set(Instant(token.0));
+    }
 
     fn end(&self) {}
 }
@@ -140,13 +153,42 @@ impl Wardens for World {
 }
 
 impl World {
+    /// The regions of format 7 without their pages, which no verb may touch.
     fn old() -> Rc<World> {
         let regions = REGIONS.iter().map(|it| it[..layout().page(0) as usize].to_vec());
         Rc::new(World { regions: RefCell::new(regions.collect()), ..World::default() })
     }
 
+    fn of_format_11() -> Rc<World> {
+        Rc::new(World { regions: super::format_11::REGIONS.to_vec().into(), ..World::default() })
+    }
+
+    fn way(self: &Rc<World>, server: usize) -> Way {
+        Way(self.clone(), server, self.now.clone())
+    }
+
+    /// Finishes the upgrade, and changes each word that a rebuilt ring would reset.
+    fn overtake(self: &Rc<World>) {
+        self.upgrade(usize::MAX).unwrap();
+        for region in &mut *self.regions.borrow_mut() {
+            region[layout().lease_word(0) as usize..layout().slot(layout().slots()) as usize]
+                .fill(7);
+        }
+        self.used.replace(self.metadata());
+    }
+
+    /// All but the format word, which a late run may put under review.
+    fn metadata(&self) -> Vec<Vec<u8>> {
+        let rest = SETTINGS_WORD as usize..layout().page(0) as usize;
+        self.regions
+            .borrow()
+            .iter()
+            .map(|it| [&it[..HEADER_LEN], &it[rest.clone()]].concat())
+            .collect()
+    }
+
     fn server(self: &Rc<World>, server: usize) -> Server {
-        let fabric = Box::new(Way(self.clone(), server));
+        let fabric = Box::new(self.way(server));
         Server {
             pool: "old".into(),
             pool_id: 0,
@@ -180,11 +222,11 @@ impl World {
 }
 
 /// Cuts one run at each change, and the next somewhere else. The third must leave what a single run does.
-fn cut_everywhere(old: &World) -> Upgraded {
+fn cut_everywhere(old: &World, keeps_ledgers: bool) -> Upgraded {
     let whole = Rc::new(old.clone());
     let done = whole.upgrade(usize::MAX).unwrap();
     let changes = usize::MAX - whole.changes_left.get();
-    for server in 0..4 {
+    for server in (0..4).filter(|_| !keeps_ledgers) {
         let found = run(async { audit(&whole.server(server).open().await?, &mut |_, _| {}).await })
             .unwrap();
         assert!(found.is_sound() && found.free + found.sealed == 4096, "{found:?}");
@@ -221,7 +263,7 @@ fn an_upgrade_can_be_cut_at_any_verb_and_run_again() {
         claims.map(|(slot, word)| (slot < layout().slots(), word.is_filling())),
     );
     assert_eq!(kinds.len(), 4, "the pool was stopped in takes, gives, seals and frees");
-    assert_eq!(cut_everywhere(&old).partly_lost, ["scarred".into()].into());
+    assert_eq!(cut_everywhere(&old, false).partly_lost, ["scarred".into()].into());
 }
 
 #[test]
@@ -234,7 +276,7 @@ fn an_upgrade_owns_up_to_damaged_ledgers_and_parts_and_frees_their_pages() {
     old.regions.borrow_mut()[1]
         [layout.segment(0) as usize..layout.segment(layout.segments) as usize]
         .fill(7);
-    let partly_lost = cut_everywhere(&old).partly_lost;
+    let partly_lost = cut_everywhere(&old, false).partly_lost;
     assert!(
         partly_lost.contains("kept")
             && partly_lost.contains("cut")
@@ -243,21 +285,49 @@ fn an_upgrade_owns_up_to_damaged_ledgers_and_parts_and_frees_their_pages() {
 }
 
 #[test]
+fn an_upgrade_of_format_11_can_be_cut_at_any_verb_and_run_again() {
+    assert_eq!(cut_everywhere(&World::of_format_11(), true).servers, [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_run_that_is_overtaken_at_any_point_changes_nothing_under_the_new_holders() {
+    for old in [World::old(), World::of_format_11()] {
+        let world = Rc::new(World::clone(&old));
+        for stall in 0.. {
+            world.regions.borrow_mut().clone_from(&old.regions.borrow());
+            world.lists_left.set(Some(stall));
+            _ = world.upgrade(usize::MAX);
+            if world.lists_left.take().is_some() {
+                assert!(stall > 30);
+                break;
+            }
+            assert_eq!(
+                world.upgrade(usize::MAX).unwrap(),
+                Upgraded::default(),
+                "after list {stall}"
+            );
+            assert!(world.metadata() == world.used.take(), "after list {stall}");
+        }
+    }
+}
+
+#[test]
 fn a_late_cas_of_an_earlier_run_leaves_a_finished_upgrade_finished() {
     let mut tried = 0;
-    for cut in 0..16 {
-        let world = World::old();
+    for (cut, old) in (0..16).flat_map(|cut| [World::old, World::of_format_11].map(|it| (cut, it)))
+    {
+        let world = old();
         assert!(world.upgrade(cut).is_err());
         let Some((server, address, expect, swap)) = world.cut_cas.get() else { continue };
         world.upgrade(usize::MAX).unwrap();
         let mut late = WorkList::new();
         late.cas(address, expect, swap);
-        Way(world.clone(), server).execute(&late).unwrap();
+        world.way(server).execute(&late).unwrap();
         assert!(run(world.server(server).open()).is_ok(), "after a cut at {cut}");
         assert_eq!(world.upgrade(usize::MAX).unwrap(), Upgraded::default());
         tried += 1;
     }
-    assert!(tried >= 8);
+    assert!(tried >= 16);
 }
 
 #[test]

@@ -1,5 +1,6 @@
-//! `keelring upgrade`, on regions that commit 325c1a76 has left in the middle of its work.
+//! `keelring upgrade`, on regions that commits 325c1a76 and e47feb22 have left in the middle of their work.
 
+mod format_11;
 mod interrupted;
 mod old_pool;
 
@@ -178,6 +179,29 @@ fn a_drain_after_an_upgrade_loses_nothing() {
         .free_parcels(&Vec::from_iter(stored().filter(|it| it.0.key != "on-0").map(|it| it.1)))
         .unwrap();
     assert_eq!(eventually(|| kept.list().ok()).len(), 1);
+}
+
+#[test]
+fn an_upgraded_table_grows_as_the_old_parcels_go() {
+    let nodes = nodes();
+    succeeds(&nodes.pool_file(), "upgrade");
+    let _warden = Warden::start(&nodes.pool);
+    let room = || {
+        let client = connect(&nodes.pool);
+        let group = client.join_group("bulk", MINUTE).unwrap();
+        let (mut made, mut full) = (Vec::new(), std::collections::BTreeSet::new());
+        while full.len() < 3 {
+            match group.put(b"", b"") {
+                Err(Error::Parcel(ParcelError::TableFull { server })) => _ = full.insert(server),
+                outcome => made.push(outcome.unwrap()),
+            }
+        }
+        client.free_parcels(&made).unwrap();
+        made.len() as u32
+    };
+    room();
+    check_and_empty(&nodes.pool, FOLDER);
+    assert_eq!(room(), 3 * keelring_protocol::layout::Geometry::new(4096).parts_max());
 }
 
 #[test]

@@ -17,23 +17,31 @@ use crate::fixture::eventually;
 pub const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/format-7");
 pub const MINUTE: Duration = Duration::from_secs(60);
 
-pub static REGIONS: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
+pub static REGIONS: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| regions(FOLDER));
+
+pub fn regions(folder: &str) -> [Vec<u8>; 4] {
     [0, 1, 2, 3].map(|server| {
-        let file = format!("{FOLDER}/server-{server}.gz");
+        let file = format!("{folder}/server-{server}.gz");
         Command::new("gzip").args(["-dc", &file]).output().unwrap().stdout
     })
-});
+}
 
-/// Today's nodes on the old regions. The pool file still has server 4, which has left the pool.
 pub fn nodes() -> Launcher<Node> {
-    let site = Site::new("old", 5, &[], Transport::Tcp, 100 << 20).unwrap();
+    nodes_on(&REGIONS, 0)
+}
+
+/// Today's nodes on old regions. The pool file has this `id`, and still has server 4, which has left the pool.
+pub fn nodes_on(regions: &[Vec<u8>; 4], id: u64) -> Launcher<Node> {
+    let mut site = Site::new("old", 5, &[], Transport::Tcp, 100 << 20).unwrap();
+    site.pool.id = id;
+    site.pool.save(site.pool_file()).unwrap();
     let start = |site: &Site, server: usize| {
         let config = Config::new(site.region(server), REGIONS[0].len() as u64, site.pool.keyring());
         Ok(Node::start(Config { listen: site.pool.servers[server].parse()?, ..config })?)
     };
     let mut nodes = Launcher::start(site, start).unwrap();
     nodes.stop(4);
-    for (server, region) in REGIONS.iter().enumerate() {
+    for (server, region) in regions.iter().enumerate() {
         let file = std::fs::File::options().write(true).open(nodes.region(server)).unwrap();
         file.write_all_at(region, 64 << 10).unwrap();
     }
@@ -84,10 +92,10 @@ pub fn connect(pool: &Pool) -> Client {
     Client::connect(pool, Options::default()).unwrap()
 }
 
-const INDEXES: &str = "keelring:indexes";
+pub const INDEXES: &str = "keelring:indexes";
 
 /// The free and the sealed pages, once no page is anywhere else.
-fn pages(pool: &Pool) -> Option<(u64, u64)> {
+pub fn pages(pool: &Pool) -> Option<(u64, u64)> {
     let audits = Vec::from_iter(pool.numbers().map(|server| admin::audit(pool, server).unwrap()));
     audits.iter().all(|it| it.quiet && it.held + it.moving == 0).then_some(())?;
     assert!(audits.iter().all(|it| it.is_sound()), "{audits:?}");

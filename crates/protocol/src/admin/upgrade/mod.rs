@@ -25,9 +25,6 @@ use survey::{Member, Stage, Survey};
 /// So many servers are read or rebuilt at once. More would hold up each other's sessions.
 const AT_ONCE: usize = 4;
 
-const LEFT_OUT: &str = "serves a region that the upgrade has left out; correct the node's --region, or \
-    give the server up with --lost";
-
 /// What a run has done.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[non_exhaustive]
@@ -54,7 +51,10 @@ impl Operator<'_> {
         let mut due = survey.members;
         due.retain(|it| !matches!(it.stage, Stage::Done(_)));
         if let Some(left_out) = due.iter().find(|it| plans.is_none() && !it.word.is_upgrade()) {
-            return Err(left_out.refusal(LEFT_OUT));
+            return Err(left_out.refusal(
+                "serves a region that the upgrade has left out; correct the node's --region, or \
+                 give the server up with --lost",
+            ));
         }
         on_each(&mut due, usize::MAX, Member::claim).await?;
         if let Some(plans) = plans {
@@ -70,7 +70,10 @@ impl Operator<'_> {
 async fn convert(Survey { members: mut due, map, .. }: Survey) -> Result<Upgraded, ChangeError> {
     due.retain(|it| !matches!(it.stage, Stage::Done(_)));
     if let Some(older) = due.iter().find(|it| !matches!(it.stage, Stage::Converting(_))) {
-        return Err(older.refusal(LEFT_OUT));
+        return Err(older.refusal(
+            "was left out by the last upgrade; finish that with the previous release, correct the \
+             node's --region, or give the server up with --lost",
+        ));
     }
     format_11::convert(&mut due, &map).await?;
     Ok(Upgraded { servers: due.iter().map(Member::number).collect(), ..Upgraded::default() })

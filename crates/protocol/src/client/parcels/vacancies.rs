@@ -138,9 +138,62 @@ async fn look_into(
         let empty = slots.filter(|(_, word)| word.state == SlotState::Empty);
         Vec::from_iter(empty.map(|(slot, word)| SlotRef { slot, word }))
     };
-    let marked = reads.into_iter().filter(|(_, host, ..)| Layout::is_marked(replies.word(*host)));
-    let found = marked.map(|(annex, _, words, slots)| (Some(annex), empty(words, slots)));
+    let (marked, missing): (Vec<_>, Vec<_>) =
+        reads.into_iter().partition(|(_, host, ..)| Layout::is_marked(replies.word(*host)));
+    let found =
+        marked.into_iter().map(|(annex, _, words, slots)| (Some(annex), empty(words, slots)));
     let (annex, empty) = found.max_by_key(|(_, empty)| empty.len()).unwrap_or_default();
+    if empty.is_empty() && !missing.is_empty() && !planted!("upgraded-table-never-grows") {
+        let missing = missing.into_iter().map(|(annex, ..)| annex).collect();
+        if let Some((annex, empty)) = Box::pin(add_annex(conn, missing)).await? {
+            conn.groups.annex.set(Some(annex));
+            return Ok(empty);
+        }
+    }
     conn.groups.annex.set(annex);
     Ok(empty)
+}
+
+/// Adds one of the annexes that an upgrade has left out, if the parts in its way have gone. Gives it and its slots.
+///
+/// Its words still have the bytes of such a part. Each is cleared by a CAS from those bytes, so a sealer that comes
+/// late changes nothing. A crash before the mark leaves fewer words for the next sealer to clear.
+async fn add_annex(
+    conn: &Connection,
+    missing: Vec<u32>,
+) -> Result<Option<(u32, Vec<SlotRef>)>, Fault> {
+    let (layout, mut work) = (&conn.layout, WorkList::labelled(STEP));
+    let hosts = Vec::from_iter(missing.into_iter().map(|annex| {
+        let slots = [0, layout.geometry.annexes].map(|further| layout.host(annex) + further);
+        (annex, slots.map(|slot| work.read_word(layout.slot(slot))))
+    }));
+    let replies = conn.post(work).await?;
+    let is_empty = |word| Slot::from_word(word).state == SlotState::Empty;
+    let mut hosts =
+        hosts.into_iter().map(|(annex, reads)| (annex, reads.map(|it| replies.word(it))));
+    let is_free =
+        |words: [u64; 2]| words.into_iter().all(is_empty) || planted!("annex-replaces-an-old-part");
+    let Some((annex, [host, _])) = hosts.find(|(_, words)| is_free(*words)) else {
+        return Ok(None);
+    };
+
+    let (slots, mark) = (layout.annexed_slots(annex..annex + 1), layout.slot(layout.host(annex)));
+    let mut work = WorkList::labelled(STEP);
+    let words = work.read(layout.slot(slots.start), Part::LEN);
+    work.fence();
+    let host_now = work.read_word(mark);
+    let replies = conn.post(work).await?;
+    // If another sealer has added the annex meanwhile, these are the words of its slots.
+    let is_added = Layout::is_marked(replies.word(host_now));
+    let (mut work, mut empty) = (WorkList::labelled("annex.open"), Vec::new());
+    for (slot, old) in slots.zip(replies.words(words)) {
+        let word = Slot::from_word(if old as u32 == 0 { old } else { 0 });
+        if old != word.word() && !is_added {
+            work.cas(layout.slot(slot), old, word.word());
+        }
+        empty.extend((!is_added || is_empty(old)).then_some(SlotRef { slot, word }));
+    }
+    work.fence();
+    work.cas(mark, host, Layout::marked(host));
+    conn.post(work).await.map(|_| Some((annex, empty)))
 }

@@ -1,0 +1,131 @@
+//! The pool and the warden's directory that `testing/format-11/make` has had commit e47feb22 fill. Server 4 was
+//! drained and removed, and the warden was killed while it moved the parcels of server 2.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::process::Command;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use keelring::Pool;
+use keelring::admin::{self, Limit};
+use keelring_harness::{Launcher, Process};
+use keelring_node::Node;
+
+use super::old_pool::{INDEXES, MINUTE, connect, nodes_on, pages, parcels, regions};
+use crate::fixture::{command, eventually, fails, start, succeeds};
+
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/format-11");
+
+/// The address of the warden, which the servers list.
+const WARDEN: &str = "127.77.11.9:7412";
+
+pub static REGIONS: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| regions(FOLDER));
+
+/// The right to the warden's address, and today's nodes with the warden's directory beside their regions.
+pub fn nodes() -> (File, Launcher<Node>) {
+    let turn = File::create(std::env::temp_dir().join(format!("keelring-{WARDEN}"))).unwrap();
+    turn.lock().unwrap();
+    let nodes = nodes_on(&REGIONS, u64::from_le_bytes(REGIONS[0].as_chunks().0[4]));
+    let (archive, dir) = (format!("{FOLDER}/warden.tar.gz"), nodes.dir().join("warden"));
+    std::fs::create_dir(&dir).unwrap();
+    let mut tar = Command::new("tar");
+    assert!(
+        tar.args(["--no-same-owner", "-xmzf", &archive, "-C"]).arg(dir).status().unwrap().success()
+    );
+    (turn, nodes)
+}
+
+pub fn start_warden(nodes: &Launcher<Node>) -> Process {
+    let line = format!("warden --listen {WARDEN} --dir {}", nodes.dir().join("warden").display());
+    start(command(&nodes.pool_file(), &line)).0
+}
+
+fn expect_everything(pool: &Pool) {
+    let (client, parcels) = (connect(pool), parcels(FOLDER));
+    for parcel in &parcels {
+        assert_eq!(
+            parcel.is_at(&client, &parcel.reference.unwrap()),
+            parcel.is_live,
+            "{}",
+            parcel.key
+        );
+    }
+    for name in ["late", "pairs", "singles"] {
+        let listed = client.join_group(name, MINUTE).unwrap().list().unwrap();
+        let live = parcels.iter().filter(|it| it.is_live && it.group == name);
+        let live = BTreeMap::from_iter(live.map(|it| (it.key.as_bytes(), it.reference.unwrap())));
+        assert!(listed.iter().map(|it| (&it.key[..], it.reference)).eq(live), "{name}");
+    }
+    let labels = admin::groups(pool).unwrap().into_iter().map(|it| it.label);
+    assert!(labels.filter(|it| it.name != INDEXES).map(|it| it.keep).eq([120 * MINUTE; 3]));
+    let map = admin::decided_settings(pool).unwrap();
+    assert_eq!(Vec::from_iter(map.limits()), [("*", Limit::Pages(100_000_000))]);
+}
+
+/// Finishes the drain, and frees everything.
+fn check_and_empty(nodes: &mut Launcher<Node>) {
+    let _warden = start_warden(nodes);
+    expect_everything(&nodes.pool);
+    succeeds(&nodes.pool_file(), "server remove 2 --wait-s 60");
+    nodes.stop(2);
+    let pool = admin::configuration(&nodes.pool).unwrap().pool;
+    expect_everything(&pool);
+
+    let (client, parcels) = (connect(&pool), parcels(FOLDER));
+    nodes.stop(0);
+    let mut pairs = parcels.iter().filter(|it| it.is_live && it.group != "singles");
+    assert!(pairs.all(|it| it.is_at(&client, &it.reference.unwrap())));
+    nodes.restart(0).unwrap();
+    drop(client);
+    connect(&pool)
+        .free_parcels(&Vec::from_iter(parcels.iter().filter_map(|it| it.reference)))
+        .unwrap();
+    eventually(|| pages(&pool).filter(|&pages| pages == (3 * 4096, 0)));
+}
+
+#[test]
+fn an_upgrade_keeps_pairs_moved_parcels_a_drain_and_the_wardens_log() {
+    let (_turn, mut nodes) = nodes();
+    let file = nodes.pool_file();
+    nodes.restart(4).unwrap();
+    for line in ["status", "doctor", "format --seats 32", "format --server 4 --seats 32"] {
+        fails(&file, line, "keelring upgrade");
+    }
+    nodes.stop(4);
+    nodes.stop(3);
+    fails(&file, "upgrade", "--lost 3");
+    nodes.restart(3).unwrap();
+
+    // A warden that has started too early harms nothing.
+    let early = start_warden(&nodes);
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(succeeds(&file, "upgrade").contains("[0, 1, 2, 3]"));
+    expect_everything(&nodes.pool);
+    assert!(succeeds(&file, "upgrade").contains("already"));
+    drop(early);
+    check_and_empty(&mut nodes);
+}
+
+#[test]
+fn upgrades_of_format_11_that_run_at_once_lose_nothing() {
+    let (_turn, mut nodes) = nodes();
+    let file = nodes.pool_file();
+    std::thread::scope(|threads| {
+        for _ in 0..3 {
+            threads.spawn(|| command(&file, "upgrade").output().unwrap());
+        }
+    });
+    succeeds(&file, "upgrade");
+    check_and_empty(&mut nodes);
+}
+
+#[test]
+fn a_server_that_was_called_lost_is_upgraded_when_it_returns() {
+    let (_turn, mut nodes) = nodes();
+    nodes.stop(1);
+    assert!(succeeds(&nodes.pool_file(), "upgrade --lost 1").contains("[0, 2, 3]"));
+    nodes.restart(1).unwrap();
+    assert!(succeeds(&nodes.pool_file(), "upgrade").contains("[1]"));
+    check_and_empty(&mut nodes);
+}
