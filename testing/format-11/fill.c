@@ -18,8 +18,8 @@ static void check(enum keelring_status status) {
 static char *contents(const char *key, size_t len) {
     char *bytes = calloc(len + 4096, 1);
     for (size_t at = 0; at < len; at += 4096) {
-        sprintf(bytes + at, "%s %zu", key, at / 4096);
         bytes[(at + 4096 < len ? at + 4096 : len) - 1] = (char)0xff;
+        sprintf(bytes + at, "%s %zu", key, at / 4096);
     }
     return bytes;
 }
