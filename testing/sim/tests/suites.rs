@@ -353,6 +353,13 @@ fn garbage_causes_no_panic_and_no_wrong_page() {
 }
 
 #[test]
+fn a_forged_batch_that_names_a_page_twice_causes_no_panic() {
+    for seed in [1_100_007_654, 1_100_028_521] {
+        assert_eq!(Suite::Garbage.run(seed, false).violation, None);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         let traced = Suite::Storms.run(seed, true);

@@ -37,8 +37,9 @@ pub(crate) struct Route {
     pub hedged_for: std::cell::Cell<Duration>,
     pub pool: ChannelPool<Route>,
     pub memory: Rc<Memory>,
-    /// Scripts name a page by its lease and its index. This has the handle of its last grab.
-    handles: RefCell<HashMap<(LeaseId, u32), Handle>>,
+    /// Scripts name a page by its lease and its index. This has the handle of its last grab last.
+    /// A forged batch can name one page twice, and each of those grabs has a handle of its own.
+    handles: RefCell<HashMap<(LeaseId, u32), Vec<Handle>>>,
 }
 
 /// What a worker asks for.
@@ -119,11 +120,19 @@ impl Route {
     }
 
     pub fn note_grab(&self, page: Handle) {
-        self.handles.borrow_mut().insert((page.lease(), page.index()), page);
+        self.handles.borrow_mut().entry((page.lease(), page.index())).or_default().push(page);
     }
 
     pub fn handle(&self, page: (LeaseId, u32)) -> Handle {
-        *self.handles.borrow().get(&page).expect("a worker has grabbed the page under that lease")
+        let last = self.handles.borrow().get(&page).and_then(|all| all.last().copied());
+        last.expect("a worker has grabbed the page under that lease")
+    }
+
+    /// The same for a page that is being returned.
+    pub fn take_handle(&self, page: (LeaseId, u32)) -> Handle {
+        let last = self.handle(page);
+        self.handles.borrow_mut().entry(page).and_modify(|all| all.truncate(all.len().max(2) - 1));
+        last
     }
 
     /// Writes `value` to the first word of a page that the worker holds, or reads that word.

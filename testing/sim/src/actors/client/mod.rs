@@ -184,7 +184,7 @@ impl Client {
 
     /// Returns pages without telling the checker. If the lease is lost, that must do nothing.
     pub fn give_back_under(&self, lease: LeaseId, pages: &[u32]) {
-        pages.iter().for_each(|&page| self.cache.give_back(self.route.handle((lease, page))));
+        pages.iter().for_each(|&page| self.cache.give_back(self.route.take_handle((lease, page))));
     }
 
     /// Tells the checker that a worker hands a page in, to be sealed.
