@@ -49,3 +49,10 @@ The upgrade took 3.3 s in one run, on loopback and three cores, at optimisation 
 
 - We left half-done frees to the searchers. Those now know a free by a mark on its root, which format 7 did not set. The upgrade therefore drops such a root itself.
 - We left the nodes without a stamp. `server add` takes such a format for unused, so the upgrade writes the stamp of an earlier run.
+
+## From format 11
+
+Format 12 has every area where format 11 has it, so that upgrade keeps the ring, the ledgers and the map, and rewrites the header under a claim.
+Its claim has a tag of its own. A pool that was upgraded before may still have that plan among its ledgers, and a run that took it for its own would rebuild the server from it.
+
+A second run was suspected of rebuilding a ring that is in use. A test now stalls one run before each of its work lists, lets another finish, changes every ring and lease word, and lets the first go on. It changes nothing, from either format.

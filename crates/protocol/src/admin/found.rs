@@ -66,7 +66,8 @@ impl Census {
     fn expect_no_old_pool(&self, force: bool) -> Result<(), ChangeError> {
         use Unusable::{Upgrading, Version};
         let mut copies = self.copies.iter();
-        match copies.find(|(_, it)| matches!(it, Err(Fault::Unusable(Version(7) | Upgrading)))) {
+        match copies.find(|(_, it)| matches!(it, Err(Fault::Unusable(Version(7 | 11) | Upgrading))))
+        {
             Some((old, _))
                 if self.is_lost() && !force && !crate::planted!("founding-beside-an-old-pool") =>
             {
