@@ -19,6 +19,14 @@ A flag tells such parts from those of formats 7 and 11, which are read unchecked
 **Not done.** A damaged copy is replaced only when it moves. Nothing looks for damage, and a reader tells nobody of it.
 
 **Cost.** A table of a fixed size holds half as many large parcels, and a third as many of 1 MiB. One that grows spends a page on each further part.
-COSTS
+These are microseconds for one C client and one node, on loopback and four cores of a busy machine. Each is the range of three alternating runs' medians of 41 calls.
+
+| Parcel | Put, before | After | Open and read, before | After |
+|---|---|---|---|---|
+| 4 KiB | 399 to 412 | 346 to 437 | 178 to 218 | 188 to 207 |
+| 1 MiB | 608 to 679 | 670 to 778 | 443 to 464 | 581 to 644 |
+| 16 MiB | 5,888 to 6,384 | 7,407 to 7,750 | 4,504 to 5,232 | 6,005 to 6,089 |
+
+A read of 100 bytes from an open parcel of 1 MiB took 84 to 87, and now takes 96 to 101.
 
 **Tests.** `damaged_pages` among the command's tests, with the planted bugs `damaged-page-is-read` and `damaged-page-is-moved`.

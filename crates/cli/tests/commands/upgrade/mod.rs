@@ -4,16 +4,19 @@ mod format_11;
 mod interrupted;
 mod old_pool;
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use keelring::{Client, Error, Options, ParcelError, Pool, Transport, admin};
 use keelring_harness::{Site, Warden};
+use keelring_protocol::layout::{Geometry, HEADER_LEN, Header};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::fixture::{KEELRING, command, eventually, fails, start, succeeds};
-use old_pool::{FOLDER, MINUTE, check_and_empty, connect, nodes, parcels};
+use old_pool::{FOLDER, MINUTE, check_and_empty, connect, nodes, pages, parcels};
 
 #[test]
 fn an_upgrade_keeps_every_parcel_group_and_setting() {
@@ -183,25 +186,41 @@ fn a_drain_after_an_upgrade_loses_nothing() {
 
 #[test]
 fn an_upgraded_table_grows_as_the_old_parcels_go() {
-    let nodes = nodes();
-    succeeds(&nodes.pool_file(), "upgrade");
-    let _warden = Warden::start(&nodes.pool);
-    let room = || {
-        let client = connect(&nodes.pool);
-        let group = client.join_group("bulk", MINUTE).unwrap();
-        let (mut made, mut full) = (Vec::new(), std::collections::BTreeSet::new());
-        while full.len() < 3 {
-            match group.put(b"", b"") {
-                Err(Error::Parcel(ParcelError::TableFull { server })) => _ = full.insert(server),
-                outcome => made.push(outcome.unwrap()),
-            }
-        }
-        client.free_parcels(&made).unwrap();
-        made.len() as u32
+    let site = Site::new("full", 1, &[], Transport::Tcp, 0).unwrap();
+    let (file, geometry) = (site.pool_file(), Geometry::new(4096));
+    let line = format!("memnode --server 0 --size 20MiB --region {}", site.region(0).display());
+    let _node = start(command(&file, &line));
+    succeeds(
+        &file,
+        &format!("format --pages 4096 --seats 32 --parcel-slots {}", geometry.parcel_slots),
+    );
+    let mut warden = Warden::start(&site.pool);
+    let fill = || {
+        let client = connect(&site.pool);
+        let group = client.join_group("job", MINUTE).unwrap();
+        Vec::from_iter(std::iter::from_fn(|| match group.put(b"key", b"rows") {
+            Err(Error::Parcel(ParcelError::TableFull { .. })) => None,
+            outcome => Some(outcome.unwrap()),
+        }))
     };
-    room();
-    check_and_empty(&nodes.pool, FOLDER);
-    assert_eq!(room(), 3 * keelring_protocol::layout::Geometry::new(4096).parts_max());
+    let old = fill();
+
+    // An upgrade gives a full table of format 7 such a header.
+    warden.stop();
+    let region = File::options().read(true).write(true).open(site.region(0)).unwrap();
+    let mut bytes = [0; HEADER_LEN];
+    region.read_exact_at(&mut bytes, 64 << 10).unwrap();
+    let mut header = Header::decode(&bytes).unwrap();
+    header.geometry = header.geometry.with_usual_annexes();
+    region.write_all_at(&header.encode(), 64 << 10).unwrap();
+    warden.restart(&site.pool);
+
+    assert!(fill().is_empty());
+    connect(&site.pool).free_parcels(&old).unwrap();
+    let new = fill();
+    assert_eq!(new.len() as u32, geometry.parts_max());
+    connect(&site.pool).free_parcels(&new).unwrap();
+    eventually(|| pages(&site.pool).filter(|&pages| pages == (4096, 0)));
 }
 
 #[test]
