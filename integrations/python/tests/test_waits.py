@@ -107,11 +107,6 @@ def test_ctrl_c_ends_a_call_and_leaves_only_whole_parcels(processes, job, name):
         interrupt(lambda: CALLS[name](job))
         job.buffer[:] = b"ours" * 2048
     eventually(lambda: is_answering(job.client))
-    # Only this call needs no server before its seal begins.
-    if name == "seal":
-        [(_, sealed)] = set(job.group.parcels()) - set(job.listed)
-        assert job.client.read_parcel(sealed) == bytes(4)
-        job.client.free_parcels(sealed)
     # Seals are served in order, so an interrupted one would end before these.
     job.client.free_parcels(*[job.group.put(b"x", one_server=True) for _ in range(16)])
     assert job.group.parcels() == job.listed
@@ -138,14 +133,17 @@ def test_an_interrupted_free_can_be_repeated(processes, job, name):
 def test_the_first_list_after_an_interrupted_seal_is_final(
     processes: Processes, job: SimpleNamespace
 ) -> None:
+    # These bytes go out at once, so the seal needs no server before it begins.
+    writer = job.group.writer()
+    writer.write(bytes(1 << 20))
     with processes.frozen(), pytest.raises(KeyboardInterrupt, match="may exist"), signalled():
-        job.group.seal(job.spare, 4, key=b"late")
+        writer.seal(key=b"late")
     listed = job.group.parcels()
     job.client.free_parcels(*[job.group.put(b"x", one_server=True) for _ in range(16)])
     job.client.close()
     with keelring.Client(job.pool_file) as other:
         assert other.join_group("job").parcels() == listed
-        assert other.read_parcel(dict(listed)[b"late"]) == bytes(4)
+        assert other.read_parcel(dict(listed)[b"late"]) == bytes(1 << 20)
 
 
 @pytest.mark.parametrize("closes", [False, True])
