@@ -114,8 +114,10 @@ fn two_copies_survive_one_server_after_another_and_those_come_back_with_nothing_
         eventually(|| record(&cluster).covered.contains(&server).then_some(()));
     }
     let (kept, freed) = stored.split_at(20);
-    client.free_parcels(freed).unwrap();
+    // The silent servers still have copies, which a reader beside them could use.
+    assert!(matches!(client.free_parcels(freed), Err(Error::Busy(_))));
     record(&cluster).covered.into_iter().for_each(|server| cluster.restart(server).unwrap());
+    eventually(|| client.free_parcels(freed).ok());
     let newcomer = Client::connect(cluster.pool(), Options::default()).unwrap();
     assert!(
         freed.iter().all(|it| matches!(read(&newcomer, it), Err(Error::Parcel(ParcelError::Gone))))

@@ -9,6 +9,7 @@ mod evict;
 mod format;
 mod found;
 mod groups;
+mod guests;
 mod leader;
 mod member;
 mod operator;

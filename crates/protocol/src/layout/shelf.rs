@@ -5,6 +5,8 @@
 //! ```text
 //! checksum u32, entries u32, and for each entry: nonce u64, piece u32, server u16, format u16, slot u32, stamp u32
 //! ```
+//!
+//! The last entry with a name says where that part is. Earlier ones are its [`Strays`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,10 +26,14 @@ pub type Shelves = BTreeMap<usize, Shelf>;
 /// Where each part of a shelf is that has moved.
 pub type Index = BTreeMap<Name, Spot>;
 
+/// The guests that others have replaced, and that may not have been freed yet.
+pub type Strays = BTreeMap<Name, Vec<Spot>>;
+
 /// What the map says of the parts that were first sealed under one server's number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shelf {
-    /// The parcels that have the bytes of its index. Without any, no part has moved.
+    /// The parcels that have the bytes of its index. Without any, no part has moved. If the index lies in
+    /// only one rack, older ones follow, the latest first. They lead to the parts in the other racks.
     pub index: Vec<IndexCopy>,
     /// How many buckets the index has.
     pub buckets: u32,
@@ -37,7 +43,7 @@ pub struct Shelf {
     pub has_strays: bool,
     /// How many copies those can have that lie under its present format.
     pub stray_kinds: BTreeSet<Copies>,
-    /// The kinds of roots that were on the server when an index of such strays was lost. Nothing says which of
+    /// The kinds of roots that were on the server when format 11 lost an index of such strays. Nothing says which of
     /// them were freed elsewhere, so they are kept, but are not read, listed or copied.
     pub doubted: BTreeSet<(GroupId, Copies)>,
 }
@@ -54,6 +60,11 @@ pub struct IndexCopy {
 impl Shelf {
     /// The bytes of a bucket.
     pub const BUCKET_LEN: usize = 2048;
+
+    /// The copies of the present index.
+    pub fn latest(&self) -> &[IndexCopy] {
+        self.index.chunk_by(|one, other| one.nonce == other.nonce).next().unwrap_or_default()
+    }
 
     /// What must stay in the map when the index goes.
     pub(crate) fn without_index(&self) -> Option<Shelf> {
@@ -73,11 +84,13 @@ impl Shelf {
 
     /// The buckets of an index, for the parcel with this nonce. Each checksum covers the nonce and the
     /// bucket's number, so a reader needs no other proof that it has read that very bucket.
-    pub fn encode(index: &Index, nonce: u64) -> Vec<u8> {
-        let mut count = index.len().div_ceil(ENTRIES_USUAL).max(1);
+    pub fn encode(index: &Index, strays: &Strays, nonce: u64) -> Vec<u8> {
+        let strays = strays.iter().flat_map(|(name, all)| all.iter().map(move |it| (name, it)));
+        let entries = strays.chain(index);
+        let mut count = entries.clone().count().div_ceil(ENTRIES_USUAL).max(1);
         'larger: loop {
             let mut buckets = vec![vec![0; 8]; count];
-            for (name, spot) in index {
+            for (name, spot) in entries.clone() {
                 let bucket = &mut buckets[Shelf::bucket_of(*name, count as u32)];
                 if usize::from(bucket[4]) == ENTRIES_MAX {
                     count += count.div_ceil(8);
@@ -112,6 +125,17 @@ impl Shelf {
         };
         (0..count).map(entry).collect()
     }
+
+    /// Tells apart the entries of whole buckets.
+    pub(crate) fn sort(entries: impl IntoIterator<Item = (Name, Spot)>) -> (Index, Strays) {
+        let (mut index, mut strays) = (Index::new(), Strays::new());
+        for (name, spot) in entries {
+            if let Some(earlier) = index.insert(name, spot) {
+                strays.entry(name).or_default().push(earlier);
+            }
+        }
+        (index, strays)
+    }
 }
 
 #[cfg(test)]
@@ -122,7 +146,7 @@ mod tests {
     fn each_name_is_in_its_own_bucket_and_damage_is_noticed() {
         let name = |at: u32| Name { shelf: 3, nonce: u64::from(at % 7) << 40, piece: at };
         let index = Index::from_iter((0..5000).map(|at| (name(at), Spot::on(9, 1).at(at))));
-        let mut bytes = Shelf::encode(&index, 8);
+        let mut bytes = Shelf::encode(&index, &Strays::new(), 8);
         let buckets = Vec::from_iter(bytes.chunks(Shelf::BUCKET_LEN));
         assert!(bytes.len() < 64 * index.len());
         for (&name, &spot) in &index {

@@ -8,6 +8,7 @@
 //! | `porter`  | a seat through which guests are sealed, and garbage is freed |
 //! | `guests`  | copying parts, and checking the copies |
 //! | `round`   | the steps by which guests take their sources' names |
+//! | `rebuild` | making an index again from the guests' own marks |
 //!
 //! A leader remembers nothing for its successor. It never uses a guest that another has sealed, so garbage stays
 //! garbage, and a deposed leader's late frees harm nothing. The group of the indexes lives while there may be any.
@@ -15,6 +16,7 @@
 mod guests;
 mod indexes;
 mod porter;
+mod rebuild;
 mod round;
 mod sight;
 mod survey;
@@ -93,8 +95,12 @@ impl Mover<'_> {
         self.look();
         self.name_the_silent().await?;
         if leader.now() >= self.survey_at {
+            if self.indexes.forget_replaced(&self.sight) {
+                self.swept.clear();
+            }
             self.indexes.load(&self.sight).await;
-            self.give_up_lost_shelves().await?;
+            self.indexes.name_guests(&self.sight).await;
+            self.rebuild_indexes().await?;
             self.survey_and_move().await?;
             self.tidy_shelves().await?;
         }
@@ -170,7 +176,14 @@ impl Mover<'_> {
         let drains = |at: &usize| self.sight.map.server_state(*at) == ServerState::Draining;
         let without_pairs = surveys.iter().filter(|(at, it)| drains(at) && !it.has_a_pair);
         self.sight.without_pairs = without_pairs.map(|(&at, _)| at).collect();
-        let Findings { mut jobs, garbage, mut unsettled, .. } = surveys.into_values().sum();
+        let Findings { mut jobs, garbage, mut unsettled, outdated, .. } =
+            surveys.into_values().sum();
+        if !outdated.is_empty() {
+            // What those indexes call garbage may not be.
+            self.indexes.lost.extend(outdated);
+            self.swept.clear();
+            return Ok(());
+        }
 
         // Whoever has left them may have died between a commit and its count.
         for at in garbage.iter().filter(|_| !planted!("dead-porter-spoils-the-count")) {
@@ -181,7 +194,7 @@ impl Mover<'_> {
         self.discard(garbage).await;
         // An earlier leader may have died in a round.
         if !planted!("dead-leader-holds-for-ever") {
-            self.end_hold(true).await?;
+            self.end_hold().await?;
         }
         unsettled.extend(jobs.groups());
         if has_pairs {
@@ -226,10 +239,7 @@ impl Mover<'_> {
         groups.retain(|it| !unsettled.contains(it) || planted!("mended-before-the-copy"));
         // Only the servers matter, and a team's count changes the map all the time.
         let now = leader.map();
-        if groups.is_empty()
-            || !self.sight.has_servers_of(&now)
-            || !map.shelves().values().all(|it| it.has_only_doubts() || self.sight.spread(it).0 > 1)
-        {
+        if groups.is_empty() || !self.sight.has_servers_of(&now) {
             return Ok(());
         }
         // The new copies count against their teams, and so the silent ones do not.
@@ -244,39 +254,6 @@ impl Mover<'_> {
                 seen: (now.revision(), uncoverings),
             })
             .await
-    }
-
-    /// An index has copies in up to three racks. If all are lost at once, so is the way to its guests, and
-    /// the knowledge of its strays.
-    async fn give_up_lost_shelves(&mut self) -> Result<(), Deposed> {
-        for server in self.indexes.take_lost() {
-            let Shelf { stray_kinds, mut doubted, .. } =
-                self.sight.map.shelves().get(&server).cloned().unwrap_or_default();
-            if !stray_kinds.is_empty()
-                && self.leader.read_groups(|it| it.unsurveyed().contains(&server))
-                && !planted!("unsurveyed-strays-count")
-            {
-                continue;
-            }
-            self.leader.read_groups(|groups| {
-                for id in groups.holders(server).filter(|_| !planted!("stray-outlives-its-index")) {
-                    let has = |copies: &&_| {
-                        groups.get(id).is_none_or(|it| it.exposure.has(server, **copies))
-                    };
-                    doubted.extend(stray_kinds.iter().filter(has).map(|&copies| (id, copies)));
-                }
-            });
-            for group in self.groups(|it| !it.shares.is_empty()) {
-                self.leader.change_groups(Change::Damaged { group, server }).await?;
-            }
-            let rest = Shelf { doubted, ..Shelf::default() }.without_index();
-            self.change_shelves(
-                |at, shelf| if at == server { rest.clone() } else { shelf.cloned() },
-            )
-            .await?;
-            self.swept.clear();
-        }
-        Ok(())
     }
 
     /// Keeps each index small and on good servers, and leaves no trace once the last guest has gone.

@@ -9,23 +9,22 @@ use super::Failure;
 use super::remote::{Remote, Span, layout_of, read_pointers};
 use crate::ServerSet;
 use crate::client::transfer::Delay;
-use crate::layout::{Index, IndexCopy, Name, PAGE_SIZE, Part, Shelf};
+use crate::layout::{Index, IndexCopy, Link, Name, PAGE_SIZE, Part, Shelf, Strays};
 
 const BUCKETS_IN_A_PAGE: usize = PAGE_SIZE / Shelf::BUCKET_LEN;
 
-/// Gives at least those entries that have the names.
+/// Gives at least those entries that have the names, from any of these copies of one index.
 pub(super) async fn look_up<R: Remote>(
     remote: &R,
-    (number, shelf): (u16, &Shelf),
-    names: impl Iterator<Item = Name>,
+    (number, copies): (u16, &[IndexCopy]),
+    names: &[Name],
     silent: ServerSet,
-) -> Result<Result<Index, Failure>, R::Error> {
-    let buckets = BTreeSet::from_iter(names.map(|name| Shelf::bucket_of(name, shelf.buckets)));
+) -> Result<Result<(Index, Strays), Failure>, R::Error> {
     let delay = |copy: &IndexCopy| match copy.root.server() {
         server if silent.contains(server) => Delay::Silent,
         server => remote.delay(server),
     };
-    let (mut copies, mut failure) = (shelf.index.clone(), Failure::MOVING);
+    let (mut copies, mut failure) = (copies.to_vec(), Failure::MOVING);
     copies.sort_by_cached_key(delay);
     for (at, &copy) in copies.iter().enumerate() {
         let (server, next) = (copy.root.server(), copies.get(at + 1));
@@ -36,9 +35,9 @@ pub(super) async fn look_up<R: Remote>(
         remote.prepare(server);
         next.filter(|_| !delay(&copy).is_prompt()).inspect(|it| remote.prepare(it.root.server()));
         let hurried = next.filter(|next| delay(next).may_relieve(delay(&copy))).map(|_| server);
-        let reading = (number, shelf.buckets, hurried.into_iter().collect());
+        let reading = (number, hurried.into_iter().collect());
         // The wardens free an index only when the map has another, which we are about to see.
-        if let Some(index) = read_buckets(remote, copy, reading, &buckets).await? {
+        if let Some(index) = read_buckets(remote, copy, reading, names).await? {
             return Ok(Ok(index));
         }
     }
@@ -49,9 +48,9 @@ pub(super) async fn look_up<R: Remote>(
 async fn read_buckets<R: Remote>(
     remote: &R,
     IndexCopy { root, nonce }: IndexCopy,
-    (shelf, count, hurried): (u16, u32, ServerSet),
-    buckets: &BTreeSet<usize>,
-) -> Result<Option<Index>, R::Error> {
+    (shelf, hurried): (u16, ServerSet),
+    names: &[Name],
+) -> Result<Option<(Index, Strays)>, R::Error> {
     let server = root.server();
     let Some(layout) = layout_of(remote, server).await? else { return Ok(None) };
     let read = async |addresses: Vec<u64>, len| {
@@ -61,15 +60,9 @@ async fn read_buckets<R: Remote>(
             remote.read_in_turn(vec![(&spans, &mut bytes)], (&[], &mut []), hurried).await;
         outcome.map(|()| bytes)
     };
-    // `reach` is how many buckets lie below one part of the level.
-    let mut reach = Part::PAGES_MAX * BUCKETS_IN_A_PAGE;
-    while reach < count as usize {
-        reach *= Part::LINKS_MAX;
-    }
-    let mut level = BTreeMap::from([(0, root.link)]);
-    let leaves = loop {
+    let read_level = async |level: BTreeMap<usize, Link>| {
         if !level.values().all(|link| layout.has_part_slot(link.slot)) {
-            return Ok(None);
+            return Ok::<_, R::Error>(None);
         }
         let pointers =
             read_pointers(remote, level.values().map(|&it| (it, &layout)), hurried).await?;
@@ -79,24 +72,32 @@ async fn read_buckets<R: Remote>(
         let parts = level.iter().zip(bodies.chunks(Part::LEN)).map(|((&place, link), body)| {
             Some((place, layout.decode_part(link.slot, link.sealed().stamp, body)?))
         });
-        let Some(parts) = parts.collect::<Option<BTreeMap<usize, Part>>>() else { return Ok(None) };
-        if reach == Part::PAGES_MAX * BUCKETS_IN_A_PAGE {
-            break parts;
-        }
+        Ok(parts.collect::<Option<BTreeMap<usize, Part>>>())
+    };
+    let Some(mut parts) = read_level([(0, root.link)].into()).await? else { return Ok(None) };
+    let count = (parts[&0].len / Shelf::BUCKET_LEN as u64) as u32;
+    let buckets = BTreeSet::from_iter(names.iter().map(|&name| Shelf::bucket_of(name, count)));
+    // `reach` is how many buckets lie below one part of the level.
+    let mut reach = Part::PAGES_MAX * BUCKETS_IN_A_PAGE;
+    while reach < count as usize {
+        reach *= Part::LINKS_MAX;
+    }
+    while reach > Part::PAGES_MAX * BUCKETS_IN_A_PAGE {
         reach /= Part::LINKS_MAX;
         let below = buckets.iter().map(|bucket| bucket / reach).map(|place| {
             Some((place, *parts[&(place / Part::LINKS_MAX)].links.get(place % Part::LINKS_MAX)?))
         });
         let Some(below) = below.collect() else { return Ok(None) };
-        level = below;
-    };
+        let Some(below) = read_level(below).await? else { return Ok(None) };
+        parts = below;
+    }
     let addresses = buckets.iter().map(|bucket| {
-        let page = leaves[&(bucket / reach)].pages.get(bucket % reach / BUCKETS_IN_A_PAGE)?;
+        let page = parts[&(bucket / reach)].pages.get(bucket % reach / BUCKETS_IN_A_PAGE)?;
         Some(layout.page(*page) + (bucket % BUCKETS_IN_A_PAGE * Shelf::BUCKET_LEN) as u64)
     });
     let Some(addresses) = addresses.collect() else { return Ok(None) };
     let bytes = read(addresses, Shelf::BUCKET_LEN).await?;
     let each = buckets.iter().zip(bytes.chunks(Shelf::BUCKET_LEN));
     let entries = each.map(|(&number, bytes)| Shelf::decode(shelf, nonce, number, bytes));
-    Ok(entries.collect::<Option<Vec<_>>>().map(|all| all.into_iter().flatten().collect()))
+    Ok(entries.collect::<Option<Vec<_>>>().map(|all| Shelf::sort(all.into_iter().flatten())))
 }

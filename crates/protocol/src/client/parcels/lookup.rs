@@ -5,6 +5,9 @@
 //! map on the server that they copy from, before they look whether the source is still there.
 //!
 //! One missing copy says nothing of the other, since a group ends server by server. So both are asked.
+//!
+//! A freer also needs the *stray* roots, which the wardens have replaced and not yet freed. So no root outlasts a
+//! confirmed free, and a reader may use one that it has found by a map or an index of any age.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +19,7 @@ use super::remote::{
 };
 use super::{Failure, ParcelError};
 use crate::client::transfer::Delay;
-use crate::layout::{Copies, Name, ShareWord, Shelf, Shelves};
+use crate::layout::{Copies, Name, ShareWord, Shelf, Shelves, Spot, Strays};
 use crate::{SERVERS_MAX, ServerSet, planted};
 
 /// Which copies of a part a caller needs.
@@ -24,7 +27,7 @@ use crate::{SERVERS_MAX, ServerSet, planted};
 pub(super) enum Goal {
     /// One that nobody has begun to free.
     Whole,
-    /// All that are left.
+    /// All that are left, with the strays of a root.
     All,
 }
 
@@ -43,6 +46,10 @@ impl Finding {
     fn has(&self, goal: Goal) -> bool {
         goal == Goal::Whole && self.found.last().is_some_and(FoundPart::is_whole)
     }
+}
+
+fn as_guest(copy: Sought, Spot { link, format }: Spot) -> Sought {
+    Sought { link, source: Source::Format(format), has_stamp: true, is_guest: true, ..copy }
 }
 
 /// One attempt of a call, under one map.
@@ -78,22 +85,76 @@ impl<'a, R: Remote> Lookup<'a, R> {
         &self,
         copies: impl Iterator<Item = &'b mut Sought>,
     ) -> Result<BTreeMap<u16, Failure>, R::Error> {
+        Ok(self.consult(copies, Goal::All).await?.0)
+    }
+
+    /// The same, which also gives their stray guests. A reader tries older indexes if it cannot have the latest.
+    async fn consult<'b>(
+        &self,
+        copies: impl Iterator<Item = &'b mut Sought>,
+        goal: Goal,
+    ) -> Result<(BTreeMap<u16, Failure>, Strays), R::Error> {
         let (mut by_shelf, mut failures) = (BTreeMap::<u16, Vec<_>>::new(), BTreeMap::new());
         for copy in copies.filter(|copy| self.shelf(copy).is_some()) {
             by_shelf.entry(copy.name.shelf).or_default().push(copy);
         }
-        for (number, copies) in by_shelf {
-            let (shelf, names) = (&self.shelves[&number.into()], copies.iter().map(|it| it.name));
-            let index = look_up(self.remote, (number, shelf), names, self.silent).await?;
-            let index = index.map_err(|why| failures.insert(number, why)).unwrap_or_default();
-            for copy in copies {
-                if let Some(spot) = index.get(&copy.name) {
-                    let (link, source) = (spot.link, Source::Format(spot.format));
-                    *copy = Sought { link, source, has_stamp: true, is_guest: true, ..*copy };
+        let mut all_strays = Strays::new();
+        for (number, mut copies) in by_shelf {
+            let names = Vec::from_iter(copies.iter().map(|it| it.name));
+            let stored = &self.shelves[&number.into()].index;
+            for stored in stored.chunk_by(|one, other| one.nonce == other.nonce) {
+                match look_up(self.remote, (number, stored), &names, self.silent).await? {
+                    Ok((index, strays)) => {
+                        for copy in &mut copies {
+                            **copy =
+                                index.get(&copy.name).map_or(**copy, |&at| as_guest(**copy, at));
+                        }
+                        all_strays.extend(strays);
+                        break;
+                    }
+                    Err(why) => _ = failures.entry(number).or_insert(why),
+                }
+                if goal == Goal::All {
+                    break;
                 }
             }
         }
-        Ok(failures)
+        Ok((failures, all_strays))
+    }
+
+    /// Whether a copy of a part with so many copies may have been replaced, and yet be where it was sealed.
+    fn may_be_stray(&self, copy: &Sought, count: usize) -> bool {
+        let copies = if count > 1 { Copies::Two } else { Copies::One };
+        !copy.is_guest && self.shelf(copy).is_some_and(|it| it.stray_kinds.contains(&copies))
+    }
+
+    /// Makes the `unread` of each open finding the places at which to look.
+    async fn plan(
+        &self,
+        findings: &mut [Finding],
+        wanted: &[Wanted],
+        goal: Goal,
+    ) -> Result<(), R::Error> {
+        let open = findings.iter_mut().filter(|it| !it.has(goal));
+        let (failures, strays) = self.consult(open.flat_map(|it| &mut it.unread), goal).await?;
+        for (it, copies) in findings.iter_mut().zip(wanted).filter(|(it, _)| !it.has(goal)) {
+            it.failure = copies.iter().find_map(|copy| failures.get(&copy.name.shelf)).copied();
+            let may_guess = goal == Goal::Whole && !planted!("reader-needs-the-latest-index");
+            it.unread.retain(|copy| {
+                !failures.contains_key(&copy.name.shelf)
+                    || may_guess && !self.may_be_stray(copy, copies.len())
+            });
+            let needs_strays = goal == Goal::All && !planted!("free-leaves-a-stray");
+            for root in copies.iter().filter(|it| needs_strays && it.name.piece == Name::ROOT) {
+                if self.may_be_stray(root, copies.len()) && !it.unread.contains(root) {
+                    it.unread.push(*root);
+                }
+                let guests =
+                    strays.get(&root.name).filter(|_| !planted!("free-leaves-a-stray-guest"));
+                it.unread.extend(guests.into_iter().flatten().map(|&at| as_guest(*root, at)));
+            }
+        }
+        Ok(())
     }
 
     /// Finds parts. One of which nothing is found is gone.
@@ -113,18 +174,12 @@ impl<'a, R: Remote> Lookup<'a, R> {
             self.read(&mut findings, goal, guess).await?;
             let open = findings.iter_mut().zip(wanted).filter(|(it, _)| !it.has(goal));
             open.for_each(|(finding, copies)| *finding = start(copies));
-            let open = findings.iter_mut().filter(|it| !it.has(goal));
-            let failures = self.locate(open.flat_map(|it| &mut it.unread)).await?;
-            for it in findings.iter_mut().filter(|it| !it.has(goal)) {
-                it.failure =
-                    it.unread.iter().find_map(|copy| failures.get(&copy.name.shelf)).copied();
-                it.unread.retain(|copy| !failures.contains_key(&copy.name.shelf));
-            }
+            self.plan(&mut findings, wanted, goal).await?;
         }
         let prompt = |it: &Finding| {
             it.unread.iter().filter(|at| self.delay(at.server()).is_prompt()).count()
         };
-        for _ in 0..2 {
+        for _ in 0..findings.iter().map(|it| it.unread.len()).max().unwrap_or(0) {
             let count = |it: &Finding| match () {
                 () if it.has(goal) => 0,
                 () if planted!("missing-root-passes-for-freed") && !it.lacks.is_empty() => {

@@ -1,6 +1,6 @@
 //! Freeing parcels, for a caller or for a freer that has died.
 //!
-//! 1. READ every copy of the roots, and of the parts below them.
+//! 1. READ every copy of the roots, even one that the wardens have replaced, and of the parts below them.
 //! 2. Mark the roots as abandoned, unless a parcel is one part with one copy. Nobody reads a marked root,
 //!    and a searcher finishes its free.
 //! 3. Free the parts from the leaves up, so that a free which is cut off can be repeated.
@@ -149,10 +149,13 @@ impl<'a, F: Freer> Felling<'a, F> {
     async fn mark(&self) -> Result<(), Failure> {
         let ((roots, premise), mut by_server) =
             (self.unmarked.take(), BTreeMap::<_, Vec<_>>::new());
-        for FoundPart { link, layout, body: (address, from), .. } in roots {
+        for FoundPart { link, layout, body: (address, word), part, .. } in roots {
             // The word has a checksum and half a nonce, so a late CAS loses to the slot's next part.
-            let mark = CasOp { step: "root.mark", address, from, to: Part::abandoned(from) };
-            by_server.entry((usize::from(link.server), layout.format_id)).or_default().push(mark);
+            let mark = |from| CasOp { step: "root.mark", address, from, to: Part::abandoned(from) };
+            // The wardens may have named a guest since we read it.
+            let named = (part.birth.is_some() && !part.is_named).then(|| Part::named(word));
+            let marks = by_server.entry((usize::from(link.server), layout.format_id)).or_default();
+            marks.extend([word].into_iter().chain(named).map(mark));
         }
         let marks = by_server.iter().map(async |(&(server, format_id), marks)| {
             let mark = async |conn: &Connection| {

@@ -49,7 +49,7 @@ play!(
 
 // Two servers stay away. Lists skip the first, whose copies have been replaced.
 play!("moves/silent-servers", "5 servers, steady: a join 1h; a pair 0,1; a pair 1,2; a pair 0,2,1,3;
-    2 times [down|freeze] % 1h then a list then whole 15s then wait 10s; a list; 3 times a free; a list");
+    2 times [down|freeze] % 1h then a list then whole 15s then wait 10s; a list; 3 times a may within 3s free %; a list; abandon 0,1; 3 times a insists free %; a list");
 
 play!("moves/lost-rack", "6 servers: [let E 0,1 W 2,3 N 4,5 F 3,0|let E 0,1 W 2,3,4 N 5 F 4,0]; rack $E east; rack $W west; rack $N north; wait 1s; a join 1h; a:other join 1h; a:other seal 5*20;
     a pair 0,2; a pair $F; a pair 0,1,2,3; [down 0,1 200s|blank 0,1 200s|blank 0,1 1s]; a list; whole 60s; wait 40s; blank 2,3 1s; a list; wait 200s; whole 0s");
@@ -92,7 +92,7 @@ play!(
 );
 
 // A server comes back with the copies that were replaced, of which some have been freed.
-play!("moves/returning-server", "3 servers: a join 1h; a pair 0,1; a pair [0,1|1,0|0,2,1,0]; [down|freeze] 0 40s; whole 30s; a insists free; [wait 0s|leader killed 50s];
+play!("moves/returning-server", "3 servers: a join 1h; a pair 0,1; a pair [0,1|1,0|0,2,1,0]; [down|freeze] 0 40s; whole 30s; a insists within 60s free; [wait 0s|leader killed 50s];
     200 times a may read 1 then b start now then b may read 1 then b exit then wait 200ms; wait 30s; a tidy");
 
 // The leader alone is cut off from a server, on which clients go on sealing and freeing.
@@ -113,7 +113,7 @@ play!("moves/leader-fails-in-a-drain", "3 servers, steady, [tcp: let D counted|n
 
 play!("moves/leader-fails-in-a-repair", "3 servers, steady: a join 1h; a pair 0,0,1,1; a pair 1,0; down 0 60s; wait 11s;
     & at verb leader [1|2] [#30] [crash 0s|pause 3s|pause 20s] move seal settings then leader deposed 1s; wait 3s~6s; await;
-    b read 0; a insists free 1; b read 1; whole 40s; wait 60s; a tidy; counted 4");
+    b read 0; a insists within 60s free 1; b read 1; whole 40s; wait 60s; a tidy; counted 4");
 
 // The same at each of its commits. It is deposed, and goes on once its successor has moved the parts.
 play!("moves/leader-is-overtaken", "3 servers, steady: a join 1h; a seal 0,1; a pair 0,1; a seal 0; leader cut 0 1s; drain 0;
@@ -279,4 +279,10 @@ play!(
     "moves/pairs-in-a-drained-rack",
     "4 servers, steady: rack 0,2 east; rack 1,3 west; wait 1s; a join 1h; a pair 0,1; [wait 0s|a seal 0]; [drain 0; wait 9s; drain 2|drain 2; drain 0];
     wait 20s; down 1,3 20s; wait 5s; b start; b within 3s read 0; wait 40s; a insists free 0; wait 20s; remove 0,2; a list"
+);
+
+// The host that a distant leader has in mind begins to drain before that leader has a seat there. The root has no page.
+play!(
+    "moves/host-is-removed-in-a-drain",
+    "4 servers, steady: a join 1h; a seal 0,1*9,3*9; leader far 100ms from 2; drain 0; wait 700ms; drain 2; bare 2 9s; remove 2,0; a tidy"
 );

@@ -167,7 +167,7 @@ scene!("pairs/stray-copy", 0..2, |seed, traced| {
         let (parcel, fault) = (open(stage).await, ["down", "freeze"][seed as usize % 2]);
         stage
             .play(&format!(
-                "{fault} 0 30s; wait 25s; a free; leader cut 0 20s; wait 12s; b read; a list"
+                "{fault} 0 30s; wait 25s; overlook 0; wait 2s; a free; leader cut 0 20s; wait 12s; b read; a list"
             ))
             .await;
         expect(stage, &parcel, false, ms(1_000)).await;

@@ -146,6 +146,7 @@ impl Stage {
             shipper,
             deadline: ms(30_000),
             insists: false,
+            skips_silence: false,
         }
     }
 
@@ -252,6 +253,7 @@ async fn make_call(mut runner: Runner, text: &str) {
         false if mood == Some("cannot") => ms(3_000),
         false => runner.deadline,
     };
+    runner.skips_silence = words.has("warily");
     runner.insists = mood == Some("insists");
     let (runner, verb) = (&runner, words.word());
     let servers = words

@@ -2,71 +2,99 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keelring_verbs::WorkList;
+use futures_util::future::join_all;
 
-use super::sight::{Sight, fetch, slot_of};
+use super::sight::{Sight, slot_of};
+pub(super) use crate::admin::guests::read_pages;
+use crate::admin::guests::{name_guests, read_index};
 use crate::connection::steps;
-use crate::layout::{Index, IndexCopy, Name, PAGE_SIZE, Part, ServerState, Shelf, SlotState, Spot};
-use crate::{Connection, Fault, planted};
+use crate::layout::{Index, IndexCopy, Name, Shelf, SlotState, Spot, Strays};
+use crate::planted;
+
+/// One shelf's index.
+#[derive(Clone, Default)]
+pub(super) struct Loaded {
+    pub places: Index,
+    pub strays: Strays,
+    /// The stored copies for which it stands, and how many places those have.
+    pub copies: Vec<IndexCopy>,
+    pub stored: usize,
+}
+
+impl Loaded {
+    /// Gives a name to a guest. Its last bearer becomes a stray.
+    pub fn insert(&mut self, sight: &Sight, name: Name, spot: Spot) {
+        if let Some(earlier) = self.places.insert(name, spot).filter(|it| !sight.lacks(*it)) {
+            self.strays.entry(name).or_default().push(earlier);
+        }
+    }
+
+    /// Whether the map still has the index that this stands for. The wardens may adopt another map at any time.
+    pub fn is_of(&self, shelf: Option<&Shelf>) -> bool {
+        self.copies == shelf.map_or(&[][..], |it| &it.index)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Indexes {
-    /// The index of each shelf that could be read, and how many entries its stored copies have.
-    pub loaded: BTreeMap<usize, (Index, usize)>,
-    /// The shelves that have a damaged copy, and those that have no other left.
+    /// The index of each shelf that could be read.
+    pub loaded: BTreeMap<usize, Loaded>,
+    /// The shelves that have a damaged or outdated copy, and those whose index must be rebuilt.
     pub damaged: BTreeSet<usize>,
-    lost: BTreeSet<usize>,
+    pub lost: BTreeSet<usize>,
+    /// The guests in these indexes that may lack their marks.
+    pub unnamed: BTreeSet<Spot>,
 }
 
-/// A shelf's index has only silent copies.
+/// A shelf's index has only silent copies, or is yet to be rebuilt.
 pub(super) struct Unread;
 
-/// The parts of a copy of an index that are still there, each level before the next.
-pub(super) async fn parts_of(
-    conn: &Connection,
-    copy: IndexCopy,
-) -> Result<Vec<(Spot, Part)>, Fault> {
-    let (mut parts, mut level) = (Vec::new(), vec![(copy.root, copy.nonce)]);
-    while !level.is_empty() {
-        let found = fetch(conn, &level).await?.into_iter().zip(std::mem::take(&mut level));
-        for (part, spot) in found.filter_map(|(part, (spot, _))| Some((part?, spot))) {
-            level.extend(part.links.iter().map(|&link| (Spot { link, ..spot }, copy.nonce)));
-            parts.push((spot, part));
-        }
+/// Those of some guests whose servers answer, by server.
+fn by_server(sight: &Sight, guests: impl Iterator<Item = Spot>) -> BTreeMap<usize, Vec<Spot>> {
+    let mut all = BTreeMap::<_, Vec<_>>::new();
+    for spot in guests.filter(|&it| sight.conn(it).is_some() && !sight.lacks(it)) {
+        all.entry(spot.server()).or_default().push(spot);
     }
-    Ok(parts)
+    all
 }
 
-/// Reads up to a part's worth of pages.
-pub(super) async fn read_pages(conn: &Connection, pages: &[u32]) -> Result<Vec<u8>, Fault> {
-    let mut work = WorkList::labelled(steps::PARCEL_READ);
-    work.read_all(pages.iter().map(|&page| (conn.layout.page(page), PAGE_SIZE)));
-    Ok(conn.post(work).await?.0)
-}
-
-/// Reads one copy, which is `None` if it is damaged.
-async fn read(
-    conn: &Connection,
-    (number, shelf): (usize, &Shelf),
-    copy: IndexCopy,
-) -> Result<Option<Index>, Fault> {
-    let mut buckets = Vec::new();
-    for (_, part) in parts_of(conn, copy).await?.iter().filter(|(_, it)| !it.pages.is_empty()) {
-        let bytes = read_pages(conn, &part.pages).await?;
-        let decode = |(at, bytes)| Shelf::decode(number as u16, copy.nonce, at, bytes);
-        buckets.extend((buckets.len()..).zip(bytes.chunks(Shelf::BUCKET_LEN)).map(decode));
+/// Those of some guests that are seen to have been freed.
+async fn freed(sight: &Sight, guests: impl Iterator<Item = Spot>) -> BTreeSet<Spot> {
+    let mut freed = BTreeSet::new();
+    for (server, guests) in by_server(sight, guests) {
+        let slots = Vec::from_iter(guests.iter().copied().map(slot_of));
+        let now = sight.conns[&server].reread_slots(steps::ORPHANS, &slots).await;
+        let gone = guests.into_iter().zip(now.unwrap_or_default()).filter(|(spot, now)| {
+            now.word.stamp.0 != spot.link.stamp || now.word.state == SlotState::Empty
+        });
+        freed.extend(gone.map(|(spot, _)| spot));
     }
-    buckets.resize(shelf.buckets as usize, None);
-    Ok(buckets.into_iter().collect::<Option<Vec<_>>>().map(|it| it.into_iter().flatten().collect()))
+    freed
 }
 
 impl Indexes {
     /// Where a part is, or `None` if it has not moved.
     pub fn find(&self, sight: &Sight, name: Name) -> Result<Option<Spot>, Unread> {
-        match self.loaded.get(&name.shelf.into()) {
-            None if sight.map.shelves().contains_key(&name.shelf.into()) => Err(Unread),
-            loaded => Ok(loaded.and_then(|(index, _)| index.get(&name).copied())),
+        let number = name.shelf.into();
+        match (self.loaded.get(&number), sight.map.shelves().get(&number)) {
+            _ if self.lost.contains(&number) => Err(Unread),
+            (Some(index), shelf) if index.is_of(shelf) => Ok(index.places.get(&name).copied()),
+            (None, None) => Ok(None),
+            _ => Err(Unread),
         }
+    }
+
+    /// Whether an index says that this guest has been replaced.
+    pub fn is_stray(&self, name: Name, spot: Spot) -> bool {
+        let strays = self.loaded.get(&name.shelf.into()).and_then(|it| it.strays.get(&name));
+        strays.is_some_and(|it| it.contains(&spot))
+    }
+
+    /// Forgets the indexes that the map no longer has, and says whether there were any.
+    pub fn forget_replaced(&mut self, sight: &Sight) -> bool {
+        let before = self.loaded.len();
+        self.loaded.retain(|number, it| it.is_of(sight.map.shelves().get(number)));
+        self.loaded.len() < before
     }
 
     /// Reads the indexes that earlier leaders have written.
@@ -75,52 +103,60 @@ impl Indexes {
             if self.loaded.contains_key(&number) {
                 continue;
             }
-            let (mut found, mut is_silent) = (shelf.index.is_empty().then(Index::new), false);
-            for &copy in shelf.index.iter().filter(|it| !sight.is_lost(it.root)) {
-                match async { read(sight.conn(copy.root)?, (number, shelf), copy).await.ok() }.await
-                {
+            let (mut found, mut is_silent) = (shelf.index.is_empty().then(Default::default), false);
+            for &copy in shelf.latest().iter().filter(|it| !sight.is_lost(it.root)) {
+                let read =
+                    async { read_index(sight.conn(copy.root)?, (number, shelf), copy).await.ok() };
+                match read.await {
                     None => is_silent = true,
                     Some(None) => _ = self.damaged.insert(number),
                     Some(index) => found = index,
                 }
             }
-            self.lost.extend((found.is_none() && !is_silent).then_some(number));
-            self.loaded.extend(
-                found.map(|index| (index.len(), index)).map(|(len, index)| (number, (index, len))),
-            );
+            let Some((places, strays)) = found else {
+                self.lost.extend((!is_silent).then_some(number));
+                continue;
+            };
+            self.unnamed.extend(places.values());
+            let (copies, stored) = (shelf.index.clone(), places.len());
+            self.loaded.insert(number, Loaded { places, strays, copies, stored });
+        }
+    }
+
+    /// Marks the guests that may lack their marks, on the servers that answer.
+    pub async fn name_guests(&mut self, sight: &Sight) {
+        self.unnamed.retain(|&it| !sight.lacks(it) && !planted!("guests-are-not-named"));
+        let each = by_server(sight, self.unnamed.iter().copied()).into_iter();
+        let each = each.map(async |(server, guests)| {
+            name_guests(&sight.conns[&server], &guests).await.map(|()| guests)
+        });
+        for guest in join_all(each).await.into_iter().flatten().flatten() {
+            self.unnamed.remove(&guest);
         }
     }
 
     pub fn entries(&self) -> usize {
-        self.loaded.values().map(|(index, _)| index.len()).sum()
-    }
-
-    pub fn take_lost(&mut self) -> BTreeSet<usize> {
-        std::mem::take(&mut self.lost)
+        self.loaded.values().map(|it| it.places.len() + it.strays.len()).sum()
     }
 
     /// Forgets the guests that have gone. While a stray may bear its name, a freed guest's entry must stay.
     pub async fn prune(&mut self, sight: &Sight, keeps_lost: bool) {
-        for (number, (index, _)) in &mut self.loaded {
+        for (number, Loaded { places, strays, .. }) in &mut self.loaded {
+            let gone = freed(sight, strays.values().flatten().copied()).await;
+            strays.retain(|_, all| {
+                all.retain(|it| !gone.contains(it) && !sight.lacks(*it));
+                !all.is_empty()
+            });
+            // Frees would go on needing those strays' servers.
+            self.damaged.extend((!gone.is_empty()).then_some(number));
             if sight.map.shelves().get(number).is_some_and(|it| it.has_strays) {
                 continue;
             }
-            index.retain(|_, spot| keeps_lost || !sight.is_lost(*spot));
-            let mut guests = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
-            for (&name, &spot) in index.iter().filter(|(_, spot)| sight.conn(**spot).is_some()) {
-                guests
-                    .entry(usize::from(spot.link.server))
-                    .or_default()
-                    .extend([(name, slot_of(spot))]);
-            }
-            for (server, (names, slots)) in guests {
-                let now = sight.conns[&server].reread_slots(steps::ORPHANS, &slots).await;
-                for ((name, before), now) in names.iter().zip(slots).zip(now.unwrap_or_default()) {
-                    if now.word.stamp != before.word.stamp || now.word.state == SlotState::Empty {
-                        index.remove(name);
-                    }
-                }
-            }
+            let gone = freed(sight, places.values().copied()).await;
+            places.retain(|name, spot| {
+                strays.contains_key(name)
+                    || !gone.contains(spot) && (keeps_lost || !sight.lacks(*spot))
+            });
         }
     }
 
@@ -128,19 +164,13 @@ impl Indexes {
     pub fn outdated(&self, sight: &Sight) -> BTreeSet<usize> {
         let hosts = sight.index_hosts();
         let best = sight.spread_of(&hosts);
-        let must_leave = |it: &IndexCopy| {
-            let server = it.root.server();
-            sight.map.server_state(server) == ServerState::Draining && !hosts.contains(&server)
-        };
         let is_due = |(number, shelf): &(&usize, &Shelf)| {
-            self.loaded.get(number).filter(|_| !shelf.has_only_doubts()).is_some_and(
-                |(index, stored)| {
-                    2 * index.len() <= *stored
-                        || self.damaged.contains(number)
-                        || shelf.index.iter().any(must_leave)
-                        || sight.spread(shelf) < best && !planted!("index-is-never-repaired")
-                },
-            )
+            self.loaded.get(number).filter(|_| !shelf.has_only_doubts()).is_some_and(|index| {
+                2 * index.places.len() <= index.stored
+                    || self.damaged.contains(number)
+                    || shelf.index.iter().any(|it| sight.must_leave(it, &hosts))
+                    || sight.spread(shelf) < best && !planted!("index-is-never-repaired")
+            })
         };
         sight.map.shelves().iter().filter(is_due).map(|(number, _)| *number).collect()
     }

@@ -15,7 +15,7 @@ use crate::connection::steps;
 use crate::layout::{ClientId, GroupId, IndexCopy, PAGE_SIZE, Part, SeatState, ServerState, Spot};
 use crate::lease::Seat;
 use crate::ring::WantedSlots;
-use crate::{Connection, Fault, HeldPage, planted};
+use crate::{Connection, Fault, HeldPage, Unusable, planted};
 
 /// Every porter has this id.
 const ID: ClientId = ClientId(u64::from_le_bytes(*b"porter\0\0"));
@@ -61,7 +61,16 @@ impl Porter {
             return Err(Fault::Unreachable("its node has restarted".into()));
         }
         conn.link.allowance.set(beside.link.allowance.get());
-        let mut seat = Seat::join(&conn, "warden moving parcels", ID).await?;
+        let mut seat =
+            Seat::join(&conn, "warden moving parcels", ID).await.inspect_err(|fault| {
+                if matches!(fault, Fault::Unusable(Unusable::NoSeat(_))) {
+                    let text = format!(
+                        "server {} has no seat for moving parcels; stop a client",
+                        conn.server
+                    );
+                    leader.warn(Some(conn.server), text);
+                }
+            })?;
         conn.own.seat.set(Some(seat.index()));
         // Clients that a restarted node has forgotten may use their pages for so long.
         let wait =
@@ -84,15 +93,23 @@ impl Porter {
         self.seat.keep_during(&self.conn, async { Ok(work.await) }).await
     }
 
+    /// Whether we may take pages and seal parts. The seat was taken before this word was read, as a removal expects.
+    fn is_welcome(&self) -> bool {
+        match self.conn.settings_word().state() {
+            ServerState::Draining => self.may_take_from_a_drain,
+            state => state == ServerState::Active,
+        }
+    }
+
     /// Takes batches until it has so many pages in hand, or the ring has no more. Says how many it has.
     pub async fn stock(&mut self, wanted: usize) -> Result<usize, Fault> {
-        let (Porter { conn, seat, may_take_from_a_drain, .. }, mut misses) = (&mut *self, 0);
-        // The seat was taken before this word was read, as a removal expects.
-        let lends = || match conn.settings_word().state() {
-            ServerState::Draining => *may_take_from_a_drain,
-            state => state == ServerState::Active,
-        };
-        while seat.arrived.len() < wanted && lends() && room(conn) > 0 && misses < 8 {
+        let mut misses = 0;
+        while self.seat.arrived.len() < wanted
+            && self.is_welcome()
+            && room(&self.conn) > 0
+            && misses < 8
+        {
+            let Porter { conn, seat, .. } = self;
             let before = seat.arrived.len();
             let takes = (wanted - before)
                 .div_ceil(conn.layout.geometry.batch as usize)
@@ -160,6 +177,10 @@ impl Porter {
         parts: &[Part],
         mut pages: &[HeldPage],
     ) -> Result<Vec<Spot>, Fault> {
+        // A part need not have a page.
+        if !self.is_welcome() && !planted!("porter-seals-on-a-closed-server") {
+            return Ok(Vec::new());
+        }
         if self.conn.layout.geometry.annexes > 0 {
             self.stock(parts.len()).await?;
         }

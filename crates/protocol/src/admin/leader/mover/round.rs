@@ -5,32 +5,40 @@
 //! | 1. copy   | seals guests | garbage |
 //! | 2. hold   | commits that the shelves are moving, and publishes that | frees that wait for the next leader |
 //! | 3. check  | READs each source again, and drops the guests of those that have changed | the same |
-//! | 4. name   | writes new indexes | the same |
+//! | 4. index  | writes new indexes | the same |
 //! | 5. switch | commits and publishes those indexes | the replaced copies, as garbage |
-//! | 6. free   | frees the replaced copies and the old indexes | less of it |
-//! | 7. let go | commits and publishes the end of the hold | |
+//! | 6. name   | marks the guests | the same, which stays until the next leader has marked them |
+//! | 7. free   | frees the replaced copies and the old indexes | less of it |
+//! | 8. let go | commits and publishes the end of the hold | |
 //!
 //! A freer asks the source's server for its map after it has changed the source. So either step 3 sees the change,
 //! or the freer sees step 2 or 5, and begins again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use futures_util::future::join_all;
 
 use super::Mover;
 use super::guests::Guest;
-use super::indexes::parts_of;
+use super::indexes::Loaded;
 use super::porter::Porter;
+use super::sight::INDEX_COPIES_MAX;
 use super::survey::Jobs;
+use crate::admin::guests::parts_of;
 use crate::council::Deposed;
 use crate::layout::{Copies, IndexCopy, Shelf, Spot};
 use crate::map::{self, Command, Order};
 use crate::planted;
 
-/// A silent server may come back with the copies that were replaced. So a hold lasts for this much longer, and
-/// running clients have the new index before any free succeeds.
-const NOTICE: Duration = Duration::from_secs(1);
+impl Guest {
+    fn shelf(&self) -> usize {
+        self.job.name.shelf.into()
+    }
+}
+
+fn shelves_of(guests: &[Guest]) -> BTreeSet<usize> {
+    guests.iter().map(Guest::shelf).collect()
+}
 
 impl Mover<'_> {
     /// Does some of the jobs, and says whether any part has moved.
@@ -39,7 +47,7 @@ impl Mover<'_> {
         if sealed.is_empty() {
             return self.leader.leadership.confirm().await.map(|()| false);
         }
-        let shelves = BTreeSet::from_iter(sealed.iter().map(|it| usize::from(it.job.name.shelf)));
+        let shelves = shelves_of(&sealed);
         let hold = |at, shelf: Option<&Shelf>| match shelves.contains(&at)
             && !planted!("move-holds-no-free")
         {
@@ -52,20 +60,30 @@ impl Mover<'_> {
         for (guest, is_good) in sealed.into_iter().zip(verdicts) {
             if is_good { guests.push(guest) } else { garbage.push(guest.spot) }
         }
-        let has_moved = self.replace_indexes(&shelves, &guests).await?;
-        for Guest { kind, job, spot, .. } in &guests {
-            match (has_moved, kind.replaces_source) {
-                (false, _) => garbage.push(*spot),
-                (true, true) => garbage.push(job.source),
-                (true, false)
+        let (mut due, mut moved, mut has_moved) = (shelves, Vec::new(), false);
+        // A drain's index needs more room than a repair's, so the repairs are then tried alone.
+        while !due.is_empty() {
+            let done = self.replace_indexes(&due, &guests).await?;
+            has_moved |= !done.is_empty();
+            moved.extend(guests.extract_if(.., |it| done.contains(&it.shelf())));
+            let drains = Vec::from_iter(guests.extract_if(.., |it| it.kind.replaces_source));
+            due = &shelves_of(&drains) & &shelves_of(&guests);
+            garbage.extend(drains.iter().map(|it| it.spot));
+        }
+        garbage.extend(guests.iter().map(|it| it.spot));
+        self.indexes.unnamed.extend(moved.iter().map(|it| it.spot));
+        self.indexes.name_guests(&self.sight).await;
+        for Guest { kind, job, spot, .. } in &moved {
+            match kind.replaces_source {
+                true if !self.indexes.unnamed.contains(spot) => garbage.push(job.source),
+                false
                     if !self.may_keep_strays(kind.replaced)
                         || planted!("returned-server-is-not-swept") => {}
-                (true, false) => _ = self.swept.remove(&kind.replaced),
+                _ => _ = self.swept.remove(&kind.replaced),
             }
         }
         self.discard(garbage).await;
-        self.end_hold(guests.iter().any(|it| !self.swept.contains(&it.kind.replaced))).await?;
-        Ok(has_moved)
+        self.end_hold().await.map(|()| has_moved)
     }
 
     /// Whether the copies that a repair replaces on a server may still be there.
@@ -74,11 +92,8 @@ impl Mover<'_> {
             || self.sight.map.shelves().get(&server).is_some_and(|it| !it.doubted.is_empty())
     }
 
-    /// Step 7.
-    pub(super) async fn end_hold(&mut self, has_strays: bool) -> Result<(), Deposed> {
-        if has_strays && self.sight.map.shelves().values().any(|it| it.is_moving) {
-            self.leader.around.runtime.sleep_until(self.leader.now() + NOTICE).await;
-        }
+    /// Step 8.
+    pub(super) async fn end_hold(&mut self) -> Result<(), Deposed> {
         let swept = self.swept.clone();
         let release = |at, shelf: Option<&Shelf>| {
             let mut next = Shelf { is_moving: false, ..shelf?.clone() };
@@ -88,94 +103,115 @@ impl Mover<'_> {
         self.change_shelves(release).await.map(drop)
     }
 
-    /// Steps 4 and 5, and step 6 for the old indexes. Says whether the shelves have new indexes with these guests.
+    /// Steps 4 and 5, and step 7 for the old indexes. Gives the shelves that have new indexes, with their guests.
     pub(super) async fn replace_indexes(
         &mut self,
         shelves: &BTreeSet<usize>,
         guests: &[Guest],
-    ) -> Result<bool, Deposed> {
-        let (before, mut next) = (self.sight.map.clone(), BTreeMap::new());
-        let is_moving = !guests.is_empty() && !planted!("hold-ends-before-the-sources-go");
-        let mut replaced = Vec::new();
-        for Guest { job, spot, .. } in guests {
-            replaced.push(
-                self.indexes
-                    .loaded
-                    .entry(job.name.shelf.into())
-                    .or_default()
-                    .0
-                    .insert(job.name, *spot),
-            );
-        }
+    ) -> Result<BTreeSet<usize>, Deposed> {
+        let (before, mut next, mut copies) = (self.sight.map.clone(), BTreeMap::new(), Vec::new());
         for &number in shelves {
-            let index =
-                self.indexes.loaded.get(&number).map(|it| &it.0).filter(|it| !it.is_empty());
-            let nonce = self.leader.around.runtime.random(u64::MAX);
-            let mut shelf = before.shelves().get(&number).cloned().unwrap_or_default();
-            let Some(bytes) = index.map(|it| Shelf::encode(it, nonce)) else {
-                next.extend(shelf.without_index().map(|rest| (number, rest)));
+            let shelf = before.shelves().get(&number);
+            let mut index = self.indexes.loaded.get(&number).cloned().unwrap_or_default();
+            if !index.is_of(shelf) || self.indexes.lost.contains(&number) {
                 continue;
-            };
-            shelf.has_strays |= !guests.is_empty();
-            let kinds = guests.iter().map(|it| it.kind).filter(|it| it.replaced == number);
-            let kinds = kinds.filter(|it| it.replaces_source || self.may_keep_strays(number));
-            shelf.stray_kinds.extend(kinds.map(|it| it.copies));
-            let (index, buckets) =
-                (self.store(nonce, &bytes).await?, (bytes.len() / Shelf::BUCKET_LEN) as u32);
-            next.insert(number, Shelf { index, buckets, is_moving, ..shelf });
+            }
+            let guests = Vec::from_iter(guests.iter().filter(|it| it.shelf() == number));
+            guests.iter().for_each(|it| index.insert(&self.sight, it.job.name, it.spot));
+            let shelf = self.write_index(number, &index, &guests).await?;
+            copies.extend(index.copies.iter().chain(shelf.iter().flat_map(|it| &it.index)));
+            if shelf.as_ref().is_none_or(|it| self.is_stored(number, it, &guests)) {
+                next.insert(number, (shelf, index));
+            }
         }
-        // A draining server may be removed at any time, so it never has the only copy.
-        let hosts = self.sight.hosts();
-        let is_stored = |(&number, shelf): (&usize, &Shelf)| {
-            let lasts = shelf.index.iter().any(|it| hosts.contains(&it.root.server()));
-            shelf.buckets == 0
-                || lasts && self.sight.spread(shelf).0 >= self.racks_needed(number, guests)
-        };
-        if next.iter().all(is_stored) {
-            self.change_shelves(|at, shelf| {
-                if shelves.contains(&at) { next.get(&at) } else { shelf }.cloned()
-            })
+        let now = self.leader.map();
+        next.retain(|number, (_, index)| index.is_of(now.shelves().get(number)));
+        self.change_shelves(|at, shelf| next.get(&at).map_or(shelf, |it| it.0.as_ref()).cloned())
             .await?;
+        let now = self.sight.map.clone();
+        next.retain(|number, (shelf, _)| now.shelves().get(number) == shelf.as_ref());
+        let done = BTreeSet::from_iter(next.keys().copied());
+        for (number, (shelf, index)) in next {
+            let (copies, stored) = (shelf.unwrap_or_default().index, index.places.len());
+            self.indexes.loaded.insert(number, Loaded { copies, stored, ..index });
+            self.indexes.damaged.remove(&number);
         }
-        let is_done = shelves.iter().all(|at| self.sight.map.shelves().get(at) == next.get(at));
-        if is_done {
-            self.indexes
-                .loaded
-                .iter_mut()
-                .filter(|it| shelves.contains(it.0))
-                .for_each(|(_, it)| it.1 = it.0.len());
-            self.indexes.damaged.retain(|at| !shelves.contains(at));
-        }
-        for (guest, earlier) in guests.iter().zip(replaced).filter(|_| !is_done) {
-            let (name, (index, _)) = (
-                guest.job.name,
-                self.indexes.loaded.entry(guest.job.name.shelf.into()).or_default(),
-            );
-            index.remove(&name);
-            index.extend(earlier.map(|spot| (name, spot)));
-        }
-        let (unused, mut garbage) = (if is_done { before.shelves() } else { &next }, Vec::new());
-        for &copy in shelves.iter().filter_map(|at| unused.get(at)).flat_map(|it| &it.index) {
+        let used = BTreeSet::from_iter(now.shelves().values().flat_map(|it| &it.index).copied());
+        let mut garbage = Vec::new();
+        for copy in &BTreeSet::from_iter(copies) - &used {
             match async { parts_of(self.sight.conn(copy.root)?, copy).await.ok() }.await {
                 Some(parts) => garbage.extend(parts.into_iter().map(|(spot, _)| spot)),
                 None => _ = self.swept.remove(&copy.root.link.server.into()),
             }
         }
         self.discard(garbage).await;
-        Ok(is_done)
+        Ok(done)
     }
 
-    /// In how many racks a shelf's next index must lie. A pair that can bear the loss of a rack now must
-    /// still do so afterwards, so its move waits for room. So does a repair, if the index lies in two racks now.
-    fn racks_needed(&self, number: usize, guests: &[Guest]) -> usize {
-        let sight = &self.sight;
+    /// Step 4 for one shelf. Gives what the map is to say of it.
+    async fn write_index(
+        &mut self,
+        number: usize,
+        index: &Loaded,
+        guests: &[&Guest],
+    ) -> Result<Option<Shelf>, Deposed> {
+        let mut shelf = self.sight.map.shelves().get(&number).cloned().unwrap_or_default();
+        if index.places.is_empty() {
+            return Ok(shelf.without_index());
+        }
+        let nonce = self.leader.around.runtime.random(u64::MAX);
+        let bytes = Shelf::encode(&index.places, &index.strays, nonce);
+        shelf.is_moving = !guests.is_empty();
+        shelf.has_strays |= !guests.is_empty();
+        let kinds = guests.iter().map(|it| it.kind).filter(|it| it.replaced == number);
+        let kinds = kinds.filter(|it| it.replaces_source || self.may_keep_strays(number));
+        shelf.stray_kinds.extend(kinds.map(|it| it.copies));
+        shelf.buckets = (bytes.len() / Shelf::BUCKET_LEN) as u32;
+        shelf.index = self.store(nonce, &bytes).await?;
+        if self.sight.spread(&shelf).0 == 1
+            && self.has_pairs()
+            && !planted!("older-index-is-dropped")
+        {
+            self.keep_older(&mut shelf.index, &index.copies);
+        }
+        Ok(Some(shelf))
+    }
+
+    /// A rack that has no room for the new index keeps its old one. So its parts are found while the other is out.
+    fn keep_older(&self, copies: &mut Vec<IndexCopy>, older: &[IndexCopy]) {
+        let (sight, hosts) = (&self.sight, self.sight.index_hosts());
+        for old in
+            older.iter().filter(|it| !sight.is_lost(it.root) && !sight.must_leave(it, &hosts))
+        {
+            let is_apart =
+                |it: &IndexCopy| sight.map.are_apart(it.root.server(), old.root.server());
+            if copies.len() < INDEX_COPIES_MAX && copies.iter().all(is_apart) {
+                copies.push(*old);
+            }
+        }
+    }
+
+    fn has_pairs(&self) -> bool {
+        !self.groups(|it| !it.exposure.pairs.is_empty()).is_empty()
+    }
+
+    /// Whether a shelf's next index has enough copies. A repair needs only one. A pair that can bear the loss of a
+    /// rack must still do so after its move, and no index leaves its second rack for less than a repair.
+    fn is_stored(&self, number: usize, next: &Shelf, guests: &[&Guest]) -> bool {
+        let (sight, hosts) = (&self.sight, self.sight.hosts());
         let moves_a_pair =
             guests.iter().any(|it| it.kind.replaces_source && it.kind.copies == Copies::Two);
+        let repairs = guests.iter().any(|it| !it.kind.replaces_source)
+            && !planted!("repair-waits-for-a-second-index");
         let guards_pairs =
             sight.map.shelves().get(&number).is_some_and(|it| sight.spread(it).0 > 1)
                 && sight.spread_of(&sight.index_hosts()).0 > 1
-                && !self.groups(|it| !it.exposure.pairs.is_empty()).is_empty();
-        1 + usize::from((moves_a_pair || guards_pairs) && !planted!("pairs-hang-on-one-index"))
+                && self.has_pairs();
+        let needs_two =
+            (moves_a_pair || guards_pairs && !repairs) && !planted!("pairs-hang-on-one-index");
+        // A draining server may be removed at any time, so it never has the only copy.
+        let lasts = next.latest().iter().any(|it| hosts.contains(&it.root.server()));
+        next.buckets == 0 || lasts && sight.spread(next).0 > usize::from(needs_two)
     }
 
     /// Writes an index in as many racks as it needs and can have.
@@ -203,7 +239,7 @@ impl Mover<'_> {
         }
     }
 
-    /// Step 6. A reader that misses a part must find the map that says where it is.
+    /// Step 7. A reader that misses a part must find the map that says where it is.
     pub(super) async fn discard(&mut self, mut garbage: Vec<Spot>) {
         garbage.sort_by_key(|at| at.link.server);
         let frees = garbage.chunk_by(|one, other| one.link.server == other.link.server).map(

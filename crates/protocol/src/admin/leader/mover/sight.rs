@@ -7,19 +7,19 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 
+pub(super) use crate::admin::guests::{PARTS_AT_ONCE, fetch, slot_of};
 use crate::admin::leader::Leader;
-use crate::connection::steps;
-use crate::layout::{Link, Part, ServerState, Shelf, Spot, short_format};
+use crate::layout::{IndexCopy, Link, ServerState, Shelf, Spot, short_format};
 use crate::map::{self, Map};
 use crate::ring::SlotRef;
-use crate::{Connection, Fault, Instant, planted};
+use crate::{Connection, Instant, planted};
 
 /// A server's copies are replaced once it has been silent for so long. A node restarts much sooner.
 /// A new leader is less patient, or leaders that keep changing would repair nothing.
 const SILENCE: Duration = Duration::from_secs(12);
 
-/// The most parts that are read in one round trip.
-pub(super) const PARTS_AT_ONCE: usize = 512;
+/// The most stored indexes of one shelf.
+pub(super) const INDEX_COPIES_MAX: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Sight {
@@ -41,32 +41,9 @@ pub(super) fn spot_of(conn: &Connection, at: SlotRef) -> Spot {
     Spot { link, format: short_format(conn.layout.format_id) }
 }
 
-pub(super) fn slot_of(spot: Spot) -> SlotRef {
-    SlotRef { slot: spot.link.slot, word: spot.link.sealed() }
-}
-
 /// At most so many pages are in a server's ring.
 pub(super) fn room(conn: &Connection) -> usize {
     conn.depth() as usize * conn.layout.geometry.batch as usize
-}
-
-/// Reads the parts that have these places and nonces. Each is `None` unless it is whole, and still FULL afterwards.
-pub(super) async fn fetch(
-    conn: &Connection,
-    wanted: &[(Spot, u64)],
-) -> Result<Vec<Option<Part>>, Fault> {
-    let mut found = Vec::new();
-    for wanted in wanted.chunks(PARTS_AT_ONCE) {
-        let slots = Vec::from_iter(wanted.iter().map(|(spot, _)| slot_of(*spot)));
-        let parts = conn.read_parts(steps::PARCEL_READ, &slots).await?;
-        let now = conn.reread_slots(steps::PARCEL_READ, &slots).await?;
-        found.extend(parts.into_iter().zip(now).zip(wanted).map(
-            |((part, now), &(spot, nonce))| {
-                part.filter(|it| it.nonce == nonce && now == slot_of(spot))
-            },
-        ));
-    }
-    Ok(found)
 }
 
 impl Sight {
@@ -117,6 +94,11 @@ impl Sight {
             || self.map.latest_format_id(server).map(short_format) != Some(spot.format)
     }
 
+    /// The same for an entry of an index. A rebuilt one has no slot for a guest that is lost.
+    pub fn lacks(&self, guest: Spot) -> bool {
+        self.is_lost(guest) || guest.link.slot == Spot::NO_SLOT
+    }
+
     /// The way to a place, unless that is silent or lost.
     pub fn conn(&self, spot: Spot) -> Option<&Connection> {
         self.conns
@@ -137,11 +119,15 @@ impl Sight {
         hosts
     }
 
-    /// The servers that can get an index. If the hosts share a rack, pairs stay on the draining servers of
-    /// other racks, and must be found without the hosts.
+    /// The servers that can get an index. If the hosts with room share a rack, pairs stay on the draining servers
+    /// of other racks, and must be found without the hosts.
     pub fn index_hosts(&self) -> Vec<usize> {
         let hosts = self.hosts();
-        if self.spread_of(&hosts).0 != 1 || planted!("index-leaves-the-pairs-behind") {
+        let has_room =
+            |at: &&usize| room(&self.conns[at]) > 0 || planted!("full-host-counts-as-a-rack");
+        let roomy = hosts.iter().take_while(has_room).count();
+        let racks = self.spread_of(if roomy > 0 { &hosts[..roomy] } else { &hosts }).0;
+        if racks != 1 || planted!("index-leaves-the-pairs-behind") {
             return hosts;
         }
         let keeps_pairs = |&at: &usize| {
@@ -152,18 +138,27 @@ impl Sight {
         hosts.iter().copied().chain(self.conns.keys().copied().filter(keeps_pairs)).collect()
     }
 
+    /// Whether a copy of an index would hold up a drain for nothing, beside these [hosts](Self::index_hosts).
+    pub fn must_leave(&self, copy: &IndexCopy, hosts: &[usize]) -> bool {
+        let server = copy.root.server();
+        self.map.server_state(server) == ServerState::Draining && !hosts.contains(&server)
+    }
+
     /// In how many racks these servers lie, and how many they are. An index needs no more than three and two.
     pub fn spread_of(&self, servers: &[usize]) -> (usize, usize) {
         let is_first = |&(at, &server): &(usize, &usize)| {
             servers[..at].iter().all(|&it| self.map.are_apart(it, server))
         };
-        (servers.iter().enumerate().filter(is_first).count().min(3), servers.len().min(2))
+        (
+            servers.iter().enumerate().filter(is_first).count().min(INDEX_COPIES_MAX),
+            servers.len().min(2),
+        )
     }
 
     /// The same for the copies of an index that are neither lost nor silent.
     pub fn spread(&self, shelf: &Shelf) -> (usize, usize) {
         let servers = shelf
-            .index
+            .latest()
             .iter()
             .filter(|it| !self.is_lost(it.root))
             .map(|it| it.root.link.server.into());

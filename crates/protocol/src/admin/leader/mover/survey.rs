@@ -94,8 +94,17 @@ pub(super) struct Findings {
     pub has_all_garbage: bool,
     /// The groups that have a part which could not be judged.
     pub unsettled: BTreeSet<GroupId>,
+    /// The shelves whose indexes know nothing of a guest that is named.
+    pub outdated: BTreeSet<usize>,
     /// Whether one of the parts that were looked at has two copies.
     pub has_a_pair: bool,
+}
+
+impl Findings {
+    fn put_off(&mut self, group: GroupId) {
+        self.has_all_garbage = false;
+        self.unsettled.insert(group);
+    }
 }
 
 impl Sum for Findings {
@@ -104,6 +113,7 @@ impl Sum for Findings {
             one.jobs.0.into_iter().for_each(|(kind, jobs)| all.jobs.add(kind, jobs));
             all.garbage.extend(one.garbage);
             all.unsettled.extend(one.unsettled);
+            all.outdated.extend(one.outdated);
             all
         })
     }
@@ -139,6 +149,7 @@ pub(super) async fn survey(
             leader.read_groups(|it| it.holder(server, place)) == Some(id)
         }));
     table.retain(|at| !at.word.is_filling() && places.contains_key(&at.word.stamp.group()));
+    let mut unknown = Vec::new();
     for slots in table.chunks(WORK_LIST_VERBS_MAX) {
         for (&at, head) in slots.iter().zip(heads(conn, slots).await?) {
             let ((group, is_index), source) = (places[&at.word.stamp.group()], spot_of(conn, at));
@@ -155,20 +166,38 @@ pub(super) async fn survey(
             if head.nonce == 0 && !planted!("damaged-copy-is-whole") {
                 found.unsettled.insert(group);
             }
-            let has_name =
-                |spot: Option<Spot>| spot.map_or(head.birth.is_none(), |it| it == source);
-            match indexes.find(sight, head.name(source)).map(has_name) {
-                Ok(false) => found.garbage.push(source),
-                Ok(true) if at.word.state != SlotState::Full || head.is_unpaired() => {}
-                has_name => match has_name
-                    .and_then(|_| job_for((sight, indexes), group, source, head))
-                {
+            let name = head.name(source);
+            let Ok(place) = indexes.find(sight, name) else {
+                found.put_off(group);
+                continue;
+            };
+            let is_unnamed = place.is_some_and(|it| indexes.unnamed.contains(&it));
+            match place.map_or(head.birth.is_none(), |it| it == source) {
+                _ if is_unnamed => found.put_off(group),
+                false if head.birth.is_some() && !indexes.is_stray(name, source) => {
+                    unknown.push(at)
+                }
+                false => found.garbage.push(source),
+                true if at.word.state != SlotState::Full || head.is_unpaired() => {}
+                true => match job_for((sight, indexes), group, source, head) {
                     Ok(job) => job.into_iter().for_each(|(kind, job)| found.jobs.add(kind, [job])),
-                    Err(Unread) => {
-                        found.has_all_garbage = false;
-                        found.unsettled.insert(group);
-                    }
+                    Err(Unread) => found.put_off(group),
                 },
+            }
+        }
+    }
+    // That no index has a guest proves nothing. It is garbage only if it says so itself.
+    for slots in unknown.chunks(PARTS_AT_ONCE) {
+        for (&at, part) in slots.iter().zip(conn.read_parts(steps::ORPHANS, slots).await?) {
+            match part
+                .filter(|it| it.is_named && !planted!("unknown-guest-is-freed"))
+                .and_then(|it| it.birth)
+            {
+                Some(birth) => {
+                    found.outdated.insert(birth.server());
+                    found.put_off(places[&at.word.stamp.group()].0);
+                }
+                None => found.garbage.push(spot_of(conn, at)),
             }
         }
     }
@@ -210,8 +239,9 @@ fn job_for(
     let Some((pair, twin)) = head.pair.zip(head.twin()) else {
         return Ok(drains(from).then_some((own, Job { source, name })));
     };
-    let there = indexes.find(sight, twin)?.unwrap_or(pair.twin);
-    let (other, is_lost) = (usize::from(there.link.server), sight.is_lost(there));
+    let guest = indexes.find(sight, twin)?;
+    let other = guest.unwrap_or(pair.twin).server();
+    let is_lost = guest.map_or(sight.is_lost(pair.twin), |it| sight.lacks(it));
     let own = Kind { copies: Copies::Two, kept: (!is_lost).then_some(other), ..own };
     let lacks_twin = is_lost || sight.silent.contains(&other) || is_doubted(twin, Copies::Two);
     let goes_first =

@@ -6,6 +6,8 @@
 //! 3. Give each server today's header. A crash leaves a mix of both headers, which the next run reads.
 //! 4. Publish each server under its old format id.
 
+mod guests;
+
 use super::survey::Member;
 use super::{ChangeError, on_each};
 use crate::admin::claim::FormatClaim;
@@ -22,8 +24,8 @@ pub(super) async fn convert(due: &mut [Member], map: &Map) -> Result<(), ChangeE
 
 /// Each step here must be safe to repeat. A member of the map that is not among the `servers` was given up
 /// with `--lost`, or is converted already and may be in use.
-async fn migrate(_servers: &mut [Member], _map: &Map) -> Result<(), ChangeError> {
-    Ok(())
+async fn migrate(servers: &mut [Member], map: &Map) -> Result<(), ChangeError> {
+    guests::mark(servers, map).await
 }
 
 impl Member {

@@ -64,9 +64,7 @@ impl Groups {
         let mut lookup = Lookup::new(&*self.sessions, ServerSet::default());
         let (mut record, shelves) = self.record(member, until).await?;
         // Every server that still has a share may have missed a move.
-        if !planted!("list-trusts-its-own-shelves") {
-            lookup.shelves = shelves.into();
-        }
+        lookup.shelves = shelves.into();
         self.sessions.expect_no_dispute().await?;
         let lists = record.shares.iter().map(async |&(share, _)| {
             let list = async |conn: &Rc<Connection>| {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use keelring_protocol::admin::{self, Holder};
 use keelring_protocol::base::timing::LEASE;
+use keelring_protocol::layout::{Slot, SlotState};
 use keelring_protocol::map::groups::{Group, INDEXES};
 
 use super::{HOUR, Stage};
@@ -83,6 +84,8 @@ impl Stage {
             }
             "whole" => self.expect_whole(words.span()).await,
             "risky" => self.oracle().risk(|it| it.is_pair),
+            "bare" => self.expect_bare(words.number(), words.span()).await,
+            "safe" => self.oracle().parcels.iter_mut().for_each(|it| it.is_at_risk = false),
             "moving" | "moved" => {
                 let until = world.now() + ms(30_000);
                 while world.now() < until
@@ -164,6 +167,18 @@ impl Stage {
                 world.fail("late_repair", format!("a pair still lacks a copy after {limit:?}"));
             }
             world.sleep(ms(200)).await;
+        }
+    }
+
+    /// Demands that a server's table stays empty for so long.
+    async fn expect_bare(&self, server: usize, span: Duration) {
+        let (world, until) = (&self.pool[server], self.world().now() + span);
+        let state = |slot| Slot::from_word(world.node.word(world.node.layout.slot(slot))).state;
+        while world.now() < until {
+            if world.node.layout.table().any(|slot| state(slot) != SlotState::Empty) {
+                world.fail("parcel_gone", "a part is sealed where a removal would miss it".into());
+            }
+            world.sleep(ms(10)).await;
         }
     }
 

@@ -4,7 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::client::cache::{Handle, Refusal};
+use keelring_protocol::client::parcels::Remote;
 use keelring_protocol::client::parcels::{Failure, Manifest, Member, ParcelError};
+use keelring_protocol::client::transfer::Delay;
 use keelring_protocol::layout::PAGE_SIZE;
 use keelring_protocol::{Instant, Runtime};
 
@@ -28,6 +30,8 @@ pub(in crate::suites::groups) struct Runner {
     pub deadline: Duration,
     /// Whether a call waits for silent servers until its deadline, as the library's calls do.
     pub insists: bool,
+    /// Whether a read leaves out the servers that are known to be silent, as the library's first attempt does.
+    pub skips_silence: bool,
 }
 
 impl Runner {
@@ -213,7 +217,12 @@ impl Runner {
         let mut bytes = vec![0; parcel.words.len() * PAGE_SIZE];
         let read = async {
             let reference = parcel.reference.expect("it was sealed");
-            Manifest::load(&self.shipper, reference).await?.read(&self.shipper, 0, &mut bytes).await
+            let is_skipped =
+                |&at: &usize| self.skips_silence && self.shipper.delay(at) == Delay::Silent;
+            let silent = (0..self.shipper.0.len()).filter(is_skipped).collect();
+            let parcel =
+                Manifest::load_all(&self.shipper, &[reference], silent).await?.remove(0)?;
+            parcel.read(&self.shipper, 0, &mut bytes).await
         };
         let is_there = match read.await {
             Err(Failure::Parcel(ParcelError::Gone)) => false,

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use keelring_protocol::admin::{self, Format, Operator};
-use keelring_protocol::layout::{GroupId, Slot, SlotState};
-use keelring_protocol::map::State;
+use keelring_protocol::layout::{Copies, GroupId, Shelf, Slot, SlotState};
+use keelring_protocol::map::{Command, State};
 
 use super::runner::Runner;
 use super::{HOUR, Stage};
@@ -302,6 +302,20 @@ impl Stage {
             "remove" => {
                 until_done(pool, async move |it: &Operator| it.remove(server, false).await).await;
                 world.is_removed.set(true);
+            }
+            "unshelve" | "doubt" | "overlook" => {
+                let old = wardens::map(world).shelves().get(&server).cloned().unwrap_or_default();
+                let doubted = [(self.oracle().named["job"], Copies::Two)].into();
+                let shelf = match verb {
+                    // Format 11 has lost an index of strays.
+                    "doubt" => Some(Shelf { doubted, ..old }),
+                    // Frees pass over the strays, as those of format 11 did.
+                    "overlook" => Some(Shelf { stray_kinds: [].into(), ..old }),
+                    _ => None,
+                };
+                let command = Command::Shelve { changes: vec![(server, shelf)] };
+                let commit = async move |it: &Operator| it.commit(command).await;
+                operator::start(pool, commit).outcome().await.expect("the wardens answer");
             }
             "off" => operations::switch_off(world),
             "add" if words.has("to") => {

@@ -1,0 +1,79 @@
+//! Reading moved parts and their indexes, and marking those parts, for the leader and for an upgrade.
+
+mod naming;
+
+use keelring_verbs::WorkList;
+
+use crate::connection::steps;
+use crate::layout::{Index, IndexCopy, PAGE_SIZE, Part, Shelf, Spot, Strays};
+use crate::ring::SlotRef;
+use crate::{Connection, Fault};
+pub(crate) use naming::name_guests;
+
+/// The most parts that are read in one round trip.
+pub(crate) const PARTS_AT_ONCE: usize = 512;
+
+pub(crate) fn slot_of(spot: Spot) -> SlotRef {
+    SlotRef { slot: spot.link.slot, word: spot.link.sealed() }
+}
+
+/// Reads the parts that have these places and nonces. Each is `None` unless it is whole, and still FULL afterwards.
+pub(crate) async fn fetch(
+    conn: &Connection,
+    wanted: &[(Spot, u64)],
+) -> Result<Vec<Option<Part>>, Fault> {
+    let mut found = Vec::new();
+    for wanted in wanted.chunks(PARTS_AT_ONCE) {
+        let slots = Vec::from_iter(wanted.iter().map(|(spot, _)| slot_of(*spot)));
+        let parts = conn.read_parts(steps::PARCEL_READ, &slots).await?;
+        let now = conn.reread_slots(steps::PARCEL_READ, &slots).await?;
+        found.extend(parts.into_iter().zip(now).zip(wanted).map(
+            |((part, now), &(spot, nonce))| {
+                part.filter(|it| it.nonce == nonce && now == slot_of(spot))
+            },
+        ));
+    }
+    Ok(found)
+}
+
+/// The parts of a copy of an index that are still there, each level before the next.
+pub(crate) async fn parts_of(
+    conn: &Connection,
+    copy: IndexCopy,
+) -> Result<Vec<(Spot, Part)>, Fault> {
+    let (mut parts, mut level) = (Vec::new(), vec![(copy.root, copy.nonce)]);
+    while !level.is_empty() {
+        let found = fetch(conn, &level).await?.into_iter().zip(std::mem::take(&mut level));
+        for (part, spot) in found.filter_map(|(part, (spot, _))| Some((part?, spot))) {
+            level.extend(part.links.iter().map(|&link| (Spot { link, ..spot }, copy.nonce)));
+            parts.push((spot, part));
+        }
+    }
+    Ok(parts)
+}
+
+/// Reads up to a part's worth of pages.
+pub(crate) async fn read_pages(conn: &Connection, pages: &[u32]) -> Result<Vec<u8>, Fault> {
+    let mut work = WorkList::labelled(steps::PARCEL_READ);
+    work.read_all(pages.iter().map(|&page| (conn.layout.page(page), PAGE_SIZE)));
+    Ok(conn.post(work).await?.0)
+}
+
+/// Reads one copy, which is `None` if it is damaged.
+pub(crate) async fn read_index(
+    conn: &Connection,
+    (number, shelf): (usize, &Shelf),
+    copy: IndexCopy,
+) -> Result<Option<(Index, Strays)>, Fault> {
+    let mut buckets = Vec::new();
+    for (_, part) in parts_of(conn, copy).await?.iter().filter(|(_, it)| !it.pages.is_empty()) {
+        let bytes = read_pages(conn, &part.pages).await?;
+        let decode = |(at, bytes)| Shelf::decode(number as u16, copy.nonce, at, bytes);
+        buckets.extend((buckets.len()..).zip(bytes.chunks(Shelf::BUCKET_LEN)).map(decode));
+    }
+    buckets.resize(shelf.buckets as usize, None);
+    Ok(buckets
+        .into_iter()
+        .collect::<Option<Vec<_>>>()
+        .map(|it| Shelf::sort(it.into_iter().flatten())))
+}

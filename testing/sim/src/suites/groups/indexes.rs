@@ -1,0 +1,46 @@
+//! No parcel is lost with an index, and none waits for an index's second copy.
+
+// The guest is on server 1, and its index on the three others. Server 1 may be silent when those are lost.
+play!("moves/lost-index", "5 servers, steady: a join 1h; [a seal 0|a seal 0,1|a seal 1,0]; drain 2,3,4,0; wait 9s; a seal 1*30; add 2,3,4; wait 20s; [wait 0s|remove 0];
+    leader killed 3s; blank 2,3,4 1s; safe; [wait 40s|down 1 60s; wait 50s; b may read 0; wait 20s]; b read 0; a tidy; a free 0; a tidy");
+
+// A dead leader has left a guest of parcel 2 there too, and that parcel is freed before the index is lost.
+play!("moves/lost-index-beside-garbage", "5 servers, steady: a join 1h; a seal 0; drain 2,3,4,0; wait 9s; a seal 1*10; add 2,3,4; wait 20s; add 0; a seal 0;
+    b grab 2*40,3*40,4*40; & at verb leader 1 0 crash 0s seal.finish then leader killed 20s; drain 0; wait 9s; await; a free 2;
+    blank 2,3,4 1s; safe; wait 70s; c read 2; c read 0; a tidy");
+
+// A guest is lost with its index. The server on which that copy was first sealed still answers.
+play!(
+    "moves/lost-index-and-guest",
+    "5 servers, steady: a join 1h; a pair 0,1; a seal 1*30; drain 0; wait 9s; add 0;
+    leader killed 3s; blank 2,3,4 1s; whole 60s; wait 30s; a tidy"
+);
+
+// The map goes back to one from before the move, under the same leader or the next.
+play!("moves/forgotten-index", "3 servers, steady: a join 1h; a seal 0,1; a pair 0,1; drain 0; wait 9s; unshelve 0; [wait 0s|leader killed 1s];
+    wait 20s; b read 0; b read 1; whole 0s; a tidy");
+
+// Only the rebooted server has room, even for an index. When it fails again, the other racks' pairs are still found.
+play!("moves/repair-in-a-full-pool", "3 servers, steady: a join 1h; a pair 0,1; 2 times drain % then wait 9s then add %; wait 9s; a pair 0,1; a exit;
+    b grab 1*61,2*61; & at verb leader 1 0 crash 0s free.claim then leader killed 30s; wipe 0; whole 60s; wait 3s; await;
+    sealed 4; down 0 20s; wait 5s; 2 times c within 5s warily read %; wait 30s");
+
+// The drained server's rack has no room, so its pair stays. The other rack falls silent.
+play!("moves/drain-beside-a-full-server", "4 servers, steady: rack 0,2 east; rack 1,3 west; wait 1s; a join 1h; a pair 0,1; a:other join 1h; a:other seal 0;
+    b grab 2*64; drain 0; wait 20s; down 1,3 20s; wait 5s; c start; c within 3s read 0; a within 5s list; wait 30s");
+
+// Only one rack has room for an index, so the pair stays where it is, and needs nothing of that rack.
+play!(
+    "moves/pair-waits-for-a-second-index",
+    "3 servers, steady: a join 1h; a pair 0,1; b grab 0*63,1*63; drain 0; wait 5s; down 2 20s; a insists within 9s free 0"
+);
+
+// An index gets more copies once there are hosts for them. Its first host then falls silent.
+play!(
+    "moves/thin-index",
+    "3 servers, steady: a join 1h; a seal 0; drain 2,0; wait 9s; add 0,2; wait 20s; a seal 0; down 1 20s; wait 5s; a insists within 5s free 1"
+);
+
+// A new leader has surveyed the pairs, and the pool changes while one of its commits is on its way.
+play!("moves/change-during-a-commit", "5 servers, steady: a join 1h; a pair 0*9,1*9; a:other join 1h; a:other seal 4; leader far 20ms; drain 4; moved;
+    leader killed 0s; risky; & at point [#16] 100ms then rack 0,1 east then blank 0,1 1s; wait 60s; await; a list");
