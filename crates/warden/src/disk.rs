@@ -169,11 +169,15 @@ impl Disk {
         self.failure.borrow().clone().map_or(Ok(()), |why| Err(io::Error::other(why)))
     }
 
-    /// Whether a sync is overdue, or one was and none has been prompt since. Its warden then keeps
-    /// silent, so that the others do without it.
+    /// Whether a sync is overdue. The warden then keeps silent.
+    pub fn is_overdue(&self) -> bool {
+        self.is_syncing.get() && self.is_untried() && !planted!("hung-disk-counts-as-up")
+    }
+
+    /// Whether a sync is overdue, or one was and none has been prompt since. The warden then does not
+    /// lead, and does not count as up, so that a standby takes its place.
     pub fn hangs(&self) -> bool {
-        let is_overdue = self.is_syncing.get() && self.is_untried();
-        (is_overdue || self.hung_until.get().is_some()) && !planted!("hung-disk-counts-as-up")
+        self.is_overdue() || self.hung_until.get().is_some() && !planted!("hung-disk-counts-as-up")
     }
 
     /// Tries a disk that has been idle, so that a hang shows before its warden is needed, and one

@@ -97,7 +97,10 @@ impl Run {
     /// Answers another warden, or refuses to.
     pub async fn answer(&self, message: Message) -> Option<Vec<u8>> {
         match message {
-            _ if self.disk.hangs() => None,
+            _ if self.disk.is_overdue() => None,
+            _ if self.disk.hangs() && planted!("slow-voter-never-votes") => None,
+            // Until it is replaced, the others may need its vote, or its log for a cold start.
+            Message::Status if self.disk.hangs() && self.member().is_some() => None,
             Message::Status => Some(encode(&self.status())),
             Message::Promise(candidate, era) => {
                 self.promise(candidate, era).await.map(|()| encode(&self.status()))

@@ -66,6 +66,7 @@ scenes! {
     a_voter_that_was_away_for_long_makes_up_for_the_leader: 4,
     a_standby_replaces_a_voter_whose_disk_hangs: 8,
     a_voter_whose_disk_stalls_again_and_again_loses_its_vote: 6,
+    a_voter_whose_disk_keeps_stalling_lets_restarted_wardens_in: 8,
     three_wardens_that_move_one_at_a_time_stay_three_voters: 4,
     a_new_vote_acknowledges_no_entry_before_its_sync: 8,
     a_voter_that_was_replaced_behind_a_cut_enrols_again: 8,

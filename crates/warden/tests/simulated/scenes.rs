@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use futures_util::future::{Either, select};
 use keelring_executor::ms;
 use keelring_protocol::council::{NotRemoved, Report, Request, Unanswered, decode, encode};
 use keelring_warden::{Host, has_its_place, hosted};
@@ -339,6 +340,26 @@ pub async fn a_voter_whose_disk_stalls_again_and_again_loses_its_vote(world: Rc<
     let (_, standings) = world.leader().unwrap();
     assert!(!standings.iter().any(|it| it.votes && it.address == world.address(slow)));
     world.settle(0..4).await;
+}
+
+pub async fn a_voter_whose_disk_keeps_stalling_lets_restarted_wardens_in(world: Rc<World>) {
+    let leader = world.settle(0..3).await;
+    let (slow, restarted) = (others(leader)[0], others(leader)[1]);
+    let stalling = Box::pin(async {
+        for _ in 0..16 {
+            world.hang_disk(slow, ms(6_000));
+            world.sleep(ms(6_500)).await;
+        }
+    });
+    let restarting = Box::pin(async {
+        world.sleep(ms(14_000)).await;
+        restart(&world, [restarted, leader].into_iter().take(1 + world.pick(2)));
+        while [restarted, leader].iter().any(|it| matches!(world.reports()[it], Report::Waits(_))) {
+            world.sleep(ms(50)).await;
+        }
+    });
+    assert!(matches!(select(restarting, stalling).await, Either::Left(_)), "a warden stays out");
+    world.settle(0..3).await;
 }
 
 pub async fn three_wardens_that_move_one_at_a_time_stay_three_voters(world: Rc<World>) {
