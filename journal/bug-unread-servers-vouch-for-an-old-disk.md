@@ -14,7 +14,7 @@ In the second way, one server of three has missed a change, one is blank, and th
 - Waiting also when *every* server that answers is blank. That is a plain power cut from which one server returns late, and the pool would stay blank until an operator came.
 - Going on, and taking a returning server's shelves over. A free that was confirmed meanwhile would be undone.
 
-**What is left.** Old disks still beat a silent server's map if all other servers are blank, or if half of the servers never got the change. Both need a mark of each decision on half of the servers, and a leader that formats without deciding anything else.
+**What is left.** Old disks still beat a silent server's map if all other servers are blank, or if half of the servers never got the change. Both need a mark of each decision on half of the servers, and a leader that formats without deciding anything else. [Those have since replaced these rules](bug-old-disks-forgot-confirmed-decisions.md).
 
 **Cost.** With one server current, one blank and one silent, a cold start now waits even on current disks. It goes on when the silent server answers, even blank, or has `""` in the warden's pool file. It also waits while most nodes' stops cannot be confirmed.
 

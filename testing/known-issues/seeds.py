@@ -91,16 +91,6 @@ def client_joins_every_server_after_a_short_cut() -> None:
     """A hungry client reaches none of 32 servers for 5 s, and then all of them. It must take seats on at most half."""
     require_seed("homes/early-return", 16)
 
-@expected_to_fail(r"a job gets an empty group")
-def forgotten_group_is_lost_without_a_warning() -> None:
-    """A group's only server is lost, and the wardens start on empty disks. The job's next list must say so."""
-    require_seed("groups/old-disks-and-no-share", 2000000000)
-
-@expected_to_fail(r"a job gets an empty group")
-def old_leader_opens_a_share_after_the_survey() -> None:
-    """A leader outlives a cold start on old disks, and lets its client seal. A joiner must get that parcel or an error."""
-    require_seed("groups/leader-outlives-a-cold-start", 2000000000)
-
 @expected_to_fail(r"late_return: a page took .*: Distant")
 def distant_server_misses_the_knocks() -> None:
     """A client that is 40 ms away loses most of 20 servers. It must use one within a second of its return."""

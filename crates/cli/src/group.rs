@@ -1,4 +1,5 @@
-//! `keelring group end` ends a group, and gives its parcels' pages back.
+//! `keelring group end` ends a group, and gives its parcels' pages back. `keelring group accept-loss` ends the
+//! wardens' doubt of new groups.
 
 use std::collections::BTreeSet;
 
@@ -31,9 +32,29 @@ enum GroupAction {
         #[arg(short, long)]
         yes: bool,
     },
+    /// Stop calling new groups partly lost, after the wardens' disks and a server were both lost
+    #[command(
+        after_help = "A job that comes back for a forgotten group then finds it empty, with \
+        no error. Groups that are partly lost already stay so."
+    )]
+    AcceptLoss {
+        #[command(flatten)]
+        pool: PoolFile,
+    },
 }
 
-pub fn run(Args { action: GroupAction::End { pool, name, yes } }: Args) -> Result<()> {
+pub fn run(Args { action }: Args) -> Result<()> {
+    match action {
+        GroupAction::End { pool, name, yes } => end(&pool, name, yes),
+        GroupAction::AcceptLoss { pool } => {
+            admin::accept_loss(&pool.configuration()?.pool)?;
+            say("New groups are whole from now on.");
+            Ok(())
+        }
+    }
+}
+
+fn end(pool: &PoolFile, name: String, yes: bool) -> Result<()> {
     let now = pool.configuration()?;
     let pool = &now.pool;
     let living = admin::groups(pool)?.into_iter().filter(|it| it.label.name == name);

@@ -49,6 +49,19 @@ pub(super) fn examine(pool: &Pool) -> keelring::Result<Report> {
 impl Report {
     /// A member may be running behind a silent server, so only an operator can say that its job is dead.
     fn judge_groups(&mut self, pool: &Pool) {
+        let admin::Troubles { wait, forgotten_loss, .. } =
+            admin::troubles(pool).unwrap_or_default();
+        if let Some(server) = forgotten_loss {
+            let finding = format!(
+                "new groups are partly lost, since server {server} may have had groups that the wardens forgot"
+            );
+            let advice =
+                "run `keelring group accept-loss` once no job will come back for earlier parcels";
+            self.check(false, finding, advice);
+        }
+        if let Some(wait) = wait {
+            return self.check(false, "joins, closes and most changes wait".into(), &wait);
+        }
         let groups = admin::groups(pool).unwrap_or_default();
         let mut kept = groups.iter().filter(|it| it.time_left.is_zero() && !it.shares.is_empty());
         if let Some(first) = kept.next() {

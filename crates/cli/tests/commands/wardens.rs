@@ -162,6 +162,39 @@ fn a_blank_server_lets_no_old_disk_past_a_region_that_it_cannot_confirm() {
     assert!(limits.contains("222"), "{limits}");
 }
 
+#[test]
+fn wardens_that_restart_beside_a_dead_half_say_so_and_let_it_be_removed() {
+    let site = Site::new("tide", 2, &[], Transport::Tcp, 0).unwrap();
+    let file = site.pool_file();
+    let node = |server| {
+        let region = site.region(server);
+        let line = format!("memnode --server {server} --size 8MiB --region {}", region.display());
+        start(command(&file, &line)).0
+    };
+    let (_first, second) = (node(0), node(1));
+    succeeds(&file, "format --seats 16");
+    let warden_line = format!("warden --dir {} --listen 127.0.0.1:0", state(&file).display());
+    let warden = start(command(&file, &warden_line));
+    doctor_says(&file, &["voters up: 1 of 1"]);
+    // The warden's own file keeps the gap that an earlier server of this number has left.
+    let (address, own) = (&site.pool.servers[1], file.with_file_name("warden.toml"));
+    std::fs::copy(&file, &own).unwrap();
+    std::fs::write(&own, std::fs::read_to_string(&file).unwrap().replace(address, "")).unwrap();
+    succeeds(&file, "server drain 1");
+    succeeds(&file, "server remove 1");
+    succeeds(&file, &format!("server add {address} --force"));
+
+    drop((warden, second));
+    let _warden = start(command(&own, &warden_line));
+    doctor_says(&file, &["[1] may have a newer map", "--force --stopped"]);
+    fails(&file, "limit 111", "[1] may have a newer map");
+    _ = command(&file, "server drain 1").output().unwrap();
+    succeeds(&file, "server remove 1 --force --stopped");
+    eventually(|| admin::troubles(&site.pool).ok().filter(|it| it.wait.is_none()));
+    succeeds(&file, "limit 111");
+    succeeds(&file, "group accept-loss");
+}
+
 /// Runs a lone warden for one decision.
 fn set_limit(file: &Path, warden_line: &str, pages: u32) {
     let _warden = start(command(file, warden_line));

@@ -35,6 +35,7 @@ pub use keelring_protocol::admin::{Audit, Format, GroupSnapshot, SeatSnapshot, S
 pub use keelring_protocol::layout::{
     ClientId, Geometry, GroupId, GroupState, SeatState, ServerState,
 };
+pub use keelring_protocol::map::Troubles;
 pub use keelring_protocol::map::groups::GroupRecord;
 use keelring_protocol::map::groups::INDEXES;
 pub use keelring_protocol::map::{Limit, Map as Settings, Revision, Team};
@@ -137,6 +138,16 @@ pub fn upgrade(pool: &Pool, lost: &[usize]) -> Result<protocol::Upgraded> {
 /// The groups that live, as the wardens have them.
 pub fn groups(pool: &Pool) -> Result<Vec<GroupRecord>> {
     configuration::run(pool, async |operator| operator.groups().await)
+}
+
+/// What the wardens' leader needs an operator for.
+pub fn troubles(pool: &Pool) -> Result<Troubles> {
+    configuration::run(pool, async |operator| operator.troubles().await)
+}
+
+/// Ends a [`Troubles::forgotten_loss`], so that later groups are whole.
+pub fn accept_loss(pool: &Pool) -> Result<()> {
+    configuration::run(pool, async |operator| operator.accept_loss().await)
 }
 
 /// Ends a group on all its servers, and waits until its pages are back. A later group of the same name is

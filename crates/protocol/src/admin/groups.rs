@@ -5,8 +5,8 @@ use super::operator::Operator;
 use crate::Fault;
 use crate::base::timing::{PAUSE, RECONNECT};
 use crate::layout::GroupId;
-use crate::map::Request;
-use crate::map::groups::{Closed, Closing, GroupRecord, Records};
+use crate::map::groups::{Change, Closed, Closing, GroupRecord, Records};
+use crate::map::{Command, Request, Troubles};
 
 impl Operator<'_> {
     /// The groups that live.
@@ -16,6 +16,24 @@ impl Operator<'_> {
     /// Fails if the wardens do not answer.
     pub async fn groups(&self) -> Result<Vec<GroupRecord>, ChangeError> {
         Ok(self.call::<Records>(&Request::Describe(None)).await?.groups)
+    }
+
+    /// What the wardens' leader needs an operator for.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the wardens do not answer.
+    pub async fn troubles(&self) -> Result<Troubles, ChangeError> {
+        self.call(&Request::Troubles).await
+    }
+
+    /// Ends a [`Troubles::forgotten_loss`], so that later groups are whole.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the wardens do not answer.
+    pub async fn accept_loss(&self) -> Result<(), ChangeError> {
+        self.commit(Command::Groups(Change::AcceptLoss)).await.map(drop)
     }
 
     /// Ends a group as a close does, and waits until its pages are back. It is harmless to repeat.

@@ -57,8 +57,9 @@ impl Index {
 
 impl Map {
     pub(super) fn sections(&self) -> Vec<Vec<u8>> {
-        let rules =
+        let mut rules =
             encode(&(self.pool_id, self.key_reload, &self.reserved, &self.limits, &self.teams));
+        rules.extend(self.base.iter().flat_map(encode));
         let end = self.servers.last_key_value().map_or(0, |(last, _)| last + 1);
         let servers = (0..end).step_by(SERVERS_IN_A_SECTION).map(|first| {
             encode(&Vec::from_iter(self.servers.range(first..first + SERVERS_IN_A_SECTION)))
@@ -85,7 +86,9 @@ impl Map {
         let ([rules, evictions, shelves, blocks @ ..], true) = (sections, is_whole) else {
             return None;
         };
-        let (pool_id, key_reload, reserved, limits, teams) = decode(rules)?;
+        let ((pool_id, key_reload, reserved, limits, teams), rest) =
+            postcard::take_from_bytes(rules).ok()?;
+        let base = if rest.is_empty() { None } else { Some(decode(rest)?) };
         let ((shelves, silent, bygones), mut servers) = (decode(shelves)?, BTreeMap::new());
         for block in blocks {
             servers.extend(decode::<Vec<(usize, Entry)>>(block)?);
@@ -104,6 +107,7 @@ impl Map {
             silent,
             bygones,
             key_reload,
+            base,
         })
         .filter(Map::is_plausible)
     }

@@ -73,4 +73,6 @@ pub enum Command {
     Ran { server: usize, run: u64, after: Option<u64> },
     /// Names the servers whose copies of pairs are replaced. No other stays covered.
     Silent { servers: BTreeSet<usize> },
+    /// Adopts the pool after a cold start, at which `mark` was the highest on any server that answered.
+    Resume { found: Map, era: u32, mark: u64, is_provisional: bool },
 }

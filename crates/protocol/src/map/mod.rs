@@ -21,6 +21,7 @@
 //! needs `keelring format --force`. If other wardens have adopted the new pool, wardens that start on the old disks
 //! adopt it too.
 
+mod adoption;
 mod codec;
 mod command;
 pub mod groups;
@@ -37,6 +38,7 @@ mod view;
 pub use command::{Command, Order};
 pub(crate) use request::Reply;
 pub use request::Request;
+pub use request::Troubles;
 pub use rules::{EVICTIONS_MAX, LIMITS_MAX, Limit, check_limits};
 pub(crate) use servers::check_rack;
 pub use servers::{ADDRESS_LEN_MAX, FormatRecord, RACK_LEN_MAX, Revision, machine_at};

@@ -24,6 +24,18 @@ pub enum Request {
     Describe(Option<GroupId>),
     /// Ends a group, and gets a `Closed`.
     Close(Closing),
+    /// Gets the [`Troubles`].
+    Troubles,
+}
+
+/// What the wardens' leader needs an operator for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct Troubles {
+    /// The servers for which its decisions wait, and the way out.
+    pub wait: Option<String>,
+    /// A lost server that may have had all of a group which the wardens have forgotten. New groups are partly lost meanwhile.
+    pub forgotten_loss: Option<usize>,
 }
 
 /// The map, or why a command was refused.

@@ -90,6 +90,10 @@ impl Evictions {
         self.clients.contains(&client.0.to_le_bytes())
     }
 
+    pub fn clients(&self) -> impl Iterator<Item = ClientId> {
+        self.clients.iter().map(|bytes| ClientId(u64::from_le_bytes(*bytes)))
+    }
+
     /// How many there have ever been.
     pub fn count(&self) -> u64 {
         self.forgotten.saturating_add(self.clients.len() as u64)

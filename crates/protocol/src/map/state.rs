@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::command::{Command, Order};
 use super::groups::Groups;
 use super::servers::{Entry, Revision, check_rack};
-use super::view::{COMMAND_BITS, Map};
+use super::view::Map;
 use crate::base::timing::LEASE;
 use crate::council::{Replicated, decode};
 use crate::layout::{ClientId, Geometry, ServerState};
@@ -74,6 +74,10 @@ impl Replicated for State {
 
 impl State {
     fn obey(&mut self, command: Command) -> Result<(), String> {
+        let is_allowed = command.may_be_provisional() || matches!(command, Command::Resume { .. });
+        if self.map.is_provisional() && !is_allowed {
+            return Err("the wardens were waiting for a silent server; run this again".into());
+        }
         let (mut next, era_before) = (self.map.clone(), self.era);
         next.revision.0 = next.revision.0.saturating_add(1);
         next.obey(&command)?;
@@ -81,7 +85,7 @@ impl State {
         self.geometries.retain(|&at, _| next.latest_format_id(at) == self.map.latest_format_id(at));
         self.lifetimes.retain(|at, _| self.geometries.contains_key(at));
         match command {
-            Command::Adopt { era, .. } => self.era = Some(era),
+            Command::Adopt { era, .. } | Command::Resume { era, .. } => self.era = Some(era),
             _ if self.era.is_none() => return Err("the wardens have no map yet".into()),
             Command::Add { server, geometry, lifetime, .. }
             | Command::Formatted { server, geometry, lifetime, .. } => {
@@ -92,21 +96,36 @@ impl State {
         }
         let is_orderly = matches!(command, Command::Remove { is_lost: false, .. });
         self.groups.follow(&self.map, &next, is_orderly);
-        if let Command::Adopt { found, .. } = &command
-            && !(self.map.is_fixed() && found.is_fixed())
-        {
-            // Within an era, a share may be opened just after its server's survey.
-            if self.era != era_before {
-                self.groups.demand_proofs(&self.map, &next);
-            }
-            self.groups.start_cold(&next, found.revision > self.map.revision);
-            if found.is_inherited() && (self.map.is_fixed() || self.map.is_foreign_to(found)) {
-                self.groups.begin_to_inherit();
-            }
+        let is_cold = self.era != era_before;
+        match &command {
+            Command::Adopt { found, .. } => self.resume(found, &next, 0, is_cold),
+            Command::Resume { found, mark, .. } => self.resume(found, &next, *mark, is_cold),
+            _ => {}
         }
         self.map = next;
         self.list_bygones();
         Ok(())
+    }
+
+    /// Tells the groups of an adoption, which has `found` one map and makes the `next`.
+    fn resume(&mut self, found: &Map, next: &Map, mark: u64, is_cold: bool) {
+        let State { map, groups, .. } = self;
+        if !(map.is_fixed() && found.is_fixed()) {
+            let has_forgotten = found.rank() > map.rank() || groups.is_behind(mark);
+            // Within an era, a share may be opened just after its server's survey.
+            if is_cold {
+                groups.demand_proofs(map, next);
+            }
+            groups.start_cold(next, mark, has_forgotten);
+            if found.is_inherited() && (map.is_fixed() || map.is_foreign_to(found)) {
+                groups.begin_to_inherit();
+            } else if has_forgotten {
+                next.loss_since(map).into_iter().for_each(|server| groups.doubt_names(server));
+            }
+        }
+        if !next.is_provisional() {
+            groups.note_adoption();
+        }
     }
 
     /// Gives the map the bygone groups, if they fit. No close is confirmed that needs one which the map lacks.
@@ -159,7 +178,10 @@ impl Map {
     fn obey(&mut self, command: &Command) -> Result<(), String> {
         let now = self.revision;
         match *command {
-            Command::Adopt { ref found, era } => self.adopt(found, era),
+            Command::Adopt { ref found, era } => self.adopt(found, era, false),
+            Command::Resume { ref found, era, is_provisional, .. } => {
+                self.adopt(found, era, is_provisional)
+            }
             Command::Annex { ref founded } => {
                 for (&server, Entry { address, format, .. }) in &founded.servers {
                     if self.expect_vacant(server, address).is_ok() {
@@ -233,19 +255,6 @@ impl Map {
             Command::Groups(_) | Command::Ran { .. } => {}
         }
         Ok(())
-    }
-
-    fn adopt(&mut self, found: &Map, era: u32) {
-        let is_newer = self.is_foreign_to(found) || found.revision >= self.revision;
-        let latest = self.revision.max(found.revision);
-        if !self.is_founded() || is_newer && !planted!("wardens-ignore-a-newer-map") {
-            self.clone_from(found);
-        }
-        // A silent server may have a map that we have forgotten, and ours must beat that one.
-        let adoptions = ((latest.0 >> COMMAND_BITS) + 1).max(era.into());
-        if self.is_fixed() || !planted!("adoption-without-a-jump") {
-            self.revision = Revision(adoptions.saturating_mul(1 << COMMAND_BITS));
-        }
     }
 
     fn remove(&mut self, server: usize, drained: Revision, is_lost: bool) -> Result<(), String> {

@@ -188,3 +188,30 @@ fn a_file_adds_no_server_to_a_founded_pool_and_needs_to_list_only_one() {
     let file = ["route:1", "", "c:1"].map(String::from);
     assert_eq!(adopted(&["a:1", "b:1"]).map().addresses(&file), ["route:1", "b:1"]);
 }
+
+#[test]
+fn a_provisional_map_gives_way_to_a_forgotten_one_and_keeps_its_own_changes() {
+    let mut old = adopted(&["a:1", "b:1", "c:1"]);
+    let limit = Command::Limit { pattern: "job".into(), limit: Some(Limit::Pages(5)) };
+    let mut forgotten = old.clone();
+    apply(&mut forgotten, limit.clone()).unwrap();
+    let resume = |found: &Map, is_provisional| Command::Resume {
+        found: found.clone(),
+        era: 1 << 17,
+        mark: 0,
+        is_provisional,
+    };
+    let provisionally = resume(old.map(), true);
+    apply(&mut old, provisionally).unwrap();
+    assert!(apply(&mut old, limit).is_err());
+    remove(&mut old, 2);
+    apply(&mut old, Command::Evict { client: 7 }).unwrap();
+    assert!(!forgotten.map().clone().advance(old.map()));
+
+    let mut provisional = old.map().clone();
+    apply(&mut old, resume(forgotten.map(), false)).unwrap();
+    assert!(provisional.advance(old.map()) && !old.map().is_provisional());
+    assert_eq!(old.map().limit_of("job"), Some(5));
+    assert!(!old.map().lists(2) && old.map().is_evicted(ClientId(7)));
+    assert_eq!(old.groups().forgotten_loss(), Some(2));
+}

@@ -44,6 +44,8 @@ pub struct Map {
     pub(crate) bygones: Bygones,
     /// When clients were last asked to read their keys again. No key is ever stored here.
     pub(super) key_reload: Revision,
+    /// If the map is [provisional](super::adoption), the last revision that was not.
+    pub(super) base: Option<Revision>,
 }
 
 impl Map {
@@ -203,7 +205,7 @@ impl Map {
         } else if self.is_fixed() && other.is_fixed() {
             self.take_later_formats(other)
         } else {
-            let is_later = other.revision > self.revision
+            let is_later = other.rank() > self.rank()
                 || other.revision != self.revision && planted!("older-map-wins");
             if is_later {
                 self.clone_from(other);

@@ -1,12 +1,11 @@
 """docs/wardens.md: `health --warden` and `doctor` show whether the wardens work. The pool carries on without lost data.
 
 Symptom: one server of three is dead, and the pool works on. Then the machine with another server and the lone warden
-reboots, with its disk intact. Two servers of three answer, but for good no job can join, the rebooted server is not
-formatted, and every command that could mend that fails. All the while `health --warden` passes with "leads", and
-`doctor` finds the wardens ok.
+reboots, with its disk intact. Two servers of three answer, but no job can join until the dead server is removed.
+All the while `health --warden` passes with "leads".
 
-Cause: `Leader::awaited` (crates/protocol/src/admin/leader/mod.rs) waits here, as docs/wardens.md says. But
-`Replica::report` says `Leads` before the adoption, so only the warden's log shows the wait and the one way out.
+Cause: crates/protocol/src/admin/leader/adoption.rs waits here, as docs/wardens.md says. But
+`health --warden` does not ask for `admin::troubles`. `doctor` does, and the commands that it advises work.
 
 It holds if a job can join, or if `health --warden` admits the wait. --control leaves server 2 running.
 """

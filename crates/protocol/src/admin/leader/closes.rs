@@ -1,20 +1,18 @@
 //! Closing a group. A close is confirmed only when it would outlast the wardens' disks:
 //!
 //! - The group's shares are empty, and no longer live.
-//! - A server has a map that lists the earlier groups of its name as bygone.
-//! - That server's *close word* has a serial from after the close. Wardens that find a higher one than they
-//!   remember know that they have forgotten something.
+//! - Half of the servers have its [mark](super::marks), and a map that lists the earlier groups of its name as bygone.
 
 use super::Leader;
 use super::groups::PATIENCE;
 use crate::base::timing::PAUSE;
 use crate::council::Deposed;
-use crate::map::groups::{Change, Closed, Closing, Groups};
+use crate::map::groups::{Change, Closed, Closing};
 use crate::planted;
 
 impl Leader {
     pub(super) async fn close(&self, mut closing: Closing) -> Result<Closed, Deposed> {
-        self.await_surveys().await;
+        self.await_rebuilding().await?;
         if closing.founding != self.map().founding && !planted!("close-reaches-a-later-pool") {
             closing.name.clear();
         }
@@ -22,10 +20,10 @@ impl Leader {
         // A survey that ends later may find another namesake.
         let unsurveyed = self.read_groups(|it| it.unsurveyed().clone());
         // A crash after this leaves the shares to the next leader.
-        match self.read_groups(|it| it.is_open(&closing)) {
-            true => self.change_groups(Change::Close(closing.clone())).await?,
-            false => self.leadership.confirm().await?,
+        if self.read_groups(|it| it.is_open(&closing)) {
+            self.change_groups(Change::Close(closing.clone())).await?;
         }
+        let due = self.mark_of_groups();
         let look = || {
             let mut remains = Vec::new();
             for id in [closing.group, closing.group.ghost()] {
@@ -48,21 +46,14 @@ impl Leader {
             self.read_groups(|it| silent.extend(it.unsurveyed()));
             Closed { working, silent }
         };
-        let serial = self.read_groups(Groups::serial);
-        let is_noted = || {
-            let posts = self.posts.borrow();
-            let lacking = posts.values().filter(|it| it.noted.get() < serial);
-            lacking.inspect(|it| it.closes.notify()).count() < posts.len()
-        };
         look().working.iter().filter_map(|&at| self.post(at)).for_each(|post| post.work.notify());
-        self.wait(PATIENCE, || is_noted() && look().working.is_empty()).await;
-        let mut closed = look();
-        if closed.working.is_empty() && closed.silent.is_empty() {
-            self.wait(PAUSE / 2, is_noted).await;
-            if !is_noted() {
-                closed.silent.extend(self.map().members());
-            }
+        let is_marked = || self.unmarked(due).is_empty();
+        self.wait(PAUSE / 2, is_marked).await;
+        self.leadership.confirm().await?;
+        if !is_marked() {
+            return Ok(Closed { working: Vec::new(), silent: self.unmarked(due) });
         }
-        Ok(closed)
+        self.wait(PATIENCE, || look().working.is_empty()).await;
+        Ok(look())
     }
 }

@@ -32,7 +32,12 @@ impl Leader {
     }
 
     pub(super) async fn change_groups(&self, change: Change) -> Result<(), Deposed> {
-        self.leadership.commit(Order { nonce: 0, command: Command::Groups(change) }).await.map(drop)
+        let before = self.read_groups(Groups::decided);
+        _ = self.leadership.commit(Order { nonce: 0, command: Command::Groups(change) }).await?;
+        if self.read_groups(Groups::decided) != before {
+            self.posts.borrow().values().for_each(|post| post.unmarked.notify());
+        }
+        Ok(())
     }
 
     pub(super) fn post(&self, server: usize) -> Option<Rc<Post>> {
@@ -48,10 +53,16 @@ impl Leader {
         }
     }
 
-    /// Gives the servers that answer the time to show what the wardens have forgotten.
+    /// Gives the servers that answer the time to show their shares.
     pub(super) async fn await_surveys(&self) {
         let patience = self.adopted_at.get() + PAUSE - self.now();
         self.wait(patience, || self.read_groups(|groups| groups.unsurveyed().is_empty())).await;
+    }
+
+    /// The same, but fails while the wardens may have forgotten any group.
+    pub(super) async fn await_rebuilding(&self) -> Result<(), Deposed> {
+        self.await_surveys().await;
+        if self.read_groups(Groups::is_rebuilding) { Err(Deposed) } else { Ok(()) }
     }
 
     /// Commits who is present, how much time has passed and what teams hold, until the warden is deposed.
@@ -87,17 +98,21 @@ impl Leader {
         let (id, homes) = (attendance.client, attendance.homes.iter().copied());
         let homes = homes.filter(|&server| server < SERVERS_MAX).collect();
         let seen_on = self.presence.borrow_mut().hear((id, attendance.call), homes, self.now());
-        self.await_surveys().await;
+        self.await_rebuilding().await?;
         if attendance.joins.iter().any(|(name, _)| self.read_groups(|it| it.may_yet_inherit(name)))
         {
             return Err(Deposed);
         }
-        if self
-            .read_groups(|it| it.clients().get(&id).is_none_or(|it| it.ticket < attendance.ticket))
-        {
+        let is_new = self
+            .read_groups(|it| it.clients().get(&id).is_none_or(|it| it.ticket < attendance.ticket));
+        if is_new {
             let (attendance, random) = (attendance.clone(), self.around.runtime.random(u64::MAX));
             self.change_groups(Change::Attend { attendance, random }).await?;
-        } else {
+        }
+        let due = self.mark_of_groups();
+        if !attendance.joins.is_empty() && !self.unmarked(due).is_empty() {
+            self.secure(due).await?;
+        } else if !is_new {
             self.leadership.confirm().await?;
         }
         self.read_groups(|groups| {
@@ -130,15 +145,11 @@ impl Leader {
         copies: Copies,
     ) -> Result<Entered, Deposed> {
         let is_surveyed = || self.read_groups(|it| !it.unsurveyed().contains(&server));
-        // Only a commit keeps a later survey from ending such a group.
-        let is_unproven = || self.read_groups(|it| it.is_unproven(group));
-        if is_unproven() {
-            self.await_surveys().await;
+        if self.read_groups(Groups::is_rebuilding) {
+            self.await_rebuilding().await?;
         }
-        let share =
-            |it: &Group| self.share(it, server).filter(|it| it.takes(copies) && !is_unproven());
-        let place =
-            || self.read_groups(|it| it.get(group).filter(|_| !it.may_be_closed(group)).map(share));
+        let share = |it: &Group| self.share(it, server).filter(|it| it.takes(copies));
+        let place = || self.read_groups(|it| it.get(group).map(share));
         self.wait(PATIENCE, || self.post(server).is_some() && is_surveyed()).await;
         let post = self.post(server).filter(|_| is_surveyed());
         match (&post, place()) {
@@ -205,7 +216,15 @@ impl Leader {
         let has_place = |it: &&Group| it.shares.get(&conn.server) == Some(&place);
         if seen.word.is(group, GroupState::Live) {
             return Ok(opening.from == opening.to || conn.cas_all(&[opening]).await? == 1);
-        } else if !planted!("deposed-leader-opens") {
+        }
+        // A cold start fences only the places that are in use.
+        while conn.groups_used() <= place.into() {
+            let mut work = WorkList::labelled("share.open");
+            work.cas(layout.groups_used(), conn.groups_used().into(), u64::from(place) + 1);
+            work.fence();
+            conn.post_and_read_counters(work).await?;
+        }
+        if !planted!("deposed-leader-opens") {
             self.leadership.confirm().await?;
         }
         let label =
@@ -214,12 +233,6 @@ impl Leader {
             conn.sleep(RECONNECT).await;
             return Ok(false);
         };
-        while conn.groups_used() <= place.into() {
-            let mut work = WorkList::labelled("share.open");
-            work.cas(layout.groups_used(), conn.groups_used().into(), u64::from(place) + 1);
-            work.fence();
-            conn.post_and_read_counters(work).await?;
-        }
         let mut work = WorkList::labelled("share.open");
         write_label(conn, &mut work, (group, place), &label);
         if seen.count != 0 {

@@ -1,7 +1,7 @@
 //! What the leader does for the groups on one server: it reads the seats, surveys the shares after a cold
 //! start, and frees the parts of groups that have ended.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -19,9 +19,9 @@ use crate::client::parcels::{
 };
 use crate::connection::steps;
 use crate::council::Deposed;
-use crate::layout::{GroupId, GroupState, Layout};
+use crate::layout::{GroupId, GroupState};
 use crate::map::groups::{Change, Found, Groups, Survey};
-use crate::{Connection, Fault, Instant, map, planted};
+use crate::{Connection, Fault, Instant, planted};
 
 /// How often the leader checks a server's shares. A deposed leader's late WRITE can spoil a label, and
 /// memory that has gone back unnoticed can bring a share back.
@@ -37,10 +37,8 @@ pub(super) struct Post {
     /// The places, as last read. They are read only while a limit is set.
     pub places: RefCell<Vec<Place>>,
     pub recounts: Recounts,
-    /// Is notified when a close waits to be noted here.
-    pub closes: Notify,
-    /// The serial up to which closes have been.
-    pub noted: Cell<u64>,
+    /// Is notified when a decision waits for its mark here.
+    pub unmarked: Notify,
 }
 
 /// Takes a post off the leader's list when its session ends.
@@ -60,20 +58,19 @@ impl From<Deposed> for Fault {
 }
 
 impl Leader {
-    /// Runs until the session fails. It posts nothing while the pool has no group and no team.
+    /// Runs until the session fails. It posts only marks while the pool has no group and no team.
     pub(super) async fn serve_groups(&self, conn: &Rc<Connection>) -> Result<Infallible, Fault> {
-        while self.expect_current(conn).is_err() || !conn.has_caught_up() {
+        while self.expect_current(conn).is_err() || !conn.has_caught_up() || !self.has_adopted() {
             conn.sleep(RECONNECT).await;
         }
-        let (work, emptied, places, recounts, closes, noted) = Default::default();
-        let post =
-            Rc::new(Post { conn: conn.clone(), work, emptied, places, recounts, closes, noted });
+        let (work, emptied, places, recounts, unmarked) = Default::default();
+        let post = Rc::new(Post { conn: conn.clone(), work, emptied, places, recounts, unmarked });
         self.posts.borrow_mut().insert(conn.server, post.clone());
         let _posted = Posted(self, &post);
         try_join4(
             self.scan(&post),
             self.collect(&post),
-            self.note_closes(&post),
+            self.keep_mark(&post),
             post.recounts.run(conn),
         )
         .await
@@ -136,32 +133,6 @@ impl Leader {
         Ok(())
     }
 
-    /// Leaves the [traces of closes](super::closes) on the server.
-    async fn note_closes(
-        &self,
-        Post { conn, closes, noted, .. }: &Post,
-    ) -> Result<Infallible, Fault> {
-        let mut word = 0;
-        loop {
-            closes.notified().await;
-            if self.read_groups(|it| !it.unsurveyed().is_empty()) {
-                continue;
-            }
-            self.expect_current(conn)?;
-            let (serial, map) = (self.read_groups(Groups::serial), self.map());
-            if !map.bygones.is_empty() && !planted!("close-outruns-its-map") {
-                map::publish(conn, &map).await?;
-            }
-            while word < serial {
-                let mut work = WorkList::labelled("close.note");
-                let found = work.cas(Layout::CLOSE_WORD, word, serial);
-                let found = conn.post(work).await?.word(found);
-                word = if found == word { serial } else { found };
-            }
-            noted.set(serial);
-        }
-    }
-
     async fn collect(&self, Post { conn, work, emptied, .. }: &Post) -> Result<Infallible, Fault> {
         let (server, mut ender, mut checked) =
             (conn.server, Ender::default(), (0, Instant::default()));
@@ -176,7 +147,10 @@ impl Leader {
             self.expect_current(conn)?;
             let ended = Vec::from_iter(self.leadership.state().groups().ended_on(server));
             let mut pause = PERIOD;
-            if !ended.is_empty() {
+            let due = self.mark_of_groups();
+            let may_act = || ended.is_empty() || self.unmarked(due).is_empty();
+            self.wait(PERIOD, may_act).await;
+            if !ended.is_empty() && may_act() {
                 let progress = ender.round(conn, &ended).await?;
                 let reached = |least| {
                     let shares = ended.iter().zip(&progress);
@@ -201,6 +175,17 @@ impl Leader {
     async fn survey(&self, conn: &Connection) -> Result<(), Fault> {
         let (server, format_id) = (conn.server, conn.layout.format_id);
         let was_unsurveyed = self.read_groups(|groups| groups.unsurveyed().contains(&server));
+        if was_unsurveyed && !planted!("free-place-is-not-fenced") {
+            // A forgotten leader may be about to open one. Whichever CAS wins, the next READ shows the last word.
+            let mut free = read_places(conn).await?;
+            free.retain(|at| {
+                at.word.state == GroupState::Free && conn.groups_used() > at.number.into()
+            });
+            let fence = |at: &Place| {
+                at.change(conn, "share.open", at.word.becoming(at.word.group, GroupState::Free))
+            };
+            conn.cas_all(&Vec::from_iter(free.iter().map(fence))).await?;
+        }
         let places = read_places(conn).await?;
         let all = places.iter().zip(read_labels(conn, &places).await?);
         let all =
@@ -210,8 +195,7 @@ impl Leader {
         if was_unsurveyed || !found.is_empty() && !planted!("stray-share-stays") {
             let live = places.iter().filter(|at| at.word.state == GroupState::Live);
             let proven = live.map(|at| at.word.group).collect();
-            let close_word = conn.read_words(steps::GROUP_READ, Layout::CLOSE_WORD, 1).await?[0];
-            let survey = Survey { server, format_id, found, proven, close_word };
+            let survey = Survey { server, format_id, found, proven };
             self.change_groups(Change::Survey(survey)).await?;
         }
         self.note_repairs(server, &places).await?;

@@ -274,7 +274,10 @@ impl Remote for Sessions {
     /// another server hinders nothing there.
     async fn expect_current(&self, denial: &Denial) -> Result<(), Failure> {
         let &Denial { server, format_id, ref sources, ref premise } = denial;
-        if format_id.is_none() && !self.known.has(server) {
+        if self.settings().is_provisional() && !crate::planted!("provisional-map-denies") {
+            // A silent server may know that the parcel has moved.
+            return Err(self.refusal(server));
+        } else if format_id.is_none() && !self.known.has(server) {
             // Every server was asked.
             return premise.expect_in(&self.shelves());
         }

@@ -40,19 +40,23 @@ pub enum Change {
     Uncover { server: usize },
     /// Ends a group, and takes its name from all earlier ones.
     Close(Closing),
+    /// An operator states that no job waits for a group which was both forgotten and lost.
+    AcceptLoss,
 }
 
 impl Groups {
     /// No keep time is shorter than `lease`, which is the longest that a server of the pool has.
     pub(in crate::map) fn apply(&mut self, change: Change, map: &Map, lease: Duration) {
         self.serial += 1;
+        // After a cold start, members say who they are, and keep times begin anew.
+        let is_passing = matches!(change, Change::Tick(_) | Change::Attend { .. });
+        let before = (self.living.len(), self.relabelled);
         let has_format = |server, id| map.lists(server) && map.latest_format_id(server) == Some(id);
         match change {
             Change::Attend { attendance, random } => self.attend(attendance, random, lease),
             Change::Enter { group, server, format_id, places, copies }
-                if has_format(server, format_id) && !self.may_be_closed(group) =>
+                if has_format(server, format_id) =>
             {
-                self.unproven.remove(&group);
                 self.enter(group, server, places);
                 let group =
                     self.living.get_mut(&group).filter(|it| it.shares.contains_key(&server));
@@ -85,8 +89,12 @@ impl Groups {
                         .and_modify(|it| it.exposure.mend(&(&silent & &map.silent)));
                 }
             }
+            Change::AcceptLoss => self.forgotten_loss = None,
             Change::Uncover { server } => self.uncover(server),
             Change::Enter { .. } | Change::Survey(_) | Change::Mended { .. } => {}
+        }
+        if !is_passing || before != (self.living.len(), self.relabelled) {
+            self.decided = self.serial;
         }
     }
 
@@ -161,6 +169,8 @@ impl Groups {
         let bygone = self.shadowed_as(&label.name).filter(|_| !planted!("bygone-group-is-no-loss"));
         let lost_on =
             lost_on.or(bygone.flat_map(|it| self.living[&it].shares.keys()).next().copied());
+        let forgotten = self.forgotten_loss.as_ref().filter(|it| !it.1.contains(&label.name));
+        let lost_on = lost_on.or(forgotten.map(|it| it.0));
         let (members, shares, exposure) = Default::default();
         let group = Group { label, members, shares, lost_on, exposure, left };
         self.living.insert(id, group);

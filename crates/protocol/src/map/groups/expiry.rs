@@ -44,7 +44,8 @@ impl Groups {
         let &Tick { seen, elapsed, ref absent, ref back, holders } = tick;
         self.holders_seen = holders;
         self.lengthen_keep_times(lease);
-        let elapsed = if self.inherited.is_some() { Duration::ZERO } else { elapsed };
+        let stands_still = self.inherited.is_some() || self.is_rebuilding();
+        let elapsed = if stands_still { Duration::ZERO } else { elapsed };
         let spared = self.grace.min(millis(elapsed));
         self.grace -= spared;
         self.clock += millis(elapsed) - spared;

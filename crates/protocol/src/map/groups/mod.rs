@@ -58,8 +58,8 @@ pub struct Groups {
     /// The servers whose shares nobody has read since the last cold start, and the serial of that.
     unsurveyed: BTreeSet<usize>,
     started_at: u64,
-    /// The last serial that the disks had then, and whether a server has shown them to be old.
-    remembered: u64,
+    /// The serial of the last change that must outlast the disks, and whether a server has shown those to be old.
+    decided: u64,
     has_forgotten: bool,
     /// The groups on those disks of which no live share has been found yet, and whether a loss could explain that.
     unproven: BTreeMap<GroupId, bool>,
@@ -76,6 +76,8 @@ pub struct Groups {
     relabelled: u64,
     /// Counts the times that a server may have got copies which an earlier survey has missed.
     pub(crate) uncoverings: u64,
+    /// A lost server that may have had all of a forgotten group, and the names that have been closed since.
+    forgotten_loss: Option<(usize, BTreeSet<String>)>,
 }
 
 /// A group that lives.
@@ -172,6 +174,10 @@ impl Groups {
 
     pub(crate) fn serial(&self) -> u64 {
         self.serial
+    }
+
+    pub(crate) fn decided(&self) -> u64 {
+        self.decided
     }
 
     pub(crate) fn holders_seen(&self) -> u64 {

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Groups, INDEXES};
+use super::{GROUPS_MAX, Groups, INDEXES};
 use crate::layout::{Bygones, GroupId, Label};
 use crate::planted;
 
@@ -93,6 +93,10 @@ impl Groups {
     pub(super) fn close(&mut self, closing: &Closing) {
         for id in self.outdated_by(closing) {
             self.make_bygone(id, self.get(id).is_none());
+        }
+        if let Some((_, closed)) = self.forgotten_loss.as_mut().filter(|it| it.1.len() < GROUPS_MAX)
+        {
+            closed.insert(closing.name.clone());
         }
         self.end(closing.group);
     }

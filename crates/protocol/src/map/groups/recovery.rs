@@ -1,10 +1,12 @@
 //! What becomes of groups when a server loses its memory, or the wardens may have lost theirs.
 //!
 //! After a cold start, the wardens' disks may be old or empty. Each server is then *unsurveyed* until the
-//! leader has read its shares, and no list is given meanwhile. A share that the wardens do not know proves
-//! that they have forgotten something. They take it in, and flag every group as partly lost. So they do if
-//! a server has a later map or close word. A group of theirs that has no live share may then have been closed, so it ends.
-//! If it may have lost its shares instead, an empty group that is partly lost takes its name.
+//! leader has read its shares, and no list is given meanwhile. The wardens take in any share that they do not know, and
+//! then flag every group as partly lost. So they do if a server has a later map or mark. Any group may then have been
+//! made or closed, so they *rebuild*: nobody joins, enters or closes a group until every server is surveyed or lost.
+//! A group of theirs that has no live share may have been closed, so it ends. If it may have lost its shares
+//! instead, an empty group that is partly lost takes its name. If a server was lost too, a group of any name may
+//! have lain there. Each new group is then partly lost, until its name is closed or an operator accepts the loss.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -25,6 +27,9 @@ const LONG_GRACE: Duration = Duration::from_secs(30);
 /// The keep time of a group whose label is damaged too.
 const UNKNOWN_KEEP: Duration = Duration::from_secs(3600);
 
+/// A serial from a server counts modulo this, so that garbage leaves room above it.
+const SERIALS: u64 = 1 << 62;
+
 /// A place whose word is not what the wardens have on record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Found {
@@ -44,7 +49,6 @@ pub struct Survey {
     pub(crate) found: Vec<Found>,
     /// The groups that have live shares there.
     pub(crate) proven: Vec<GroupId>,
-    pub(crate) close_word: u64,
 }
 
 impl Groups {
@@ -63,6 +67,9 @@ impl Groups {
                 self.unsurveyed.remove(&server) && !planted!("unsurveyed-server-had-nothing");
             if was_unsurveyed && self.inherited.is_some() {
                 self.doubt_all(server);
+            }
+            if was_unsurveyed && self.has_forgotten && !is_orderly {
+                self.doubt_names(server);
             }
             for (id, group) in &mut self.living {
                 let is_unknown = was_unsurveyed && group.label.born <= self.started_at;
@@ -98,11 +105,8 @@ impl Groups {
     }
 
     /// Hears that the wardens have adopted a pool that has had wardens before.
-    pub(in crate::map) fn start_cold(&mut self, map: &Map, has_forgotten: bool) {
-        // No close word is written until every server has been surveyed.
-        if self.unsurveyed.is_empty() {
-            self.remembered = self.serial;
-        }
+    pub(in crate::map) fn start_cold(&mut self, map: &Map, mark: u64, has_forgotten: bool) {
+        self.outdo(mark);
         self.outdo(map.revision().0);
         (self.started_at, self.grace) = (self.serial, self.grace.max(millis(GRACE)));
         // A member may have come and gone since these disks were written, and have left no trace on a server.
@@ -118,6 +122,37 @@ impl Groups {
         }
     }
 
+    /// Hears that no server is awaited any more. This counts as a decision, so that no mark is zero.
+    pub(in crate::map) fn note_adoption(&mut self) {
+        self.serial += 1;
+        self.decided = self.serial;
+        if !self.has_forgotten {
+            self.unproven.clear();
+        }
+    }
+
+    /// Whether a server's mark, or anything before, has shown that the wardens have forgotten something.
+    pub(crate) fn is_behind(&self, mark: u64) -> bool {
+        self.has_forgotten && self.inherited.is_none()
+            || mark % SERIALS > self.decided && !planted!("close-leaves-no-trace")
+    }
+
+    /// Whether a server that is yet to be surveyed may have any group, or show that it has ended.
+    pub(crate) fn is_rebuilding(&self) -> bool {
+        self.is_behind(0) && !planted!("join-beside-a-forgotten-group")
+    }
+
+    /// Hears that a server is lost, whose groups the wardens may have forgotten.
+    pub(in crate::map) fn doubt_names(&mut self, server: usize) {
+        if !planted!("forgotten-group-passes-for-new") {
+            self.forgotten_loss = Some((server, BTreeSet::new()));
+        }
+    }
+
+    pub(crate) fn forgotten_loss(&self) -> Option<usize> {
+        self.forgotten_loss.as_ref().map(|it| it.0)
+    }
+
     /// Hears that the groups come from disks, which had the map from `before`.
     pub(in crate::map) fn demand_proofs(&mut self, before: &Map, after: &Map) {
         let memory = |map: &Map, at| (map.lists(at), map.latest_format_id(at));
@@ -126,19 +161,9 @@ impl Groups {
         self.unproven = groups.map(|(id, it)| (id, has_changed || it.lost_on.is_some())).collect();
     }
 
-    /// Makes all later serials higher than one that a server has. Garbage must leave room above it.
+    /// Makes all later serials higher than one that a server has.
     fn outdo(&mut self, serial: u64) {
-        self.serial = self.serial.max(serial % (1 << 62));
-    }
-
-    /// Whether a group is known only from disks that may be old.
-    pub(crate) fn is_unproven(&self, id: GroupId) -> bool {
-        self.unproven.contains_key(&id)
-    }
-
-    /// Whether those disks are old. The group gets no parcel then, since a later job may have joined it.
-    pub(crate) fn may_be_closed(&self, id: GroupId) -> bool {
-        self.has_forgotten && self.is_unproven(id) && !planted!("doubtful-group-seals")
+        self.serial = self.serial.max(serial % SERIALS);
     }
 
     /// Draws the conclusions, once no server is left to be surveyed.
@@ -184,7 +209,7 @@ impl Groups {
             || self.get(word.group).is_some_and(is_behind)
     }
 
-    pub(super) fn survey(&mut self, Survey { server, mut found, proven, close_word, .. }: Survey) {
+    pub(super) fn survey(&mut self, Survey { server, mut found, proven, .. }: Survey) {
         proven.iter().for_each(|id| _ = self.unproven.remove(id));
         found.retain(|it| self.is_news(server, it));
         let is_cold = self.unsurveyed.remove(&server);
@@ -215,13 +240,10 @@ impl Groups {
                 self.end(id);
             }
         }
-        let missed_a_close =
-            is_cold && close_word > self.remembered && !planted!("close-leaves-no-trace");
-        self.outdo(close_word);
-        if !self.inherit(&found, is_cold) && !found.is_empty() || missed_a_close {
+        if !self.inherit(&found, is_cold) && !found.is_empty() {
             // Later on it is the server that has gone back in time, and no member is forgotten.
             if is_cold {
-                (self.grace, self.has_forgotten) = (millis(LONG_GRACE), true);
+                self.grace = millis(LONG_GRACE);
             }
             self.doubt_all(server);
         }

@@ -33,7 +33,8 @@ pub(super) fn fold(saved: Option<&[u8]>, commands: &[Vec<u8>]) -> Option<Vec<u8>
 fn convert(state: &State) -> Vec<u8> {
     let State { map, groups, geometries, runs, era, done } = state;
     let lifetimes = BTreeMap::<usize, keelring_verbs::Lifetime>::new();
-    encode(&(map, convert_groups(groups), geometries, runs, era, done, lifetimes))
+    let base = None::<super::Revision>;
+    encode(&((map, base), convert_groups(groups), geometries, runs, era, done, lifetimes))
 }
 
 /// Leaves out the clients' homes, and the keep times of single shares. The start that follows begins each group's anew.
@@ -46,10 +47,10 @@ fn convert_groups(old: &Groups) -> impl Serialize {
             .iter()
             .map(|(id, it)| (id, (it.ticket, &it.groups, it.absent_since, it.heard_at))),
     );
-    let holders_seen = 0u64;
+    let (holders_seen, forgotten_loss) = (0u64, None::<()>);
     (
         (living, &old.names, &old.shadowed, &old.remnants, &old.bygones, clients, &old.servers),
-        (&old.unsurveyed, old.started_at, old.remembered, old.has_forgotten, &old.unproven),
+        (&old.unsurveyed, old.started_at, old.serial, old.has_forgotten, &old.unproven),
         (
             &old.inherited,
             holders_seen,
@@ -58,6 +59,7 @@ fn convert_groups(old: &Groups) -> impl Serialize {
             old.serial,
             old.relabelled,
             old.uncoverings,
+            forgotten_loss,
         ),
     )
 }

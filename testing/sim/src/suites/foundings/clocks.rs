@@ -62,7 +62,12 @@ pub(super) async fn lose_the_majority_after_the_read(pool: &[Rc<World>], kept: u
         let it = Operator { wardens, clock: it.clock + DAY, ..*it };
         it.set_limit("*", Some(Limit::Pages(1))).await
     });
-    first.outcome().await.expect("the wardens have their majority");
+    if first.outcome().await.is_ok() != (step > 0 || 2 * kept >= pool.len()) {
+        world.fail(
+            "guessed",
+            "a limit must be confirmed just if half of the servers have it".into(),
+        );
+    }
     world.executor.sleep_until(pool[kept].node.away.until()).await;
     pause(world);
     let later = async |it: &Operator| it.set_limit("*", Some(Limit::Pages(2))).await;

@@ -21,6 +21,7 @@ use crate::base::rng::Rng;
 use crate::{Outcome, fabric};
 
 scene!("foundings/old-disks", 0..40, |seed, traced| play(seed, traced, restart_on_old_disks));
+scene!("foundings/lonely-map", 0..4, |seed, traced| play(seed, traced, forget_a_lonely_map));
 scene!("foundings/blank-witness", 0..4, |seed, traced| play(seed, traced, restart_beside_a_blank));
 scene!("foundings/half-a-removal", 0..12, |seed, traced| play(seed, traced, hold_a_removal_up));
 scene!("foundings/half-a-format", 0..24, |seed, traced| play(seed, traced, hold_a_format_up));
@@ -100,6 +101,18 @@ async fn restart_on_old_disks(pool: &[Rc<World>], seed: u64) {
     wardens::restart_with(world, disks, ms(0));
     set_limit(pool, "later").await;
     expect_limits(pool, &[kept, &["later"]].concat()).await;
+}
+
+/// Only server 2 has the newest map, and is silent when the wardens start on empty disks.
+async fn forget_a_lonely_map(pool: &[Rc<World>], _: u64) {
+    pool[..2].iter().for_each(|world| pause(world));
+    expect_failure(pool, async |it: &Operator| it.set_limit("a", Some(Limit::Pages(5))).await)
+        .await;
+    wardens::kill(&pool[0], FOR_GOOD);
+    pool[0].sleep(ms(60_000)).await;
+    pause(&pool[2]);
+    wardens::restart_with(&pool[0], State::default(), ms(0));
+    expect_limits(pool, &["a"]).await;
 }
 
 /// The wardens start while server 1 is blank, and server 2 is silent.

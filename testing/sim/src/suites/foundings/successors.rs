@@ -132,6 +132,8 @@ async fn add_unheard(pool: &[Rc<World>], paused: &'static [usize]) -> Vec<u8> {
 
 /// Only server 1 knows that it has joined, and it falls silent.
 async fn ask_for_a_reserved_number(pool: &[Rc<World>]) {
+    // A new group needs half of the servers.
+    seal_on(pool, &[0]).await;
     add_unheard(pool, &[0, 2]).await;
     let parcel = seal_by(&Client::start_on(pool, Policy::PLAIN), pool, &[1]).await;
     wardens::kill(&pool[1], FOR_GOOD);

@@ -44,12 +44,12 @@ play!("groups/close-from-an-earlier-pool", "steady, [1 server: let S 0|2 servers
     blank $S 100ms; wipe $S; wait 25s; b start; b join 1h; [wait 0s|b seal 0]; a may close; c start; c join 1h; b seal 0; c list");
 
 // A group's only servers are lost, before or after the wardens' disks go back. Its job joins again, and must be told.
-// From the large seed on, those disks are older than the group, which is a known issue.
-scene!("groups/old-disks-and-no-share", 0..36, |seed, traced| {
+// From seed 36 on, those disks are older than the group.
+scene!("groups/old-disks-and-no-share", 0..72, |seed, traced| {
     let text = "3 servers, steady: [a join 1h; wardens saved; a $P; $L|a join 1h; a $P; wardens saved; $L|a join 1h; a $P; $L; wardens saved];
         b:other join 1h; b:other close; [wait 0s|a exit]; wait 4s; $D; wardens restored 1s; wait 3s; $E; wait 8s; c start";
     let text = variant(text, seed);
-    let text = if seed < 2_000_000_000 { text } else { text.replace("wardens saved", "") };
+    let text = if seed < 36 { text } else { text.replace("wardens saved", "") };
     let (seal, lost) = [("seal 0", "0"), ("pair 0,1", "0,1")][seed as usize / 6 % 2];
     let [early, down, late] = match seed / 12 % 3 {
         0 => ["wipe $S", "", ""],
@@ -61,8 +61,22 @@ scene!("groups/old-disks-and-no-share", 0..36, |seed, traced| {
     perform(text + "; risky", seed, traced, false, async |stage| rejoin(stage).await)
 });
 
+// A group whose close has failed comes back beside its successor. That one's close must not hide it.
+scene!("groups/join-beside-a-bygone", 0..2, |seed, traced| {
+    let text = "3 servers, steady: a join 1h; a seal 1; down 1 20s; a cannot close; a exit; b join 1h; b seal 0; wait 4s;
+        wardens restored 1s; wait 20s; b close; c start";
+    perform(text.into(), seed, traced, false, async |stage| rejoin(stage).await)
+});
+
+// A forgotten group's job comes back before its blank server is formatted.
+scene!("groups/join-before-the-format", 0..2, |seed, traced| {
+    let text = "3 servers, steady: wait 2s; wardens saved; a join 1h; a seal 1; a exit; wait 4s; blank 1 100ms;
+        wardens restored 1s; wait 3s; c start; c may within 3s join 1h; wait 30s; risky";
+    perform(text.into(), seed, traced, false, async |stage| rejoin(stage).await)
+});
+
 // A join reaches wardens that have forgotten the group, while its only server is silent. It may be a late duplicate
-// of the first join. The job then has two groups. Both must say so, and the first must keep its parcel.
+// of the first join. The group must say that it was forgotten, and must keep its parcel.
 scene!("groups/join-before-the-survey", 0..100, |seed, traced| {
     let text =
         "2 servers: wardens saved; a join 1h; a seal 0; down 0 6s; wardens restored 0s; lapsing;
@@ -77,9 +91,9 @@ scene!("groups/join-before-the-survey", 0..100, |seed, traced| {
     })
 });
 
-// A leader sleeps as it opens a group's first share, while the others start on old disks. From the large seed on
-// it wakes, and its client seals a parcel of which they know nothing. That is a known issue.
-scene!("groups/leader-outlives-a-cold-start", 0..4, |seed, traced| {
+// A leader sleeps as it opens a group's first share, while the others start on old disks. From seed 4 on
+// it wakes, and its client must seal no parcel of which they know nothing.
+scene!("groups/leader-outlives-a-cold-start", 0..28, |seed, traced| {
     perform(
         "2 servers: a join 1h; b:other join 1h; c start".into(),
         seed,
@@ -87,9 +101,9 @@ scene!("groups/leader-outlives-a-cold-start", 0..4, |seed, traced| {
         false,
         async move |stage| {
             let (world, disks) = (stage.world(), stage.world().council.state.borrow().clone());
-            stage.play("b:other close; wait 4s; a grab 0; lapsing; & at verb leader 0 0 pause 900ms share; & a may seal; wait 100ms").await;
-            let sleepers =
-                if seed < 2_000_000_000 { Vec::new() } else { world.council.leaders.take() };
+            let verb = (seed / 4).saturating_sub(1);
+            stage.play(&format!("b:other close; wait 4s; a grab 0; lapsing; & at verb leader 0 {verb} pause 900ms share; & a may seal; wait 100ms")).await;
+            let sleepers = if seed < 4 { Vec::new() } else { world.council.leaders.take() };
             stage.play("wardens restored 0s").await;
             world.council.state.replace(disks);
             world.council.leaders.borrow_mut().extend(sleepers);

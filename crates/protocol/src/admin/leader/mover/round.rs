@@ -278,7 +278,7 @@ impl Mover<'_> {
     ) -> Result<BTreeSet<usize>, Deposed> {
         let leader = self.leader;
         let order = Order { nonce: leader.around.runtime.random(u64::MAX), command };
-        if let Err(why) = leader.leadership.commit(order).await? {
+        if let Err(why) = leader.decide(order).await? {
             leader.warn(None, format!("parcels cannot be moved: {why}"));
             return Ok(BTreeSet::new());
         }

@@ -1,0 +1,195 @@
+//! Comparing the wardens' disks with the servers after a cold start, since those disks may be old or empty.
+//!
+//! | The servers' maps and [marks](super::marks) show | The wardens |
+//! |---|---|
+//! | Most were read, and none is ahead. | go on. |
+//! | One is ahead, or too few were read, and another is silent. | keep a provisional map. They format rebooted servers, and let an operator remove dead ones. They decide nothing about groups, and move nothing. |
+//! | One is ahead, and none is silent. | take the newest map, and rebuild the groups from all shares before anybody joins one. |
+//! | Too few were read, and none is silent. | go on, and flag the groups that they know when a blank server is given up. |
+
+use futures_util::future::join_all;
+
+use super::Leader;
+use crate::admin::census::Census;
+use crate::base::timing::{PAUSE, RENEWAL};
+use crate::council::Deposed;
+use crate::layout::{Layout, ServerState};
+use crate::map::groups::Groups;
+use crate::map::{Command, Order, Troubles};
+use crate::{Fault, Unusable, planted};
+
+impl Leader {
+    /// Whether the wardens have a map in this era, even a provisional one.
+    pub(super) fn has_a_map(&self) -> bool {
+        let (era, state) = (self.leadership.era(), self.leadership.state());
+        state.is_adopted_in(era)
+            || !state.map().is_fixed() && planted!("cold-start-trusts-the-disk")
+    }
+
+    pub(super) fn has_adopted(&self) -> bool {
+        self.has_a_map() && !self.map().is_provisional()
+    }
+
+    /// Asks the servers again and again, until `is_done`.
+    pub(super) async fn adopt_until(&self, is_done: fn(&Leader) -> bool) {
+        while !is_done(self) {
+            self.adopt().await;
+            if !is_done(self) {
+                self.sleep(RENEWAL).await;
+            }
+        }
+    }
+
+    async fn adopt(&self) {
+        let mut found = self.operator().read_beside((*self.map()).clone()).await;
+        let (mut mark, mut awaited) = self.weigh(&found).await;
+        let mut is_provisional = !awaited.is_empty() && found.map.adoptions() > 0;
+        // Only wardens make a map that is not fixed. If every server has left our founding for such a
+        // map, our disks are those of an earlier pool.
+        if found.is_lost() && !planted!("dead-pool-governed") {
+            let other = self.operator().read().await;
+            if other.is_governed() && other.map.is_foreign_to(&found.map) {
+                awaited = [self.silent(&found), self.silent(&other)].concat();
+                awaited.sort_unstable();
+                awaited.dedup();
+                (found, mark, is_provisional) = (other, 0, false);
+            }
+        }
+        let is_due = match is_provisional {
+            true => !self.has_a_map() || found.map.rank() > self.map().rank(),
+            false => awaited.is_empty() && !(found.is_lost() && self.map().is_fixed()),
+        };
+        self.awaited.replace(awaited);
+        if let Some(wait) = self.wait_for_maps() {
+            self.warn(None, wait);
+        }
+        if is_due {
+            let (era, nonce) = (self.leadership.era(), self.around.runtime.random(u64::MAX));
+            let command = Command::Resume { found: found.map, era, mark, is_provisional };
+            _ = self.leadership.commit(Order { nonce, command }).await;
+        }
+    }
+
+    /// Adopts the pool again if it was founded anew behind our back, and other wardens have adopted it meanwhile.
+    /// Those have since joined us, or are gone, so no cold start would ever come.
+    pub(super) async fn follow_foundings(&self) -> Deposed {
+        loop {
+            self.rival_met.notified().await;
+            if self.operator().read_beside((*self.map()).clone()).await.is_lost()
+                && self.operator().read().await.is_governed()
+                && !planted!("dead-pool-governed-for-good")
+            {
+                self.adopt().await;
+            }
+            self.sleep(PAUSE).await;
+        }
+    }
+
+    /// The servers that do not answer, unless the warden's file gives them up. A file knows only the founding
+    /// servers by their numbers.
+    fn silent(&self, found: &Census) -> Vec<usize> {
+        let is_given_up = |server: usize| {
+            self.around.file.get(server).is_some_and(String::is_empty)
+                && (!found.map.was_added(server) || planted!("old-gap-gives-a-later-server-up"))
+        };
+        found.unheard().map(|it| it.0).filter(|&it| !is_given_up(it)).collect()
+    }
+
+    /// The highest mark, and the servers to wait for.
+    async fn weigh(&self, found: &Census) -> (u64, Vec<usize>) {
+        let (map, mut silent) = (&found.map, self.silent(found));
+        // No server that answers has had wardens, and the first need half of the servers.
+        if map.adoptions() == 0 {
+            let is_blind = !silent.is_empty() && 2 * found.intact.len() < found.copies.len();
+            silent.retain(|_| is_blind);
+            return (0, silent);
+        }
+        let read = async |&server: &usize| {
+            let conn = (self.around.dial)(server, &found.addresses[server]).open().await?;
+            map.admit(&conn)?;
+            Ok::<_, Fault>(conn.read_words("close.note", Layout::CLOSE_WORD, 1).await?[0])
+        };
+        let (mut highest, mut marked) = (0, 0);
+        let mut servers = found.copies.len() + map.provisional_removals();
+        for (&server, mark) in
+            found.intact.iter().zip(join_all(found.intact.iter().map(read)).await)
+        {
+            highest = highest.max(*mark.as_ref().unwrap_or(&0));
+            match mark {
+                Err(_) => silent.push(server),
+                Ok(0) if !planted!("unmarked-server-vouches-for-a-disk") => {}
+                // The first forgotten decision may be its removal, which only half of the others have.
+                Ok(_) if map.server_state(server) == ServerState::Draining => servers -= 1,
+                Ok(_) => marked += 1,
+            }
+        }
+        let blank = found.copies.iter().filter(|(_, it)| **it == Err(Unusable::Blank.into()));
+        let blank = blank.map(|(&server, _)| server);
+        if planted!("blank-server-vouches-for-a-disk") {
+            marked += blank.clone().count();
+        }
+        // A blank region may stand in for one that comes back.
+        silent.extend(blank.filter(|&it| !self.has_lost_its_mark(it)));
+        let is_behind =
+            map.rank() > self.map().rank() || self.read_groups(|it| it.is_behind(highest));
+        let is_behind = is_behind && !planted!("forgetful-wardens-skip-a-server");
+        let are_most =
+            2 * marked > servers && map.reservations() == 0 || planted!("adoption-from-a-minority");
+        (highest, if are_most && !is_behind { Vec::new() } else { silent })
+    }
+
+    /// Commits a change, or its refusal, so that no late repeat has another outcome. No mark is left meanwhile.
+    pub(super) async fn obey_provisionally(
+        &self,
+        order: Order,
+    ) -> Result<Result<(), String>, Deposed> {
+        // Servers that start together with the wardens get a moment.
+        let is_early = self.now() < self.adopted_at.get() + 2 * PAUSE;
+        if order.command.may_be_provisional() {
+            return self.leadership.commit(order).await;
+        } else if is_early || matches!(order.command, Command::Groups(_)) {
+            return Err(Deposed);
+        }
+        let outcome = self.leadership.commit(order).await?;
+        Ok(outcome.map_err(|why| self.wait_for_maps().unwrap_or(why)))
+    }
+
+    /// Why the pool is not adopted yet, and the way out.
+    fn wait_for_maps(&self) -> Option<String> {
+        let advice = match self.has_a_map() || !self.map().is_fixed() {
+            true => WAY_OUT,
+            false => "start their nodes, or put \"\" for them in this warden's pool file",
+        };
+        wait_for(&self.awaited.borrow(), "may have a newer map than the restarted wardens", advice)
+    }
+
+    /// What keeps the wardens from deciding, or from vouching for new groups.
+    pub(super) fn troubles(&self) -> Troubles {
+        let unsurveyed = self.read_groups(|it| match it.is_rebuilding() {
+            true => Vec::from_iter(it.unsurveyed().iter().copied()),
+            false => Vec::new(),
+        });
+        let map = self.map();
+        let mut unheard = Vec::from_iter(map.members());
+        unheard.retain(|at| !self.told.borrow().contains_key(at));
+        if 2 * unheard.len() <= map.members().count() || self.now() < self.adopted_at.get() + PAUSE
+        {
+            unheard.clear();
+        }
+        let wait = (self.wait_for_maps().filter(|_| !self.has_adopted()))
+            .or(wait_for(&unsurveyed, "may have groups that the wardens have forgotten", WAY_OUT))
+            .or(wait_for(
+                &unheard,
+                "cannot be used, and half of all must store a decision",
+                WAY_OUT,
+            ));
+        Troubles { wait, forgotten_loss: self.read_groups(Groups::forgotten_loss) }
+    }
+}
+
+const WAY_OUT: &str = "start their nodes, and format any that stays blank; for one that is gone for good, \
+                       run `keelring server drain N` and `keelring server remove N --force --stopped`";
+
+fn wait_for(servers: &[usize], why: &str, advice: &str) -> Option<String> {
+    (!servers.is_empty()).then(|| format!("servers {servers:?} {why}; {advice}"))
+}
