@@ -40,12 +40,17 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn check_node(mut pool: Pool, server: usize, alive_at: Option<String>) -> Result<String> {
-    address_of(&pool, server)?;
-    if let Some(address) = alive_at {
+    if let Some(address) = alive_at.filter(|_| server < Pool::SERVERS_MAX) {
+        // The file may be from before this server was added.
+        pool.servers.resize(pool.servers.len().max(server + 1), String::new());
         pool.servers[server] = address;
         admin::greet(&pool, server)?;
         return Ok(format!("server {server} answers"));
     }
+    if pool.address(server).is_none() {
+        pool = admin::configuration(&pool).map_or(pool, |now| now.pool);
+    }
+    address_of(&pool, server)?;
     admin::geometry(&pool, server)?;
     // Only the other servers can say that a region was replaced. Their silence is not this node's fault.
     let (sender, refusal) = mpsc::channel();

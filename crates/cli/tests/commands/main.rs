@@ -1,5 +1,6 @@
 //! The commands, run as an operator would run them.
 
+mod added_nodes;
 mod bad_input;
 mod changing;
 mod damaged_pages;

@@ -1,0 +1,49 @@
+//! Nodes that join a pool of one server.
+
+use std::path::PathBuf;
+
+use keelring::Transport;
+use keelring_harness::{Site, Warden};
+
+use crate::fixture::{await_adoption, command, fails, start, succeeds};
+
+/// Gives a test two copies of the pool's file, and the addresses of two spare nodes.
+fn with_spares(test: impl FnOnce([PathBuf; 2], [&str; 2])) {
+    let site = Site::new("tide", 3, &[], Transport::Tcp, 0).unwrap();
+    let (mut pool, addresses) = (site.pool.clone(), &site.pool.servers);
+    pool.set_servers(addresses[..1].to_vec());
+    let files = ["old", "new"].map(|it| site.pool_file().with_added_extension(it));
+    files.iter().for_each(|file| pool.save_new(file).unwrap());
+    let _nodes = [0, 1, 2].map(|server| {
+        let mut node = command(&files[0], "memnode --size 8MiB --listen");
+        node.arg(&addresses[server]).arg("--region").arg(site.region(server));
+        start(node)
+    });
+    succeeds(&files[0], "format --seats 16");
+    let _warden = Warden::start(&pool);
+    await_adoption(&pool);
+    test(files, [&addresses[1], &addresses[2]]);
+}
+
+#[test]
+fn a_node_that_the_probes_pool_file_lacks_is_alive_and_then_ready() {
+    with_spares(|[old, new], [added, _]| {
+        succeeds(&old, &format!("health --server 1 --alive-at {added}"));
+        fails(&old, "health --server 1", "there is no server 1");
+        succeeds(&new, &format!("server add {added}"));
+        succeeds(&old, "health --server 1");
+    });
+}
+
+#[test]
+fn a_server_whose_rack_is_forgotten_returns_only_with_one() {
+    with_spares(|[_, file], [first, second]| {
+        succeeds(&file, "server rack 0 east");
+        succeeds(&file, &format!("server add {first} --rack east"));
+        succeeds(&file, "server drain 1");
+        succeeds(&file, "server remove 1");
+        succeeds(&file, &format!("server add {second}"));
+        fails(&file, &format!("server add {first}"), "--rack");
+        succeeds(&file, &format!("server add {first} --rack east"));
+    });
+}
