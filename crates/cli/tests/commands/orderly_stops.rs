@@ -16,6 +16,14 @@ fn stop(mut node: Process) {
     assert!(node.child().wait().unwrap().success());
 }
 
+#[track_caller]
+fn is_refused(file: &Path, line: &str, why: &str) {
+    let mut node = Command::new("timeout");
+    node.args(["10", KEELRING]).args(line.split(' ')).env("KEELRING_POOL", file);
+    let refusal = String::from_utf8(node.output().unwrap().stderr).unwrap();
+    assert!(refusal.contains(why), "`{line}` said: {refusal}");
+}
+
 fn has_namespaces() -> bool {
     Command::new("unshare").args(["-Ur", "--ipc", "true"]).status().is_ok_and(|it| it.success())
 }
@@ -68,11 +76,13 @@ fn only_the_latest_stop_is_served_and_only_once_the_wardens_say_so() {
     assert!(is_served());
     stop(node);
 
-    // The first namespace's count agrees with the copy, so only the wardens know better there.
+    // The first namespace's count agrees with the copy, so only the token and the wardens know better there.
     copy.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     assert!(
         String::from_utf8(contained().output().unwrap().stderr).unwrap().contains("cannot tell")
     );
+    is_refused(&file, &line, "has missed a later run");
+    fs::remove_file(region.with_added_extension("run")).unwrap();
     for _killed in 0..2 {
         let _node = start(command(&file, &line));
         stays_unused();
@@ -112,10 +122,7 @@ fn a_copy_of_a_running_node_is_not_served_in_a_namespace_that_has_missed_a_later
             let _node = start(command(&file, &line));
             assert!(admin::geometry(pool, 0).is_err(), "the old copy is served");
         } else {
-            let mut node = Command::new("timeout");
-            node.args(["10", KEELRING]).args(line.split(' ')).env("KEELRING_POOL", &file);
-            let refusal = String::from_utf8(node.output().unwrap().stderr).unwrap();
-            assert!(refusal.contains("cannot tell"), "the old copy is served: {refusal}");
+            is_refused(&file, &line, "cannot tell");
         }
     }
 }
@@ -128,7 +135,7 @@ fn contained(file: &Path, line: &str) -> Command {
 }
 
 #[test]
-fn a_copy_of_a_crashed_node_is_not_served_after_a_run_in_another_namespace() {
+fn a_copy_of_a_crashed_or_stopped_node_is_not_served_after_a_run_in_another_namespace() {
     if !has_namespaces() {
         return eprintln!("skipped: this user cannot make namespaces");
     }
@@ -136,14 +143,14 @@ fn a_copy_of_a_crashed_node_is_not_served_after_a_run_in_another_namespace() {
     let folder = tempfile::tempdir_in("/dev/shm").unwrap();
     let (file, run) = (site.pool_file(), |script| assert!(try_script(folder.path(), script)));
     let line = format!("memnode --server 0 --size 8MiB --region {}/r", folder.path().display());
-    drop(start(command(&file, &line)));
-    run("mkdir old; cp r* old");
-    stop(start(contained(&file, &format!("{line} --assume-current"))).0);
-    run("cp old/* .");
-    let mut node = Command::new("timeout");
-    node.args(["10", KEELRING]).args(line.split(' ')).env("KEELRING_POOL", &file);
-    let refusal = String::from_utf8(node.output().unwrap().stderr).unwrap();
-    assert!(refusal.contains("has missed a later run"), "the old copy is served: {refusal}");
+    for end in [drop, stop] {
+        run("rm -rf ./*");
+        end(start(command(&file, &line)).0);
+        run("mkdir old; cp r* old");
+        stop(start(contained(&file, &format!("{line} --assume-current"))).0);
+        run("cp old/* .");
+        is_refused(&file, &line, "has missed a later run");
+    }
 }
 
 #[test]
@@ -203,15 +210,51 @@ fn a_stop_is_confirmed_although_no_warden_has_met_its_run() {
 }
 
 #[test]
-fn a_start_replaces_no_file_that_has_the_name_of_its_token() {
+fn a_start_replaces_no_file_that_has_the_name_of_its_token_or_receipt() {
     let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
     let folder = tempfile::tempdir_in("/dev/shm").unwrap();
-    let script = folder.path().join("job.run");
-    fs::write(&script, "precious").unwrap();
     let line = format!("memnode --server 0 --size 8MiB --region {}/job", folder.path().display());
-    let mut node = Process::spawn(command(&site.pool_file(), &line)).unwrap();
-    assert_eq!(eventually(|| node.exited()).code(), Some(1));
-    assert_eq!(fs::read(script).unwrap(), b"precious");
+    for script in ["job.run", "job.stop"].map(|name| folder.path().join(name)) {
+        fs::write(&script, "precious").unwrap();
+        is_refused(&site.pool_file(), &line, "move that file");
+        assert_eq!(fs::read(&script).unwrap(), b"precious");
+        fs::remove_file(script).unwrap();
+    }
+}
+
+#[test]
+fn an_original_is_outdated_once_its_copy_has_served_in_any_namespace_and_no_sooner() {
+    if !has_namespaces() {
+        return eprintln!("skipped: this user cannot make namespaces");
+    }
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let (file, folder) = (site.pool_file(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let line = |rest| {
+        format!("memnode --server 0 --size 16TiB --region {}/{rest}", folder.path().display())
+    };
+    let copy = || assert!(try_script(folder.path(), "rm -f copy*; cp original copy"));
+    stop(start(command(&file, &line("original"))).0);
+    copy();
+    is_refused(&file, &line("copy --assume-current --populate"), "its file system lacks");
+    is_refused(&file, &line("copy"), "moved or copied");
+    stop(start(command(&file, &line("original"))).0);
+
+    copy();
+    stop(start(contained(&file, &line("copy --assume-current"))).0);
+    is_refused(&file, &line("original"), "has missed a later run");
+}
+
+#[test]
+fn a_new_pool_is_formatted_after_its_containers_have_restarted() {
+    if !has_namespaces() {
+        return eprintln!("skipped: this user cannot make namespaces");
+    }
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let line = format!("memnode --server 0 --size 8MiB --region {}", site.region(0).display());
+    stop(start(contained(&site.pool_file(), &line)).0);
+    let _node = start(contained(&site.pool_file(), &line));
+    succeeds(&site.pool_file(), "format --seats 16");
+    Client::connect(&site.pool, Options::default()).unwrap();
 }
 
 /// A node on this region stops, runs in another namespace, and returns to the first on a snapshot of that stop.

@@ -1,4 +1,4 @@
-//! A node serves a blank region at its usual path, on a machine that has not rebooted.
+//! A node serves another region at its usual path, with or without proof that the real one is gone.
 
 use std::fs;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use keelring::{Client, Options, Transport, admin};
 use keelring_harness::{Site, Warden};
 
-use crate::fixture::{command, eventually, fails, start, succeeds};
+use crate::fixture::{Holder, command, eventually, fails, start, succeeds};
 
 /// Each server's pod before and after, if its node states that the region ends with it.
 const PODS: [[Option<&str>; 2]; 5] = [
@@ -64,4 +64,75 @@ fn only_a_new_pod_is_formatted_and_every_late_volume_keeps_its_region() {
         eventually(|| client.read_parcel(parcel, 0, &mut bytes).ok());
         assert_eq!(&bytes, b"precious");
     }
+}
+
+/// The one server of a pool, whose node serves whichever volume lies at its path.
+struct Volumes(Site);
+
+impl Volumes {
+    fn new() -> Volumes {
+        Volumes(Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap())
+    }
+
+    fn serve<T>(&self, volume: &str, work: impl FnOnce() -> T) -> T {
+        let [mounted, away] =
+            ["mounted", volume].map(|it| self.0.region(0).with_added_extension(it));
+        fs::create_dir_all(&away).and_then(|()| fs::rename(&away, &mounted)).unwrap();
+        let line = format!("memnode --server 0 --size 8MiB --region {}/region", mounted.display());
+        let (node, outcome) = (start(command(&self.0.pool_file(), &line)), work());
+        drop(node);
+        fs::rename(mounted, away).unwrap();
+        outcome
+    }
+}
+
+#[test]
+fn an_older_founding_under_a_late_volume_costs_no_page_and_no_parcel() {
+    let volumes = Volumes::new();
+    let (pool, file) = (&volumes.0.pool, volumes.0.pool_file());
+    volumes.serve("hidden", || succeeds(&file, "format --seats 16"));
+    let (_warden, holder, parcel) = volumes.serve("real", || {
+        succeeds(&file, "format --seats 16");
+        let (warden, holder) = (Warden::start(pool), Holder::new(pool, "holder", 1));
+        let group = holder.client.join_group("job", Duration::from_secs(600)).unwrap();
+        let parcel = group.put(b"", b"precious").unwrap();
+        (warden, holder, parcel)
+    });
+    // That is more than four leases.
+    volumes.serve("hidden", || std::thread::sleep(Duration::from_secs(19)));
+    volumes.serve("real", || {
+        eventually(|| holder.client.read_parcel(&parcel, 0, &mut [0; 8]).ok());
+        assert_eq!(holder.client.stats().leases_lost, 0);
+        succeeds(&file, "health --server 0");
+    });
+}
+
+#[test]
+fn a_region_that_was_moved_is_formatted_after_a_reboot() {
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let (pool, file) = (&site.pool, site.pool_file());
+    let [first, moved, pod] =
+        ["first", "moved", "pod"].map(|it| site.region(0).with_added_extension(it));
+    let serve = |region, pod_id| {
+        fs::write(&pod, pod_id).unwrap();
+        let mut node = command(&file, "memnode --server 0 --size 8MiB --assume-current --region");
+        node.arg(region).arg("--ends-with-pod").arg(&pod);
+        start(node).0
+    };
+    let node = serve(&first, "one");
+    succeeds(&file, "format --seats 16");
+    let _warden = Warden::start(pool);
+    let client = Client::connect(pool, Options::default()).unwrap();
+    client.join_group("job", Duration::from_secs(600)).unwrap().put(b"", b"precious").unwrap();
+    let revision = || admin::configuration(pool).ok().map(|now| now.settings.revision());
+    let before = revision();
+    drop(node);
+
+    fs::copy(&first, &moved).unwrap();
+    let node = serve(&moved, "one");
+    eventually(|| (revision() > before).then_some(()));
+    drop(node);
+    fs::remove_file(&moved).unwrap();
+    let _node = serve(&moved, "two");
+    eventually(|| admin::geometry(pool, 0).ok());
 }

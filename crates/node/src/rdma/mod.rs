@@ -42,10 +42,8 @@ impl Node {
             // A machine without a suitable device keeps its region's file as it was.
             let nic = Nic::open(&device, address)?;
             nic.check_port()?;
+            let config = Config { populate: !device.on_demand, ..config };
             let region = Rc::new(Region::open(&config, Executor::Nic)?);
-            if !device.on_demand {
-                region.populate(&config.region_path)?;
-            }
             let mut server = RdmaNode { config, device, address, region };
             let (acceptor, listener) = server.open(nic)?;
             server.config.listen = listener.address();

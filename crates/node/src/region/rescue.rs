@@ -110,7 +110,8 @@ impl Region {
         self.space.drop_ballast();
         self.identity_file.release();
         self.space.file().write_all_at(&[0; identity::MAGIC.len()], 0)?;
-        move_contents(self.space.file(), &successor)?;
+        successor.set_len(self.space.file().metadata()?.len())?;
+        move_contents(self.space.file(), |piece, at| successor.write_all_at(piece, at))?;
         successor.write_all_at(&identity::MAGIC, 0)?;
         // If the old identity file still has its name, we hold its lock.
         _ = std::fs::remove_file(rescue.path.with_added_extension("witness"));
@@ -154,8 +155,11 @@ fn is_deleted(file: &File) -> bool {
 }
 
 /// Frees each piece before it writes that piece, so a full file system does too. Holes stay holes.
-fn move_contents(from: &File, to: &File) -> io::Result<()> {
-    to.set_len(from.metadata()?.len())?;
+/// Another program may take the freed room. We then wait, since giving up would lose the whole region.
+fn move_contents(
+    from: &File,
+    mut write: impl FnMut(&[u8], u64) -> io::Result<()>,
+) -> io::Result<()> {
     let (mut buffer, mut end) = (vec![0; HUGE_PAGE_LEN as usize], 0);
     loop {
         let start = match seek(from, SeekFrom::Data(end)) {
@@ -167,7 +171,37 @@ fn move_contents(from: &File, to: &File) -> io::Result<()> {
             let len = HUGE_PAGE_LEN.min(end - at);
             from.read_exact_at(&mut buffer[..len as usize], at)?;
             _ = fallocate(from, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, at, len);
-            to.write_all_at(&buffer[..len as usize], at)?;
+            while let Err(error) = write(&buffer[..len as usize], at) {
+                if !matches!(
+                    Errno::from_io_error(&error),
+                    Some(Errno::NOSPC | Errno::DQUOT | Errno::NOMEM)
+                ) {
+                    return Err(error);
+                }
+                log::error!(
+                    "cannot write the region back: {error}; make room, and do not kill the node"
+                );
+                std::thread::sleep(PERIOD);
+            }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_piece_whose_room_was_taken_is_written_once_there_is_room() {
+        let (from, mut written) = (tempfile::tempfile().unwrap(), Vec::new());
+        from.write_all_at(b"precious", 0).unwrap();
+        let mut refusal = Some(Errno::NOSPC);
+        let outcome = move_contents(&from, |piece, _| {
+            refusal.take().map_or(Ok(()), Err)?;
+            written.extend_from_slice(piece);
+            Ok(())
+        });
+        outcome.unwrap();
+        assert_eq!(written, b"precious");
     }
 }

@@ -184,7 +184,17 @@ impl Space {
 /// The name of a file's file system, if that needs new space whenever a page is written again.
 /// Asking for a page once is then not enough, and any later write could raise SIGBUS.
 pub(crate) fn copies_on_write(file: impl AsFd) -> Option<&'static str> {
-    copying_file_system(fstatfs(file).ok()?.f_type as u32)
+    let system = fstatfs(file).ok()?;
+    match system.f_type as u32 == libc::OVERLAYFS_SUPER_MAGIC as u32 {
+        true => copying_upper_layer(system.f_files, system.f_bsize as u64),
+        false => copying_file_system(system.f_type as u32),
+    }
+}
+
+/// An overlay hides its upper layer's type, but passes its figures on. Btrfs counts no inodes, and ZFS
+/// gives its record size, which is 128 KiB unless somebody has changed it.
+fn copying_upper_layer(inodes: u64, block_len: u64) -> Option<&'static str> {
+    (inodes == 0 || block_len > 64 << 10).then_some("an overlay over btrfs or ZFS")
 }
 
 fn copying_file_system(magic: u32) -> Option<&'static str> {
@@ -215,6 +225,9 @@ mod tests {
         for magic in [libc::TMPFS_MAGIC, libc::HUGETLBFS_MAGIC, libc::EXT4_SUPER_MAGIC] {
             assert_eq!(copying_file_system(magic as u32), None);
         }
+        let [btrfs, zfs, ext4] = [(0, 4096), (1 << 30, 128 << 10), (1 << 20, 4096)]
+            .map(|(inodes, block_len)| copying_upper_layer(inodes, block_len).is_some());
+        assert!(btrfs && zfs && !ext4);
     }
 
     #[test]

@@ -10,9 +10,13 @@
 //!
 //! A copy that was taken after a crash names no stop. So each start also replaces another empty file, the *token*, and
 //! the label records which file that is. A label that names another token has missed a start, in whichever namespace.
+//! The label has the token's path too. So the start of a copy replaces the original's token, if it can see that.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
@@ -37,6 +41,9 @@ const TOKEN: usize = 44;
 /// This word holds the incarnation that the next one [continues](keelring_verbs::ServerHello::continues), or zero.
 const CONTINUED: usize = 45;
 
+/// These words hold the token's path, padded with zeros. They end the label's first block, which has memory behind it.
+const TOKEN_PATH: Range<usize> = 64..512;
+
 /// One start of a node on a region.
 pub(super) struct Run {
     /// The latest one that may have served. It is zero only if this run has served nothing, and follows no stop.
@@ -47,9 +54,18 @@ pub(super) struct Run {
 }
 
 impl Run {
-    pub(super) fn new(region: &Path) -> Run {
+    /// Fails if a file that is not the node's has the name of the token or of the receipt.
+    pub(super) fn new(region: &Path) -> io::Result<Run> {
         let token = (!is_temporary(region)).then(|| region.with_added_extension("run"));
-        Run { incarnation: 0.into(), receipt: region.with_added_extension("stop"), token }
+        let receipt = region.with_added_extension("stop");
+        let is_foreign =
+            |path: &&PathBuf| path.symlink_metadata().is_ok_and(|it| it.len() > 0 || !it.is_file());
+        if let Some(path) = token.iter().chain([&receipt]).find(is_foreign) {
+            return Err(io::Error::other(format!(
+                "the node needs the name {path:?}; move that file"
+            )));
+        }
+        Ok(Run { incarnation: 0.into(), receipt, token })
     }
 
     /// A node that reopens its device has been away, and so needs a new incarnation too.
@@ -70,11 +86,11 @@ impl Run {
             && file_id(&self.receipt).ok() == Some(label[RECEIPT].load(SeqCst))
     }
 
-    /// Whether the label is a copy from before a later start, and names no stop about which the wardens can be asked.
+    /// Whether the label is a copy from before a later start.
     pub(super) fn has_missed_a_start(&self, label: &[AtomicU64]) -> bool {
         let (recorded, found) = (label[TOKEN].load(SeqCst), self.token.as_deref().map(file_id));
         let is_other = recorded != 0 && matches!(found, Some(Ok(token)) if token != recorded);
-        is_other && label[STOPPED].load(SeqCst) == 0 && !planted!("missed-start-is-unnoticed")
+        is_other && !planted!("missed-start-is-unnoticed")
     }
 
     /// Gives the stop for which the wardens must vouch, or zero. That doubt outlasts restarts, since the kernel's
@@ -85,12 +101,6 @@ impl Run {
         knows_age: bool,
         assume_current: bool,
     ) -> io::Result<u64> {
-        let has_bytes = |path: &&PathBuf| path.symlink_metadata().is_ok_and(|it| it.len() > 0);
-        if let Some(foreign) = self.token.iter().find(has_bytes) {
-            return Err(io::Error::other(format!(
-                "the node needs the name {foreign:?}; move that file"
-            )));
-        }
         let stopped = label[STOPPED].load(SeqCst);
         let is_untouched = self.condition().ok() == Some(label[CONDITION].load(SeqCst));
         if assume_current {
@@ -105,11 +115,13 @@ impl Run {
         self.incarnation.store(label[STOPPED].swap(0, SeqCst), SeqCst);
         remove(&self.receipt)?;
         // A crash in here leaves a label that names no token, which the next start accepts.
-        label[TOKEN].store(0, SeqCst);
+        let (last, last_path) = (label[TOKEN].swap(0, SeqCst), load_path(&label[TOKEN_PATH]));
+        if file_id(&last_path).ok() == Some(last) && !planted!("original-keeps-its-token") {
+            _ = replace(&last_path);
+        }
         if let Some(token) = &self.token {
-            remove(token)?;
-            // A node must start on a full file system too, and on one that has no times of creation.
-            label[TOKEN].store(make(token).unwrap_or_default(), SeqCst);
+            store_path(&label[TOKEN_PATH], token);
+            label[TOKEN].store(replace(token)?, SeqCst);
         }
         Ok(label[DOUBTED].load(SeqCst))
     }
@@ -134,6 +146,26 @@ impl Run {
 fn make(path: &Path) -> io::Result<u64> {
     File::options().write(true).create_new(true).mode(0o600).open(path)?;
     file_id(path)
+}
+
+/// Gives zero if no new token can be made. A node must start on a full file system too, and on one that has
+/// no times of creation.
+fn replace(token: &Path) -> io::Result<u64> {
+    // While the old token is open, the new one cannot get its inode.
+    let _old = File::open(token);
+    remove(token).map(|()| make(token).unwrap_or_default())
+}
+
+fn load_path(words: &[AtomicU64]) -> PathBuf {
+    let bytes = words.iter().flat_map(|word| word.load(SeqCst).to_ne_bytes());
+    OsString::from_vec(bytes.take_while(|&byte| byte != 0).collect()).into()
+}
+
+fn store_path(words: &[AtomicU64], path: &Path) {
+    let mut bytes = path.as_os_str().as_bytes().iter().copied();
+    for word in words {
+        word.store(u64::from_ne_bytes(std::array::from_fn(|_| bytes.next().unwrap_or(0))), SeqCst);
+    }
 }
 
 fn remove(path: &Path) -> io::Result<()> {

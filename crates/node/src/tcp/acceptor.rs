@@ -51,9 +51,6 @@ impl Acceptor {
         let listener =
             Listener::open(config.listen, config.keyring.clone(), config.number.clone())?;
         let region = Region::open(&config, Executor::Node)?;
-        if config.populate {
-            region.populate(&config.region_path)?;
-        }
         let origin = region.origin();
         let server_hello = region.first_hello(config.keep_alive);
         let ordinary = config.threads.max(1);

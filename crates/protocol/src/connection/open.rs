@@ -9,7 +9,7 @@ use keelring_verbs::{Fabric, Session, WorkList};
 
 use super::Connection;
 use crate::base::timing::probe_gap;
-use crate::layout::{FORMAT_WORD, FormatWord, HEADER_LEN, Header, Layout};
+use crate::layout::{FORMAT_WORD, FormatWord, HEADER_LEN, Header, Layout, short_format};
 use crate::{Fault, Runtime, Unusable};
 
 /// A memory server as the pool file describes it, and the means to reach it.
@@ -97,16 +97,22 @@ async fn with_probes<T>(
     select(pin!(call), pin!(probing)).await.factor_first().0
 }
 
-/// A node that doubts its region's age counts as silent until the wardens have vouched for it.
+/// A node that doubts its region's age counts as silent until the wardens have vouched for it. A blank
+/// region holds nothing that could be old.
 pub(crate) async fn expect_confirmed(session: &dyn Session) -> Result<(), Fault> {
     let hello = session.server_hello();
     if hello.doubted_stop == 0 || hello.region_len < Layout::CONFIRMED_STOP + 8 {
         return Ok(());
     }
     let mut work = WorkList::new();
+    let start = work.read(0, FORMAT_WORD as usize + 8);
+    work.fence();
     let confirmed = work.read_word(Layout::CONFIRMED_STOP);
-    let is_confirmed = session.post(work).await?.word(confirmed) == hello.doubted_stop;
-    is_confirmed.then_some(()).ok_or_else(Fault::unconfirmed)
+    let replies = session.post(work).await?;
+    let is_blank = replies.bytes(start).iter().all(|&byte| byte == 0);
+    (is_blank || replies.word(confirmed) == hello.doubted_stop)
+        .then_some(())
+        .ok_or_else(Fault::unconfirmed)
 }
 
 /// Reads a region's header and format word.
@@ -132,6 +138,18 @@ pub(crate) fn decode_header(bytes: &[u8], word: FormatWord) -> Result<Header, Un
 }
 
 impl Connection {
+    /// Whether this region's format is provably later than that `earlier` one, which was served from the same path in
+    /// the same boot. The path alone proves nothing, since an older region may lie under a volume that is late.
+    pub(crate) async fn was_formatted_after(&self, earlier: u64) -> Result<bool, Fault> {
+        if self.standing.earlier_formats.contains(&short_format(earlier))
+            || crate::planted!("path-proves-a-successor")
+        {
+            return Ok(true);
+        }
+        let run = self.read_words("format.found", Layout::FORMATTED_IN, 1).await?[0];
+        Ok(run == self.session.server_hello().incarnation)
+    }
+
     /// Runs a step on the way back to a seat, during which the lease runs out. See [`with_probes`].
     pub(crate) async fn with_probes<T>(&self, call: impl Future<Output = T>) -> T {
         with_probes(&*self.session, &*self.runtime, self.round_trips.get().least, call).await

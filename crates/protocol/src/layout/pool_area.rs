@@ -6,7 +6,10 @@ impl Layout {
     /// The address of the word by which the founders of a pool agree on its founding's id.
     pub const FOUNDING_WORD: u64 = Self::LEASE_WORDS / 2 - 16;
 
-    /// The address of the last of its node's stops for which the wardens have vouched. No format changes it.
+    /// The address of the incarnation of the node during which the region was formatted. It is zero before format 12.
+    pub const FORMATTED_IN: u64 = Self::FOUNDING_WORD - 24;
+
+    /// The address of the last of its node's stops for which the wardens have vouched, or at which it was blank.
     pub const CONFIRMED_STOP: u64 = Self::FOUNDING_WORD - 64;
 
     /// The address of the close word, which has the wardens' serial at the last close. It only rises.

@@ -1,9 +1,9 @@
 //! Vouching for a node that was stopped in good order, and cannot tell its region from a copy of that.
 
-use keelring_verbs::{ServerHello, Session, WorkList};
+use keelring_verbs::ServerHello;
 
 use super::Leader;
-use crate::layout::{FORMAT_WORD, Layout};
+use crate::admin::format::confirm;
 use crate::map::{Command, Order};
 use crate::{Connection, Fault, Server, planted};
 
@@ -20,7 +20,6 @@ impl Leader {
     }
 
     /// Lets a node's region be used, if the run whose stop it names is the last that we know of, or a later one.
-    /// A blank region holds nothing that could be old.
     pub(super) async fn confirm_stop(&self, node: &Server) -> Result<(), Fault> {
         let (server, session) = (node.index as usize, node.fabric.connect().await?);
         let ServerHello { incarnation: run, doubted_stop, .. } = session.server_hello();
@@ -35,22 +34,12 @@ impl Leader {
         let may_be_latest =
             continues(doubted_stop) || continues(run) || planted!("any-stop-is-the-latest");
         let order = Order { nonce: 0, command: Command::Ran { server, run, after: last } };
-        if is_blank(&*session).await?
-            || may_be_latest && self.leadership.commit(order).await?.is_ok()
-        {
-            let mut work = WorkList::labelled("settings.catch_up");
-            work.write(Layout::CONFIRMED_STOP, &doubted_stop.to_le_bytes());
-            return Ok(session.post(work).await.map(drop)?);
+        if may_be_latest && self.leadership.commit(order).await?.is_ok() {
+            return confirm(&*session).await;
         }
         let advice =
             "delete it, or start its node with --assume-current if nothing has restored it";
         self.warn(Some(server), format!("server {server}'s region may be an old copy; {advice}"));
         Ok(())
     }
-}
-
-async fn is_blank(session: &dyn Session) -> Result<bool, Fault> {
-    let mut work = WorkList::new();
-    let start = work.read(0, FORMAT_WORD as usize + 8);
-    Ok(session.post(work).await?.bytes(start).iter().all(|&byte| byte == 0))
 }

@@ -126,7 +126,8 @@ impl Leader {
         if map.is_foreign_to(&stored.map) && !stored.map.is_fixed() {
             self.rival_met.notify();
         }
-        let Some(command) = self.news(conn, map, stored) else {
+        let is_later = self.is_later_founding(conn, map).await?;
+        let Some(command) = self.news(conn, map, stored, is_later) else {
             return Ok(Some(map::publish(conn, map).await?.word));
         };
         // A command may have been committed while we looked.
@@ -137,12 +138,35 @@ impl Leader {
         Ok(None)
     }
 
-    fn news(&self, conn: &Connection, map: &Map, stored: Stored) -> Option<Command> {
+    /// Whether another founding has provably come after the server's latest format, at the same path.
+    async fn is_later_founding(&self, conn: &Connection, map: &Map) -> Result<bool, Fault> {
+        let (hello, lifetime) =
+            (conn.session.server_hello(), self.leadership.state().lifetime(conn.server));
+        match map.latest_format(conn.server) {
+            Some(latest)
+                if latest.place == hello.place
+                    && map.admit(conn) == Err(Unusable::OtherFounding) =>
+            {
+                Ok(lifetime.is_some_and(|earlier| hello.has_outlived(latest.place, earlier))
+                    || conn.was_formatted_after(latest.id).await?)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    fn news(
+        &self,
+        conn: &Connection,
+        map: &Map,
+        stored: Stored,
+        is_later: bool,
+    ) -> Option<Command> {
         let (server, format, geometry) =
             (conn.server, FormatRecord::of(conn), conn.layout.geometry);
         let (replaces, drained) = (map.latest_format_id(server), map.revised_at(server));
         let lifetime = conn.session.server_hello().lifetime;
         let is_new = replaces != Some(format.id);
+        let has_moved = map.latest_format(server).is_some_and(|it| it.place != format.place);
         let formatted = Command::Formatted { server, replaces, format, geometry, lifetime };
         let is_foreign = map.is_foreign_to(&stored.map);
         let has_our_servers =
@@ -160,8 +184,8 @@ impl Leader {
                 && !planted!("sibling-region-is-refused");
             let is_half_ours = has_sibling && conn.standing.founding != map.founding
                 || is_foreign && map.shares_a_region(&stored.map);
-            is_successor(conn, map, &stored, is_half_ours).then_some(formatted)
-        } else if self.leadership.state().lifetime(server) != Some(lifetime) {
+            is_successor(conn, map, &stored, is_half_ours, is_later).then_some(formatted)
+        } else if has_moved || self.leadership.state().lifetime(server) != Some(lifetime) {
             Some(formatted)
         } else if is_foreign
             && map.could_annex(&stored.map)
@@ -203,15 +227,20 @@ impl Leader {
 
 /// Whether a format that the map lacks has taken the place of the server's latest. Its formatter has
 /// died, or could not know of the wardens.
-fn is_successor(conn: &Connection, map: &Map, stored: &Stored, is_half_ours: bool) -> bool {
+fn is_successor(
+    conn: &Connection,
+    map: &Map,
+    stored: &Stored,
+    is_half_ours: bool,
+    is_later: bool,
+) -> bool {
     let (format, is_ours) = (FormatRecord::of(conn), conn.standing.founding == map.founding);
     let is_wardenless = (stored.map.is_fixed() || is_half_ours) && !stored.is_corrupt;
     match map.latest_format(conn.server) {
         None => is_ours || is_wardenless,
-        // The latest format's memory is gone, since another lies in its very file.
         Some(latest) if latest.place == format.place || planted!("stray-format-recorded") => {
             !planted!("format-left-unrecorded")
-                && if is_ours { format > *latest } else { is_wardenless }
+                && if is_ours { format > *latest } else { is_wardenless && is_later }
         }
         // An operator made it on another path without finding the wardens, and it lends already.
         Some(latest) => {
