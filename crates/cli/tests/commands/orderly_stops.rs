@@ -76,13 +76,11 @@ fn only_the_latest_stop_is_served_and_only_once_the_wardens_say_so() {
     assert!(is_served());
     stop(node);
 
-    // The first namespace's count agrees with the copy, so only the token and the wardens know better there.
+    // The first namespace's count agrees with the copy, so only the wardens know better there.
     copy.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     assert!(
         String::from_utf8(contained().output().unwrap().stderr).unwrap().contains("cannot tell")
     );
-    is_refused(&file, &line, "has missed a later run");
-    fs::remove_file(region.with_added_extension("run")).unwrap();
     for _killed in 0..2 {
         let _node = start(command(&file, &line));
         stays_unused();
@@ -297,8 +295,12 @@ fn a_receipt_that_a_hard_link_brings_back_is_doubted() {
     let run = |script| assert!(try_script(folder.path(), script));
     return_on_a_snapshot(
         &folder.path().join("region"),
-        || run("mkdir old; cp region region.witness old; ln region.stop receipt"),
-        || run("cp old/* .; mv receipt region.stop"),
+        || {
+            run(
+                "mkdir old; cp region region.witness old; ln region.stop receipt; ln region.run token",
+            )
+        },
+        || run("cp old/* .; mv receipt region.stop; mv token region.run"),
     );
 }
 

@@ -138,10 +138,10 @@ pub(crate) fn decode_header(bytes: &[u8], word: FormatWord) -> Result<Header, Un
 }
 
 impl Connection {
-    /// Whether this region's format is provably later than that `earlier` one, which was served from the same path in
+    /// Whether this region's format is provably later than an `earlier` one, which was served from the same path in
     /// the same boot. The path alone proves nothing, since an older region may lie under a volume that is late.
-    pub(crate) async fn was_formatted_after(&self, earlier: u64) -> Result<bool, Fault> {
-        if self.standing.earlier_formats.contains(&short_format(earlier))
+    pub(crate) async fn was_formatted_after(&self, earlier: Option<u64>) -> Result<bool, Fault> {
+        if earlier.is_some_and(|id| self.standing.earlier_formats.contains(&short_format(id)))
             || crate::planted!("path-proves-a-successor")
         {
             return Ok(true);

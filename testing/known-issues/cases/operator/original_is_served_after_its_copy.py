@@ -1,9 +1,10 @@
 """Promise: a freed parcel never comes back.
 
 Symptom: a copy of a region is served with `--assume-current` in another IPC namespace, and a parcel is freed there.
+That node cannot see the original's folder, as on another machine.
 The original then starts with no flag, and serves that parcel.
 
-Cause: the mark that supersedes the original reaches only the copy's own IPC namespace.
+Cause: the marks that supersede the original reach only the copy's own IPC namespace and mounts.
 
 --control serves the copy in the original's namespace.
 """
@@ -13,17 +14,22 @@ from _pool import *
 
 def test():
     import keelring
-    pool = Pool(1)
+    pool = Pool(1, start=False)
+    (volume := pool.dir / "volume").mkdir()
+    pool.start_node(0, region=volume / "region"), pool.must("format", "--seats", 64)
+    pool.start_warden(0), pool.await_wardens(1)
     with keelring.Client(pool.file) as client:
         first = client.join_group("job", keep=600).put(b"first", key=b"first")
     pool.stop(pool.nodes[0], signal.SIGTERM)
-    shutil.copy(pool.region(0), pool.dir / "copy")
+    shutil.copy(volume / "region", pool.dir / "copy")
+    away = volume.rename(pool.dir / "away")
     assert pool.start_node(0, "--assume-current", region=pool.dir / "copy", prefix=() if CONTROL else ("unshare", "--ipc"))
     with keelring.Client(pool.file) as client:
         client.free_parcels(first)
     time.sleep(2)
     pool.stop(pool.nodes[0], signal.SIGTERM)
-    if not pool.start_node(0, may_refuse=True):
+    away.rename(volume)
+    if not pool.start_node(0, region=volume / "region", may_refuse=True):
         return False, pool.log("node0").splitlines()[-1]
     try:
         return True, f"the freed parcel reads {keelring.Client(pool.file, timeout=5).read_parcel(first)}"

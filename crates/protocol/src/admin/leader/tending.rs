@@ -140,18 +140,10 @@ impl Leader {
 
     /// Whether another founding has provably come after the server's latest format, at the same path.
     async fn is_later_founding(&self, conn: &Connection, map: &Map) -> Result<bool, Fault> {
-        let (hello, lifetime) =
-            (conn.session.server_hello(), self.leadership.state().lifetime(conn.server));
-        match map.latest_format(conn.server) {
-            Some(latest)
-                if latest.place == hello.place
-                    && map.admit(conn) == Err(Unusable::OtherFounding) =>
-            {
-                Ok(lifetime.is_some_and(|earlier| hello.has_outlived(latest.place, earlier))
-                    || conn.was_formatted_after(latest.id).await?)
-            }
-            _ => Ok(false),
-        }
+        let is_gone = |last: LastFormat| last.is_gone(conn.session.server_hello());
+        Ok(map.admit(conn) == Err(Unusable::OtherFounding)
+            && (self.last_format(conn.server).is_some_and(is_gone)
+                || conn.was_formatted_after(map.latest_format_id(conn.server)).await?))
     }
 
     fn news(
@@ -237,7 +229,7 @@ fn is_successor(
     let (format, is_ours) = (FormatRecord::of(conn), conn.standing.founding == map.founding);
     let is_wardenless = (stored.map.is_fixed() || is_half_ours) && !stored.is_corrupt;
     match map.latest_format(conn.server) {
-        None => is_ours || is_wardenless,
+        None => is_ours || is_wardenless && is_later,
         Some(latest) if latest.place == format.place || planted!("stray-format-recorded") => {
             !planted!("format-left-unrecorded")
                 && if is_ours { format > *latest } else { is_wardenless && is_later }
