@@ -6,7 +6,7 @@
 
 **Cause.** Holders and wardens took another founding at the same path for proof that the file had been overwritten. A path names a file only while the mounts stay the same.
 
-**Fix.** Another founding replaces a format only if it is provably later: its header names that format, or the node has rebooted, or it was formatted during the node's present run. For the last, a format writes the node's incarnation into the region. Every other region counts as silence, as a blank one does.
+**Fix.** Another founding replaces a format only if it is provably later: its header names that format, or the node has rebooted, or it was formatted during the node's present run. For the last, a format writes the node's incarnation into the region. Every other region counts as silence, as a blank one does. Only a client that is closing still gives up after four leases. At first it did not, and seed 151 of the suite `distances` never ended.
 
 A map can lack a server's format, after formats side by side. The wardens then took any founding's region for that server, which failed `a_pool_from_a_copy_of_the_file_is_told_apart_by_its_founding` in 2 of 17 runs. They now need the same proof.
 
