@@ -29,14 +29,14 @@ pub fn run(args: Args) -> Result<()> {
             "warning: group {name:?} may have lost parcels before, and its lists will say so"
         );
     }
-    if !args.lost.is_empty() && !done.servers.is_empty() {
+    let members = Vec::from_iter(admin::configuration(&pool)?.settings.members());
+    if args.lost.iter().any(|it| !members.contains(it)) && !done.servers.is_empty() {
         eprintln!(
-            "warning: a group that lay only on servers {:?} has left no trace, and a job that joins \
-             it gets a new, empty group; `keelring status` lists those that are left",
+            "warning: a group that lay only on servers {:?} has left no trace, so every new group \
+             counts as partly lost; once their jobs know, run `keelring group accept-loss`",
             args.lost
         );
     }
-    let members = Vec::from_iter(admin::configuration(&pool)?.settings.members());
     for server in args.lost.iter().filter(|server| members.contains(server)) {
         eprintln!(
             "warning: server {server} is still in the pool; once the wardens run, format it, or \

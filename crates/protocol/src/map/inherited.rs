@@ -36,6 +36,22 @@ impl Map {
         self.servers.insert(server, entry);
     }
 
+    /// Removes a member whose memory the upgrade could not read.
+    pub fn disinherit_server(&mut self, server: usize) {
+        if let Some(it) =
+            self.servers.get_mut(&server).filter(|it| it.state != ServerState::Removed)
+        {
+            (it.state, it.revised) = (ServerState::Removed, INHERITED);
+        }
+    }
+
+    /// One such server. It may have had the only trace of a group.
+    pub(super) fn disinherited(&self) -> Option<usize> {
+        let lost = self.servers.iter().find(|(_, it)| it.revised == INHERITED);
+        lost.map(|(&server, _)| server)
+            .filter(|_| !crate::planted!("upgrade-forgets-a-lost-server"))
+    }
+
     /// Whether an upgrade has made this map, and no wardens have adopted it.
     pub fn is_inherited(&self) -> bool {
         self.revision == INHERITED

@@ -119,6 +119,7 @@ impl State {
             groups.start_cold(next, mark, has_forgotten);
             if found.is_inherited() && (map.is_fixed() || map.is_foreign_to(found)) {
                 groups.begin_to_inherit();
+                found.disinherited().into_iter().for_each(|server| groups.doubt_names(server));
             } else if has_forgotten {
                 next.loss_since(map).into_iter().for_each(|server| groups.doubt_names(server));
             }

@@ -53,6 +53,10 @@ fn an_upgrade_needs_every_server_that_is_not_given_up() {
     for parcel in parcels(FOLDER).iter().filter(|it| it.key.starts_with("on-")) {
         assert_eq!(parcel.is_at(&client, &parcel.reference.unwrap()), parcel.key != "on-3");
     }
+    let vanished = list("only on server 3");
+    assert!(matches!(vanished, Err(Error::Parcel(ParcelError::PartlyLost { server: 3 }))));
+    succeeds(&file, "group accept-loss");
+    assert!(list("later").unwrap().is_empty());
 }
 
 #[test]
@@ -153,10 +157,15 @@ fn a_server_that_is_lost_before_its_first_survey_is_reported_even_by_wiped_warde
         }
         let _successor = is_wiped.then(|| Warden::start(&without));
         let client = connect(&without);
-        let group = client.join_group("kept", MINUTE).unwrap();
-        let list =
-            eventually(|| Some(group.list()).filter(|it| !matches!(it, Err(Error::Busy(_)))));
-        assert!(matches!(list, Err(Error::Parcel(ParcelError::PartlyLost { .. }))), "{list:?}");
+        for name in ["kept", "only on server 3"] {
+            let group = client.join_group(name, MINUTE).unwrap();
+            let list =
+                eventually(|| Some(group.list()).filter(|it| !matches!(it, Err(Error::Busy(_)))));
+            assert!(
+                matches!(list, Err(Error::Parcel(ParcelError::PartlyLost { .. }))),
+                "{name}: {list:?}"
+            );
+        }
     }
 }
 

@@ -68,7 +68,7 @@ impl Groups {
             if was_unsurveyed && self.inherited.is_some() {
                 self.doubt_all(server);
             }
-            if was_unsurveyed && self.has_forgotten && !is_orderly {
+            if was_unsurveyed && (self.has_forgotten || self.inherited.is_some()) && !is_orderly {
                 self.doubt_names(server);
             }
             for (id, group) in &mut self.living {
@@ -257,7 +257,10 @@ impl Groups {
                 let (name, owner) = Default::default();
                 let label = label.unwrap_or(Label { name, owner, keep: UNKNOWN_KEEP, born: 0 });
                 self.outdo(label.born);
+                // An upgrade has marked the shares of each group that it has found incomplete.
+                let loss = self.forgotten_loss.take_if(|_| self.inherited.is_some());
                 self.make(id, label, Left::Lately(self.serial));
+                self.forgotten_loss = self.forgotten_loss.take().or(loss);
             }
             (Some(group), Some(label)) if group.label.name != label.name => {
                 let before = std::mem::replace(&mut group.label, label);

@@ -114,13 +114,14 @@ impl Settings {
         let mut map = Map::inherited(header, self.evictions.iter().map(|it| it.1));
         for (number, it) in self.servers.iter().filter(|(_, it)| !it.address.is_empty()) {
             let state = match it.is_draining {
-                _ if it.is_removed || lost.contains(number) => ServerState::Removed,
+                _ if it.is_removed => ServerState::Removed,
                 true => ServerState::Draining,
                 false => ServerState::Active,
             };
             let (format, history) = (self.formats.get(number), &it.earlier_machines);
             map.inherit_server((*number, &it.address), state, format, (it.added > 0, history));
         }
+        lost.iter().for_each(|&server| map.disinherit_server(server));
         let limits = self.limits.iter().filter_map(|(name, it)| Some((name.clone(), it.1?)));
         map.found_limits(&limits.collect()).map(|()| map)
     }
