@@ -10,8 +10,9 @@ import pyarrow as pa
 import pytest
 import rig
 from distributed import Client
-from rig import ALL, events, ids, mix, seeded
+from rig import ALL, Gate, cluster, events, ids, mix, seeded
 
+from keelring import LocalPool, LostError
 from keelring.dask import digests
 from keelring.dask.store import Store
 
@@ -82,3 +83,28 @@ def test_altered_arrays_are_never_unpickled(
     job = client.compute(da.from_array(values, (20, 240)).rechunk((240, 20), method="p2p"))
     np.testing.assert_array_equal(job.result(rig.PATIENCE_S), values)
     assert events(client) == ["pooled", "lost"]
+
+
+@pytest.mark.parametrize("changes", [False, True])
+@pytest.mark.parametrize("kind", ["g", "G", np.dtype("i1, f8, 2g", align=True)], ids=str)
+def test_padding_does_not_count_when_an_array_comes_again(
+    pool: LocalPool, kind: Any, changes: bool
+) -> None:
+    def littered(chunk: np.ndarray) -> np.ndarray:
+        noise = np.random.default_rng().bytes(chunk.size * np.dtype(kind).itemsize)
+        out = np.frombuffer(bytearray(noise), kind).reshape(chunk.shape)
+        for field in [out[name] for name in out.dtype.names or ()] or [out]:
+            np.add(np.zeros_like(field), 1 + (changes and write.opened.is_set()), out=field)
+        return out
+
+    with cluster(pool.pool_file, n_workers=1, threads_per_worker=1) as client:
+        write, meta = Gate(1), np.empty((0, 0), kind)
+        source = da.zeros((60, 60), chunks=(10, 60)).map_blocks(littered, meta=meta)
+        job = client.compute(source.rechunk((60, 10), method="p2p").map_blocks(write, meta=meta))
+        with write.holding(2):
+            rig.wipe(pool)
+        if changes:
+            assert isinstance(job.exception(rig.PATIENCE_S).__cause__, LostError)
+        else:
+            np.testing.assert_array_equal(job.result(rig.PATIENCE_S), np.ones((60, 60), kind))
+        assert "lost" in events(client)

@@ -21,6 +21,7 @@ import keelring
 from keelring import LocalPool
 from keelring.dask import groups
 from keelring.dask.pool import Pool
+from keelring.dask.store import Store
 
 SERVE = """
 import keelring, sys
@@ -187,6 +188,26 @@ def test_joins_that_give_busy_fail_no_job(
     assert events(client)[-1] == ("absent" if refused == "scheduler" else "overflow")
     monkeypatch.undo()
     eventually(lambda: ids(client.compute(mix(drawn()))) and events(client)[-1] == "pooled")
+
+
+def test_a_workers_threads_do_not_repeat_a_failed_join(
+    pool: LocalPool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def refuse_workers(self: Pool, name: str, keep: float = 0.0) -> keelring.Group:
+        if keep:
+            return join(self, name, keep)
+        refused.append(name)
+        raise keelring.BusyError("no warden has answered")
+
+    def put_together(self: Store, data: bytes) -> keelring.ParcelRef:
+        together.wait(rig.PATIENCE_S)
+        return put(self, data)
+
+    join, put, together, refused = Pool.join, Store._put_in_pool, threading.Barrier(PARTS), []
+    monkeypatch.setattr(Pool, "join", refuse_workers)
+    monkeypatch.setattr(Store, "_put_in_pool", put_together)
+    with cluster(pool.pool_file, n_workers=1) as client:
+        assert (ids(client.compute(mix(drawn()))), len(refused)) == (ALL, 1)
 
 
 def test_a_lost_lease_costs_a_shuffle_nothing(client: Client, pool: LocalPool) -> None:

@@ -1,6 +1,8 @@
 """A new graph reads its sources again, and a fault of the pool repeats no task that has output."""
 
 from collections.abc import Callable
+from pathlib import Path
+from typing import Any
 
 import dask
 import dask.dataframe as dd
@@ -13,6 +15,7 @@ from rig import ALL, META, PARTS, Gate, cluster, events, eventually, ids, mix, s
 
 from keelring import LocalPool, LostError, PoolFullError
 from keelring.dask.store import Store
+from keelring.dask.worker import PoolWorkerPlugin
 
 
 @pytest.mark.parametrize("columns", [["id"], ["lot", "id"]])
@@ -237,3 +240,47 @@ def test_a_lingering_shuffle_meets_no_new_run_of_its_source(client: Client) -> N
     low, high = (mix(table[half], "id") for half in (table.lot < 0.5, table.lot >= 0.5))
     distributed.wait(count := client.compute(dask.delayed(len)(low.to_delayed())))
     assert (ids(*client.compute([low, high])), count.result()) == (ALL, PARTS)
+
+
+def test_a_death_without_a_pool_repeats_no_finished_write(tmp_path: Path) -> None:
+    with cluster(tmp_path / "absent", n_workers=2, threads_per_worker=1) as client:
+        survivor, victim = client.cluster.scheduler.workers
+        parts = map(dask.delayed(hold := Gate(4)), mix(seeded()).to_delayed())
+        with dask.annotate(workers=[survivor]):
+            tasks = [*map(dask.delayed(write := Gate()), parts)]
+        writes = client.compute(tasks, optimize_graph=False)
+        with hold.holding(5):
+            eventually(lambda: any(each.done() for each in writes))
+            rig.remove(client, victim)
+        assert (ids(*writes), len(write.runs)) == (ALL, PARTS)
+
+
+def test_a_second_loss_repeats_no_write_of_a_shuffle_that_left_the_pool(
+    pool: LocalPool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def read_slowly(*args: Any, **options: Any) -> Any:
+        rows = get(*args, **options)
+        return rows if late.opened.is_set() else read(rows)
+
+    get = PoolWorkerPlugin.get_output_partition
+    monkeypatch.setattr(PoolWorkerPlugin, "get_output_partition", read_slowly)
+    with cluster(pool.pool_file, n_workers=1, threads_per_worker=2 * PARTS) as client:
+        source, write = shared(seeded(), Gate()), Gate()
+        early, late, read = Gate(0), Gate(0), Gate(4)
+        *parts, last = source.to_delayed(optimize_graph=False)
+        first, second = (
+            mix(dd.from_delayed([*parts, dask.delayed(gate)(last)], meta=META), on)
+            for gate, on in ((early, "id"), (late, "lot"))
+        )
+        tasks = [*map(dask.delayed(write), first.to_delayed(optimize_graph=False))]
+        other = dask.delayed(pd.concat)(second.to_delayed(optimize_graph=False))
+        job, *writes = client.compute([other, *tasks], optimize_graph=False)
+        with early.holding(1):
+            eventually(lambda: len(rig.results(client, "transfer")) == 2 * PARTS - 2)
+            rig.wipe(pool)
+        with read.holding():
+            eventually(lambda: sum(each.done() for each in writes) == 4)
+            rig.wipe(pool)
+            late.opened.set()
+            assert ids(job) == ALL
+        assert (ids(*writes), len(write.runs), events(client).count("lost")) == (ALL, PARTS, 2)

@@ -1,6 +1,8 @@
 """Digests of bytes, which tell damage, and of rows, which tell an input's runs apart."""
 
 import hashlib
+import pickle
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -10,6 +12,9 @@ from pandas.util import hash_array
 import keelring
 
 DIGEST_BYTES = 16
+# The long double of x86 has so many bytes of value. The rest is padding.
+_X87_BYTES = 10
+_HAS_X87 = np.finfo(np.longdouble).nmant == 63
 
 
 def of_bytes(*pieces: Any) -> bytes:
@@ -22,6 +27,28 @@ def of_bytes(*pieces: Any) -> bytes:
 def check(data: Any, digest: bytes) -> None:
     if of_bytes(data) != digest:
         raise keelring.CorruptError("a shuffle's bytes are not those that were written")
+
+
+def may_have_padding(chunk: Any) -> bool:
+    """Padding holds whatever was in memory before, so it differs between equal arrays."""
+    return isinstance(chunk, np.ndarray) and (bool(chunk.dtype.names) or chunk.dtype.char in "gG")
+
+
+def of_padded(chunk: np.ndarray) -> bytes:
+    return of_bytes(*_unpadded(np.asarray(chunk)), *_unpadded(np.asarray(np.ma.getmask(chunk))))
+
+
+def _unpadded(values: np.ndarray) -> Iterator[bytes]:
+    if values.dtype.names:
+        for name in values.dtype.names:
+            yield from _unpadded(values[name])
+    elif values.dtype.hasobject:
+        yield pickle.dumps(values.tolist())
+    elif values.dtype.char in "gG" and _HAS_X87:
+        raw = np.ascontiguousarray(values, values.dtype.char).view(np.uint8)
+        yield raw.reshape(-1, np.dtype(np.longdouble).itemsize)[:, :_X87_BYTES].tobytes()
+    else:
+        yield values.tobytes()
 
 
 def of_rows(table: pa.Table) -> bytes:

@@ -61,6 +61,11 @@ class History:
             for each in run.inputs:
                 each.escapes += 1
 
+    def note_overwritten(self, scattered: TaskState) -> None:
+        """The key has a new value, so the runs that took the old one cannot start afresh."""
+        for run in filter(None, (self._last.get(task.key) for task in scattered.dependents)):
+            run.escapes += 1
+
     def take_replaced(self) -> list[Run]:
         """The finished runs whose tasks a fault has made wait again, since the last call."""
         runs, self._replaced = self._replaced, []

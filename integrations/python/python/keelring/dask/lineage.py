@@ -36,6 +36,17 @@ def is_persisted(task: TaskState) -> bool:
     return task.state == "memory" and any(at.client_key != KEEPER for at in task.who_wants or ())
 
 
+def is_only_kept(task: TaskState) -> bool:
+    """Whether this result exists only because the plug-in keeps it."""
+    wanters = [at.client_key for at in task.who_wants or ()]
+    return task.state == "memory" and not task.waiters and wanters == [KEEPER]
+
+
+def ends_a_shuffle(task: TaskState) -> bool:
+    """Whether this is a barrier for which no output waits any more, or one of its outputs."""
+    return any(id_from_key(at.key) and not at.waiters for at in (task, *task.dependencies))
+
+
 def reach(nodes: Iterable[_Node], step: Callable[[_Node], Iterable[_Node]]) -> set[_Node]:
     found = set(nodes)
     stack = list(found)

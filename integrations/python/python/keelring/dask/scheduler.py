@@ -5,7 +5,7 @@ import dataclasses
 import logging
 import time
 import uuid
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any, Literal
 
 from dask.typing import Key
@@ -60,7 +60,10 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
 
     def __init__(self, scheduler: Scheduler, pool: Pool) -> None:
         super().__init__(scheduler)
+        # A scatter through the scheduler calls the method, and a direct one calls the handler.
+        self._update_data, scheduler.update_data = scheduler.update_data, self._note_scatter
         scheduler.handlers.update(
+            update_data=self._note_scatter,
             retry=self._retry,
             shuffle_get_or_create=self._open_and_get,
             keelring_barrier=self._check_receipts,
@@ -75,6 +78,7 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         self._losses: dict[str, int] = {}
         self._history = History()
         self._scattered: set[Key] = set()
+        self._is_release_due = False
         self._opening = asyncio.Lock()
         self._opened: keelring.Group | None = None
         self._due: list[str] | None = None
@@ -111,6 +115,16 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
         if keys := {task.key for task in lineage.behind(barriers) if not task.run_spec}:
             self._scattered |= keys
             scheduler.client_desires_keys(keys, KEEPER)
+
+    def _note_scatter(self, *, who_has: Mapping[Key, Collection[str]], **details: Any) -> None:
+        """Dask would have dropped a value that only we keep, so a new one must take its place."""
+        tasks, stimulus_id = self.scheduler.tasks, f"keelring-scatter-{time.time()}"
+        kept = [tasks[key] for key in who_has if key in tasks and lineage.is_only_kept(tasks[key])]
+        self._update_data(who_has=who_has, **details)
+        for task in kept:
+            self._history.note_overwritten(task)
+            for worker in {each.address for each in task.who_has}.difference(who_has[task.key]):
+                self.scheduler.request_remove_replicas(worker, [task.key], stimulus_id=stimulus_id)
 
     def _retry(self, keys: Collection[Key], client: str | None = None) -> Any:
         self._end_finished_behind(keys)
@@ -178,6 +192,9 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
     ) -> None:
         task = self.scheduler.tasks[key]
         self._history.note(task, finish)
+        if self._scattered and not self._is_release_due and lineage.ends_a_shuffle(task):
+            self._is_release_due = True
+            self.scheduler.loop.add_callback(self._release_scattered)
         is_sent_again = (start, finish) == ("processing", "released") and task.waiters
         if is_sent_again and id_from_key(key) in self._pooled:
             return  # Dask would end the run and keep its receipts. Our barrier can simply repeat.
@@ -209,6 +226,10 @@ class PoolSchedulerPlugin(ShuffleSchedulerPlugin):
             for newer, (id, each) in enumerate(lingering)
             if newer >= _LINGERING_MAX or each.holders or now - each.needed_at > self._pool.linger
         )
+        self._release_scattered()
+
+    def _release_scattered(self) -> None:
+        self._is_release_due = False
         if self._scattered:
             needed = {task.key for task in lineage.behind_shuffles(self.scheduler)}
             self._let_go(self._scattered - needed)

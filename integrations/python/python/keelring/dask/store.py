@@ -29,6 +29,7 @@ class Store:
         self._worker, self._run, self._pool, self._name = worker, run, pool, group
         self._joining = threading.Lock()
         self._group: keelring.Group | None = None
+        self._refusal: str | None = None
         self._overflows = False
         # Dask's setting `distributed.p2p.storage.disk` chooses between these two.
         self._folder = Path(worker.local_directory, group) if disk else None
@@ -86,11 +87,22 @@ class Store:
                 self._group.leave()
         self._discard()
 
-    def _put_in_pool(self, data: bytes | np.ndarray) -> keelring.ParcelRef:
+    def _join(self) -> keelring.Group:
+        """Tries once, or each thread in turn would wait a whole timeout for absent wardens."""
         with self._joining:
             self._run.raise_if_closed()
-            # A worker asks for no keep time, so a group that it makes too late soon expires.
-            group = self._group = self._group or self._pool.join(self._name)
+            if self._refusal:
+                raise ConnectionError(self._refusal)
+            try:
+                # A worker asks for no keep time, so a group that it makes too late soon expires.
+                self._group = self._group or self._pool.join(self._name)
+            except POOL_ERRORS as error:
+                self._refusal = f"this worker could not join the group: {error!r}"
+                raise
+            return self._group
+
+    def _put_in_pool(self, data: bytes | np.ndarray) -> keelring.ParcelRef:
+        group = self._join()
         try:
             return past_losses(group.put, data, full_wait=0, copies=self._pool.copies)
         except keelring.PoolFullError:

@@ -78,6 +78,8 @@ class PoolRun:
         frames, entries = self._encode(data, partition_id)
         if self._is_frame and frames:
             digest = digests.of_rows(concat_tables(map(deserialize_table, frames)))
+        elif digests.may_have_padding(data):
+            digest = digests.of_padded(data)
         else:
             digest = digests.of_bytes(entries.tobytes())
         encoded = b"".join(frames)
