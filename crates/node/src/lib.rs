@@ -26,8 +26,9 @@ use std::time::Duration;
 
 use admission::credentials::Credential;
 use admission::listener::{Admitted, Listener};
-pub use admission::naming::ServerNumber;
 #[doc(hidden)]
+pub use admission::lobby::Lobby;
+pub use admission::naming::ServerNumber;
 pub use admission::pending::{HandshakeTable, Network};
 use keelring_verbs::Keyring;
 pub use keelring_verbs::RestoreGuard;

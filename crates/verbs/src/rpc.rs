@@ -83,14 +83,20 @@ pub struct Served {
 }
 
 impl Served {
-    /// The warden's side of the handshake. It reads a fixed number of bytes.
+    /// The warden's side of the handshake. It reads a fixed number of bytes. `opened` gets the
+    /// nonce of a first message that was made with one of our keys.
     ///
     /// # Errors
     ///
     /// Says why the peer is refused.
-    pub async fn accept(mut stream: TcpStream, keyring: Keyring) -> io::Result<Served> {
+    pub async fn accept(
+        mut stream: TcpStream,
+        keyring: Keyring,
+        opened: impl FnOnce(u128),
+    ) -> io::Result<Served> {
         stream.set_nodelay(true)?;
         let opening = Opening::receive(&mut stream, &keyring).await?;
+        opened(opening.nonce());
         // Every message is signed, so the client need not know how long we have listened.
         let proof = opening.verify(&mut stream, Duration::ZERO).await?;
         if proof.hello.purpose != Purpose::Warden {

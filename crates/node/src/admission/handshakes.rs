@@ -1,9 +1,7 @@
 //! The handshakes that are under way.
 //!
-//! A peer without the key must not keep a client out, however fast it connects. A client's first
-//! packet shows that it has the key, and moves its handshake to a table that such a peer cannot
-//! enter. Until that packet comes, the connection waits in a table in which a flood displaces its
-//! own connections first. Together the two tables hold at most a quarter of the node's files.
+//! A peer without the key must not keep a client out, however fast it connects. The [`Lobby`] sees to
+//! that. It holds at most a quarter of the node's files.
 //!
 //! Nor must such a peer make the node count a [`Shortage`]. So a full node still shakes hands, with
 //! the files of a [`Reserve`], and is short only while a client that has proved the key has no file.
@@ -28,9 +26,10 @@ use tokio::task::{AbortHandle, spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
 use crate::ServerNumber;
+use crate::admission::lobby::{Lobby, NONCES_MAX};
 use crate::admission::naming::{Arrival, Naming, is_same};
 use crate::admission::owners::Owners;
-use crate::admission::pending::{HandshakeTable, Network};
+use crate::admission::pending::Network;
 use crate::admission::reserve::Reserve;
 use crate::admission::shortage::Shortage;
 
@@ -39,9 +38,6 @@ const MESSAGE_TIME_MAX: Duration = SILENCE_MAX.saturating_mul(5);
 
 /// The most files in the reserve.
 const RESERVE_MAX: usize = 8;
-
-/// The node knows at least so many of the latest first messages, if it sees them again.
-const NONCES_MAX: usize = 1 << 16;
 
 /// How often the node looks for a file for a client that is waiting.
 pub(super) const SHORTAGE_RETRY: Duration = Duration::from_millis(100);
@@ -78,16 +74,9 @@ pub(super) struct Handshakes {
     asked: RefCell<HashSet<u128>>,
     /// A time at which the node was listening already.
     since: Instant,
-    /// The handshakes whose first message has not come, or may be a stranger's copy.
-    anonymous: RefCell<HandshakeTable<AbortHandle>>,
-    /// The handshakes whose first message is new, and was made with a key for this node.
-    tagged: RefCell<HandshakeTable<AbortHandle>>,
+    pub lobby: RefCell<Lobby<AbortHandle>>,
     /// Those of the tagged that a stranger may have passed on, in the order in which they give way.
     doubtful: RefCell<BTreeMap<(Doubt, u64), Network>>,
-    /// The nonces of the latest first messages, and of those before.
-    nonces: RefCell<[HashSet<u128>; 2]>,
-    /// The sources from which somebody has proved a key.
-    pub known: RefCell<HashSet<Network>>,
     pub reserve: Reserve,
     /// Whether a client that has proved a key is waiting for a file.
     pub is_short: Cell<bool>,
@@ -109,11 +98,8 @@ impl Handshakes {
             owners: Owners::new(address),
             asked: RefCell::default(),
             since: Instant::now(),
-            anonymous: RefCell::new(HandshakeTable::new(capacity)),
-            tagged: RefCell::new(HandshakeTable::new(capacity)),
+            lobby: RefCell::new(Lobby::new(capacity)),
             doubtful: RefCell::default(),
-            nonces: RefCell::default(),
-            known: RefCell::default(),
             reserve: Reserve::new((capacity / 2).clamp(1, RESERVE_MAX)),
             is_short: Cell::new(false),
             shortage: Rc::default(),
@@ -152,7 +138,9 @@ impl Handshakes {
             };
             let ticket = self.reserve.ticket();
             let task = spawn_local(self.clone().shake_hands(stream, peer, serial, ticket));
-            if self.enter(&self.anonymous, peer, serial, task.abort_handle()) {
+            let displaced =
+                self.lobby.borrow_mut().enter(peer.ip().into(), serial, task.abort_handle());
+            if abort(displaced, peer) {
                 // The displaced socket closes, and first messages are read, only when we yield.
                 yield_now().await;
             }
@@ -175,8 +163,8 @@ impl Handshakes {
         if self.reserve.tickets() < tickets {
             return;
         }
-        let displaced = self.anonymous.borrow_mut().evict().or_else(|| self.evict_doubtful());
-        if let Some(displaced) = displaced {
+        let anonymous = self.lobby.borrow_mut().evict_anonymous();
+        if let Some(displaced) = anonymous.or_else(|| self.evict_doubtful()) {
             displaced.abort();
             yield_now().await;
         } else if tickets > 0 {
@@ -196,7 +184,7 @@ impl Handshakes {
     fn evict_doubtful(&self) -> Option<AbortHandle> {
         let ((_, serial), source) = self.doubtful.borrow_mut().pop_first()?;
         self.shortage.note_delay();
-        self.tagged.borrow_mut().remove(source, serial)
+        self.lobby.borrow_mut().leave(source, serial)
     }
 
     /// Whether the kernel may be asked about a first message before its proof. A question can take
@@ -211,31 +199,8 @@ impl Handshakes {
 
     /// Whether a first message comes from a client, as far as can be told before its proof.
     fn is_credible(&self, opening: &Opening, arrival: Arrival) -> bool {
-        let [latest, before] = &mut *self.nonces.borrow_mut();
-        if latest.len() >= NONCES_MAX {
-            *before = std::mem::take(latest);
-        }
         self.naming.borrow().may_recognise(opening.server(), arrival)
-            && latest.insert(opening.nonce())
-            && !before.contains(&opening.nonce())
-    }
-
-    /// Adds a handshake to a table, and says whether another had to give way.
-    fn enter(
-        &self,
-        table: &RefCell<HandshakeTable<AbortHandle>>,
-        peer: SocketAddr,
-        serial: u64,
-        task: AbortHandle,
-    ) -> bool {
-        let source = peer.ip().into();
-        let is_known = self.known.borrow().contains(&source);
-        let Some(displaced) = table.borrow_mut().insert(source, is_known, serial, task) else {
-            return false;
-        };
-        log::warn!("too many unfinished handshakes, the latest from {peer}; dropping the excess");
-        displaced.abort();
-        true
+            && self.lobby.borrow_mut().is_new(opening.nonce())
     }
 
     async fn shake_hands(
@@ -258,13 +223,8 @@ impl Handshakes {
             let is_ours = may_be_tunnel && !must_prove_first && self.owners.is_ours(peer, local);
             let mut arrival = Arrival { local, is_ours, began_with_ours: false };
             if self.is_credible(&opening, arrival) {
-                let task = self.anonymous.borrow_mut().remove(source, serial);
-                self.enter(
-                    &self.tagged,
-                    peer,
-                    serial,
-                    task.expect("a displaced task does not run"),
-                );
+                let displaced = self.lobby.borrow_mut().tag(source, serial);
+                abort(displaced, peer);
                 if opening.made_at().elapsed().is_ok_and(|age| age > self.since.elapsed()) {
                     self.doubtful.borrow_mut().insert((Doubt::Dated, serial), source);
                 } else if !is_direct {
@@ -293,9 +253,16 @@ impl Handshakes {
             }
             Err(error) => log::warn!("refused {peer}: {error}"),
         }
-        self.anonymous.borrow_mut().remove(source, serial);
-        self.tagged.borrow_mut().remove(source, serial);
+        self.lobby.borrow_mut().leave(source, serial);
     }
+}
+
+/// Ends the handshake that has had to give way to this peer's, and says whether there is one.
+fn abort(displaced: Option<AbortHandle>, peer: SocketAddr) -> bool {
+    let Some(displaced) = displaced else { return false };
+    log::warn!("too many unfinished handshakes, the latest from {peer}; dropping the excess");
+    displaced.abort();
+    true
 }
 
 /// Takes a handshake out of [`Handshakes::doubtful`] when its task ends or is aborted.

@@ -155,7 +155,7 @@ impl Listener {
             }
             return None;
         };
-        self.handshakes.known.borrow_mut().insert(peer.ip().into());
+        self.handshakes.lobby.borrow_mut().trust(peer.ip().into());
         region.restores.expect_none();
         let is_local = is_direct && is_own_machine(peer, arrival.local);
         let serves = is_local || region.restores.guard != RestoreGuard::OwnMachineOnly;

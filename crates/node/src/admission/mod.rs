@@ -3,6 +3,7 @@
 pub mod credentials;
 mod handshakes;
 pub mod listener;
+pub mod lobby;
 pub mod naming;
 mod owners;
 pub mod pending;

@@ -1,9 +1,8 @@
 //! One channel's socket. The kernel copies the bytes of pages straight between it and the region.
 //!
 //! A channel serves one request at a time, and holds no payload of its own. So a client that is
-//! slow or greedy fills only its socket's buffers.
+//! slow or greedy fills only its socket's buffers. Only a signed channel holds one request's bytes.
 
-use std::io;
 use std::net::TcpStream;
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -28,6 +27,8 @@ enum Phase {
     ChannelHead,
     /// The channel is receiving a WRITE's bytes into the region.
     Storing,
+    /// The channel is receiving a signed WRITE's bytes into a buffer.
+    Holding,
     /// The channel is throwing away so many more bytes of a WRITE that it refuses.
     Discarding(usize),
     /// The channel is waiting until the NIC model allows the reply.
@@ -41,6 +42,9 @@ pub(crate) struct ChannelSocket {
     session: Arc<AdmittedSession>,
     credential: Credential,
     signer: Option<Signer>,
+    reply_signer: Option<Signer>,
+    /// The bytes of a WRITE or of a reply, and their signature, if there is a signer.
+    signed: Vec<u8>,
     /// The signature in front of `head`, if there is a signer.
     signature: Vec<u8>,
     phase: Phase,
@@ -71,6 +75,8 @@ impl ChannelSocket {
             session,
             credential,
             signature: vec![0; if signer.is_some() { Signer::LEN } else { 0 }],
+            reply_signer: signer.as_ref().map(Signer::of_replies),
+            signed: Vec::new(),
             signer,
             phase,
             vectors,
@@ -87,6 +93,7 @@ impl ChannelSocket {
 
     fn expect_head(&mut self) {
         self.phase = Phase::ChannelHead;
+        self.signed = Vec::new();
         self.head.resize(HEAD_LEN_MIN, 0);
         self.vectors.clear();
         if self.signer.is_some() {
@@ -102,6 +109,7 @@ impl ChannelSocket {
             let goes_on = match self.phase {
                 Phase::ChannelHead => self.receive_head(turn)?,
                 Phase::Storing => self.store(turn)?,
+                Phase::Holding => self.hold(turn)?,
                 Phase::Discarding(left) => self.discard(left)?,
                 Phase::Waiting => self.wait(),
                 Phase::Replying => return self.reply(turn),
@@ -155,6 +163,31 @@ impl ChannelSocket {
             self.phase = Phase::Discarding(self.len);
             return;
         }
+        if self.signer.is_none() {
+            return self.begin_storing(machine);
+        }
+        self.signed = vec![0; self.len + Signer::LEN];
+        self.vectors.point_at(&mut self.signed);
+        self.phase = Phase::Holding;
+    }
+
+    fn hold(&mut self, turn: &Turn<'_>) -> Result<bool, Close> {
+        // SAFETY: the vectors point into `signed`.
+        let moved = unsafe { self.vectors.receive(self.socket.as_fd()) }?;
+        if self.vectors.is_done() {
+            let signed = std::mem::take(&mut self.signed);
+            let bytes = self.signer.as_mut().and_then(|signer| signer.unseal(&signed));
+            let bytes = bytes.ok_or(WireFault::Forged)?;
+            self.begin_storing(turn.machine);
+            // SAFETY: the vectors point into the region, which outlives the worker.
+            self.execute(turn, |vectors, _| unsafe { vectors.scatter(bytes) })?;
+            self.begin_reply(Ok(0));
+        }
+        Ok(moved)
+    }
+
+    fn begin_storing(&mut self, machine: &EmulatedServer) {
+        let (region, head) = (&machine.region, parsed(&self.head));
         region.note_change();
         region.count_transfer(true, head.extents().map(|(_, len)| len).sum());
         for (address, len) in head.extents() {
@@ -228,7 +261,7 @@ impl ChannelSocket {
 
     fn reply(&mut self, turn: &Turn<'_>) -> Result<(), Close> {
         let head = parsed(&self.head);
-        if self.vectors.moved() == 0 && reads_words(&head) {
+        if self.vectors.moved() == 0 && self.signed.is_empty() && reads_words(&head) {
             let mut rest = &mut self.reply[REPLY_LEN..];
             let load = || {
                 for (address, len) in head.extents() {
@@ -242,7 +275,15 @@ impl ChannelSocket {
                 .pass_channel(turn.worker, &self.session, load)
                 .ok_or(WireFault::Dead)?;
         }
-        // SAFETY: the vectors point into `reply` and into the region, which outlives the worker.
+        if self.signer.is_some() && self.signed.is_empty() {
+            let mut signed = Vec::with_capacity(REPLY_LEN + self.len + Signer::LEN);
+            // SAFETY: the vectors point into `reply` and into the region, which outlives the worker.
+            self.execute(turn, |vectors, _| unsafe { vectors.gather(&mut signed) })?;
+            self.reply_signer.iter_mut().for_each(|signer| signer.seal(&mut signed, 0));
+            self.signed = signed;
+            self.vectors.point_at(&mut self.signed);
+        }
+        // SAFETY: the vectors point into those, or into `signed`.
         self.execute(turn, |vectors, socket| unsafe { vectors.send(socket.as_fd()) })??;
         if self.vectors.is_done() {
             self.expect_head();
@@ -252,11 +293,11 @@ impl ChannelSocket {
 
     /// Makes one system call on the region, unless the session is dead or the channel is revoked.
     /// Each call is checked afresh, so a WRITE that stalls half-way lands no byte after either.
-    fn execute(
+    fn execute<T>(
         &mut self,
         turn: &Turn<'_>,
-        call: impl FnOnce(&mut IoVectors, &TcpStream) -> io::Result<bool>,
-    ) -> Result<io::Result<bool>, WireFault> {
+        call: impl FnOnce(&mut IoVectors, &TcpStream) -> T,
+    ) -> Result<T, WireFault> {
         // The snapshot may have been taken in the middle of this request.
         turn.machine.region.restores.expect_none();
         let (session, id) = (&*self.session, self.id);
@@ -283,7 +324,10 @@ impl Peer for ChannelSocket {
     }
 
     fn wants_to_read(&self) -> bool {
-        matches!(self.phase, Phase::ChannelHead | Phase::Storing | Phase::Discarding(_))
+        matches!(
+            self.phase,
+            Phase::ChannelHead | Phase::Storing | Phase::Holding | Phase::Discarding(_)
+        )
     }
 
     fn wants_to_write(&self) -> bool {

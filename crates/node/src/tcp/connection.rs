@@ -32,6 +32,7 @@ pub(crate) struct SessionSocket {
     session: Arc<AdmittedSession>,
     credential: Credential,
     signer: Option<Signer>,
+    reply_signer: Option<Signer>,
     relayed: Option<Arc<RelayedSession>>,
     /// The whole requests that are waiting, then the start of the next.
     inbound: SocketBuffer,
@@ -57,6 +58,7 @@ impl SessionSocket {
             socket,
             session,
             credential,
+            reply_signer: signer.as_ref().map(Signer::of_replies),
             signer,
             relayed,
             inbound,
@@ -104,11 +106,17 @@ impl SessionSocket {
                 len: request.reply_len,
                 is_node_behind: machine.lag.is_behind(time),
             };
+            let mut seal = |replies: &mut Vec<u8>, len: usize| {
+                let start = replies.len() - len;
+                self.reply_signer.iter_mut().for_each(|signer| signer.seal(replies, start));
+            };
             let reply = || {
                 replies.extend(header.encode());
+                seal(replies, wire::HEADER_LEN);
                 execute(&request, reads, &machine.region, replies);
             };
             machine.barrier.pass(turn.worker, &self.session, reply).ok_or(WireFault::Dead)?;
+            seal(replies, request.reply_len);
             let len = self.signature_len() + request.wire_len();
             self.inbound.consume(len, turn.spares);
             self.waiting_len -= len;

@@ -12,14 +12,16 @@ use futures_util::future::{Either, join, select};
 use hmac::{Hmac, Mac};
 use keelring_conformance::{Fixture, KEY, channels, load, run, store, work_list_of};
 use keelring_node::ServerNumber;
-use keelring_verbs::channel::Class;
+use keelring_verbs::channel::{Class, Direction};
 use keelring_verbs::handshake::{self, Hello, Purpose, ServerName, Signer};
+use keelring_verbs::tcp::channel_wire::{HEAD_LEN_MIN, REPLY_LEN};
 use keelring_verbs::tcp::{TcpFabric, wire};
 use keelring_verbs::{
     ConnectError, Dialer, Fabric, KeepAliveToken, Key, Keyring, Keys, Session, random,
 };
 use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
@@ -315,13 +317,71 @@ fn a_relay_cannot_send_a_channels_write_to_another_place() {
             assert!(is_welcome(&pass_on(&mut client, &mut node).await));
             let mut request = [0; 256];
             let len = timeout(TIMEOUT, client.read(&mut request)).await.unwrap().unwrap();
-            // The request ends with the address, the length and the bytes.
-            request[len - 24..len - 16].fill(0);
+            // The address follows the signature, the kind, the count and the channel.
+            request[Signer::LEN + 16..][..8].fill(0);
             node.write_all(&request[..len]).await.unwrap();
             assert_eq!(receive(&mut node, 8).await, None, "the node has taken the request");
         };
         assert!(join(channels::put(channel, 4096, 7), stranger).await.0.is_err());
         assert_eq!(first_word(&fixture).await, 0);
+    });
+}
+
+/// Passes all bytes on, but flips a bit at these places of the requests and of the replies.
+async fn carry_altered(client: &mut TcpStream, node: &mut TcpStream, [up, down]: [usize; 2]) {
+    async fn carry(
+        mut from: ReadHalf<'_>,
+        mut to: WriteHalf<'_>,
+        flipped: usize,
+    ) -> std::io::Result<()> {
+        for at in 0.. {
+            to.write_u8(from.read_u8().await? ^ u8::from(at == flipped)).await?;
+        }
+        Ok(())
+    }
+    let (client, node) = (client.split(), node.split());
+    select(pin!(carry(client.0, node.1, up)), pin!(carry(node.0, client.1, down))).await;
+}
+
+const NOWHERE: usize = usize::MAX;
+
+#[test]
+fn a_relay_can_alter_neither_the_token_nor_the_words_of_a_reply() {
+    let fixture = TcpFixture::start(false);
+    run(async {
+        for flipped in [NOWHERE, 0, wire::HEADER_LEN, wire::HEADER_LEN + Signer::LEN] {
+            let mut relay = Relay::open(0, 0, [None; 2], fixture.config.listen).await.unwrap();
+            let reading = relay.session.post(work_list_of(|work| work.read(0, 64)));
+            let carrying = carry_altered(&mut relay.client, &mut relay.node, [NOWHERE, flipped]);
+            let is_read =
+                matches!(select(pin!(reading), pin!(carrying)).await, Either::Left((Ok(_), _)));
+            assert_eq!(is_read, flipped == NOWHERE, "byte {flipped}");
+        }
+    });
+}
+
+#[test]
+fn a_relay_cannot_alter_the_bytes_of_a_page() {
+    let fixture = TcpFixture::start(false);
+    run(async {
+        let relay = Relay::open(0, 0, [None; 2], fixture.config.listen).await.unwrap();
+        let open = || channels::open(&*relay.session, Class::Small);
+        let stranger = async |flipped| {
+            let mut client = timeout(TIMEOUT, relay.listener.accept()).await.unwrap().unwrap().0;
+            let mut node = TcpStream::connect(fixture.config.listen).await.unwrap();
+            assert!(is_welcome(&pass_on(&mut client, &mut node).await));
+            carry_altered(&mut client, &mut node, flipped).await;
+        };
+        let put = async |word| channels::put(open(), 0, word).await.is_ok();
+        let get = async || {
+            let mut word = [0; 8];
+            channels::transfer(open(), Direction::Read, 0, &mut word).await.ok()?;
+            Some(u64::from_le_bytes(word))
+        };
+        assert!(join(put(6), stranger([NOWHERE; 2])).await.0);
+        assert!(!join(put(8), stranger([Signer::LEN + HEAD_LEN_MIN, NOWHERE])).await.0);
+        assert_eq!(join(get(), stranger([NOWHERE; 2])).await.0, Some(6));
+        assert_eq!(join(get(), stranger([NOWHERE, REPLY_LEN])).await.0, None);
     });
 }
 
@@ -425,12 +485,23 @@ fn keeps_its_name(is_first_direct: bool) {
 
 #[test]
 fn whoever_held_a_nodes_port_during_its_restart_gets_no_session() {
+    gets_no_proof(connect_as);
+}
+
+#[test]
+fn nor_does_that_stranger_get_a_report() {
+    gets_no_proof(async |_, node| {
+        persistently(async || Dialer::new(node.to_string(), KEY).report().await.ok()).await;
+    });
+}
+
+fn gets_no_proof(client: impl AsyncFn(usize, SocketAddr) + 'static) {
     let mut fixture = TcpFixture::start(false);
     let node = fixture.config.listen;
     fixture.stop();
     run(async {
         let listener = TcpListener::bind(node).await.unwrap();
-        let client = spawn_local(connect_as(0, node));
+        let client = spawn_local(async move { client(0, node).await });
         let mut held = listener.accept().await.unwrap().0;
         drop(listener);
         fixture.resume();

@@ -95,6 +95,14 @@ impl Handshake {
     }
 }
 
+/// Fails once connections have been older than their node for too long.
+fn may_dial_again(first_doubt: &mut Option<Instant>) -> Result<(), ConnectError> {
+    if first_doubt.get_or_insert_with(Instant::now).elapsed() > SILENCE_MAX {
+        return Err(ConnectError::Unreachable("the memory node keeps restarting".into()));
+    }
+    Ok(())
+}
+
 impl Dialer {
     /// A new identity, for the node at `host:port`.
     pub fn new(address: String, keyring: impl Into<Keyring>) -> Self {
@@ -181,9 +189,7 @@ impl Dialer {
                 handshake.signer = Some(patiently(challenge.prove(&mut *handshake.stream)).await??);
                 return Ok(handshake);
             }
-            if first_doubt.get_or_insert_with(Instant::now).elapsed() > SILENCE_MAX {
-                return Err(ConnectError::Unreachable("the memory node keeps restarting".into()));
-            }
+            may_dial_again(&mut first_doubt)?;
         }
     }
 
@@ -241,16 +247,22 @@ impl Dialer {
     }
 
     async fn ask_for_report(&self) -> Result<NodeReport, ConnectError> {
-        let mut stream = self.connect().await?;
-        let server = self.server_name(&stream)?;
-        let hello = Hello { purpose: Purpose::Report, session: self.newest.get(), server };
-        let socket = ClientSocket::of(&*stream, stream.local_addr()?)?;
-        patiently(async {
-            let greeting = Greeting::send(&mut *stream, &self.keyring, hello, socket).await?;
-            let signer = greeting.challenge(&mut *stream).await?.prove(&mut *stream).await?;
-            Ok(NodeReport::receive(&mut *stream, &signer).await?)
-        })
-        .await?
+        let mut first_doubt = None;
+        loop {
+            let began = Instant::now();
+            let mut stream = self.connect().await?;
+            let server = self.server_name(&stream)?;
+            let hello = Hello { purpose: Purpose::Report, session: self.newest.get(), server };
+            let socket = ClientSocket::of(&*stream, stream.local_addr()?)?;
+            let greeting =
+                patiently(Greeting::send(&mut *stream, &self.keyring, hello, socket)).await??;
+            let challenge = patiently(greeting.challenge(&mut *stream)).await??;
+            if challenge.node_listened_at(began) {
+                let signer = patiently(challenge.prove(&mut *stream)).await??;
+                return Ok(patiently(NodeReport::receive(&mut *stream, &signer)).await??);
+            }
+            may_dial_again(&mut first_doubt)?;
+        }
     }
 
     pub(crate) async fn connect(&self) -> Result<KeptSocket, ConnectError> {

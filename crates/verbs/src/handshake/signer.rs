@@ -1,8 +1,9 @@
-//! Signs the requests on a connection that passes through a relay, a tunnel or NAT.
+//! Signs the requests and replies on a connection that passes through a relay, a tunnel or NAT.
 //!
 //! A node cannot tell the operator's relay from a stranger's, which would keep the connection after
 //! the handshake. But only the two ends can work out the connection's own key. So a request counts
 //! only with a signature under that key, which also covers the request's place in the stream.
+//! So does a reply.
 //!
 //! On every connection, the node signs the last word of the handshake under the same key.
 
@@ -24,6 +25,22 @@ impl Signer {
 
     pub(super) fn new(key: [u8; 32]) -> Self {
         Self { keyed: Hmac::new_from_slice(&key).expect("HMAC takes any key"), count: 0 }
+    }
+
+    /// The signer of the same connection's replies. Their numbers are apart from the requests'.
+    pub fn of_replies(&self) -> Signer {
+        Self { keyed: self.keyed.clone(), count: 1 << 63 }
+    }
+
+    /// Appends the signature of the next message, which is all of `bytes` from `start` on.
+    pub fn seal(&mut self, bytes: &mut Vec<u8>, start: usize) {
+        bytes.extend(self.sign(&[&bytes[start..]]));
+    }
+
+    /// The next message without the signature at its end, unless that is wrong.
+    pub fn unseal<'a>(&mut self, sealed: &'a [u8]) -> Option<&'a [u8]> {
+        let (message, signature) = sealed.split_last_chunk::<{ Self::LEN }>()?;
+        self.accepts(signature, message).then_some(message)
     }
 
     /// The signature of the next request, which consists of these parts.

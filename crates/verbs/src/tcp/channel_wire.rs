@@ -13,7 +13,8 @@
 //! channel of the session, has one empty extent, and gets no reply.
 //!
 //! If the node has demanded it, each request has the [signature](crate::handshake::Signer) of its
-//! head in front. The bytes of a WRITE are not signed, since they go straight to their place.
+//! head in front. Another follows the bytes of a WRITE, and each reply. Such bytes wait in a buffer, and
+//! reach their place only once they have been checked.
 
 use super::fault::WireFault;
 use crate::channel::{

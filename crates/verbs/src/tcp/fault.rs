@@ -44,3 +44,6 @@ impl WireFault {
         known.into_iter().find(|&fault| fault as u32 == code).unwrap_or(WireFault::Malformed)
     }
 }
+
+/// Why a client ends a connection whose relay has altered a reply.
+pub(super) const FORGED_REPLY: &str = "a reply has a wrong signature; check the relay on the way";

@@ -9,7 +9,7 @@ use std::task::Waker;
 
 use slab::Slab;
 
-use super::fault::WireFault;
+use super::fault::{FORGED_REPLY, WireFault};
 use super::wire::{self, HEADER_LEN, ReplyHeader};
 use crate::handshake::Signer;
 use crate::{InDoubt, KeepAliveToken, Replies, WorkList};
@@ -37,16 +37,34 @@ pub(super) struct Outstanding {
     /// Wakes the socket's task.
     pub(super) pump: Option<Waker>,
     signer: Option<Signer>,
+    reply_signer: Option<Signer>,
 }
 
 #[derive(Default)]
 struct Reply {
     /// Its place among the answers, if it has a poster.
     key: Option<usize>,
+    /// What the verbs fetch.
     len: usize,
     header: [u8; HEADER_LEN],
-    /// This is empty until the reply's turn is near.
+    is_header_checked: bool,
+    /// This is empty until the reply's turn is near. On a signed connection it lies between two signatures.
     body: Replies,
+}
+
+impl Reply {
+    fn check_header(&mut self, signer: &mut Signer) -> Result<(), InDoubt> {
+        let is_signed = std::mem::replace(&mut self.is_header_checked, true)
+            || signer.accepts(&self.body.0[..Signer::LEN], &self.header);
+        if is_signed { Ok(()) } else { Err(InDoubt(FORGED_REPLY.into())) }
+    }
+
+    /// Also takes both signatures out.
+    fn check_body(&mut self, signer: &mut Signer) -> Result<(), InDoubt> {
+        let fetched = signer.unseal(&self.body.0[Signer::LEN..]);
+        self.body = Replies(fetched.ok_or_else(|| InDoubt(FORGED_REPLY.into()))?.to_vec());
+        Ok(())
+    }
 }
 
 /// What the poster of a work list will find.
@@ -59,7 +77,11 @@ enum Answer {
 
 impl Outstanding {
     pub(super) fn new(signer: Option<Signer>) -> Self {
-        Self { signer, ..Self::default() }
+        Self { reply_signer: signer.as_ref().map(Signer::of_replies), signer, ..Self::default() }
+    }
+
+    fn signature_len(&self) -> usize {
+        if self.signer.is_some() { Signer::LEN } else { 0 }
     }
 
     /// Queues a work list. Gives the key for [`take`](Self::take), which lasts until [`forget`](Self::forget).
@@ -162,16 +184,18 @@ impl Outstanding {
         read: impl FnOnce(&mut [IoSliceMut<'_>]) -> T,
     ) -> T {
         let mut places = [(); 2 * REPLIES_MAX + 1].map(|()| IoSliceMut::new(&mut []));
+        let signatures_len = 2 * self.signature_len();
         let (unasked, unasked_len) = &mut self.unasked;
         let owed = if *unasked_len > 0 { 0 } else { self.awaited.len() - self.unsent.len() };
         let (mut count, mut room) = (0, 0);
         for reply in self.awaited.iter_mut().take(owed.min(REPLIES_MAX)) {
-            if reply.body.0.len() < reply.len {
-                reply.body = Replies(vec![0; reply.len]);
+            let body_len = reply.len + signatures_len;
+            if reply.body.0.len() < body_len {
+                reply.body = Replies(vec![0; body_len]);
             }
             places[count] = IoSliceMut::new(&mut reply.header);
             places[count + 1] = IoSliceMut::new(&mut reply.body.0);
-            (count, room) = (count + 2, room + HEADER_LEN + reply.len);
+            (count, room) = (count + 2, room + HEADER_LEN + body_len);
             if room >= self.received + len {
                 break;
             }
@@ -192,15 +216,26 @@ impl Outstanding {
         newest: &Cell<KeepAliveToken>,
     ) -> Result<(), InDoubt> {
         self.received += len;
+        let signature_len = self.signature_len();
         while self.unasked.1 == 0 && self.is_owed_a_reply() {
             if self.received < HEADER_LEN {
                 return Ok(());
             }
             let Reply { len, header, .. } = self.awaited[0];
             let header = self.checked(header, Some(len))?;
+            if self.received < HEADER_LEN + signature_len {
+                return Ok(());
+            }
+            if let Some(signer) = &mut self.reply_signer {
+                self.awaited[0].check_header(signer)?;
+            }
             newest.set(newest.get().max(header.token));
             self.is_node_behind = header.is_node_behind;
-            let Some(beyond) = self.received.checked_sub(HEADER_LEN + len) else { return Ok(()) };
+            let whole_len = HEADER_LEN + len + 2 * signature_len;
+            let Some(beyond) = self.received.checked_sub(whole_len) else { return Ok(()) };
+            if let Some(signer) = &mut self.reply_signer {
+                self.awaited[0].check_body(signer)?;
+            }
             self.received = beyond;
             if let Some(Reply { key: Some(key), body, .. }) = self.awaited.pop_front() {
                 match std::mem::replace(&mut self.answers[key], Answer::Come(Some(body))) {

@@ -39,18 +39,6 @@ impl IoVectors {
         }
     }
 
-    /// Puts another piece in the place of the first one that was pushed, which had `old_len` bytes.
-    /// Nothing may have moved yet.
-    pub(super) fn replace_first(&mut self, old_len: usize, first: *mut u8, len: usize) {
-        // The next piece may have been joined to it.
-        let libc::iovec { iov_base, iov_len } = self.pieces[0];
-        self.pieces[0] = libc::iovec { iov_base: first.cast(), iov_len: len };
-        if iov_len > old_len {
-            let iov_base = iov_base.wrapping_byte_add(old_len);
-            self.pieces.insert(1, libc::iovec { iov_base, iov_len: iov_len - old_len });
-        }
-    }
-
     /// Makes those of these bytes that have not moved yet go to `sink`, one after another.
     pub fn divert(&mut self, bytes: Range<usize>, sink: *mut [u8]) {
         let mut start = self.moved;
@@ -108,6 +96,41 @@ impl IoVectors {
         let outcome =
             unsafe { libc::recvmsg(socket.as_raw_fd(), &mut self.message(), libc::MSG_DONTWAIT) };
         self.advance(outcome)
+    }
+
+    /// Appends all remaining bytes to `out`, in place of sending them.
+    ///
+    /// # Safety
+    ///
+    /// The remaining pieces are valid for reads, and lie outside `out`.
+    pub unsafe fn gather(&mut self, out: &mut Vec<u8>) {
+        for piece in self.pieces.drain(self.finished..) {
+            let start = out.len();
+            out.resize(start + piece.iov_len, 0);
+            // SAFETY: the caller answers for the piece, and `out` has room.
+            unsafe { out[start..].as_mut_ptr().copy_from(piece.iov_base.cast(), piece.iov_len) };
+            self.moved += piece.iov_len;
+        }
+    }
+
+    /// Fills all remaining pieces from `bytes`, in place of receiving them.
+    ///
+    /// # Safety
+    ///
+    /// The remaining pieces are valid for writes, and lie outside `bytes`.
+    pub unsafe fn scatter(&mut self, mut bytes: &[u8]) {
+        for piece in self.pieces.drain(self.finished..) {
+            let part = bytes.split_off(..piece.iov_len).expect("the bytes fill the pieces");
+            // SAFETY: the caller answers for the piece.
+            unsafe { part.as_ptr().copy_to(piece.iov_base.cast(), part.len()) };
+            self.moved += piece.iov_len;
+        }
+    }
+
+    /// Forgets all pieces, and takes these bytes as the only one.
+    pub fn point_at(&mut self, bytes: &mut [u8]) {
+        self.clear();
+        self.push(bytes.as_mut_ptr(), bytes.len());
     }
 
     fn message(&mut self) -> libc::msghdr {

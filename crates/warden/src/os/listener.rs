@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use keelring_node::{HandshakeTable, Network};
+use keelring_node::{HandshakeTable, Lobby, Network};
 use keelring_verbs::Keyring;
 use keelring_verbs::rpc::Served;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -28,29 +28,26 @@ const IDLE_MAX: Duration = Duration::from_secs(30);
 const BACKLOG: i32 = 4096;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
-/// Connections that give way to newer ones when there are too many. Dropping an entry ends its work.
-struct Crowd(RefCell<HandshakeTable<oneshot::Sender<()>>>);
+/// A connection's place in a table. Dropping it ends the connection's work.
+type Place = oneshot::Sender<()>;
 
-impl Crowd {
-    async fn admit<T>(
-        &self,
-        (source, serial): (Network, u64),
-        work: impl Future<Output = T>,
-    ) -> Option<T> {
-        let (entry, evicted) = oneshot::channel();
-        self.0.borrow_mut().insert(source, false, serial, entry);
-        let Either::Right((outcome, _)) = select(evicted, pin!(work)).await else { return None };
-        self.0.borrow_mut().remove(source, serial);
-        Some(outcome)
-    }
+/// Does the work, unless its place is given to a newer connection first.
+async fn in_a_place<T>(
+    take: impl FnOnce(Place) -> Option<Place>,
+    work: impl Future<Output = T>,
+) -> Option<T> {
+    let (place, displaced) = oneshot::channel();
+    drop(take(place));
+    let Either::Right((outcome, _)) = select(displaced, pin!(work)).await else { return None };
+    Some(outcome)
 }
 
 pub struct Listener {
     socket: TcpListener,
     keyring: Keyring,
     replica: Rc<Replica>,
-    strangers: Crowd,
-    proven: Crowd,
+    lobby: RefCell<Lobby<Place>>,
+    proven: RefCell<HandshakeTable<Place>>,
 }
 
 impl Listener {
@@ -63,16 +60,14 @@ impl Listener {
         let limit = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
         let files = limit.map_or(usize::MAX, |files| files as usize);
-        let [strangers, proven] = [HANDSHAKES_MAX.min(files / 8), files / 2]
-            .map(|room| Crowd(HandshakeTable::new(room).into()));
         rustix::net::listen(&socket, BACKLOG)?;
         socket.set_nonblocking(true)?;
         Ok(Rc::new(Listener {
             socket: TcpListener::from_std(socket)?,
             keyring,
             replica,
-            strangers,
-            proven,
+            lobby: Lobby::new(HANDSHAKES_MAX.min(files / 8)).into(),
+            proven: HandshakeTable::new(files / 2).into(),
         }))
     }
 
@@ -82,7 +77,7 @@ impl Listener {
             serial += 1;
             match self.socket.accept().await {
                 Ok((stream, peer)) => {
-                    drop(spawn(self.clone().attend(stream, (peer.ip().into(), serial))))
+                    drop(spawn(self.clone().attend(stream, peer.ip().into(), serial)))
                 }
                 Err(_) => sleep(ACCEPT_RETRY).await,
             }
@@ -91,11 +86,25 @@ impl Listener {
         }
     }
 
-    async fn attend(self: Rc<Self>, stream: TcpStream, name: (Network, u64)) -> Option<()> {
-        let handshake = timeout(HANDSHAKE_TIME_MAX, Served::accept(stream, self.keyring.clone()));
-        let served = self.strangers.admit(name, handshake).await?.ok()?;
-        let served = served.inspect_err(|why| log::debug!("refused {:?}: {why}", name.0)).ok()?;
-        self.proven.admit(name, self.converse(served)).await.map(drop)
+    async fn attend(self: Rc<Self>, stream: TcpStream, source: Network, serial: u64) -> Option<()> {
+        let opened = |nonce| {
+            let mut lobby = self.lobby.borrow_mut();
+            if lobby.is_new(nonce) {
+                lobby.tag(source, serial);
+            }
+        };
+        let handshake =
+            timeout(HANDSHAKE_TIME_MAX, Served::accept(stream, self.keyring.clone(), opened));
+        let served =
+            in_a_place(|place| self.lobby.borrow_mut().enter(source, serial, place), handshake)
+                .await;
+        self.lobby.borrow_mut().leave(source, serial);
+        let served =
+            served?.ok()?.inspect_err(|why| log::debug!("refused {source:?}: {why}")).ok()?;
+        self.lobby.borrow_mut().trust(source);
+        let take = |place| self.proven.borrow_mut().insert(source, true, serial, place);
+        in_a_place(take, self.converse(served)).await;
+        self.proven.borrow_mut().remove(source, serial).map(drop)
     }
 
     async fn converse(&self, mut served: Served) -> io::Result<Infallible> {

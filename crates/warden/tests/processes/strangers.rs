@@ -2,7 +2,9 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::pin::pin;
 
+use futures_util::future::{Either, select};
 use keelring::admin::{Geometry, Wardens};
 use keelring::parts::run_event_loop;
 use keelring::{ConnectError, Key, Pool};
@@ -41,6 +43,35 @@ fn garbage_and_silent_connections_keep_no_client_out() {
         stream.set_read_timeout(Some(TIMEOUT)).unwrap();
         assert_eq!(stream.read(&mut [0]).unwrap(), 0);
     }
+}
+
+/// The client is so far away that a whole flood fits between its two messages.
+#[test]
+fn a_flood_from_its_own_address_displaces_no_distant_client() {
+    let (warden, pool, _dir, _servers) = start();
+    let connect = async || tokio::net::TcpStream::connect(&warden.address).await.unwrap();
+    let trying = async {
+        let link = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let line = Line::new(link.local_addr().unwrap().to_string(), pool.keyring());
+        let carrying = async {
+            let (mut near, mut far) = (link.accept().await.unwrap().0, connect().await);
+            let ((mut up, mut to_client), (mut down, mut to_warden)) = (near.split(), far.split());
+            let replying = async {
+                let first = down.read_u8().await?;
+                let mut flood = Vec::new();
+                for _ in 0..1200 {
+                    flood.push(connect().await);
+                }
+                assert!(flood[0].read_u8().await.is_err());
+                to_client.write_u8(first).await?;
+                tokio::io::copy(&mut down, &mut to_client).await
+            };
+            select(pin!(tokio::io::copy(&mut up, &mut to_warden)), pin!(replying)).await;
+        };
+        let report = encode(&Request::Report);
+        matches!(select(pin!(line.send(&report)), pin!(carrying)).await, Either::Left((Ok(_), _)))
+    };
+    assert!(run_event_loop(trying).unwrap(), "the warden hung up on the client");
 }
 
 #[test]
