@@ -223,6 +223,9 @@ impl Report {
         let node = admin::node_report(pool, server)?;
         self.judge_restores(node.restore_guard, &pool.servers[server]);
         self.judge_storage(server_hello.region_len, &node);
+        if !admin::is_steady(pool, server)? {
+            self.fail("keeps clients waiting, so dead clients' pages stay away; give its node more files or cores, or evict those clients".into());
+        }
         self.check_speed(admin::measure(pool, server)?);
         usage.iter().for_each(|usage| self.check_usage(usage));
         Ok(())

@@ -87,6 +87,12 @@ pub fn node_report(pool: &Pool, server: usize) -> Result<NodeReport> {
     })
 }
 
+/// Whether a server's node keeps up with its clients. Dead clients' pages wait while it does not.
+/// This takes up to 5 s, and fails if a node that has only just started ends again.
+pub fn is_steady(pool: &Pool, server: usize) -> Result<bool> {
+    on_session(pool, server, protocol::is_steady)
+}
+
 /// Times a server's round trips and atomics. It changes nothing, but for some tens of milliseconds
 /// it competes with clients for the atomics.
 pub fn measure(pool: &Pool, server: usize) -> Result<Speed> {

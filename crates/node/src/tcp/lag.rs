@@ -8,7 +8,7 @@
 //! Each of those threads sets a timer, and checks in when its event loop reaches that timer. The
 //! timer queues behind the requests that were there first, so it is as late as they are.
 //!
-//! A detector still counts a little time while the node is behind. A client whose worker is stuck
+//! A detector counts no time against a client while the node is behind. A client whose worker is stuck
 //! connects again, and soon gets another worker. But if the listener is stuck, that client stays out
 //! for as long as that lasts. So the workers then end their sessions, and the node is simply down.
 
@@ -55,7 +55,7 @@ impl LagMonitor {
         if lag > LAG_NS_MAX {
             self.fall_behind(now);
             log::info!(
-                "thread {} was {} ms late, so dead clients are timed more slowly; see \"Sizing\" in the operations guide",
+                "thread {} was {} ms late, so dead clients' pages wait; see \"Sizing\" in the operations guide",
                 std::thread::current().name().unwrap_or_default(),
                 lag / 1_000_000
             );

@@ -18,6 +18,7 @@ mod repair;
 mod revive;
 mod snapshot;
 mod speed;
+mod steadiness;
 #[cfg(feature = "upgrade")]
 mod upgrade;
 
@@ -30,6 +31,7 @@ pub use operator::Operator;
 pub use repair::repair;
 pub use snapshot::{GroupSnapshot, SeatSnapshot, Snapshot, refresh, snapshot};
 pub use speed::{Speed, measure};
+pub use steadiness::is_steady;
 #[cfg(feature = "upgrade")]
 pub use upgrade::Upgraded;
 

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use keelring_verbs::{KEEP_ALIVE, SHORTAGE_MAX, VOUCHED};
+use keelring_verbs::{KEEP_ALIVE, VOUCHED};
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -78,8 +78,8 @@ pub(crate) const SCAN_WAIT_MAX: Duration = SCAN_PERIOD.saturating_add(TICK).satu
 /// expected for this long.
 pub(crate) const ADMISSION_GAP_MAX: Duration = ms(500);
 
-/// Time in which a holder may have been unable to get in counts this many times less. That is so
-/// while the node is behind or is admitting clients, and in a session that turns out to be brief.
+/// Time in which a reclaimer may have been unable to get in counts this many times less. That is so
+/// while the node is behind or is admitting clients.
 pub(crate) const ADMISSION_SLOWDOWN: f64 = 16.0;
 
 /// A session that is shorter than this is brief. In a longer session, a client that is up to 150 ms
@@ -221,9 +221,6 @@ const _: () = assert!(sum(&[VOUCHED, ACK_AGE_MAX, PAUSE]) < sum(&[KEEP_ALIVE]));
 const _: () = assert!(sum(&[GUESS_LAG, PAUSE, PROMPT_REPLY]) < sum(&[KEEP_ALIVE]));
 // On RDMA, a reclaimer's verbs rest on a ping that the node answered after revoking that session.
 const _: () = assert!(sum(&[PROMPT_REPLY, with_drift(KEEP_ALIVE), VOUCHED]) < sum(&[LEASE]));
-// A client that was paused and is then kept out survives two rounds of a node's shortage.
-const KEPT_OUT: u128 = 2 * SHORTAGE_MAX.as_millis() / ADMISSION_SLOWDOWN as u128;
-const _: () = assert!(sum(&[RENEWAL, PAUSE]) + KEPT_OUT < sum(&[LEASE]));
 // The wait for more returning clients covers the next scan.
 const _: () = assert!(sum(&[SCAN_PERIOD]) < sum(&[ADMISSION_GAP_MAX]));
 // A client that is a tick away can come back within a session that counts in full.

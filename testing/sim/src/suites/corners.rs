@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use futures_util::future::join;
 use keelring_protocol::admin::{self, Operator};
-use keelring_protocol::{Branch, Policy};
+use keelring_protocol::{Branch, Fault, Policy};
 
 use super::coincidences::{has_filling_slot, start_idler, stray_claim};
 use super::operations::{add, set_limit, switch_off};
@@ -82,6 +82,14 @@ fn times_taken(world: &World, branch: Branch) -> u64 {
 /// connect again keeps its lease. A client that dies meanwhile is recovered afterwards.
 async fn kept_out(world: &Rc<World>) {
     let (holder, victim) = (start_holder(world).await, start_holder(world).await);
+    let clock = world.clone();
+    let doctor = operator::start(&world.pool(), async move |it: &Operator| {
+        let conn = (it.dial)(0, "").open().await?;
+        let before = admin::is_steady(&conn).await?;
+        clock.sleep(ms(3_000)).await;
+        Ok::<_, Fault>([before, admin::is_steady(&conn).await?])
+    });
+    world.sleep(ms(1_500)).await;
     inject(world, Kind::ServerDeaf, 300_000, &holder.process);
     inject(world, Kind::Reset, 0, &holder.process);
     inject(world, Kind::Pause, 1_500, &holder.process);
@@ -90,14 +98,23 @@ async fn kept_out(world: &Rc<World>) {
     if holder.cache.counters().leases_lost.get() > 0 {
         world.fail("evicted", "a client lost its lease while it was kept out".into());
     }
+    if !matches!(doctor.outcome().await, Ok([true, false])) {
+        world.fail("stuck", "an operator cannot see that the node keeps clients out".into());
+    }
 }
 
-/// Brief sessions count at a sixteenth. The warden's report of its own absence must not slow it further.
+/// A holder that never gets through keeps its lease, so a dead one's pages wait for the last restart.
 async fn lone_warden_in_a_crash_loop(world: &Rc<World>) {
+    let holder = start_holder(world).await;
     inject(world, Kind::Crash, 0, &start_holder(world).await.process);
     faults::crash_loop(world, ms(400), ms(100), ms(130_000));
+    inject(world, Kind::CutBoth, 129_000, &holder.process);
+    world.sleep(ms(130_500)).await;
     let is_back = || world.ask(Checker::is_recovered);
-    lifecycle::expect(world, "the pages are back", ms(130_000), is_back).await;
+    lifecycle::expect(world, "the pages are back", ms(5_000), is_back).await;
+    if holder.cache.counters().leases_lost.get() > 0 {
+        world.fail("evicted", "a client lost its lease while its node kept restarting".into());
+    }
 }
 
 async fn free_stray_claims(world: &Rc<World>) {

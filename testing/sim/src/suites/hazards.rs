@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::Policy;
-use keelring_protocol::admin::format_alone;
+use keelring_protocol::admin::{Operator, format_alone};
 use keelring_protocol::layout::{Geometry, Header, SeatState};
 
 use super::recoveries::kill_holders_and_reclaimers;
@@ -14,8 +14,8 @@ use super::staging::{count_seats, inject, start_holder};
 use super::{parcels, stores, storms};
 use crate::Outcome;
 use crate::actors::client::Client;
-use crate::actors::fleet;
 use crate::actors::shipper::Shipper;
+use crate::actors::{fleet, operator};
 use crate::base::executor::{Time, extend, ms};
 use crate::base::rng::Rng;
 use crate::base::scenario::Scenario;
@@ -175,18 +175,24 @@ async fn death_between_restarts(world: &Rc<World>) {
     lifecycle::conclude(world).await;
 }
 
-/// No session lasts long enough to raise a tally, so only the warden's own count can add up. A sixteenth
-/// of each session counts, which makes a lease in about a minute.
+/// No session lasts long enough to raise a tally, so only the warden's own count can add up. It does
+/// so once the holder is evicted.
 async fn death_between_brief_lives(world: &Rc<World>) {
     lifecycle::supervise(world);
     let (warden, holder) = (fleet::start_warden(world), start_holder(world).await);
     inject(world, Kind::Crash, 0, &holder.process);
+    let id = holder.process.id();
+    world.orders.evictions.borrow_mut().insert(id, None);
+    operator::insist(&world.pool(), async move |it: &Operator| it.evict(id).await).await;
     for _ in 0..150 {
         inject(world, Kind::ServerRestart, 10, &warden);
         world.sleep(ms(800)).await;
     }
-    if count_seats(world, SeatState::Live) > 0 {
-        world.fail("stuck", "a dead client keeps its seat while the node keeps restarting".into());
+    if count_seats(world, SeatState::Live) + count_seats(world, SeatState::Evicted) > 0 {
+        world.fail(
+            "stuck",
+            "an evicted client keeps its seat while the node keeps restarting".into(),
+        );
     }
     lifecycle::conclude(world).await;
 }

@@ -5,8 +5,8 @@
 //! itself, and whether the node says that it is keeping others waiting. So time counts only between two replies of one session, and it counts in full only while
 //! a holder could have done all that it needs, connecting again included, well within its lease.
 //!
-//! Time in a working session always counts for something, unless the holder has said that it is too
-//! far away to come back within so short a session, or a client gets in that has waited as long.
+//! A dead holder and one that is kept out leave the same bytes. So a dead holder's pages wait until the
+//! server's trouble has ended, or an operator has evicted that holder.
 //!
 //! | Situation | How the time counts |
 //! |---|---|
@@ -14,8 +14,7 @@
 //! | The detector has no session. | Not at all, so an outage of any length costs nobody a lease. |
 //! | The detector was itself paused. | For less than a second. |
 //! | The server is slow. | A lease lasts for at least 24 of the detector's round trips. |
-//! | Sessions last under 1 s, the node says that it is overloaded, or clients are still coming back from an outage. | 16 s count as 1 s, so recovery is slow but certain. |
-//! | A client gets in that has waited for about as long as the holder has been silent. | What was counted while clients were kept out is taken back. So a slow queue of any length costs no lease. |
+//! | Sessions last under 1 s, the node says that it is overloaded, or clients are still coming back from an outage. | Not at all against a client. Against a reclaimer, which has no pages to lose, 16 s count as 1 s or more. |
 //! | A session has not yet lasted for ten of the round trips that the holder has published. | Only once it has. A holder publishes a round trip of 20 ms or more. |
 //! | A TCP node's listener has been stuck for 10 s. | Not at all. The node ends all sessions. |
 //! | The node has lacked files or queue pairs for 10 s. | Not at all. The node ends all sessions, and the clients that were kept out reconnect first. |
@@ -24,9 +23,8 @@ use std::time::Duration;
 
 use crate::base::timing::{
     ADMISSION_GAP_MAX, ADMISSION_SLOWDOWN, BRIEF_SESSION, LEASE_ROUND_TRIPS, SCAN_WAIT_MAX, TICK,
-    with_drift,
 };
-use crate::layout::RelayWord;
+use crate::layout::{RelayWord, SeatState};
 use crate::{Connection, Instant, planted};
 
 /// A scan that takes this much longer than our quickest has met an outage. Our session has survived
@@ -71,36 +69,6 @@ pub(crate) struct Evidence {
     pub is_admitting: bool,
     /// Whether the node said that it was keeping some of its clients waiting.
     is_node_behind: bool,
-    /// For how long, in all, the clients that came back in that time had been away.
-    absent: Duration,
-}
-
-/// The part of one holder's silence in which that holder may have been waiting to get in.
-///
-/// A client that gets in after it has been away for as long shows that the queue is still that long,
-/// so that part is forgiven. A slow queue then costs no lease, however long it is. It must end for a
-/// dead holder, because a client that has got in has no longer been away since that holder's death.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Doubt {
-    /// All the time for which we have seen the holder's word stand still.
-    still_for: Duration,
-    /// The silence that has been counted while clients were being kept out.
-    pub silence: Duration,
-}
-
-impl Doubt {
-    /// Takes in a scan that found the word unchanged, and says how much silence to take back.
-    pub fn forgive(&mut self, evidence: &Evidence, lease: Duration) -> Duration {
-        self.still_for += evidence.elapsed;
-        if evidence.is_admitting || evidence.is_node_behind {
-            self.silence += evidence.silence(lease);
-        }
-        // The holder may have been paused for most of a lease before the trouble began.
-        let is_as_long = with_drift(evidence.absent) + lease >= self.still_for;
-        let is_forgiven =
-            is_as_long && !planted!("long-queue-evicts") && !evidence.absent.is_zero();
-        if is_forgiven { std::mem::take(&mut self.silence) } else { Duration::ZERO }
-    }
 }
 
 impl Evidence {
@@ -109,14 +77,18 @@ impl Evidence {
         self.since_stall == Some(Duration::ZERO)
     }
 
-    /// How much silence to count against a lease of this length.
-    pub fn silence(&self, lease: Duration) -> Duration {
+    /// How much silence to count against a lease of this length, on a seat in this state.
+    pub fn silence(&self, state: SeatState, lease: Duration) -> Duration {
         let needed = LEASE_ROUND_TRIPS * self.round_trip;
-        let may_be_kept_out = self.is_admitting || self.is_node_behind;
+        let may_be_kept_out =
+            (self.is_admitting || self.is_node_behind) && state != SeatState::Evicted;
         if needed <= lease && !may_be_kept_out {
             return self.served;
         }
-        let slowdown = if may_be_kept_out { admission_slowdown() } else { 1.0 };
+        if may_be_kept_out && state.is_clients() && !planted!("long-queue-evicts") {
+            return Duration::ZERO;
+        }
+        let slowdown = if may_be_kept_out { ADMISSION_SLOWDOWN } else { 1.0 };
         self.served.div_f64(if planted!("slowness-counts") {
             slowdown
         } else {
@@ -159,7 +131,10 @@ impl ServiceHistory {
         (self.relay, self.relieved) = (None, Duration::ZERO);
         self.stalled_at = None;
         self.has_seen_a_break = self.absences.is_some();
-        if was_brief { counted - counted.div_f64(admission_slowdown()) } else { Duration::ZERO }
+        if was_brief && planted!("brief-sessions-add-up") {
+            return counted - counted.div_f64(ADMISSION_SLOWDOWN);
+        }
+        if was_brief { counted } else { Duration::ZERO }
     }
 
     /// Takes in the relay word of a scan, ahead of [`record_scan`](Self::record_scan). `uptime` is the
@@ -248,16 +223,11 @@ impl ServiceHistory {
             round_trip,
             is_admitting: now < self.admitting_until,
             is_node_behind,
-            absent: Duration::from_millis(absent.min(u32::MAX.into())),
         };
         self.scanned_at = now;
-        self.in_this_session += evidence.silence(lease);
+        self.in_this_session += evidence.silence(SeatState::Live, lease);
         evidence
     }
-}
-
-fn admission_slowdown() -> f64 {
-    if planted!("arrivals-stop-time") { 1e9 } else { ADMISSION_SLOWDOWN }
 }
 
 #[cfg(test)]
@@ -284,7 +254,8 @@ mod tests {
 
         fn scan_after(&mut self, wait: Duration, scan: Scan) {
             self.now = self.now + wait + scan.round_trip;
-            self.silence += self.history.record_scan(scan, self.now, LEASE).silence(LEASE);
+            self.silence +=
+                self.history.record_scan(scan, self.now, LEASE).silence(SeatState::Live, LEASE);
         }
     }
 
@@ -299,38 +270,30 @@ mod tests {
     }
 
     #[test]
-    fn while_the_node_is_behind_a_prompt_detector_counts_a_sixteenth() {
+    fn while_the_node_is_behind_a_prompt_detector_counts_nothing() {
         let mut watcher = Watcher::default();
         watcher.begin_session();
         for _ in 0..100 {
             watcher.scan_after(ms(400), Scan { is_node_behind: true, ..Scan::default() });
         }
-        assert_eq!(watcher.silence, ms(40_000) / 16);
+        assert_eq!(watcher.silence, ms(0));
         // The clients that were kept out now come back one by one.
         for returned in 1..=10 {
             watcher.scan_after(ms(400), Scan { absences: returned * 40_000, ..Scan::default() });
         }
-        assert_eq!(watcher.silence, ms(44_000) / 16);
+        assert_eq!(watcher.silence, ms(0));
+        (0..11).for_each(|_| {
+            watcher.scan_after(ms(400), Scan { absences: 400_000, ..Scan::default() })
+        });
+        assert_eq!(watcher.silence, LEASE);
     }
 
-    /// A node that is behind lets one client in every 20 s, for an hour. They have all waited since the
-    /// start. Later arrivals have waited for only 20 s, and excuse nobody.
     #[test]
-    fn a_slow_queue_of_any_length_costs_no_lease_and_its_end_lets_the_count_run() {
-        let (mut watcher, mut doubt, mut absences) = (Watcher::default(), Doubt::default(), 0);
-        watcher.begin_session();
-        let is_expired = |&scan: &u64| {
-            if scan % 50 == 0 {
-                absences += if scan <= 9_000 { 400 * scan } else { 20_000 };
-            }
-            let scan = Scan { absences, is_node_behind: true, ..Scan::default() };
-            watcher.now = watcher.now + ms(400);
-            let evidence = watcher.history.record_scan(scan, watcher.now, LEASE);
-            watcher.silence += evidence.silence(LEASE);
-            watcher.silence -= doubt.forgive(&evidence, LEASE);
-            watcher.silence >= LEASE
-        };
-        assert_eq!((1..20_000).find(is_expired), Some(9_000 + 160));
+    fn a_node_that_is_behind_delays_no_eviction_and_stops_no_adoption() {
+        let scan = Scan { is_node_behind: true, ..Scan::default() };
+        let evidence = ServiceHistory::default().record_scan(scan, Instant(0) + ms(400), LEASE);
+        let states = [SeatState::Resuming, SeatState::Evicted, SeatState::Reclaiming];
+        assert_eq!(states.map(|state| evidence.silence(state, LEASE)), [0, 400, 25].map(ms));
     }
 
     /// A client that is 150 ms away needs the reconnection delay and six round trips to come back.
@@ -348,7 +311,7 @@ mod tests {
             watcher.silence
         };
         let too_brief = (RECONNECT + 6 * ms(150)).as_millis() as u64;
-        assert_eq!(silence_of_ten_sessions(too_brief), 10 * ms(too_brief) / 16);
+        assert_eq!(silence_of_ten_sessions(too_brief), ms(0));
         assert_eq!(silence_of_ten_sessions(1_000), ms(10_000));
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::evidence::{Doubt, Evidence};
+use super::evidence::Evidence;
 use crate::Instant;
 use crate::base::timing::{
     BRIEF_SESSION, COMEBACK_ROUND_TRIPS, OBSERVATION_AGE_MAX, RECLAIMER_LEASE, VALIDITY_WINDOW,
@@ -27,7 +27,6 @@ pub(super) struct Observation {
     /// Further silence, which counts once our session has lasted long enough for the holder to
     /// come back from its distance.
     unproven: Duration,
-    doubt: Doubt,
     /// If the last scan read the seat's tally: that word, and a tally for the seat's present words.
     tallies: Option<(TallyWord, TallyWord)>,
     /// Whether we have ever seen the holder renew.
@@ -47,7 +46,6 @@ impl Observation {
             distance,
             term: Term::default(),
             unproven,
-            doubt: Doubt::default(),
             tallies: None,
             has_renewed: false,
             trusted_from,
@@ -64,8 +62,7 @@ impl Observation {
             // A quarantine only waits for time to pass, whoever was running.
             _ if self.word.state == SeatState::Quarantined => self.silence + evidence.elapsed,
             Some(lease) if evidence.elapsed < OBSERVATION_AGE_MAX => {
-                let counted = self.silence + self.unproven + evidence.silence(lease);
-                counted.saturating_sub(self.doubt.forgive(evidence, lease))
+                self.silence + self.unproven + evidence.silence(self.word.state, lease)
             }
             _ => Duration::ZERO,
         };
@@ -89,7 +86,6 @@ impl Observation {
             silence,
             holder: None,
             unproven: Duration::ZERO,
-            doubt: Doubt::default(),
             has_renewed: true,
             ..self
         }
@@ -132,7 +128,7 @@ impl Observation {
     pub fn better_tally(&self, session_age: Duration, gain: Duration) -> Option<[TallyWord; 2]> {
         let ((found, current), state) = (self.tallies?, self.word.state);
         let is_final = session_age >= BRIEF_SESSION || !state.is_clients();
-        let ours = current.with(self.silence.saturating_sub(self.doubt.silence));
+        let ours = current.with(self.silence);
         let is_better = ours.silence(current) >= found.silence(current) + gain;
         (is_final && is_better).then_some([found, ours])
     }
