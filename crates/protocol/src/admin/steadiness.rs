@@ -16,7 +16,7 @@ pub async fn is_steady(conn: &Connection) -> Result<bool, Fault> {
         if !conn.session.is_node_behind() && uptime + (conn.now() - began) >= BRIEF_SESSION {
             return Ok(true);
         }
-        conn.runtime.sleep(TICK).await;
+        conn.runtime.sleep_until(conn.now() + TICK).await;
     }
     Ok(false)
 }

@@ -139,7 +139,7 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
     if let Some(after_s) = share.count_after_s {
         let at = f64::from(workload.seconds) + f64::from(after_s);
         let until = at + COUNT_S + workload.pool.pages() as f64 / COUNTED_PAGES_PER_S;
-        let census = count(&mut fleet, Span::new(at, until), progress)?;
+        let census = Some(count(&mut fleet, Span::new(at, until), progress)?);
         writer.write(Part { census, ..Part::take(&mut fleet, &poller, false) })?;
     }
     end(fleet, writer, &poller, progress)
@@ -150,7 +150,7 @@ fn count(
     fleet: &mut Fleet,
     still: Span,
     progress: &mut dyn FnMut(Progress),
-) -> Result<Option<Vec<Sum>>> {
+) -> Result<Vec<Sum>> {
     let (began, drainer) = (fleet.clock.now(), fleet.spawn(Role::Drain)?);
     while let Some(now) = Some(fleet.clock.now()).filter(|&now| now < still.from) {
         progress(Progress { phase: "draining", done: (now - began) / (still.from - began) });
@@ -159,18 +159,14 @@ fn count(
     let is_dry = fleet.record.history.events.iter().any(|event| {
         event.client == drainer && event.seen == Seen::Dry && event.span.to > still.from - COUNT_S
     });
-    if !is_dry {
-        eprintln!(
-            "the drain was still getting pages, so `lost` is not judged; try a larger --count-after"
-        );
-    }
+ensure!(is_dry, "the drain was still getting pages, so `lost` cannot be judged; try a larger --count-after");
     let sums = fleet.summarise_held(|pages| Sum::of(pages));
     ensure!(
         fleet.clock.now() < still.to,
         "this machine was too slow for the final count; try a larger --count-after"
     );
     fleet.clock.sleep_until(still.to + SYNC_S);
-    Ok(is_dry.then_some(sums))
+    Ok(sums)
 }
 
 /// Takes every page of the pool with a fresh client, and gives them back. Run it once, after all

@@ -228,7 +228,11 @@ impl Report {
         for (kind, finding) in &verdict.findings {
             row(f, "", format_args!("{kind}: {finding}"))?;
         }
-        if verdict.is_clean() { write!(f, "\nNo violations.") } else { Ok(()) }
+        match kinds(|count| count.is_none()).count() {
+_ if !verdict.is_clean() => Ok(()),
+0 => write!(f, "\nNo violations."),
+unjudged => write!(f, "\nNo violation was seen, but {unjudged} kinds were not checked."),
+}
     }
 }
 
