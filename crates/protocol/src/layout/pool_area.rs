@@ -12,7 +12,7 @@ impl Layout {
     /// The address of the last of its node's stops for which the wardens have vouched, or at which it was blank.
     pub const CONFIRMED_STOP: u64 = Self::FOUNDING_WORD - 64;
 
-    /// The address of the close word, which has the wardens' serial at the last close. It only rises.
+    /// The address of the server's mark, which is the serial of one of the wardens' decisions, or zero. It only rises.
     pub const CLOSE_WORD: u64 = Self::CONFIRMED_STOP + 8;
 
     /// The address of the count of the clients' asks for a newer board. Any value is safe.

@@ -94,11 +94,11 @@ async fn kept_out(world: &Rc<World>) {
     inject(world, Kind::Reset, 0, &holder.process);
     inject(world, Kind::Pause, 1_500, &holder.process);
     inject(world, Kind::Crash, 0, &victim.process);
-    world.sleep(ms(310_000)).await;
+    let (seen, ()) = join(doctor.outcome(), world.sleep(ms(310_000))).await;
     if holder.cache.counters().leases_lost.get() > 0 {
         world.fail("evicted", "a client lost its lease while it was kept out".into());
     }
-    if !matches!(doctor.outcome().await, Ok([true, false])) {
+    if !matches!(seen, Ok([true, false])) {
         world.fail("stuck", "an operator cannot see that the node keeps clients out".into());
     }
 }
