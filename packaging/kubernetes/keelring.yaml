@@ -19,7 +19,7 @@ spec:
   serviceName: keelring-node
   replicas: 3
   podManagementPolicy: Parallel
-  # A new pod has an empty region, so no change of this file replaces one.
+  # An upgrade has steps of its own, so no change of this file replaces a pod.
   updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app: keelring-node }
@@ -38,13 +38,13 @@ spec:
       securityContext:
         runAsNonRoot: true
         seccompProfile: { type: RuntimeDefault }
+        fsGroup: 900
+        fsGroupChangePolicy: OnRootMismatch
       containers:
         - name: node
           image: keelring
           args: [memnode, --region=/var/lib/keelring/region, --size=4GiB, "--listen=0.0.0.0:7400"]
           env:
-            # This lets the wardens format a new pod. Delete it if you give the region a volume that outlives the pod.
-            - { name: KEELRING_ENDS_WITH_POD, value: /etc/pod/uid }
             - name: KEELRING_NEVER_RESTORED
               valueFrom:
                 secretKeyRef: { name: keelring, key: never-restored, optional: true }
@@ -69,17 +69,19 @@ spec:
           volumeMounts:
             - { name: pool, mountPath: /etc/keelring, readOnly: true }
             - { name: region, mountPath: /var/lib/keelring }
-            - { name: pod, mountPath: /etc/pod, readOnly: true }
       volumes:
         - name: pool
           secret: { secretName: keelring }
-        - name: region
-          emptyDir: { medium: Memory, sizeLimit: 4160Mi }
-        - name: pod
-          downwardAPI:
-            items: [{ path: uid, fieldRef: { fieldPath: metadata.uid } }]
+  # A local volume on a tmpfs, which outlives the pod and binds it to its machine.
+  volumeClaimTemplates:
+    - metadata: { name: region }
+      spec:
+        accessModes: [ReadWriteOnce]
+        storageClassName: keelring-memory
+        resources:
+          requests: { storage: 4160Mi }
 ---
-# Evicting a node's pod destroys its pages, so a drain of its machine waits for you.
+# An evicted node's pages are out of reach, so a drain of its machine waits for you.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:

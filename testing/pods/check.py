@@ -95,12 +95,21 @@ def main(command: str, prometheus: str) -> None:
     eventually("a restarted container is ready", nodes[0].is_ready)
     eventually("all servers are up", lambda: query("min(keelring_server_up)") == [1])
 
+    singles = [group.put(b"%d" % number) for number in range(60)]
+    for pod in nodes:
+        pod.delete()
+        pod.create(secret)
+        eventually("a new pod is ready", pod.is_ready)
+    with keelring.Client(SCRATCH / "pool.toml", timeout=30) as reader:
+        assert [int(reader.read_parcel(parcel)) for parcel in singles] == list(range(60))
+
     # With the other two in one rack, there is no place for a new second copy.
     assert all(nodes[0].run("keelring", "server", "rack", server, "east") for server in "01")
     nodes[2].delete()
     eventually("parcels lack a copy", lambda: is_alerting("KeelringParcelsLackACopy"))
+    nodes[2].reboot()
     nodes[2].create(secret)
-    eventually("the wardens format a new pod", nodes[2].is_ready)
+    eventually("the wardens format a rebooted server", nodes[2].is_ready)
     eventually("no parcel lacks a copy", lambda: query("max(keelring_parcels_lacking_a_copy)") == [0])
     with keelring.Client(SCRATCH / "pool.toml") as reader:
         assert [int(reader.read_parcel(parcel)) for parcel in parcels] == list(range(60))

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+import uuid
 from pathlib import Path
 from typing import Any
 
@@ -35,13 +36,23 @@ class Pod:
         self.ip = f"192.0.2.{number}"
         self.spec = stateful_set["spec"]["template"]["spec"]
         [self.container] = self.spec["containers"]
+        claims = stateful_set["spec"].get("volumeClaimTemplates", [])
+        self.volumes = {it["metadata"]["name"]: SCRATCH / f"{it['metadata']['name']}-{self.name}" for it in claims}
+        self.boot_id = SCRATCH / f"boot-{self.name}"
+        self.reboot()
         with open("/etc/hosts", "a") as hosts:
             print(self.ip, f"{self.name}.{stateful_set['spec']['serviceName']}.{NAMESPACE}.svc", file=hosts)
+
+    def reboot(self) -> None:
+        """Empties the volumes of a deleted pod, as if they were in its machine's memory."""
+        self.boot_id.write_text(f"{uuid.uuid4()}\n")
+        for volume in self.volumes.values():
+            shell(f"rm -rf {volume}; mkdir -m 777 {volume}")
 
     def create(self, secret: dict[str, str]) -> None:
         self.env = {"PATH": os.environ["PATH"], "HOSTNAME": self.name}
         self.env.update(re.findall(r"ENV (\w+)=(.*)", DOCKERFILE))
-        fields = {"metadata.name": self.name, "metadata.namespace": NAMESPACE, "metadata.uid": os.urandom(16).hex()}
+        fields = {"metadata.name": self.name, "metadata.namespace": NAMESPACE}
         for entry in self.container["env"]:
             match entry:
                 case {"value": value}:
@@ -59,15 +70,15 @@ class Pod:
         shell(f"""
             ip link add pod{pid} up master pods type veth peer name eth0 netns {pid}
             {self.enter} sh -ec 'hostname {self.name}; ip link set lo up; ip address add {self.ip}/24 dev eth0
-                echo 1 > /proc/sys/net/ipv4/conf/eth0/arp_notify; ip link set eth0 up'
+                echo 1 > /proc/sys/net/ipv4/conf/eth0/arp_notify; ip link set eth0 up
+                mount --bind {self.boot_id} /proc/sys/kernel/random/boot_id'
         """)
         secrets = [volume["name"] for volume in self.spec["volumes"] if "secret" in volume]
-        downward = {it["name"]: it["downwardAPI"]["items"] for it in self.spec["volumes"] if "downwardAPI" in it}
         for mount in self.container["volumeMounts"]:
             path = mount["mountPath"]
             shell(f"mkdir -p {path}; {self.enter} mount -t tmpfs -o mode=777 none {path}")
-            for item in downward.get(mount["name"], []):
-                Path(f"/proc/{pid}/root{path}/{item['path']}").write_text(fields[item["fieldRef"]["fieldPath"]])
+            if volume := self.volumes.get(mount["name"]):
+                shell(f"{self.enter} mount --bind {volume} {path}")
             if mount["name"] in secrets:
                 for key, text in secret.items():
                     Path(f"/proc/{pid}/root{path}/{key}").write_text(text)
@@ -79,6 +90,8 @@ class Pod:
         self.process = subprocess.Popen(line, env=self.env)
 
     def delete(self) -> None:
+        self.process.terminate()
+        self.process.wait(30)
         for process in (self.process, self.sandbox):
             process.kill()
             process.wait()
