@@ -10,7 +10,7 @@ Our first fix began anew after every failover, which `groups/failovers` forbids.
 
 **Cost.** Each other gap can add up to five minutes to the life of a dead job's group, or a whole keep time if it comes as that ends.
 
-**What is left.** After five minutes of absence, only a gap in the last 4 s of the keep time counts. If a member comes back so late, and stops again within one earlier gap, its keep time goes on.
+**What was left,** until [servers counted comebacks](bug-woken-member-lost-its-group.md). After five minutes of absence, only a gap in the last 4 s of the keep time counts. If a member comes back so late, and stops again within one earlier gap, its keep time goes on.
 Were every gap to count, one failover a week would keep a group of seven days for ever.
 
 **Test.** `groups/unseen-return`, with the planted bug `absence-outlasts-a-gap`.

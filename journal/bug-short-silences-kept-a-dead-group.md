@@ -6,7 +6,7 @@ An independent test of [an earlier fix](bug-keep-time-missed-a-return.md) found 
 
 **Fix.** The log still says that the member is present, so a new leader begins anew. But this leader remembers how long the absence had lasted. It goes on from there if every server that was silent shows the same format and the same holders as before.
 
-**What is left.** A keep time still begins anew if any client takes a seat on such a server, or if another server stays silent.
+**What was left,** until [servers counted comebacks](bug-woken-member-lost-its-group.md). A keep time still begins anew if any client takes a seat on such a server, or if another server stays silent.
 
 **A failed attempt.** An absent member may wake behind a cut with a former home on which its group has no share, and lose its group. Letting such a home hide it broke `groups/expiry-beside-a-silent-server`: the leader cannot tell the two cases apart.
 

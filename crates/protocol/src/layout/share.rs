@@ -173,6 +173,11 @@ impl Layout {
     }
 }
 
+impl super::Layout {
+    /// The address of a count of the seats that were taken by members of groups which had no other. Any value is safe.
+    pub const COMEBACKS: u64 = Self::CLOSE_WORD + 8;
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -162,6 +162,9 @@ impl Leader {
             (Some(_), Some(Some(_))) => {}
             _ => self.leadership.confirm().await?,
         }
+        let has_room = |post: &Post| {
+            self.read_groups(|it| it.holders(server).count()) < post.conn.layout.groups as usize
+        };
         let has_ended_shares = || self.read_groups(|it| it.ended_on(server).next().is_some());
         match (post, place()) {
             (Some(post), Some(Some(share))) => {
@@ -177,10 +180,13 @@ impl Leader {
                 self.wait(PATIENCE, || false).await;
                 return Ok(Entered::Waits(server));
             }
-            // The place may have gone with the server's memory.
+            // The place may have gone with the server's memory, or others have been collected since our command.
             (Some(post), Some(None))
-                if self.expect_current(&post.conn).is_err()
-                    && !planted!("replaced-server-is-full") => {}
+                if (self.expect_current(&post.conn).is_err() || has_room(&post))
+                    && !planted!("replaced-server-is-full") =>
+            {
+                self.sleep(RECONNECT).await
+            }
             (Some(_), Some(None)) if !has_ended_shares() && self.post(server).is_some() => {
                 return Ok(Entered::Full);
             }
@@ -211,6 +217,11 @@ impl Leader {
         copies: Copies,
     ) -> Result<bool, Fault> {
         self.expect_current(conn)?;
+        // A group that had no pairs at a rack's declaration is not searched for those that share it.
+        let map = self.map();
+        if copies == Copies::Two && map.members().any(|at| map.rack(at).is_some()) {
+            crate::map::publish(conn, &map).await?;
+        }
         let (layout, seen) = (&conn.layout, read_place(conn, place).await?);
         let opening = seen.change(conn, "share.open", seen.word.opened(group, copies));
         let has_place = |it: &&Group| it.shares.get(&conn.server) == Some(&place);

@@ -122,9 +122,14 @@ impl Mover<'_> {
 
     /// Brings the sight up to date. If the servers have changed, it says so, and has everything surveyed again.
     fn look(&mut self) -> bool {
+        let before = self.sight.map.clone();
         let (has_changed, now) = (self.sight.update(self.leader), self.leader.now());
         if has_changed {
             (self.survey_at, self.pairs_at) = (now, (now, PAUSE_MIN));
+            // A sealer may die before it has reported that its pair shares a new rack.
+            if before.members().any(|at| before.rack(at) != self.sight.map.rack(at)) {
+                self.troubled_at = now;
+            }
         }
         if !self
             .groups(|it| {
@@ -150,10 +155,11 @@ impl Mover<'_> {
     async fn survey_and_move(&mut self) -> Result<(), Deposed> {
         let (leader, began) = (self.leader, self.leader.now());
         let has_pairs = began >= self.pairs_at.0 && began < self.troubled_at + LATE_SEALS;
-        // Either these surveys see a pair, or its sealer sees this map and has the silent server uncovered.
+        // Either these surveys see a pair, or its sealer sees this map and reports the silent server or the shared rack.
         let uncoverings = leader.read_groups(|it| it.uncoverings);
         let is_told = !has_pairs
             || self.sight.map.silent.is_empty()
+                && self.groups(|it| it.exposure.is_exposed()).is_empty()
             || self.sight.publish().await.len() == self.sight.conns.len();
         let surveys = self.sight.conns.values().map(async |conn| {
             let sweeps = !self.swept.contains(&conn.server);

@@ -5,16 +5,16 @@
 //! that may sit on a silent server: a dead member and one that renews behind a cut leave us the same words.
 //! So a hidden member stays present until that server answers or is removed, whatever seats it loses elsewhere.
 //!
-//! An absent member may wake up, seal and stop again while we cannot see that. So it is hidden too while one of its
-//! groups has a share on a silent server. Its absence begins anew after that, or after a gap in the leaders' watch,
-//! unless nobody has taken a seat meanwhile. After five minutes of absence, both hold only as a group is about to end.
+//! An absent member may wake up where we cannot see that, so it can be hidden too. Its absence then stands still.
+//! It may also stop again unseen. So it adds to a server's count of *comebacks* before it uses its first new seat, and
+//! the log has each count. All absences begin anew if a count has changed while we did not watch its server.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::base::timing::{LEASE, RENEWAL};
 use crate::layout::{GroupId, HolderWord, LeaseWord, SeatState};
-use crate::map::groups::{Group, Groups, Tick};
+use crate::map::groups::{Comebacks, Group, Groups, Tick};
 use crate::{Connection, Instant, ServerSet, planted};
 
 /// How often the leader reads the seats, and counts time.
@@ -44,6 +44,8 @@ pub(super) struct Presence {
     counted: (Option<Instant>, Duration),
     /// The last round in which time stood still.
     stood_at: Instant,
+    /// The servers that have answered in every round since the log had their comebacks.
+    watched: ServerSet,
     /// When each group last had a member in sight. It is kept only while a server is silent.
     attended_at: BTreeMap<GroupId, Instant>,
 }
@@ -51,26 +53,18 @@ pub(super) struct Presence {
 /// The seats of one server.
 struct Scan {
     at: Instant,
-    format_id: u64,
+    comebacks: Comebacks,
     words: Vec<(LeaseWord, HolderWord)>,
 }
 
-impl Scan {
-    /// Whether nobody has taken a seat between an earlier scan and this one.
-    fn has_holders_of(&self, earlier: &Scan) -> bool {
-        self.format_id == earlier.format_id
-            && self.words.iter().map(|it| it.1).eq(earlier.words.iter().map(|it| it.1))
-    }
-}
-
-/// An absence that stands still while its client is hidden.
-struct Suspended {
-    /// When it began, on the groups' clock.
-    since: i64,
-    /// How long it had lasted by the tick that suspended it.
-    lasted: Option<Duration>,
-    /// The servers that have been silent since. Each must show that nobody has taken a seat.
-    behind: ServerSet,
+/// What may have happened while we did not watch. The worst comes last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Missed {
+    Nothing,
+    /// A server has lost its count. If that began every absence anew, one reboot a week would keep a group of seven
+    /// days for ever. So a long absence goes on.
+    Unknown,
+    Comeback,
 }
 
 /// What is known of one client.
@@ -88,38 +82,12 @@ struct Sighting {
     ran_at: Option<Instant>,
     /// For how long a seat that it has lost since then was silent.
     lost_after: Option<Duration>,
-    suspended: Option<Suspended>,
     /// The last round in which it was hidden, and since when it has been, if it still is.
     hidden_at: Instant,
     hidden_since: Option<Instant>,
-    /// Whether we have found it absent ourselves, and have counted every round since.
-    is_watched: bool,
 }
 
 impl Sighting {
-    /// Forgets the signs of its death.
-    fn revive(&mut self) {
-        (self.lost_after, self.suspended) = (None, None);
-    }
-
-    /// Notes a round in which the client is hidden.
-    fn suspend(&mut self, groups: &Groups, client: u64, silent: ServerSet) {
-        if let Some(since) = groups.absent_since(client) {
-            self.suspended = Some(Suspended { since, lasted: None, behind: silent });
-        } else if let Some(absence) = &mut self.suspended {
-            absence.lasted.get_or_insert(groups.counted_since(absence.since));
-            absence.behind |= silent;
-        }
-    }
-
-    /// Gives the length of a suspended absence, if the client cannot have come back meanwhile.
-    fn resume(&mut self, groups: &Groups, answering: ServerSet) -> Option<Duration> {
-        let Suspended { since, lasted, behind } = self.suspended.take()?;
-        let is_proven = self.is_watched && behind.without(answering).is_empty();
-        (is_proven && !planted!("silence-restarts-a-keep-time"))
-            .then(|| lasted.unwrap_or(groups.counted_since(since)))
-    }
-
     /// Whether the client may have a seat on a silent server, for a leader that began at `since`.
     fn may_sit_on(&self, server: usize, scan: Option<&Scan>, since: Instant) -> bool {
         let had_seat = match (scan, self.call) {
@@ -146,30 +114,24 @@ impl Presence {
         if call > sighting.calls {
             (sighting.calls, sighting.call) = (call, Some((now, homes)));
             sighting.ran_at = Some(now);
-            sighting.revive();
+            sighting.lost_after = None;
         }
         let answers =
             |server: &usize| self.scans.get(server).is_some_and(|it| now < it.at + SCAN_AGE_MAX);
         sighting.seats.iter().filter(answers).collect()
     }
 
-    /// Hears the words of a server's seats.
+    /// Hears the words of a server's seats, and its count of comebacks just before.
     pub fn see(
         &mut self,
-        conn: &Connection,
+        (conn, count): (&Connection, u64),
         words: Vec<(LeaseWord, HolderWord)>,
         groups: &Groups,
         now: Instant,
     ) {
         let server = conn.server;
-        let scan = Scan { at: now, format_id: conn.layout.format_id, words };
-        if !self.scans.get(&server).is_some_and(|it| scan.has_holders_of(it))
-            && !planted!("absence-outlasts-a-silence")
-        {
-            for sighting in self.sightings.values_mut() {
-                sighting.suspended.take_if(|it| it.behind.contains(server));
-            }
-        }
+        let comebacks = Comebacks { format_id: conn.layout.format_id, count };
+        let scan = Scan { at: now, comebacks, words };
         let (scanned_at, before) = self.scans.remove(&server).map(|it| (it.at, it.words)).unzip();
         let before = before.unwrap_or_default();
         let here = ServerSet::only(server);
@@ -191,7 +153,7 @@ impl Presence {
                 sighting.seats |= here;
                 if earlier.map(beat) != Some(beat(word)) {
                     sighting.renewed_at = now;
-                    sighting.revive();
+                    sighting.lost_after = None;
                     sighting.ran_at = sighting.ran_at.max(scanned_at);
                 }
             } else if earlier.is_some_and(|word| word.state.is_clients()) {
@@ -223,37 +185,41 @@ impl Presence {
             self.stood_at = now;
         }
         self.attended_at.retain(|&id, _| !silent.is_empty() && groups.get(id).is_some());
-        let holders = self.digest_holders(answering);
-        let may_have_joined =
-            holders != groups.holders_seen() && !planted!("absence-outlasts-a-gap");
-        let mut tick = Tick { seen: groups.serial(), holders, ..Tick::default() };
+        let has_gap = !counts || last < since || now >= last + SCAN_AGE_MAX;
+        if has_gap {
+            self.watched = pool.iter().filter(|_| planted!("absence-outlasts-a-gap")).collect();
+        } else if !planted!("absence-outlasts-a-silence") {
+            self.watched = self.watched.without(silent);
+        }
+        let mut tick = Tick { seen: groups.serial(), ..Tick::default() };
+        let missed = self.compare_comebacks(groups, (pool, answering), &mut tick);
         for (&id, client) in groups.clients() {
             let seen = self.sightings.entry(id).or_default();
             let called_at = seen.call.map(|(at, _)| at);
-            seen.is_watched &= counts && since <= last && now < last + SCAN_AGE_MAX;
+            let is_away = client.is_absent() || client.absent_for.is_some();
             let has_seat = !seen.seats.and(answering).is_empty()
                 && (seen.lost_after.is_none() || !planted!("one-lost-seat-outweighs-the-rest"));
             if has_seat || called_at.is_some_and(|at| now < at + CALL_AGE_MAX) {
-                (seen.hidden_since, seen.suspended) = (None, None);
+                seen.hidden_since = None;
                 if !silent.is_empty() {
                     self.attended_at.extend(client.groups.iter().map(|&it| (it, now)));
                 }
-                tick.back
-                    .extend((client.is_absent() && !planted!("absent-for-good")).then_some(id));
+                tick.back.extend((is_away && !planted!("absent-for-good")).then_some(id));
+                continue;
+            }
+            let may_have_come = missed == Missed::Comeback
+                || missed == Missed::Unknown && !groups.has_long_been_away(id);
+            if is_away && may_have_come && !client.groups.is_empty() {
+                seen.hidden_at = now;
+                tick.back.push(id);
                 continue;
             }
             let own = || client.groups.iter().filter_map(|&it| groups.get(it));
-            // Were every gap to count, one failover a week would keep a group of seven days for ever.
-            let ends_soon = |it| groups.time_left(it).is_some_and(|left| left < LEASE);
-            if groups.is_long_absent(client) && !own().any(ends_soon) {
-                seen.is_watched = true;
-                continue;
-            }
             let may_hide_on = |server: usize| {
                 let has_share = own().any(|it| it.shares.contains_key(&server));
-                let was_member = !client.is_absent() && !client.groups.is_empty();
+                let may_run = !(client.groups.is_empty() || is_away && planted!("nobody-wakes-up"));
                 has_share && !planted!("silent-share-expires")
-                    || was_member && seen.may_sit_on(server, self.scans.get(&server), since)
+                    || may_run && seen.may_sit_on(server, self.scans.get(&server), since)
             };
             let is_hidden = silent.iter().any(may_hide_on)
                 && !planted!("silent-homes-are-absence")
@@ -261,19 +227,15 @@ impl Presence {
             seen.hidden_since = seen.hidden_since.or(Some(now)).filter(|_| is_hidden);
             if is_hidden {
                 seen.hidden_at = now;
-                seen.suspend(groups, id, silent);
-                tick.back.extend(client.is_absent().then_some(id));
+                tick.hidden.extend(client.is_absent().then_some(id));
             } else if !client.is_absent() {
                 // A fence proves at least a lease of silence, which counts towards the keep time.
                 let unseen_at = self.stood_at.max(seen.hidden_at);
                 let silence = now - seen.renewed_at.max(called_at.unwrap_or(since)).max(unseen_at);
                 let silence = silence.min(seen.lost_after.unwrap_or_default());
-                let resumed = seen.resume(groups, answering);
+                let resumed =
+                    client.absent_for.filter(|_| !planted!("silence-restarts-a-keep-time"));
                 tick.absent.push((id, resumed.unwrap_or(silence.saturating_sub(RENEWAL_AGE_MAX))));
-                seen.is_watched = counts;
-            } else if !seen.is_watched && !client.groups.is_empty() {
-                tick.absent.extend(may_have_joined.then_some((id, Duration::ZERO)));
-                seen.is_watched = counts;
             }
         }
         if !counts {
@@ -283,16 +245,35 @@ impl Presence {
         let is_due = groups
             .next_due()
             .is_some_and(|left| self.counted.1 >= left.min(COMMIT_PERIOD - PERIOD / 2));
-        (is_due || !tick.absent.is_empty() || !tick.back.is_empty())
+        (is_due || tick.has_news())
             .then(|| Tick { elapsed: std::mem::take(&mut self.counted.1), ..tick })
     }
 
-    /// Changes whenever a client takes a seat on one of these servers, since a holder's word outlasts its holder.
-    fn digest_holders(&self, servers: ServerSet) -> u64 {
-        let seats = servers.iter().flat_map(|server| &self.scans[&server].words);
-        seats.fold(0, |sum: u64, (_, holder)| {
-            (sum ^ holder.0).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
-        })
+    /// Puts the counts that the log lacks into a tick.
+    fn compare_comebacks(
+        &mut self,
+        groups: &Groups,
+        (pool, answering): (ServerSet, ServerSet),
+        tick: &mut Tick,
+    ) -> Missed {
+        let removed = groups.comebacks().keys().copied().filter(|&at| !pool.contains(at));
+        let counts = answering.iter().map(|at| (at, Some(self.scans[&at].comebacks)));
+        let mut missed = Missed::Nothing;
+        for (server, now) in counts.chain(removed.map(|at| (at, None))) {
+            let before = groups.comebacks().get(&server).copied();
+            if now == before {
+                self.watched |= ServerSet::only(server);
+                continue;
+            }
+            tick.comebacks.push((server, now));
+            missed = missed.max(match (before, now) {
+                _ if self.watched.contains(server) => Missed::Nothing,
+                (_, Some(Comebacks { count: 1.., .. })) => Missed::Comeback,
+                (Some(_), _) => Missed::Unknown,
+                (None, _) => Missed::Nothing,
+            });
+        }
+        missed
     }
 
     /// For how long only hidden members have kept a group.

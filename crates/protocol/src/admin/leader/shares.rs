@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{select, try_join4};
+use futures_util::future::{select, try_join, try_join4};
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::Leader;
@@ -19,7 +19,7 @@ use crate::client::parcels::{
 };
 use crate::connection::steps;
 use crate::council::Deposed;
-use crate::layout::{GroupId, GroupState};
+use crate::layout::{GroupId, GroupState, Layout};
 use crate::map::groups::{Change, Found, Groups, Survey};
 use crate::{Connection, Fault, Instant, planted};
 
@@ -98,11 +98,13 @@ impl Leader {
             let places = if is_counted { read_places(conn).await? } else { Vec::new() };
             post.places.replace(places);
             if self.has_groups() || has_teams {
-                let words = conn.read_lease_words(steps::PRESENCE).await?;
+                let comebacks = conn.read_words(steps::PRESENCE, Layout::COMEBACKS, 1);
+                let (comebacks, words) =
+                    try_join(comebacks, conn.read_lease_words(steps::PRESENCE)).await?;
                 let holders = conn.read_holders(steps::PRESENCE, words.len()).await?;
                 let seats = words.iter().copied().zip(holders).collect();
                 self.presence.borrow_mut().see(
-                    conn,
+                    (conn, comebacks[0]),
                     seats,
                     self.leadership.state().groups(),
                     self.now(),

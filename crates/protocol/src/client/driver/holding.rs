@@ -42,6 +42,7 @@ impl Driver {
         let kept = seat;
         let Some(seat) = kept else { return Ok(()) };
         wants_seat.notify();
+        self.membership.parcels.count_comeback(conn, !resumes).await?;
         if resumes {
             let may_have_left = seat.may_have_left();
             match conn.with_probes(seat.resume(conn)).await {

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Weak;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use futures_util::{StreamExt, stream};
 
 use super::calls::WINDOW;
@@ -27,17 +27,36 @@ use super::{Failure, ParcelError, ParcelRef, Parcels};
 use crate::base::timing::RECONNECT;
 use crate::client::cache::{Handle, Refusal};
 use crate::client::servers::Need;
+use crate::council::within;
 use crate::layout::{Copies, Link, Pair, Part, SealedBy, ServerState, Spot, short_format};
-use crate::map::groups::Share;
+use crate::map::Map;
+use crate::map::groups::{Change, Share};
 use crate::{Branch, Connection, HeldPage, Instant, LeaseId, ServerId, planted};
 
 /// One copy of a part, and the pages that it is to take over. A level has the copies of each part side by side.
 type Draft = (LeaseId, Part, Vec<HeldPage>);
 
+/// The two servers of each part of a pair.
+#[derive(Default)]
+struct Twins(BTreeSet<[usize; 2]>);
+
+impl Twins {
+    fn of(parts: &[Draft]) -> Twins {
+        Twins(parts.as_chunks().0.iter().map(|it| it.each_ref().map(|it| it.0.server())).collect())
+    }
+
+    /// A rack may have been declared since the pages were chosen.
+    fn are_apart(&self, map: &Map) -> bool {
+        self.0.iter().all(|&[one, other]| map.are_apart(one, other))
+            || planted!("twins-share-a-rack")
+    }
+}
+
 /// A seal that is under way.
 struct Seal<'a> {
     member: &'a Member,
     copies: Copies,
+    twins: &'a Twins,
     until: Instant,
     /// The parts that exist so far.
     sealed: Vec<Sought>,
@@ -86,7 +105,7 @@ impl Parcels {
     ///
     /// # Errors
     ///
-    /// The same as for [`seal`](Self::seal).
+    /// The same as for [`seal`](Self::seal). After [`Failure::MOVING`] there is no parcel, and other pages may do.
     pub async fn seal_copies(
         &self,
         member: &Member,
@@ -97,12 +116,14 @@ impl Parcels {
     ) -> Result<ParcelRef, Failure> {
         let (nonce, count) = (self.runtime.random(u64::MAX), pages.len());
         let copies = if count == 1 { Copies::One } else { Copies::Two };
-        let mut seal = Seal { member, copies, until, sealed: Vec::new(), riders: Cell::default() };
         let mut level = self.cut_into_parts(pages, sums, Part::new(nonce, len, &[])).await;
         while level.len() < count {
             let lease = self.await_lender(level.first().map(|it| it.0), until).await?;
             level.push((lease, Part::new(nonce, len, &[]), Vec::new()));
         }
+        let twins = &if count == 1 { Twins::default() } else { Twins::of(&level) };
+        let (sealed, riders) = Default::default();
+        let mut seal = Seal { member, copies, twins, until, sealed, riders };
         let shares = self.admit(&seal, &level).await.inspect_err(|_| self.take_back(&level))?;
         let spot = |lease: LeaseId| {
             Spot::on(lease.server() as u16, short_format(shares[&lease.server()].format_id))
@@ -158,21 +179,28 @@ impl Parcels {
         let reference = self.seal_roots(seal, level).await?;
         for root in reference.twin.iter().flat_map(|twin| [reference.server(), twin.server()]) {
             if !planted!("one-copy-is-confirmed-as-two") {
-                self.expect_counted(root, &shares, until).await?;
+                self.expect_counted((member, twins), root, &shares, until).await?;
             }
         }
         Ok(reference)
     }
 
     /// The wardens may have searched for a server's pairs before ours existed. They tell the other servers first.
+    /// So they do before they search for pairs that share a rack.
     async fn expect_counted(
         &self,
+        (member, twins): (&Member, &Twins),
         root: usize,
         shares: &BTreeMap<usize, Share>,
         until: Instant,
     ) -> Result<(), Failure> {
         let read = async |conn: &Rc<Connection>| self.sessions.newer_map(conn).await;
         let newer = self.sessions.on_server(root, until - self.runtime.now(), read).await?;
+        let are_apart = twins.are_apart(newer.as_ref().unwrap_or(&self.sessions.settings()));
+        // A list may have shown the parcel, so it stays, and the wardens move a copy.
+        if !are_apart && !planted!("late-rack-goes-untold") {
+            self.groups.tell(Change::SharesRack(member.id), until).await?;
+        }
         for (&server, share) in shares.iter().filter(|_| !planted!("covered-server-gets-a-pair")) {
             let (is_lost, is_silent) = {
                 let known = self.sessions.settings();
@@ -184,10 +212,23 @@ impl Parcels {
             if is_lost {
                 return Err(Failure::unreachable(server));
             } else if is_silent {
-                self.groups.uncover(server, until).await?;
+                self.groups.tell(Change::Uncover { server }, until).await?;
             }
         }
         Ok(())
+    }
+
+    /// Whether a server shows that some twins share a rack. A client hears of a new rack only as it renews.
+    async fn shows_one_rack(&self, server: usize, twins: &Twins, until: Instant) -> bool {
+        let look = async {
+            let conn = self.sessions.conn(server)?;
+            conn.read_counters().await.ok()?;
+            let newer = self.sessions.newer_map(&conn).await.ok()?;
+            Some(twins.are_apart(newer.as_ref().unwrap_or(&self.sessions.settings())))
+        };
+        !twins.0.is_empty()
+            && !planted!("seal-trusts-its-own-racks")
+            && within(&*self.runtime, until - self.runtime.now(), look).await == Some(Some(false))
     }
 
     async fn seal_roots(
@@ -196,9 +237,15 @@ impl Parcels {
         mut first: Vec<Draft>,
     ) -> Result<ParcelRef, Failure> {
         let (second, &Part { nonce, len, .. }) = (first.split_off(1), &first[0].1);
-        let second = self.seal_level(&mut seal, second, false).await;
+        let look = self.shows_one_rack(first[0].0.server(), seal.twins, seal.until);
+        let (second, shares_a_rack) = join(self.seal_level(&mut seal, second, false), look).await;
         let twin =
             second.inspect_err(|_| self.take_back(&first))?.pop().map(|(id, at)| Spot::new(id, at));
+        if shares_a_rack {
+            self.take_back(&first);
+            self.undo(&seal).await;
+            return Err(Failure::MOVING);
+        }
         if let (Some(pair), Some(twin)) = (&mut first[0].1.pair, twin) {
             pair.twin = pair.twin.at(twin.link.slot);
         }
@@ -241,12 +288,17 @@ impl Parcels {
         let outcome = if has_namesakes { outcome.and(Err(Failure::MOVING)) } else { outcome };
         // A root whose commit is in doubt must not turn up without its parts. They are in the care of the background.
         if outcome.as_ref().is_err_and(|why| !is_last || matches!(why, Failure::Parcel(_))) {
-            self.runtime.report(crate::Event::Took(Branch::SealRolledBack));
-            if self.free_alone(&seal.sealed, seal.until).await.is_err() {
-                self.free_later(&seal.sealed);
-            }
+            self.undo(seal).await;
         }
         outcome
+    }
+
+    /// Frees the parts of a seal that has no root.
+    async fn undo(&self, seal: &Seal<'_>) {
+        self.runtime.report(crate::Event::Took(Branch::SealRolledBack));
+        if self.free_alone(&seal.sealed, seal.until).await.is_err() {
+            self.free_later(&seal.sealed);
+        }
     }
 
     fn take_back(&self, drafts: &[Draft]) {
@@ -323,13 +375,8 @@ impl Parcels {
         seal: &Seal<'_>,
         parts: &[Draft],
     ) -> Result<BTreeMap<usize, Share>, Failure> {
-        let &Seal { member, copies, until, .. } = seal;
-        // A rack may have been declared since the pages were chosen.
-        let are_apart = |[one, other]: &[Draft; 2]| {
-            self.sessions.settings().are_apart(one.0.server(), other.0.server())
-                || planted!("twins-share-a-rack")
-        };
-        if copies == Copies::Two && !parts.as_chunks().0.iter().all(are_apart) {
+        let &Seal { member, copies, twins, until, .. } = seal;
+        if !twins.are_apart(&self.sessions.settings()) {
             return Err(Failure::MOVING);
         }
         let pages = parts.iter().map(|(_, part, _)| part.pages.len()).sum();
@@ -354,7 +401,7 @@ impl Parcels {
     /// what has become of them. If the part is the last, that also decides about all the others.
     async fn seal_part(
         &self,
-        &Seal { member, copies, until, ref sealed, ref riders }: &Seal<'_>,
+        &Seal { member, copies, until, ref sealed, ref riders, .. }: &Seal<'_>,
         draft: Draft,
         is_last: bool,
     ) -> Result<Placed, Failure> {

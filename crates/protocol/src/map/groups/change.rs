@@ -42,6 +42,8 @@ pub enum Change {
     Close(Closing),
     /// An operator states that no job waits for a group which was both forgotten and lost.
     AcceptLoss,
+    /// Notes that a group has a new pair with both copies in one rack.
+    SharesRack(GroupId),
 }
 
 impl Groups {
@@ -91,6 +93,10 @@ impl Groups {
             }
             Change::AcceptLoss => self.forgotten_loss = None,
             Change::Uncover { server } => self.uncover(server),
+            Change::SharesRack(group) => {
+                self.uncoverings += 1;
+                self.living.entry(group).and_modify(|it| it.exposure.may_share_racks = true);
+            }
             Change::Enter { .. } | Change::Survey(_) | Change::Mended { .. } => {}
         }
         if !is_passing || before != (self.living.len(), self.relabelled) {
@@ -112,6 +118,7 @@ impl Groups {
         let mut client = self.clients.remove(&id).unwrap_or_default();
         if ticket > client.ticket || planted!("late-attendance-counts") {
             (client.ticket, client.heard_at, client.absent_since) = (ticket, self.serial, None);
+            client.absent_for = None;
             let (leaves, stays) = match stay {
                 Stay::Except(leaves) => (leaves, BTreeSet::new()),
                 Stay::Only(stays) => {

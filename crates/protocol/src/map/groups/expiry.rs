@@ -25,8 +25,24 @@ pub struct Tick {
     pub absent: Vec<(u64, Duration)>,
     /// The clients that are present again.
     pub back: Vec<u64>,
-    /// A digest of the seats' last holders.
-    pub holders: u64,
+    /// The absent clients that may have come back on a silent server.
+    pub hidden: Vec<u64>,
+    /// The servers whose counts have changed, or that have been removed.
+    pub comebacks: Vec<(usize, Option<Comebacks>)>,
+}
+
+/// How often a member that had no other seat has taken one on a server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Comebacks {
+    pub(crate) format_id: u64,
+    pub(crate) count: u64,
+}
+
+impl Tick {
+    /// Whether this says more than that time has passed.
+    pub(crate) fn has_news(&self) -> bool {
+        *self != Tick { seen: self.seen, elapsed: self.elapsed, ..Tick::default() }
+    }
 }
 
 impl Groups {
@@ -41,21 +57,27 @@ impl Groups {
     }
 
     pub(super) fn tick(&mut self, tick: &Tick, lease: Duration) {
-        let &Tick { seen, elapsed, ref absent, ref back, holders } = tick;
-        self.holders_seen = holders;
+        let &Tick { seen, elapsed, ref absent, ref back, ref hidden, ref comebacks } = tick;
+        for &(server, count) in comebacks {
+            self.comebacks.remove(&server);
+            self.comebacks.extend(count.map(|it| (server, it)));
+        }
         self.lengthen_keep_times(lease);
         let stands_still = self.inherited.is_some() || self.is_rebuilding();
         let elapsed = if stands_still { Duration::ZERO } else { elapsed };
         let spared = self.grace.min(millis(elapsed));
         self.grace -= spared;
         self.clock += millis(elapsed) - spared;
-        let absent = absent.iter().map(|&(id, span)| (id, Some(self.clock - millis(span))));
-        for (id, since) in absent.chain(back.iter().map(|&id| (id, None))) {
+        let absent = absent.iter().map(|&(id, span)| (id, Some(self.clock - millis(span)), None));
+        let hidden = Vec::from_iter(hidden.iter().map(|&id| (id, None, self.absence_of(id))));
+        for (id, since, lasted) in
+            absent.chain(hidden).chain(back.iter().map(|&id| (id, None, None)))
+        {
             // A client that has spoken since the leader looked is present, whatever the leader saw.
             if let Some(client) = self.clients.get_mut(&id)
                 && (client.heard_at <= seen || planted!("tick-overrides-a-join"))
             {
-                client.absent_since = since;
+                (client.absent_since, client.absent_for) = (since, lasted);
             }
         }
         for group in self.living.values_mut() {
@@ -70,16 +92,18 @@ impl Groups {
         self.forget_clients();
     }
 
-    pub(crate) fn absent_since(&self, client: u64) -> Option<i64> {
-        self.clients.get(&client)?.absent_since
+    /// The time that has counted against a client.
+    fn absence_of(&self, client: u64) -> Option<Duration> {
+        let client = self.clients.get(&client)?;
+        let millis = client.absent_since.map(|at| (self.clock - at).try_into().unwrap_or_default());
+        millis.map(Duration::from_millis).or(client.absent_for)
     }
 
-    /// The time that has counted since the clock showed `then`.
-    pub(crate) fn counted_since(&self, then: i64) -> Duration {
-        Duration::from_millis((self.clock - then).try_into().unwrap_or_default())
+    pub(crate) fn has_long_been_away(&self, client: u64) -> bool {
+        self.absence_of(client) > Some(FORGET_AFTER)
     }
 
-    pub(crate) fn is_long_absent(&self, client: &Client) -> bool {
+    fn is_long_absent(&self, client: &Client) -> bool {
         client.absent_since.is_some_and(|at| at < self.clock - millis(FORGET_AFTER))
     }
 

@@ -18,7 +18,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use change::Change;
-pub use expiry::Tick;
+pub use expiry::{Comebacks, Tick};
 pub use exposure::Exposure;
 pub use messages::{Attendance, GroupRecord, Share, Stay};
 pub(crate) use messages::{Attended, Closed, Entered, Records, digest};
@@ -65,8 +65,8 @@ pub struct Groups {
     unproven: BTreeMap<GroupId, bool>,
     /// Until an upgraded pool has been surveyed, the groups that were found so far.
     inherited: Option<BTreeSet<GroupId>>,
-    /// The last tick's digest of the seats' holders.
-    holders_seen: u64,
+    /// What the leaders have last seen on each server.
+    comebacks: BTreeMap<usize, Comebacks>,
     clock: Time,
     /// How much time must pass before the clock runs again.
     grace: Time,
@@ -111,6 +111,8 @@ pub(crate) struct Client {
     pub ticket: u64,
     pub groups: BTreeSet<GroupId>,
     absent_since: Option<Time>,
+    /// For how long it had been absent when a silent server began to hide it. It counts as present meanwhile.
+    pub absent_for: Option<Duration>,
     /// The serial of its last change.
     heard_at: u64,
 }
@@ -180,8 +182,8 @@ impl Groups {
         self.decided
     }
 
-    pub(crate) fn holders_seen(&self) -> u64 {
-        self.holders_seen
+    pub(crate) fn comebacks(&self) -> &BTreeMap<usize, Comebacks> {
+        &self.comebacks
     }
 
     pub(crate) fn relabelled(&self) -> u64 {

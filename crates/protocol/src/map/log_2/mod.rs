@@ -42,18 +42,17 @@ fn convert_groups(old: &Groups) -> impl Serialize {
     let living = BTreeMap::from_iter(old.living.iter().map(|(id, it)| {
         (id, (&it.label, &it.members, &it.shares, it.lost_on, &it.exposure, it.left))
     }));
-    let clients = BTreeMap::from_iter(
-        old.clients
-            .iter()
-            .map(|(id, it)| (id, (it.ticket, &it.groups, it.absent_since, it.heard_at))),
-    );
-    let (holders_seen, forgotten_loss) = (0u64, None::<()>);
+    let clients =
+        BTreeMap::from_iter(old.clients.iter().map(|(id, it)| {
+            (id, (it.ticket, &it.groups, it.absent_since, None::<()>, it.heard_at))
+        }));
+    let (comebacks, forgotten_loss) = (BTreeMap::<(), ()>::new(), None::<()>);
     (
         (living, &old.names, &old.shadowed, &old.remnants, &old.bygones, clients, &old.servers),
         (&old.unsurveyed, old.started_at, old.serial, old.has_forgotten, &old.unproven),
         (
             &old.inherited,
-            holders_seen,
+            comebacks,
             old.clock,
             old.grace,
             old.serial,

@@ -1,5 +1,9 @@
 //! A group loses nothing while a member may be running on a silent server, and expires in time afterwards.
 
+use super::script::variant;
+use super::stage::perform;
+use crate::base::executor::ms;
+
 // A cut leaves a member with some servers, and the wardens with the others.
 play!("groups/split", "[2 servers, steady: let C 1 D 0|3 servers, steady: let C 1,2 D 0|4 servers, steady: let C 1,2 D 0,3];
     a join [4s|20s]; a seal 0; a seal 1; a alone 40s; a cut $C 40s; leader cut $D 40s; wait 35s; sealed 2; a read 0; wait 12s;
@@ -42,6 +46,21 @@ play!(
 play!("groups/unseen-return", "3 servers, steady: a join 30s; a seal 0; a pause 22s; wait 21.9s; a alone 1h;
     [leader cut 0,1,2 20s|leader killed 20s|wardens pause 20s|a cut 1,2 1h; leader cut 0 20s]; wait 5s; a seal 0; a crash; c start now;
     wait 29s; sealed 2; expires after 15s");
+
+// The same after a long absence, and long before the keep time ends. The gap excuses 15 s, and the clocks 2%.
+play!("groups/late-unseen-return", "3 servers, steady: a join 400s; a seal 0; a pause 320s; wait 319.9s; a alone 1h;
+    [leader killed 20s|a cut 1,2 1h; leader cut 0 20s]; wait 5s; a seal 0; a crash; c start now; expires after 23s");
+
+// An absent member wakes up beside a server on which its group has no share. The leader may change.
+play!("groups/return-beside-no-share", "3 servers, steady: a join 20s; a pair 1,2; a pause 12s; wait 10s;
+    a alone 40s; a cut 1,2 40s; leader cut 0 40s; wait 5s; [wait 0s|leader killed 1s]; wait 45s; a list; a tidy; a crash; expires");
+
+// Other clients and leaders come and go during short silences. That only holds a dead job's keep time up.
+play!(
+    "groups/busy-silences",
+    "3 servers, steady: a join 30s; a seal 0; a crash; wait 15s; leader cut [0|1] 3s; b start now;
+    wait 2s; [wait 0s|leader killed 1s]; expires after 6s"
+);
 
 // Short silences, in which nobody takes a seat, only hold a dead job's keep time up.
 play!(
@@ -122,3 +141,26 @@ play!("groups/drain-after-a-split", "3 servers, steady: a join 60s; a seal 0; a 
 // A repair discards a root that has moved. Its first server lacks it too, which proves no free of the silent twin.
 play!("groups/discarded-guest", "3 servers, steady: a join 1h; a pair 0,1; drain 0; wait 5s; add 0; a exit; let N [#8]; damage 2 root; repair 2;
     [wait 0s|drain 2; remove 2]; wait 20s; down 1 10s; b start; b may read; b may within 3s free; wait 12s; b read; risky");
+
+// A repair discards a copy of a root, and both its servers are lost before the leader's next check.
+play!("groups/losses-after-a-repair", "4 servers, steady: a join 1h; a pair [0,1|1,0]; a exit; wait [1s|95s]; damage 1 root; repair 1; risky;
+    [let S 0 T 1|let S 1 T 0]; [wipe|abandon] $S; wait 0s~5s; wipe $T; wait 15s; b start; b join 1h; b list");
+
+// A server falls silent as a list begins, and the other has every root.
+scene!("groups/list-as-a-cut-begins", 0..6, |seed, traced| {
+    let text = "3 servers: a join 1h; a pair 0,1; a pair 1,0; [wait 0s|drain 1; wait 9s]; [a cut|down|freeze] 0 9s";
+    perform(variant(text, seed), seed, traced, false, async |stage| {
+        let due = stage.world().now() + ms(200);
+        stage.play("a within 200ms list").await;
+        if stage.world().now() > due {
+            stage
+                .world()
+                .fail("hung", "a list has waited for a server that it does not need".to_owned());
+        }
+        stage.play("wait 12s").await;
+    })
+});
+
+// A member has never had a seat on a share's server, which has long been silent. It is cut off with that.
+play!("groups/split-onto-a-silent-share", "3 servers, steady: b join 4s; b seal 0; b seal 1; down 0 20s; leader cut 0 70s; a start; a join 4s;
+    b leave; wait 15s; a alone 50s; a cut 1,2 50s; wait 65s; a list");

@@ -65,8 +65,15 @@ play!(
 
 play!(
     "groups/expiry-beside-a-silent-server",
-    "3 servers: a join 60s; a seal 0; a crash; wait 56s; down 0 1s; down 1 1h;
+    "3 servers: a join 60s; a seal 0; a leave; wait 56s; down 0 1s; down 1 1h;
     expires after 1s"
+);
+
+// A crashed member looks like one that has woken up beside the silent server. Only that silence is excused.
+play!(
+    "groups/expiry-after-a-silence",
+    "3 servers: a join 60s; a seal 0; a crash; wait 56s; down 0 1s; down 1 30s; wait 29s; sealed 1;
+    expires after 30s"
 );
 
 play!(

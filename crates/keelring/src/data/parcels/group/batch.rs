@@ -1,6 +1,7 @@
 //! Putting many parcels with one call, so that the small ones share their round trips.
 
 use futures_util::future::join_all;
+use keelring_protocol::client::parcels::Failure;
 use keelring_protocol::layout::Part;
 
 use super::{Group, Late, check_key};
@@ -122,8 +123,13 @@ impl Group {
             Ok(join_all(seals).await)
         });
         let outcomes = outcomes.map_err(|why| explain(shared, why))?;
-        made.extend(outcomes.iter().map(|it| it.ok()));
-        outcomes.into_iter().try_for_each(|it| it.map(drop)).map_err(|why| explain(shared, why))
+        // These have met a new rack or a move, and need other pages.
+        let outcomes = Vec::from_iter(outcomes.into_iter().zip(batch).map(|it| match it {
+            (Err(Failure::MOVING), (key, bytes)) => self.put_with(key, bytes, options),
+            (outcome, _) => outcome.map_err(|why| explain(shared, why)),
+        }));
+        made.extend(outcomes.iter().map(|it| it.as_ref().ok().copied()));
+        outcomes.into_iter().try_for_each(|it| it.map(drop))
     }
 }
 

@@ -5,12 +5,13 @@
 //! seen. Otherwise it calls about once a second. A client that has no group sets no timer and sends nothing.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures_util::future::select;
+use keelring_verbs::WorkList;
 
 use super::Groups;
 use super::member::{Departures, Member};
@@ -18,10 +19,10 @@ use crate::base::notify::Notify;
 use crate::base::timing::{PAUSE, RECONNECT, RENEWAL};
 use crate::client::parcels::{Failure, ParcelError};
 use crate::council::{Unanswered, within};
-use crate::layout::{ClientId, GroupId, HolderWord};
+use crate::layout::{ClientId, GroupId, HolderWord, Layout};
 use crate::map::Request;
 use crate::map::groups::{Attendance, Attended, Stay, digest};
-use crate::{Instant, ServerId, planted};
+use crate::{Connection, Fault, Instant, ServerId, planted};
 
 /// How often a member looks whether the leader can see it.
 const PERIOD: Duration = RENEWAL.saturating_mul(2);
@@ -54,6 +55,8 @@ pub(super) struct Clerk {
     is_known: Cell<bool>,
     /// Why the last request has no reply.
     why: Cell<Option<Unanswered>>,
+    /// The servers that have yet to count our comeback.
+    uncounted: RefCell<BTreeSet<usize>>,
 }
 
 /// What the last reply lets a member rely on.
@@ -82,6 +85,7 @@ impl Clerk {
             is_in_doubt,
             is_known,
             why,
+            uncounted: RefCell::default(),
         }
     }
 
@@ -114,6 +118,24 @@ impl Groups {
         self.clerk.departures.work.notify();
         self.await_wardens(wish.done.notified(), &self.clerk.why, until).await?;
         wish.outcome.take().expect("the clerk has answered")
+    }
+
+    /// Must precede each session's use of a seat. A member that has only a new one may count as absent, and may
+    /// stop again before a leader has seen that. A crash here leaves a seat that was never used.
+    pub async fn count_comeback(&self, conn: &Connection, is_new: bool) -> Result<(), Fault> {
+        let (cache, uncounted) = (self.sessions.refiller.cache(), &self.clerk.uncounted);
+        let is_valid = |server| cache.is_valid(ServerId::new(server), self.now());
+        if is_new && !self.clerk.members.borrow().is_empty() && !self.sessions.pool().any(is_valid)
+        {
+            uncounted.borrow_mut().insert(conn.server);
+        }
+        if uncounted.borrow().contains(&conn.server) && !planted!("comeback-leaves-no-trace") {
+            let mut work = WorkList::labelled("group.comeback");
+            work.faa(Layout::COMEBACKS, 1);
+            conn.post(work).await?;
+            uncounted.borrow_mut().remove(&conn.server);
+        }
+        Ok(())
     }
 
     /// Keeps the wardens informed, for ever.

@@ -5,12 +5,12 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 
 use super::{Groups, Member};
-use crate::base::timing::RECONNECT;
+use crate::base::timing::{RECONNECT, SILENT_AFTER};
 use crate::client::cache::Refusal;
 use crate::client::parcels::lookup::Lookup;
 use crate::client::parcels::remote::Sought;
@@ -19,6 +19,7 @@ use crate::client::parcels::shares::read_place;
 use crate::client::parcels::{Failure, ParcelError, ParcelRef};
 use crate::client::transfer::Delay;
 use crate::connection::steps;
+use crate::council::within;
 use crate::layout::{Copies, GroupId, GroupState, Link, Shelves, SlotState, Spot};
 use crate::map::groups::{Change, Closed, Closing, GroupRecord, Records, Share};
 use crate::map::{Command, Order, Reply, Request};
@@ -66,38 +67,11 @@ impl Groups {
         // Every server that still has a share may have missed a move.
         lookup.shelves = shelves.into();
         self.sessions.expect_no_dispute().await?;
-        let lists = record.shares.iter().map(async |&(share, _)| {
-            let list = async |conn: &Rc<Connection>| {
-                has_caught_up(conn)?;
-                if conn.layout.format_id != share.format_id {
-                    return Err(Fault::Unreachable("it has another format".into()));
-                }
-                Ok((
-                    list_roots(conn, member.id, share).await?,
-                    self.sessions.shelves_on(conn).await?,
-                ))
-            };
-            let is_spared =
-                lookup.delay(share.server) == Delay::Silent && self.may_skip(&record, &[share]);
-            self.sessions
-                .on_server(share.server, if is_spared { Duration::ZERO } else { SILENCE_MAX }, list)
-                .await
-        });
-        let (outcomes, mut lists, mut silent) = (join_all(lists).await, Vec::new(), Vec::new());
-        for (outcome, &(share, _)) in outcomes.into_iter().zip(&record.shares) {
-            silent.extend(outcome.is_err().then_some(share));
-            match outcome {
-                Ok((roots, now))
-                    if have_same_indexes(&lookup.shelves, &now)
-                        || planted!("list-passes-a-move") =>
-                {
-                    lists.push(roots)
-                }
-                Ok(_) => return Err(Failure::MOVING),
-                Err(Failure::Refused(Refusal::Unreachable(_)))
-                    if self.may_skip(&record, &silent) => {}
-                Err(why) => return Err(why),
-            }
+        let (lists, skipped) = self.read_shares(member.id, &record, &lookup, until).await?;
+        let answers = |at: usize| !skipped.contains(at) && lookup.delay(at).is_prompt();
+        let mut indexes = lookup.shelves.values().map(|it| &it.index).filter(|it| !it.is_empty());
+        if indexes.all(|copies| copies.iter().any(|it| answers(it.root.server()))) {
+            lookup.silent = skipped;
         }
         // A share that is not live was yet to be opened, unless it has ended since.
         if lists.iter().any(Option::is_none) && !planted!("list-passes-an-ended-share") {
@@ -119,9 +93,59 @@ impl Groups {
         Ok(all)
     }
 
-    /// Tells the wardens that a server has a copy which they have not replaced.
-    pub async fn uncover(&self, server: usize, until: Instant) -> Result<(), Failure> {
-        let order = Order { nonce: 0, command: Command::Groups(Change::Uncover { server }) };
+    /// Reads enough of a group's shares to have every root, and names the servers of the others.
+    async fn read_shares(
+        &self,
+        group: GroupId,
+        record: &GroupRecord,
+        lookup: &Lookup<'_, Sessions>,
+        until: Instant,
+    ) -> Result<(Vec<Option<Roots>>, ServerSet), Failure> {
+        let read = async |share: Share| {
+            let list = async |conn: &Rc<Connection>| {
+                has_caught_up(conn)?;
+                if conn.layout.format_id != share.format_id {
+                    return Err(Fault::Unreachable("it has another format".into()));
+                }
+                Ok((list_roots(conn, group, share).await?, self.sessions.shelves_on(conn).await?))
+            };
+            (share.server, self.sessions.on_server(share.server, SILENCE_MAX, list).await)
+        };
+        let mut unread = Vec::from_iter(record.shares.iter().map(|it| it.0));
+        let mut reads = FuturesUnordered::from_iter(unread.iter().copied().map(read));
+        let (began, mut lists) = (self.now(), Vec::new());
+        loop {
+            let (spent, left) = (self.now() - began, until - self.now());
+            let next = if !self.may_skip(record, &unread) || planted!("list-waits-for-a-twin") {
+                reads.next().await
+            } else if unread.iter().all(|it| lookup.delay(it.server) == Delay::Silent) {
+                None
+            } else {
+                let patience = (SILENT_AFTER + spent).min(left / 2);
+                within(&*self.sessions.runtime, patience, reads.next()).await.flatten()
+            };
+            let Some((server, outcome)) = next else { break };
+            match outcome {
+                Ok((roots, now))
+                    if have_same_indexes(&lookup.shelves, &now)
+                        || planted!("list-passes-a-move") =>
+                {
+                    lists.push(roots);
+                    unread.retain(|it| it.server != server);
+                }
+                Ok(_) => return Err(Failure::MOVING),
+                Err(Failure::Refused(Refusal::Unreachable(_))) => {}
+                Err(why) => return Err(why),
+            }
+        }
+        let skipped = ServerSet::from_iter(unread.iter().map(|it| it.server));
+        let lists = self.may_skip(record, &unread).then_some((lists, skipped));
+        lists.ok_or(Failure::Refused(Refusal::Unreachable(skipped)))
+    }
+
+    /// Has the wardens note what a seal has found.
+    pub async fn tell(&self, change: Change, until: Instant) -> Result<(), Failure> {
+        let order = Order { nonce: 0, command: Command::Groups(change) };
         self.ask::<Reply>(&Request::Commit(order.into()), until).await.map(drop)
     }
 
