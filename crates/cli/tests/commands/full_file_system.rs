@@ -1,12 +1,13 @@
 //! A region's file system is full. Only writes to pages that have no memory yet may fail.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelring::{Error, Page, Pool};
+use keelring::stream::{CHUNK_LEN, Stream};
+use keelring::{Client, Error, Page, Pool, StoreOptions};
 use keelring_conformance::channels::{complete, open, put};
 use keelring_conformance::run;
 use keelring_harness::Process;
@@ -15,7 +16,7 @@ use keelring_verbs::channel::{ChannelError, Class, Direction, Extent};
 use tempfile::TempDir;
 
 use crate::exhaustion::{allows_private_mounts, lone_node};
-use crate::fixture::{Holder, TIMEOUT, fails, succeeds};
+use crate::fixture::{Holder, TIMEOUT, command, eventually, fails, start, succeeds};
 
 const REGION_LEN: u64 = 64 << 20;
 
@@ -38,6 +39,20 @@ impl Cramped {
                       exec $0 memnode --server 0 --region small/r --size 64MiB";
         let (node, pool, file) = lone_node(&directory, &["unshare", "-Urm"], script);
         Some(Cramped { node, pool, file, directory })
+    }
+
+    /// Adds a node whose file system has room.
+    fn add_roomy(&mut self) -> Process {
+        let server = self.pool.servers.len();
+        self.pool.servers.push("127.0.0.1:0".into());
+        self.pool.save(&self.file).unwrap();
+        let line = format!("memnode --server {server} --region r{server} --size 64MiB");
+        let mut command = command(&self.file, &line);
+        command.current_dir(&self.directory);
+        let (node, line) = start(command);
+        self.pool.servers[server] = line.replace("listening on ", "");
+        self.pool.save(&self.file).unwrap();
+        node
     }
 
     /// Another program takes all the space that is left.
@@ -127,4 +142,27 @@ fn a_write_to_a_fresh_page_fails_no_other_write() {
             assert_eq!(bytes, [if is_written(at) { round } else { 0 }; 8]);
         }
     }
+}
+
+#[test]
+fn appends_and_repairs_go_to_the_servers_that_have_memory() {
+    let Some(mut server) = Cramped::start() else { return };
+    let mut others = Vec::from_iter((0..3).map(|_| server.add_roomy()));
+    succeeds(&server.file, "format --seats 16");
+    server.fill();
+    let client = Arc::new(Client::open(&server.file).unwrap());
+    let bytes = vec![7; 48 * CHUNK_LEN];
+    let filled = |copies| {
+        let stream = Stream::new(client.clone(), StoreOptions::default().with_copies(copies));
+        stream.append(&bytes).and_then(|()| stream.trim()).unwrap();
+        stream
+    };
+    drop(filled(1));
+    let stream = filled(2);
+    drop(others.pop());
+    eventually(|| (client.stats().servers[3].held == 0).then_some(()));
+    drop(others.pop());
+    let mut read = Vec::new();
+    stream.reader().read_to_end(&mut read).unwrap();
+    assert!(read == bytes);
 }

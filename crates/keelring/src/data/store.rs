@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use keelring_protocol::client::cache::{Cache, Grab, Handle, Notices, Refusal};
-use keelring_protocol::client::store::{self, Announce, StoreError, StoreHost};
+use keelring_protocol::client::store::{self, Announce, Delays, StoreError, StoreHost};
 use keelring_protocol::client::transfer::JobError;
 use keelring_protocol::council::Unanswered;
 use keelring_protocol::{Instant, ServerId, ServerSet};
@@ -41,6 +41,14 @@ impl<'a> BlockingStore<'a> {
     pub fn with_notices(mut self, notices: Notices) -> Self {
         self.inner.notices = notices;
         self
+    }
+
+    /// Runs a [repair](store::Store::begin_repair).
+    pub fn repair<T>(mut self, delays: &mut Delays, work: impl FnOnce(&mut Self) -> T) -> T {
+        self.inner.begin_repair(std::mem::take(delays));
+        let outcome = work(&mut self);
+        *delays = self.inner.end_repair();
+        outcome
     }
 
     pub fn until(&self) -> Instant {
@@ -166,6 +174,10 @@ impl StoreHost for &Shared {
 
     fn is_interrupted(&self) -> bool {
         waits::is_interrupted()
+    }
+
+    fn server_without_memory(error: &Error) -> Option<ServerId> {
+        if let &Error::NoSpace { server } = error { Some(ServerId::new(server)) } else { None }
     }
 
     fn random(&self, bound: usize) -> usize {

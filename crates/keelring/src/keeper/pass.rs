@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use keelring_protocol::Instant;
+use keelring_protocol::client::store::Delays;
 
 use crate::os::clock;
 use crate::{Error, Result, ServerSet};
@@ -39,12 +40,20 @@ pub(crate) struct Pass {
     pub stalled: Vec<ServerSet>,
     /// The writes that have failed, with their lengths.
     refusals: Vec<(Wish, usize, Error)>,
+    delays: Delays,
     first_move: Option<Instant>,
 }
 
 impl Pass {
     pub(super) fn new(goal: Goal, failed: ServerSet) -> Pass {
-        Pass { goal, failed, stalled: Vec::new(), refusals: Vec::new(), first_move: None }
+        Pass {
+            goal,
+            failed,
+            stalled: Vec::new(),
+            refusals: Vec::new(),
+            delays: Delays::default(),
+            first_move: None,
+        }
     }
 
     /// Hears that a chunk has got its new copies.
@@ -68,11 +77,12 @@ impl Pass {
         &mut self,
         wish: Wish,
         len: usize,
-        write: impl FnOnce() -> Result<T>,
+        write: impl FnOnce(&mut Delays) -> Result<T>,
     ) -> Result<T> {
         match self.refusal(wish, len) {
             Some(why) => Err(why.repeat()),
-            None => write().inspect_err(|why| self.refusals.push((wish, len, why.repeat()))),
+            None => write(&mut self.delays)
+                .inspect_err(|why| self.refusals.push((wish, len, why.repeat()))),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelring::stream::{CHUNK_LEN, Overflow, Stream};
-use keelring::{Client, Error, Invalid, PAGE_SIZE, Page, StoreOptions, admin};
+use keelring::{Busy, Client, Error, Invalid, PAGE_SIZE, Page, StoreOptions, admin};
 use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 use crate::small;
@@ -276,6 +276,43 @@ fn a_full_server_stops_no_repair_that_another_can_take() {
     await_held(&client, 1..2, 4 * PAGES);
     fixture.stop(2);
     assert_eq!(contents(&stream).unwrap().len(), 4 * CHUNKS * CHUNK_LEN);
+}
+
+#[test]
+fn a_repair_passes_the_clients_limit_and_no_other_grab_does() {
+    let (mut fixture, client) = pool(&[""; 3]);
+    let stream = filled(&client, twice());
+    admin::set_limit(&fixture.pool, "*", Some(admin::Limit::Pages(PAGES))).unwrap();
+    eventually(|| matches!(client.grab(), Err(Error::Busy(Busy::OverLimit))).then_some(()));
+    let first = fullest(&client);
+    let others = [1, 2].map(|step| (first + step) % 3);
+    fixture.stop(first);
+    eventually(|| {
+        assert!(client.grab().is_err());
+        (client.stats().servers[first].held == 0).then_some(())
+    });
+    await_held(&client, others.into_iter(), 2 * PAGES);
+    fixture.stop(others[0]);
+    assert_whole(&stream);
+}
+
+#[test]
+fn a_slow_server_gets_few_of_a_repairs_copies() {
+    let (mut fixture, _) = pool(&["a", "a", "a", "b"]);
+    let (relay, client) = fixture.relayed_client(None);
+    let client = Arc::new(client);
+    // The copies of rack a begin on server 2.
+    let mut taken = drain(&client);
+    taken.retain(|page| page.server() < 2);
+    let _streams = [(); 4].map(|()| filled(&client, twice()));
+    drop(taken);
+    client.flush(TIMEOUT).unwrap();
+    relay.delay(Duration::from_millis(200));
+    fixture.stop(2);
+    await_held(&client, 2..3, 0);
+    let slow = client.stats().servers[0].held;
+    assert!(slow <= PAGES / 2, "{slow}");
+    relay.delay(Duration::ZERO);
 }
 
 #[test]

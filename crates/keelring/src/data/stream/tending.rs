@@ -56,7 +56,7 @@ impl Body {
             let mut settle = || contents.settle_first(&mut self.store());
             let may_spill = pass.refusal(wish, len).is_some_and(|why| self.spills_after(why));
             let outcome =
-                if is_stored || may_spill { settle() } else { pass.write(wish, len, settle) };
+                if is_stored || may_spill { settle() } else { pass.write(wish, len, |_| settle()) };
             if outcome.is_err() {
                 return false;
             }
@@ -82,7 +82,13 @@ impl Body {
         };
         if !is_refused {
             let Some(bytes) = self.read(chunk, &replicas, pass) else { return false };
-            let write = || target.finish(&mut self.store(), &bytes, (kept, Writes::new()));
+            let is_repair = pass.goal == Goal::Repair;
+            let finish =
+                |store: &mut BlockingStore<'_>| target.finish(store, &bytes, (kept, Writes::new()));
+            let write = |delays: &mut _| match is_repair {
+                true => self.store().repair(delays, finish),
+                false => finish(&mut self.store()),
+            };
             let place = match pass.write(wish, chunk.len, write) {
                 Err(why) if self.spills_after(&why) => target.spill(&bytes, why),
                 outcome => outcome,

@@ -85,6 +85,8 @@ pub struct Grab<'a, P: Platform + ?Sized> {
     only: Option<ServerId>,
     gives_up: Option<GiveUp>,
     notices: Notices,
+    /// The server whose pages the grab may have beyond the client's limit.
+    overdraws: Option<ServerId>,
 }
 
 /// When a grab takes dry rings for a full pool, and does not wait for a proof that they are empty.
@@ -117,6 +119,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
             only,
             gives_up,
             notices: Notices::Given,
+            overdraws: None,
         }
     }
 
@@ -139,6 +142,17 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     pub(crate) fn with_notices(mut self, notices: Notices) -> Self {
         self.notices = notices;
         self
+    }
+
+    /// Lets a grab [on](Self::on) one server pass the client's limit.
+    pub(crate) fn passing_the_limit(mut self, may: bool) -> Self {
+        self.overdraws = self.only.filter(|_| may && self.cache.limit.load(Relaxed) != u64::MAX);
+        self
+    }
+
+    /// How many more pages the client's limit lets this grab have.
+    fn allowance(&self) -> usize {
+        if self.overdraws.is_some() { usize::MAX } else { self.cache.allowance() }
     }
 
     /// The servers of the pool whose pages will do.
@@ -173,6 +187,11 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         if self.has_enough(now) {
             self.gather(now, sink);
         }
+        if let Some(server) = self.overdraws.filter(|_| self.got == 0) {
+            let pages = cache.overdraft.draw(server, self.most);
+            pages.iter().for_each(|page| sink.append(page.lease(), &[page.held()]));
+            self.got = pages.len();
+        }
         if self.got >= self.least {
             return Step::Done(Ok(self.got));
         }
@@ -196,7 +215,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
         if let Some(GiveUp { findings_from, .. }) = self.gives_up.filter(|when| now >= when.at)
             && (is_deferred
                 || empty_since.is_some()
-                || self.least > cache.allowance()
+                || self.least > self.allowance()
                 || self.are_rings_dry(now, findings_from)
                     && !crate::planted!("store-waits-for-a-proof"))
             && !self.has_enough(now)
@@ -360,7 +379,7 @@ impl<'a, P: Platform + ?Sized> Grab<'a, P> {
     /// The most useful true reason for a refusal.
     fn explain(&self, now: Instant, are_rings_empty: bool) -> Refusal {
         let cache = self.cache;
-        if self.least > cache.allowance() {
+        if self.least > self.allowance() {
             return Refusal::OverLimit;
         } else if crate::planted!("too-few-is-guessed") && !are_rings_empty && self.least > 1 {
             return Refusal::TooFew;
@@ -422,5 +441,10 @@ impl<P: Platform + ?Sized> Drop for Grab<'_, P> {
     #[inline]
     fn drop(&mut self) {
         self.want(0);
+        if let Some(server) = self.overdraws {
+            for page in self.cache.overdraft.draw(server, 0) {
+                self.cache.give_back(page);
+            }
+        }
     }
 }

@@ -29,6 +29,7 @@ mod handle;
 mod kit;
 mod lease_state;
 mod outbox;
+mod overdraft;
 mod platform;
 mod reach;
 mod refiller;

@@ -168,7 +168,7 @@ impl Refiller {
             refused: cache.shortage.waiters.take_refused(),
             largest: cache.shortage.waiters.take_largest(),
             takes_from: Instant(cache.takes_from.load(Relaxed)),
-            allowance: cache.allowance(),
+            allowance: cache.allowance().saturating_add(cache.overdraft.lacking()),
         };
         let reuse = |server, pages| self.reuse(ServerId::new(server), pages);
         let outlook = planner.review(now, demand, reuse);

@@ -59,6 +59,8 @@ pub(super) struct ServerCache {
     pub trimmed: Counter,
     /// The pages that left the reserve for a worker, and are no longer with a worker.
     pub released: Counter,
+    /// The pages that went to a worker through the overdraft.
+    pub overdrawn: Counter,
     /// The returned pages that are not in the ring yet.
     pub outbox: Counter,
     pub cells: Cells,
@@ -85,9 +87,11 @@ impl ServerCache {
         self.valid_until.store(until.0, Release);
     }
 
-    /// The pages that workers have ever taken from the reserve, or kept of an errand.
+    /// The pages that workers have ever taken from the reserve or the overdraft, or kept of an errand.
     pub fn handed_out(&self) -> u64 {
-        self.reserve.popped().saturating_sub(self.trimmed.get()) + self.depot.cell.kept()
+        self.reserve.popped().saturating_sub(self.trimmed.get())
+            + self.depot.cell.kept()
+            + self.overdrawn.get()
     }
 
     /// The pages that workers have. A return shows once the background thread has gathered it.

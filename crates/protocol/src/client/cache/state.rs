@@ -11,6 +11,7 @@ use super::cells::Cells;
 use super::counters::{Counters, ServerLevels};
 use super::elsewhere::Elsewhere;
 use super::handle::Handle;
+use super::overdraft::Overdraft;
 use super::platform::Platform;
 use super::return_set::{Pushed, ReturnSet};
 use super::server_cache::{Availability, ServerCache};
@@ -44,6 +45,7 @@ pub struct Cache<P: ?Sized> {
     pub(super) is_evicted: AtomicBool,
     /// The most pages that workers and reserves may have together.
     pub(super) limit: AtomicU64,
+    pub(super) overdraft: Overdraft,
     pub(super) returns: Arc<ReturnSet>,
     /// The servers on which the client has a driver.
     pub(super) members: SharedServerSet,
@@ -70,6 +72,7 @@ impl<P: Platform> Cache<P> {
             is_closing: AtomicBool::new(false),
             is_evicted: AtomicBool::new(false),
             limit: AtomicU64::new(u64::MAX),
+            overdraft: Overdraft::default(),
             probes: SharedServerSet::default(),
             returns,
             shortage: CachePadded::default(),

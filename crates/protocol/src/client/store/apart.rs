@@ -62,6 +62,8 @@ impl<H: StoreHost> Store<H> {
             if self.now() >= until {
                 break;
             }
+            let now = self.now();
+            self.repair.iter_mut().for_each(|delays| delays.turn_to(Some(server), now));
             (self.home, self.until) = (Some(server), until.min(self.now() + TURN));
             match self.grab_there(server, count).await {
                 Err(StoreError::Refused(refusal)) => match refusal {
@@ -104,6 +106,7 @@ impl<H: StoreHost> Store<H> {
     }
 
     /// Prefers the client's lenders, then its other seats, and then servers that it must open.
+    /// A repair first of all prefers those that have not held it up.
     fn best_apart(&self, others: ServerSet) -> Option<ServerId> {
         let (cache, now) = (self.host.cache(), self.now());
         let (sites, lenders) = (cache.sites(), ServerSet::from_iter(self.lenders()));
@@ -114,6 +117,9 @@ impl<H: StoreHost> Store<H> {
             true => Some(u8::from(!lenders.contains(server.get()))),
             false => cache.lease(server).is_none().then_some(3),
         };
+        let rest =
+            |at| self.repair.as_ref().map(|it| it.rest_left(at, cache.is_valid(at, now), now));
+        let cost = |server| Some((rest(server), cost(server)?));
         let costs = Vec::from_iter(sites.lending().filter_map(|at| Some((cost(at)?, at))));
         let least = costs.iter().map(|&(cost, _)| cost).min()?;
         let best = Vec::from_iter(costs.into_iter().filter(|&(cost, _)| cost == least));

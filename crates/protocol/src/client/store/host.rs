@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use crate::Instant;
 use crate::client::cache::{Cache, Grab, Handle, Platform, Refusal};
 use crate::client::parcels::{Failure, ParcelError};
 use crate::council::Unanswered;
+use crate::{Instant, ServerId};
 
 /// Why an attempt, or a whole call, has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +50,11 @@ pub trait StoreHost {
     /// Whether the caller has stopped waiting. Every deadline has then passed.
     fn is_interrupted(&self) -> bool {
         false
+    }
+
+    /// The server that had no memory behind its free pages, if that is why a write has failed.
+    fn server_without_memory(_error: &Self::Error) -> Option<ServerId> {
+        None
     }
 
     /// A random number below `bound`, which is not zero.

@@ -11,12 +11,14 @@
 //! A chunk's pages are held like any others, so a crash at any step leaves them to the lease.
 
 mod apart;
+mod delays;
 mod host;
 mod options;
 mod pairs;
 
 use std::time::Duration;
 
+pub use delays::Delays;
 pub use host::{StoreError, StoreHost};
 pub use options::StoreOptions;
 
@@ -43,6 +45,10 @@ pub struct Store<H> {
     home: Option<ServerId>,
     /// The servers that this call has found silent or full.
     avoided: ServerSet,
+    /// The servers that have had no memory for a write of this call.
+    cramped: ServerSet,
+    /// What earlier repairs have learnt, if the call is one.
+    repair: Option<Delays>,
     pause: Duration,
     /// What the call does about the notice of a lost lease.
     pub notices: Notices,
@@ -61,6 +67,8 @@ impl<H: StoreHost> Store<H> {
             turn: options.turn,
             home: None,
             avoided: ServerSet::default(),
+            cramped: ServerSet::default(),
+            repair: None,
             pause: STORE_PAUSE_MIN,
             notices: Notices::Given,
         }
@@ -70,6 +78,18 @@ impl<H: StoreHost> Store<H> {
     #[must_use]
     pub fn after(self, server: Option<ServerId>) -> Store<H> {
         Store { home: server.filter(|_| self.is_one_server), ..self }
+    }
+
+    /// Makes the call a repair, which may pass the client's limit and keeps off slow servers. A client runs one at a time.
+    pub fn begin_repair(&mut self, delays: Delays) {
+        self.repair = Some(delays);
+    }
+
+    /// Gives what the next repair should know.
+    pub fn end_repair(&mut self) -> Delays {
+        let mut delays = self.repair.take().unwrap_or_default();
+        delays.turn_to(None, self.now());
+        delays
     }
 
     /// When the call must have ended.
@@ -155,6 +175,15 @@ impl<H: StoreHost> Store<H> {
                 if planted!("chunk-returns-to-its-silent-server") => {}
             StoreError::Refused(Refusal::Unreachable(servers)) => self.avoided |= servers,
             StoreError::Refused(Refusal::Contention) | StoreError::TimedOut => {}
+            // The call returns to such a server only after every other has had its turn.
+            StoreError::Final(ref why)
+                if let Some(server) = H::server_without_memory(why)
+                    && !self.cramped.contains(server.get())
+                    && !planted!("full-file-system-ends-a-write") =>
+            {
+                self.cramped |= server;
+                self.avoided |= server;
+            }
             _ => return Err(error),
         }
         if self.host.cache().is_closing() {
@@ -206,6 +235,9 @@ impl<H: StoreHost> Store<H> {
             let at = if has_other { began } else { full_at.min(began + deadline) };
             let grab = Grab::new(self.host.cache(), least, most, deadline).on(server);
             let grab = grab.with_notices(self.notices);
+            let grab = grab.passing_the_limit(
+                self.repair.is_some() && !planted!("limit-stops-a-streams-repair"),
+            );
             let refusal = match self.host.grab(grab.giving_up(GiveUp { at, findings_from })).await {
                 Ok(more) => {
                     pages.extend(more);

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::Refiller;
+use crate::client::cache::Handle;
 use crate::client::cache::outbox::Outbox;
 use crate::client::cache::server_cache::Availability;
 use crate::{HeldPage, Instant, LeaseId, ServerId};
@@ -129,10 +130,8 @@ impl Refiller {
             return;
         }
         let cache = &*self.cache;
-        self.provide_for_returns(pages.len());
-        self.listener.refilling(server, pages);
+        self.prepare(server, pages);
         let entry = &cache.servers[server];
-        entry.cells.reset(entry.lease.current(), pages);
         entry.reserve.push(pages);
         if !cache.shortage.is_dry.load(Relaxed) {
             cache.shortage.end();
@@ -140,6 +139,29 @@ impl Refiller {
         if !crate::planted!("refill-wakes-nobody") {
             cache.platform().wake_workers();
         }
+    }
+
+    /// Makes pages ready for a worker to have.
+    fn prepare(&self, server: ServerId, pages: &[HeldPage]) {
+        self.provide_for_returns(pages.len());
+        self.listener.refilling(server, pages);
+        let entry = &self.cache.servers[server];
+        entry.cells.reset(entry.lease.current(), pages);
+    }
+
+    /// Gives the first of these pages to a grab that may pass the limit. Says how many it has taken.
+    fn fill_overdraft(&self, server: ServerId, arrived: &[HeldPage]) -> usize {
+        let entry = &self.cache.servers[server];
+        let count = self.cache.overdraft.fill(server, |lacking| {
+            let pages = &arrived[..lacking.min(arrived.len())];
+            self.prepare(server, pages);
+            entry.overdrawn.add(pages.len());
+            pages.iter().map(|&page| Handle::new(entry.lease.current(), page)).collect()
+        });
+        if count > 0 {
+            self.cache.platform().wake_workers();
+        }
+        count
     }
 
     fn settle_flushes(&self, server: ServerId) {
@@ -206,6 +228,7 @@ impl Refiller {
         leaving: &mut Vec<HeldPage>,
     ) {
         if !arrived.is_empty() {
+            arrived.drain(..self.fill_overdraft(server, arrived));
             let (reserved, allowance) = self.reserved_and_allowed(server);
             let room = allowance.saturating_sub(reserved).min(arrived.len());
             // A batch that was claimed before the return began has none of the confirmed pages.
