@@ -4,14 +4,14 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyTuple, PyType};
+use pyo3::types::{PyBytes, PyList, PyTuple, PyType};
 
 use crate::buffer::{Source, check_range};
 use crate::convert::{file_object, seconds, store_options};
 use crate::error::{InvalidError, of_seal, with_doubt};
 use crate::handle::{Handle, SharedClient};
 use crate::pages::Pages;
-use crate::signals::unless_signalled;
+use crate::signals::{noting, unless_signalled};
 
 /// Names a parcel. It is plain data, which may be pickled and sent anywhere.
 #[pyclass(frozen, eq, ord, hash, from_py_object, module = "keelring")]
@@ -247,9 +247,18 @@ pub struct RawParcelWriter {
 
 #[pymethods]
 impl RawParcelWriter {
-    fn write(&self, py: Python<'_>, data: Source<'_>) -> PyResult<usize> {
+    fn write(
+        &self,
+        py: Python<'_>,
+        data: Source<'_>,
+        moved: &Bound<'_, PyList>,
+    ) -> PyResult<usize> {
         let bytes = data.bytes();
-        self.writer.call_mut(py, |writer| Ok(writer.append(bytes).map(|()| bytes.len())?))
+        noting(moved, |len| {
+            self.writer
+                .call_mut(py, |writer| Ok(writer.append(bytes).map(|()| *len = bytes.len())?))
+        })?;
+        Ok(bytes.len())
     }
 
     fn tell(&self, py: Python<'_>) -> PyResult<u64> {

@@ -1,6 +1,7 @@
 //! The native part of a file object that reads a stream or a parcel.
 //!
 //! A call that fails leaves the position where it was, so a program may simply call again.
+//! If it fails after its read, `files.py` seeks back by what the call has put in `moved`.
 //! `io.BufferedReader` cannot be used for that reason: it drops what it has gathered when a read raises.
 
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
@@ -8,11 +9,12 @@ use std::sync::Arc;
 
 use keelring::{Parcel, stream};
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyList};
 
 use crate::buffer::{Target, Unfilled, copy_of};
 use crate::error::InvalidError;
 use crate::handle::{Dependents, Handle};
+use crate::signals::noting;
 
 pub trait Seekable: BufRead + Seek + Send + Sync {
     fn total_len(&self) -> u64;
@@ -62,6 +64,12 @@ impl RawReader {
                 .or_else(|error| source.seek(SeekFrom::Start(start)).and(Err(error)))?)
         })
     }
+
+    fn fill(&self, into: &mut [u8], moved: &Bound<'_, PyList>) -> PyResult<usize> {
+        noting(moved, |len| {
+            self.whole(moved.py(), |source| fill(source, into).inspect(|&it| *len = it))
+        })
+    }
 }
 
 /// How many bytes follow the position. It leaves the position and the buffer as they were.
@@ -89,26 +97,38 @@ fn read_line(mut source: impl BufRead) -> io::Result<Vec<u8>> {
 
 #[pymethods]
 impl RawReader {
-    fn readinto(&self, py: Python<'_>, mut buffer: Target<'_>) -> PyResult<usize> {
+    fn readinto(&self, mut buffer: Target<'_>, moved: &Bound<'_, PyList>) -> PyResult<usize> {
         let into = buffer.bytes_mut();
-        self.whole(py, |source| fill(source, into))
+        self.fill(into, moved)
     }
 
     /// A negative size means all that is left.
-    fn read<'py>(&self, py: Python<'py>, size: i64) -> PyResult<Bound<'py, PyBytes>> {
+    fn read<'py>(
+        &self,
+        py: Python<'py>,
+        size: i64,
+        moved: &Bound<'_, PyList>,
+    ) -> PyResult<Bound<'py, PyBytes>> {
         let len = self.whole(py, remaining)?.min(size.cast_unsigned()) as usize;
         let mut new = Unfilled::new(py, len)?;
         let into = new.bytes_mut();
-        let filled = self.whole(py, |source| fill(source, into))?;
+        let filled = self.fill(into, moved)?;
         // Another thread may have moved the position in between.
         if filled == len { Ok(new.filled()) } else { copy_of(py, &into[..filled]) }
     }
 
-    fn readline<'py>(&self, py: Python<'py>, size: i64) -> PyResult<Bound<'py, PyBytes>> {
-        let line = self.whole(py, |source| read_line(source.take(size.cast_unsigned())))?;
-        copy_of(py, &line).or_else(|error| {
-            self.whole(py, |source| source.seek_relative(-(line.len() as i64))).and(Err(error))
-        })
+    fn readline<'py>(
+        &self,
+        py: Python<'py>,
+        size: i64,
+        moved: &Bound<'_, PyList>,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        let line = noting(moved, |len| {
+            self.whole(py, |source| {
+                read_line(source.take(size.cast_unsigned())).inspect(|line| *len = line.len())
+            })
+        })?;
+        copy_of(py, &line)
     }
 
     fn peek(&self, py: Python<'_>, size: usize) -> PyResult<Vec<u8>> {

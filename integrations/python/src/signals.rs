@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use keelring::parts::poll;
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 
 use crate::error::{BusyError, LostError, Result};
 
@@ -48,6 +49,17 @@ pub fn detach<T: Send>(py: Python<'_>, call: impl FnOnce() -> Result<T> + Send) 
 /// Otherwise the interpreter would raise it just after the call, and drop the result.
 pub fn unless_signalled<T>(py: Python<'_>, result: T) -> PyResult<T> {
     py.check_signals().map(|()| result)
+}
+
+/// Runs a call that sets how far it has moved a file's position, and then appends that to `moved`. The
+/// call's result cannot say so, because a handler's exception may replace it, even after the call has returned.
+pub fn noting<T>(
+    moved: &Bound<'_, PyList>,
+    call: impl FnOnce(&mut usize) -> PyResult<T>,
+) -> PyResult<T> {
+    let mut len = 0;
+    let outcome = call(&mut len);
+    moved.append(len).and(outcome)
 }
 
 fn should_end() -> bool {

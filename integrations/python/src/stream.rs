@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use keelring::stream::Stream;
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 
 use crate::buffer::Source;
 use crate::handle::{Dependents, Handle};
 use crate::reader::RawReader;
+use crate::signals::noting;
 
 #[pyclass(frozen, module = "keelring._native")]
 pub struct RawStream {
@@ -24,9 +26,17 @@ impl RawStream {
 
 #[pymethods]
 impl RawStream {
-    fn write(&self, py: Python<'_>, data: Source<'_>) -> PyResult<usize> {
+    fn write(
+        &self,
+        py: Python<'_>,
+        data: Source<'_>,
+        moved: &Bound<'_, PyList>,
+    ) -> PyResult<usize> {
         let bytes = data.bytes();
-        self.stream.call(py, |stream| Ok(stream.append(bytes).map(|()| bytes.len())?))
+        noting(moved, |len| {
+            self.stream.call(py, |stream| Ok(stream.append(bytes).map(|()| *len = bytes.len())?))
+        })?;
+        Ok(bytes.len())
     }
 
     fn tell(&self, py: Python<'_>) -> PyResult<u64> {

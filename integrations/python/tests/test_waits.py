@@ -8,7 +8,9 @@ import os
 import signal
 import threading
 import time
+from collections.abc import Callable
 from types import SimpleNamespace
+from typing import Any
 
 import pytest
 from conftest import Processes, eventually
@@ -186,6 +188,45 @@ def test_ctrl_c_in_a_short_put_names_its_parcels(job: SimpleNamespace) -> None:
         signal.signal(signal.SIGINT, before)
     [made] = vars(raised.value)["made"]
     assert made is None or job.client.read_parcel(made) == b"rows"
+
+
+class SignalAtTheEnd:
+    """A native file, each of whose calls ends with Ctrl-C pending."""
+
+    def __init__(self, native: Any) -> None:
+        self.native = native
+        self.seek, self.tell, self.close = native.seek, native.tell, native.close
+
+    def __getattr__(self, name: str) -> Callable[..., Any]:
+        def call(*arguments: Any) -> Any:
+            native = functools.partial(getattr(self.native, name), *arguments)
+            before = signal.signal(signal.SIGINT, signal.default_int_handler)
+            try:
+                return list(map(operator.call, [native, _thread.interrupt_main]))
+            finally:
+                signal.signal(signal.SIGINT, before)
+
+        return call
+
+
+@pytest.mark.parametrize("name", ["read", "read1", "readinto", "readline"])
+def test_ctrl_c_at_the_end_of_a_read_keeps_the_position(job: SimpleNamespace, name: str) -> None:
+    for reader in job.stream.reader(), job.client.open_parcel(job.group.put(DATA)):
+        first, native = reader.read(5), reader._native
+        reader._native = SignalAtTheEnd(native)
+        with pytest.raises(KeyboardInterrupt):
+            getattr(reader, name)(job.buffer if name == "readinto" else 1 << 20)
+        reader._native = native
+        assert reader.tell() == 5
+        assert first + reader.read() == DATA
+
+
+def test_ctrl_c_at_the_end_of_a_write_tells_of_its_success(job: SimpleNamespace) -> None:
+    for file in job.client.stream(), job.group.writer():
+        file._appender = SignalAtTheEnd(file._appender)
+        with pytest.raises(KeyboardInterrupt, match="has appended") as raised:
+            file.write(DATA)
+        assert vars(raised.value)["written"] == file.tell() == len(DATA)
 
 
 def test_a_stream_keeps_the_chunks_that_were_in_flight(processes, job):

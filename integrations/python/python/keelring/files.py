@@ -2,20 +2,28 @@
 
 from __future__ import annotations
 
+import contextlib
 import io
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 from keelring.errors import ClosedError
 
 if TYPE_CHECKING:
-    from collections.abc import Iterable
+    from collections.abc import Callable, Iterable
     from types import TracebackType
 
     from keelring._native import ParcelRef, RawParcelWriter, RawReader, RawStream, _Buffer
 
+_Argument = TypeVar("_Argument")
+_Result = TypeVar("_Result")
+
 
 class _Writer(io.BufferedIOBase):
-    """A file that can only be appended to. A call that raises has appended nothing."""
+    """A file that can only be appended to.
+
+    A call that fails has appended nothing. If a signal's handler raises when the bytes are in
+    already, the exception's `written` says how many they were.
+    """
 
     def __init__(self, native: RawStream | RawParcelWriter) -> None:
         self._appender = native
@@ -25,7 +33,16 @@ class _Writer(io.BufferedIOBase):
 
     def write(self, data: _Buffer, /) -> int:
         """Appends all the bytes of a contiguous buffer, and returns how many there were."""
-        return self._appender.write(data)
+        moved: list[int] = []
+        try:
+            return self._appender.write(data, moved)
+        except BaseException as error:
+            vars(error)["written"] = written = sum(moved)
+            if written:
+                # A handler's exception may refuse a note, and is raised all the same.
+                with contextlib.suppress(AttributeError):
+                    error.add_note(f"The write has appended its {written} bytes. Do not repeat it.")
+            raise
 
     def writelines(self, lines: Iterable[_Buffer], /) -> None:
         # Each line is copied before the next is asked for, since the caller may reuse its buffer.
@@ -77,7 +94,7 @@ class ParcelWriter(_Writer):
         """Appends all the bytes of a contiguous buffer, and returns how many there were."""
         if self.closed:
             raise ClosedError("the writer has been closed; write to it only while open")
-        return self._native.write(data)
+        return super().write(data)
 
     def seal(self, *, key: bytes = b"") -> ParcelRef:
         """Hands the bytes to the group, and closes this file.
@@ -115,6 +132,18 @@ class Reader(io.BufferedIOBase):
     def __init__(self, native: RawReader) -> None:
         self._native = native
 
+    def _whole(self, read: Callable[[_Argument, list[int]], _Result], what: _Argument) -> _Result:
+        """Undoes a read whose result is lost, as when a signal's handler raises just after it."""
+        moved: list[int] = []
+        try:
+            return read(what, moved)
+        except BaseException:
+            if any(moved):
+                # The handler may have closed the file.
+                with contextlib.suppress(ClosedError):
+                    self._native.seek(-sum(moved), io.SEEK_CUR)
+            raise
+
     def readable(self) -> bool:
         return True
 
@@ -122,16 +151,16 @@ class Reader(io.BufferedIOBase):
         return True
 
     def read(self, size: int | None = -1, /) -> bytes:
-        return self._native.read(-1 if size is None else size)
+        return self._whole(self._native.read, -1 if size is None else size)
 
     def read1(self, size: int = -1, /) -> bytes:
         return self.read(io.DEFAULT_BUFFER_SIZE if size < 0 else size)
 
     def readinto(self, buffer: _Buffer, /) -> int:
-        return self._native.readinto(buffer)
+        return self._whole(self._native.readinto, buffer)
 
     def readline(self, size: int | None = -1, /) -> bytes:
-        return self._native.readline(-1 if size is None else size)
+        return self._whole(self._native.readline, -1 if size is None else size)
 
     def readlines(self, hint: int = -1, /) -> list[bytes]:
         start = self.tell()
