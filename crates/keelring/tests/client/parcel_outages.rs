@@ -141,3 +141,28 @@ fn the_surviving_parcels_lack_those_that_had_any_part_on_a_lost_server() {
     let listed = eventually(|| group.list_surviving().ok());
     assert_eq!(Vec::from_iter(listed.iter().map(|at| at.reference)), sealed[..1]);
 }
+
+#[test]
+fn open_pairs_outlive_a_server_after_their_twins_have_moved() {
+    let mut fixture = Fixture::new(3, small(2_048)).governed();
+    let client = fixture.client();
+    let (group, twice) =
+        (client.join_group("job", HOUR).unwrap(), StoreOptions::default().with_copies(2));
+    let put = |_| client.open_parcel(&group.put_with(b"", b"rows", twice).unwrap()).unwrap();
+    let open = Vec::from_iter((0..96).map(put));
+    admin::drain_server(&fixture.pool, 0).unwrap();
+    eventually(|| admin::remove_server(&fixture.pool, 0).ok());
+    let read_all = || {
+        for parcel in &open {
+            let mut bytes = [0; 4];
+            parcel.read_at(0, &mut bytes).unwrap();
+            assert_eq!(&bytes, b"rows");
+        }
+    };
+    read_all();
+    for server in [1, 2] {
+        fixture.stop(server);
+        read_all();
+        fixture.restart(server);
+    }
+}

@@ -276,6 +276,14 @@ impl Manifest {
 }
 
 impl Plan {
+    /// Whether no part of any parcel has moved since the plan was made. Otherwise a pair's twins may be elsewhere.
+    fn knows_all_moves(&self, now: &Arc<Shelves>) -> bool {
+        Arc::ptr_eq(&self.shelves, now)
+            || self.shelves == *now
+            || planted!("open-pair-misses-its-twins-move")
+            || planted!("open-parcel-reads-a-stray")
+    }
+
     /// Whether a part may have been replaced, or has a twin that would answer much sooner.
     fn is_outdated<R: Remote>(&self, lookup: &Lookup<'_, R>, part: &Located) -> bool {
         let [then, now] = [&self.shelves, &lookup.shelves]
@@ -302,7 +310,12 @@ async fn read_once<R: Remote>(
     for (number, reading) in readings.iter_mut().enumerate() {
         if outcomes[number].is_none() {
             let parts = reading.locate();
-            if !choosy || !parts.iter().any(|part| reading.plan.is_outdated(lookup, part)) {
+            let is_current = || {
+                (reads[number].0.reference.twin.is_none()
+                    || reading.plan.knows_all_moves(&lookup.shelves))
+                    && !parts.iter().any(|part| reading.plan.is_outdated(lookup, part))
+            };
+            if !choosy || is_current() {
                 (touched[number], outcomes[number]) = (parts, Some(Ok(())));
             }
         }
