@@ -282,13 +282,14 @@ fn a_full_server_stops_no_repair_that_another_can_take() {
 fn a_repair_passes_the_clients_limit_and_no_other_grab_does() {
     let (mut fixture, client) = pool(&[""; 3]);
     let stream = filled(&client, twice());
+    let grab = || client.grab_within(Duration::from_millis(200));
     admin::set_limit(&fixture.pool, "*", Some(admin::Limit::Pages(PAGES))).unwrap();
-    eventually(|| matches!(client.grab(), Err(Error::Busy(Busy::OverLimit))).then_some(()));
+    eventually(|| matches!(grab(), Err(Error::Busy(Busy::OverLimit))).then_some(()));
     let first = fullest(&client);
     let others = [1, 2].map(|step| (first + step) % 3);
     fixture.stop(first);
     eventually(|| {
-        assert!(client.grab().is_err());
+        assert!(grab().is_err());
         (client.stats().servers[first].held == 0).then_some(())
     });
     await_held(&client, others.into_iter(), 2 * PAGES);

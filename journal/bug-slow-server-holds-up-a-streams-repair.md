@@ -1,0 +1,13 @@
+# One slow server held up a stream's repair
+
+**Found by** an independent check of clients' histories. One server had round trips of 0.45 s, and another died with 270 MiB of copies. Chunks still lacked a copy after 100 s, although two healthy servers had room.
+
+**Cause.** Each chunk chose its server at random, and the keeper writes one chunk at a time.
+
+**Fix.** A repair [times each server's turn](../crates/protocol/src/client/store/delays.rs). A server whose turn took over 50 ms comes last for ten times that long. A plain set of slow servers would not do, since a distant client would put all of them in it.
+
+**Cost.** A repair can spread its copies unevenly. A client whose turns all take over 300 ms also tries servers that it must first open.
+
+**Still open.** Chunks are still repaired one at a time. So a repair is slow if the slow server has the only copies, or the only room, or if the client is distant.
+
+**Test.** `a_slow_server_gets_few_of_a_repairs_copies`, with the planted bug `repair-returns-to-a-slow-server`.
