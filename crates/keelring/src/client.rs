@@ -16,6 +16,7 @@ use crate::calls::Work;
 use crate::io::{CHANNELS_MAX, is_io_thread};
 use crate::keeper::Keeper;
 use crate::os::clock::CycleCounter;
+use crate::os::log_queue::relay_log;
 use crate::os::platform::{Os, block_on};
 use crate::os::{clock, fork};
 use crate::shared::Shared;
@@ -395,7 +396,7 @@ impl Client {
         fork::check(self.number)?;
         let Some(thread) = self.thread.take() else { return Ok(()) };
         let (calls, until) = (&self.shared.calls, clock::now() + self.shared.io.deadline());
-        let has_freed = calls.await_leftovers(&Work::Free, until) == Ok(true);
+        let has_freed = calls.await_leftovers(&Work::Free, until).is_ok();
         self.shared.close();
         let outcome = thread.join().unwrap_or(Err(Error::Closed));
         // The pool takes a silent server's pages back by itself, but only the caller can repeat a free.
@@ -427,7 +428,7 @@ impl Drop for Client {
             return self.shared.io.disposer.dispose(Box::new(heir));
         }
         if let Err(error) = self.stop() {
-            keelring_verbs::shield_log(|| log::warn!("closing the client: {error:#}"));
+            relay_log!(Warn, "closing the client: {error:#}");
         }
         self.shared.io.close();
         fork::closed(self.number);

@@ -7,9 +7,9 @@ use keelring_protocol::base::timing::RENEWAL;
 use keelring_protocol::council::Unanswered;
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::map::{Limit, Map as Settings, machine_at};
-use keelring_verbs::shield_log;
 
 use super::blocking::{dial, on_event_loop};
+use crate::os::log_queue::relay_log;
 use crate::runtime::council::Wardens;
 use crate::{Busy, Error, Invalid, Pool, Result, Unusable, runtime};
 
@@ -261,7 +261,7 @@ pub fn surroundings(pool: &Pool) -> Surroundings {
         dial: Box::new(move |server, address| dial(&pool.with_server(server, address), server)),
         runtime: runtime::machine(0, 0, Default::default()),
         on_map: Box::new(|_| {}),
-        warn: Box::new(|text| shield_log(|| log::warn!("{text}"))),
+        warn: Box::new(|text| relay_log!(Warn, "{text}")),
     }
 }
 

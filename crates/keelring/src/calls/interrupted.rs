@@ -27,8 +27,6 @@ pub(crate) enum Work {
 
 struct Leftover {
     work: Work,
-    /// No call waits for the work beyond this time.
-    until: Instant,
     /// The work has the strong reference.
     running: Weak<()>,
 }
@@ -37,35 +35,30 @@ struct Leftover {
 pub(super) struct Leftovers(Mutex<Vec<Leftover>>);
 
 impl Calls {
-    /// Hears that the caller of some work has been interrupted. The work drops `running` when it ends.
-    pub fn leave(&self, work: Work, until: Instant, running: Weak<()>) {
+    /// Hears that the caller of some work has been interrupted, or has timed out. The work drops `running` when it ends.
+    pub fn leave(&self, work: Work, running: Weak<()>) {
         let mut leftovers = lock(&self.leftovers.0);
         leftovers.retain(|it| it.running.strong_count() > 0);
-        leftovers.push(Leftover { work, until, running });
+        leftovers.push(Leftover { work, running });
     }
 
     /// Starts the rest of an interrupted call that frees parcels.
     pub fn go_on(&self, rest: impl AsyncFnOnce(&Context) + Send + 'static) {
         let running = Arc::new(());
-        self.leave(Work::Free, Instant::NEVER, Arc::downgrade(&running));
+        self.leave(Work::Free, Arc::downgrade(&running));
         self.post(async move |context| {
             rest(context).await;
             drop(running);
         });
     }
 
-    /// Waits until all such work has ended, or is a seal that has passed its deadline. Says whether it has ended.
-    pub fn await_leftovers(&self, work: &Work, until: Instant) -> Result<bool, Failure> {
-        let look = || {
-            let (leftovers, now) = (lock(&self.leftovers.0), clock::now());
-            let running = leftovers.iter().filter(|it| it.running.strong_count() > 0);
-            match running.filter(|it| it.work == *work).map(|it| it.until).max() {
-                None => Some(Some(true)),
-                Some(last) if now >= last => Some(Some(false)),
-                Some(_) => (now >= until).then_some(None),
-            }
-        };
-        waits::poll(look).ok().flatten().ok_or_else(|| self.why_late())
+    /// Waits until all such work has ended. Work that is left later does not count.
+    pub fn await_leftovers(&self, work: &Work, until: Instant) -> Result<(), Failure> {
+        let running = |it: &Leftover| (it.work == *work).then(|| it.running.clone());
+        let awaited = Vec::from_iter(lock(&self.leftovers.0).iter().filter_map(running));
+        let have_ended = || awaited.iter().all(|it| it.strong_count() == 0);
+        _ = waits::poll(|| (have_ended() || clock::now() >= until).then_some(()));
+        have_ended().then_some(()).ok_or_else(|| self.why_late())
     }
 }
 

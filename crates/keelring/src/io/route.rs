@@ -13,6 +13,7 @@ use keelring_verbs::channel::{
 
 use super::futex_queue::FutexQueue;
 use crate::os::clock;
+use crate::os::log_queue::relay_log;
 use crate::os::platform::{self, Os};
 use crate::{LeaseId, PAGE_SIZE};
 
@@ -146,5 +147,5 @@ impl Wire for RealWire {
 }
 
 fn log_failure(error: &ChannelError) {
-    keelring_verbs::shield_log(|| log::debug!("a channel failed: {error}"));
+    relay_log!(Debug, "a channel failed: {error}");
 }

@@ -1,4 +1,4 @@
-//! Standard error for a log, behind a queue, so that a reader that has stopped holds nobody up.
+//! A queue before standard error and before the program's logger, so that neither holds anybody up if it blocks.
 
 use std::io::{self, Write};
 use std::sync::atomic::Ordering::SeqCst;
@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
+use log::{Level, Log, Metadata, Record};
 use rustix::io::Errno;
 
 use super::lock::lock;
@@ -47,13 +48,7 @@ impl LogQueue {
 impl Write for LogQueue {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let queue = Queue::ours_or_new();
-        if queue.waiting.load(SeqCst) >= WAITING_MAX {
-            queue.dropped.fetch_add(1, SeqCst);
-        } else {
-            queue.waiting.fetch_add(line.len(), SeqCst);
-            queue.lines.send(line.into()).map_err(io::Error::other)?;
-        }
-        queue.attend(POLL);
+        queue.push(Entry::Line(line.into()), WAITING_MAX);
         Ok(line.len())
     }
 
@@ -63,11 +58,101 @@ impl Write for LogQueue {
     }
 }
 
+/// Logs as [`log::log`] does, through the [`Relay`]. The level is a bare name, such as `Warn`.
+macro_rules! relay_log {
+    (target: $target:expr, $level:ident, $($message:tt)+) => {
+        log::log!(logger: $crate::os::log_queue::Relay, target: $target, log::Level::$level, $($message)+)
+    };
+    ($level:ident, $($message:tt)+) => {
+        $crate::os::log_queue::relay_log!(target: module_path!(), $level, $($message)+)
+    };
+}
+pub(crate) use relay_log;
+
+/// Has the queue's thread call the program's logger, which may block or panic. Our own threads renew leases.
+pub(crate) struct Relay;
+
+impl Log for Relay {
+    fn enabled(&self, _: &Metadata<'_>) -> bool {
+        true
+    }
+
+    fn log(&self, record: &Record<'_>) {
+        let entry = Entry::Record(OwnedRecord {
+            level: record.level(),
+            target: record.target().into(),
+            message: record.args().to_string(),
+            module: record.module_path_static(),
+            file: record.file_static(),
+            line: record.line(),
+        });
+        if keelring_protocol::planted!("client-waits-for-the-logger") {
+            return entry.deliver();
+        }
+        // The other half is for the lines that the logger may make of these records.
+        Queue::ours_or_new().push(entry, WAITING_MAX / 2);
+    }
+
+    fn flush(&self) {}
+}
+
+struct OwnedRecord {
+    level: Level,
+    target: String,
+    message: String,
+    module: Option<&'static str>,
+    file: Option<&'static str>,
+    line: Option<u32>,
+}
+
+enum Entry {
+    /// For standard error.
+    Line(Vec<u8>),
+    /// For the program's logger.
+    Record(OwnedRecord),
+}
+
+impl Entry {
+    fn len(&self) -> usize {
+        match self {
+            Entry::Line(line) => line.len(),
+            Entry::Record(record) => record.target.len() + record.message.len(),
+        }
+    }
+
+    fn deliver(&self) {
+        match self {
+            Entry::Line(line) => write_unlocked(line),
+            Entry::Record(it) => keelring_verbs::shield_log(|| {
+                log::logger().log(
+                    &Record::builder()
+                        .level(it.level)
+                        .target(&it.target)
+                        .args(format_args!("{}", it.message))
+                        .module_path_static(it.module)
+                        .file_static(it.file)
+                        .line(it.line)
+                        .build(),
+                );
+            }),
+        }
+    }
+
+    /// Tells this entry's reader of lines that it will never get.
+    fn report_dropped(&self, count: usize) {
+        let note = format!("{count} unread lines of the log were dropped");
+        match self {
+            Entry::Line(_) => write_unlocked(format!("keelring: {note}\n").as_bytes()),
+            Entry::Record(_) => keelring_verbs::shield_log(|| log::warn!("{note}")),
+        }
+    }
+}
+
 struct Queue {
     /// A forked child lacks the thread, and so needs a queue of its own.
     process: u32,
-    lines: Sender<Vec<u8>>,
-    queued: Mutex<Receiver<Vec<u8>>>,
+    lines: Sender<Entry>,
+    queued: Mutex<Receiver<Entry>>,
     has_thread: AtomicBool,
     /// Bytes that are not yet written.
     waiting: AtomicUsize,
@@ -92,6 +177,17 @@ impl Queue {
         })
     }
 
+    fn push(self: &Arc<Self>, entry: Entry, waiting_max: usize) {
+        if self.waiting.load(SeqCst) >= waiting_max {
+            self.dropped.fetch_add(1, SeqCst);
+        } else {
+            self.waiting.fetch_add(entry.len(), SeqCst);
+            // This cannot fail, since we own the receiver.
+            _ = self.lines.send(entry);
+        }
+        self.attend(POLL);
+    }
+
     /// Starts a thread unless one runs. If that fails, the lines wait for the next attempt.
     fn attend(self: &Arc<Self>, idle_max: Duration) {
         if !self.has_thread.swap(true, SeqCst) {
@@ -107,11 +203,9 @@ impl Queue {
         let queued = lock(&self.queued);
         loop {
             while let Ok(line) = queued.recv_timeout(idle_max) {
-                write_unlocked(&line);
+                line.deliver();
                 if let dropped @ 1.. = self.dropped.swap(0, SeqCst) {
-                    let note =
-                        format!("keelring: {dropped} unread lines of the log were dropped\n");
-                    write_unlocked(note.as_bytes());
+                    line.report_dropped(dropped);
                 }
                 self.waiting.fetch_sub(line.len(), SeqCst);
             }

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select};
 use keelring_protocol::Background;
+use keelring_verbs::Dialer;
 use keelring_verbs::event_loop::sleep;
-use keelring_verbs::{Dialer, shield_log};
 use tokio::sync::oneshot;
 
 use super::OsRuntime;
 use crate::Pool;
+use crate::os::log_queue::relay_log;
 use crate::shared::Shared;
 
 /// The least time between two readings of the pool file. A node that refuses our keys does so
@@ -42,9 +43,7 @@ pub(super) async fn follow(shared: Arc<Shared>, background: Background) {
             drop(running);
         });
         if let Err(error) = started {
-            shield_log(|| {
-                log::warn!("cannot start a thread to read the pool file's keys: {error}")
-            });
+            relay_log!(Warn, "cannot start a thread to read the pool file's keys: {error}");
         }
         _ = ended.await;
         sleep(RELOAD_GAP).await;
@@ -56,7 +55,7 @@ pub(super) async fn follow(shared: Arc<Shared>, background: Background) {
 /// operator whether we still trust that key.
 pub(crate) fn reload(pool: &Pool, was_asked: bool) {
     let has_changed = pool.reload_keys().unwrap_or_else(|error| {
-        shield_log(|| log::debug!("keeping the keys as they are: {error:#}"));
+        relay_log!(Debug, "keeping the keys as they are: {error:#}");
         false
     });
     let keyring = pool.keyring();

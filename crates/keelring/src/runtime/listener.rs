@@ -12,6 +12,7 @@ use keelring_protocol::{Fault, Instant, ServerId, SessionListener, Unusable};
 use super::thread_times::ThreadTimes;
 use crate::options::OnRefill;
 use crate::os::clock;
+use crate::os::log_queue::relay_log;
 use crate::shared::Shared;
 
 /// Tells the hook in the [`Options`](crate::Options) which pages are about to enter a reserve.
@@ -117,12 +118,11 @@ impl SessionListener for ServerListener {
     fn lease_lost(&self) {
         // A page that a caller has kept from the first lease would otherwise be taken for a new one.
         if self.shared.cache.platform().registration.is_out_of_ids(self.server) {
-            keelring_verbs::shield_log(|| {
-                log::error!(
-                    "this client closes, since it has lost 4,095 leases on server {}; connect a new one",
-                    self.server
-                );
-            });
+            relay_log!(
+                Error,
+                "this client closes, since it has lost 4,095 leases on server {}; connect a new one",
+                self.server
+            );
             self.shared.close();
         }
         let LastRenewal { posted_at, thread_times, session_end, retries } =
@@ -133,16 +133,11 @@ impl SessionListener for ServerListener {
                 " The session ended {after:.1?} after that ({why}), and {retries} more followed."
             )
         });
-        keelring_verbs::shield_log(|| {
-            log::warn!(
-                target: "keelring::lease",
-                "server {}: the lease is lost, and with it every page there. Its last renewal was \
+        relay_log!(target: "keelring::lease", Warn, "server {}: the lease is lost, and with it every page there. Its last renewal was \
                  posted {:.1?} ago.{session} {}.",
                 self.server,
                 clock::now() - *posted_at,
-                thread_times.elapsed()
-            )
-        });
+                thread_times.elapsed());
         self.is_seated.set(false);
     }
 }

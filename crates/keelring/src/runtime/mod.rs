@@ -23,7 +23,6 @@ use keelring_protocol::base::timing::{CLOSE_SILENCE, CLOSE_STALL};
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::{Background, ClientConfig};
 use keelring_verbs::event_loop::{Watched, sleep, spawn};
-use keelring_verbs::shield_log;
 use tokio::sync::oneshot;
 
 use event_loop::random;
@@ -35,6 +34,7 @@ pub use priority::outrank_workers;
 
 use crate::calls::Context;
 use crate::os::clock;
+use crate::os::log_queue::relay_log;
 use crate::shared::Shared;
 use crate::stats::ServerCounters;
 use crate::{Busy, Error, Options, Result};
@@ -131,7 +131,7 @@ fn spawn_vital(
         Ok(()) => _ = succeeded.send(()),
         Err(_) => {
             shared.close();
-            shield_log(|| log::error!("a background task has panicked, so the client closes"));
+            relay_log!(Error, "a background task has panicked, so the client closes");
         }
     }));
     outcome

@@ -9,10 +9,10 @@ use std::sync::atomic::Ordering::Release;
 use arc_swap::ArcSwapOption;
 use keelring_protocol::client::cache::Counter;
 use keelring_protocol::{Event, Fault};
-use keelring_verbs::shield_log;
 use serde::Serialize;
 
 use crate::TransferStats;
+use crate::os::log_queue::relay_log;
 
 /// A client's figures since it connected. They are read one by one while work goes on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -111,24 +111,17 @@ impl ServerCounters {
             Event::Reclaimed { seat, pages, client, why, grounds } => {
                 self.adoptions.add(1);
                 self.pages_reclaimed.add(pages);
-                shield_log(|| {
-                    log::info!(
-                        target: "keelring::reclaim",
-                        "server {server}: took back {pages} pages from {client:?} in seat {seat}: {why}. \
+                relay_log!(target: "keelring::reclaim", Info, "server {server}: took back {pages} pages from {client:?} in seat {seat}: {why}. \
                          The seat was silent for {:.1?}, while the server answered us in {:.1?}.",
                         grounds.silence,
-                        grounds.round_trip
-                    )
-                });
+                        grounds.round_trip);
             }
             Event::Releasing => self.releasing.add(1),
             Event::CorruptBatch { .. } | Event::CorruptLedger { .. } => {
                 self.spoiled.add(1);
-                shield_log(|| {
-                    log::error!("server {server}: {event:?}; run `keelring audit --repair`")
-                });
+                relay_log!(Error, "server {server}: {event:?}; run `keelring audit --repair`");
             }
-            Event::Took(branch) => shield_log(|| log::trace!("server {server}: {branch:?}")),
+            Event::Took(branch) => relay_log!(Trace, "server {server}: {branch:?}"),
         }
     }
 
@@ -141,9 +134,9 @@ impl ServerCounters {
         let before = self.problem.swap(problem.cloned().map(Into::into));
         self.is_unusable.store(matches!(problem, Some(Fault::Unusable(_))), Release);
         match (before.as_deref(), problem) {
-            (Some(_), None) => shield_log(|| log::info!("server {server} is in use again")),
+            (Some(_), None) => relay_log!(Info, "server {server} is in use again"),
             (Some(Fault::Unreachable(_)), Some(Fault::Unreachable(_))) => {}
-            (_, Some(fault)) => shield_log(|| log::warn!("server {server}: {fault}")),
+            (_, Some(fault)) => relay_log!(Warn, "server {server}: {fault}"),
             (None, None) => {}
         }
     }

@@ -1,8 +1,8 @@
 //! Links that make a close difficult.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use keelring::Options;
@@ -15,38 +15,19 @@ const SLOW_CLOSE: Duration = Duration::from_millis(1_200);
 const QUEUEING: Duration = Duration::from_millis(200);
 const OUTAGE: Duration = Duration::from_millis(200);
 
-thread_local! {
-    /// Whether this is a background thread that has met [`Trouble::LastReplyLost`].
-    static HAS_LOST_REPLY: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Collects what such threads log from then on.
-pub struct Aftermath(pub Mutex<Vec<String>>);
-
-impl log::Log for Aftermath {
-    fn enabled(&self, _: &log::Metadata) -> bool {
-        HAS_LOST_REPLY.get()
-    }
-
-    fn log(&self, record: &log::Record) {
-        if HAS_LOST_REPLY.get() {
-            self.0.lock().unwrap().push(record.args().to_string());
-        }
-    }
-
-    fn flush(&self) {}
-}
-
 #[derive(Clone, Copy)]
 pub enum Trouble {
     /// The link breaks once, late in a close, and is soon back.
     Hiccup,
     /// The CAS with which a close leaves the seat is executed, and then the link breaks.
+    #[allow(dead_code, reason = "only the tests of the logger use it")]
     LastReplyLost,
     /// Every commit of 32 KiB or more waits in a queue, and the most bytes that one of them wrote are noted here.
     Queue(&'static AtomicUsize),
     /// Everything works, but each commit of a give is held up for this long.
     Crawl(Duration),
+    /// The commits of seals wait while this is set.
+    HeldSeals(&'static AtomicBool),
 }
 
 struct BadLink {
@@ -90,7 +71,6 @@ impl Interceptor for BadLink {
             Trouble::LastReplyLost if is_at("vacate") && self.has_broken.replace(true) => {
                 Box::pin(async {
                     inner.post(work).await?;
-                    HAS_LOST_REPLY.set(true);
                     Err(InDoubt("the reply was lost".into()))
                 })
             }
@@ -107,6 +87,12 @@ impl Interceptor for BadLink {
             }
             Trouble::Crawl(delay) if is_at("give.commit") => Box::pin(async move {
                 sleep(delay).await;
+                inner.post(work).await
+            }),
+            Trouble::HeldSeals(is_held) if is_at("seal.commit") => Box::pin(async move {
+                while is_held.load(Relaxed) {
+                    sleep(Duration::from_millis(5)).await;
+                }
                 inner.post(work).await
             }),
             _ => inner.post(work),

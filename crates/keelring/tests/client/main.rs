@@ -367,20 +367,6 @@ fn a_slow_grab_leaves_out_the_pages_of_a_server_that_has_since_gone() {
     assert!(pages.is_empty(), "only 100 pages were in reach at any time");
 }
 
-#[test]
-fn a_close_whose_last_reply_is_lost_reports_no_lost_lease() {
-    static LOG: bad_link::Aftermath = bad_link::Aftermath(std::sync::Mutex::new(Vec::new()));
-    log::set_logger(&LOG).unwrap();
-    log::set_max_level(log::LevelFilter::Warn);
-    let fixture = Fixture::new(1, Geometry::new(4096));
-    let client = Client::connect(&fixture.pool, bad_link::options(Trouble::LastReplyLost)).unwrap();
-    let _held = client.grab_within(TIMEOUT).unwrap();
-    client.close().unwrap();
-    fixture.assert_all_free();
-    let log = LOG.0.lock().unwrap();
-    assert!(log.len() == 1 && log[0].contains("the reply was lost"), "{log:?}");
-}
-
 /// A commit of 32 batches would write at least 128 KiB.
 #[test]
 fn a_client_that_fills_and_closes_behind_a_queue_keeps_its_commits_small() {

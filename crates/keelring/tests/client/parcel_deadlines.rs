@@ -1,11 +1,13 @@
 //! In an outage, a call on parcels waits until its deadline, and no longer.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use keelring::{Busy, Client, Error, Options, Result};
 use keelring_harness::fixture::{Fixture, eventually};
 
+use crate::bad_link::{self, Trouble};
 use crate::small;
 
 const HOUR: Duration = Duration::from_secs(3_600);
@@ -93,4 +95,31 @@ fn without_a_warden_only_the_calls_that_need_one_fail_and_in_time() {
         assert!(matches!(outcome, Err(Error::Busy(Busy::NoWarden))), "the {name} gave {outcome:?}");
     }
     eventually(|| client.read_parcel(&second, 0, &mut [0; 4]).ok());
+}
+
+#[test]
+fn the_first_list_after_a_put_that_has_timed_out_is_final() {
+    static IS_HELD: AtomicBool = AtomicBool::new(false);
+    let fixture = Fixture::new(1, small(1_024)).governed();
+    let options = bad_link::options(Trouble::HeldSeals(&IS_HELD)).with_lease(HOUR);
+    let client = Client::connect(&fixture.pool, options).unwrap();
+    let group = client.join_group("job", HOUR).unwrap();
+    group.put(b"first", b"rows").unwrap();
+    // At first the seal's own task still runs. Later only its commit is in doubt.
+    for (key, pause) in [(b"soon", 0), (b"late", 300)] {
+        let has_key = || group.list().unwrap().iter().any(|it| it.key == key);
+        IS_HELD.store(true, Relaxed);
+        keelring::with_deadline(Duration::from_millis(210), || group.put(key, b"rows"))
+            .unwrap_err();
+        sleep(Duration::from_millis(pause));
+        let was_listed = scope(|scope| {
+            let list = scope.spawn(has_key);
+            sleep(Duration::from_millis(500));
+            IS_HELD.store(false, Relaxed);
+            list.join().unwrap()
+        });
+        // Seals are served in order.
+        group.put(b"next", b"rows").unwrap();
+        assert_eq!(was_listed, has_key());
+    }
 }

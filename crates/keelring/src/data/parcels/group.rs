@@ -293,8 +293,10 @@ impl Group {
         let list = async |channels: &ChannelReader<'_>| {
             let until = channels.until;
             shared.calls.await_leftovers(&Work::Seal(self.name().into()), until)?;
-            let mut roots =
-                self.call(until, Late::Stop, async move |at, member| at.list(member, until).await)?;
+            let mut roots = self.call(until, Late::Stop, async move |at, member| {
+                at.await_failed_seals(member, until).await?;
+                at.list(member, until).await
+            })?;
             roots.parcels.sort_unstable();
             sift(channels, roots).await
         };
@@ -357,8 +359,8 @@ impl Group {
                     let _running = running;
                     call(context).await
                 });
-                if waits::was_interrupted() {
-                    shared.calls.leave(Work::Seal(self.name().into()), until, seal);
+                if outcome.is_err() {
+                    shared.calls.leave(Work::Seal(self.name().into()), seal);
                 }
                 outcome
             }

@@ -16,7 +16,7 @@ use super::lookup::{Goal, Lookup};
 use super::remote::{Sought, Source, Wanted};
 use super::sessions::{READS_MAX, SILENCE_MAX};
 use super::trees::Felling;
-use super::{Failure, ParcelRef, Parcels};
+use super::{Failure, Member, ParcelRef, Parcels};
 use crate::base::timing::TICK;
 use crate::client::servers::Need;
 use crate::connection::steps;
@@ -83,6 +83,41 @@ impl Parcels {
     /// Has a doubt resolved in the background.
     pub(super) fn resolve_later(&self, server: usize, doubt: Doubt) {
         self.wake_leftovers(server).doubts.borrow_mut().push(Rc::new(doubt));
+    }
+
+    /// Waits until no seal of ours that has failed can still add a parcel to the group, so that a list is final.
+    ///
+    /// # Errors
+    ///
+    /// Such a seal is still in doubt at the deadline, or the wardens have not answered.
+    pub async fn await_failed_seals(&self, member: &Member, until: Instant) -> Result<(), Failure> {
+        let doubts_on = |server: usize| self.leftovers[server].doubts.borrow().clone();
+        let all =
+            self.sessions.pool().flat_map(|at| doubts_on(at).into_iter().map(move |it| (at, it)));
+        let mut doubts = Vec::from_iter(all);
+        let may_add_a_root = |(server, doubt): &(usize, Rc<Doubt>)| {
+            let Doubt::Seal { request, below: Some(_), .. } = &**doubt else { return false };
+            request.share().is_some_and(|(group, _)| group == member.id)
+                && (self.queues[*server].has_begun(request) || request.place().is_some())
+                && doubts_on(*server).iter().any(|open| Rc::ptr_eq(open, doubt))
+                && !planted!("list-passes-a-seal-in-doubt")
+        };
+        doubts.retain(may_add_a_root);
+        while let Some(&(server, _)) = doubts.first() {
+            if self.runtime.now() >= until {
+                return Err(Failure::unreachable(server));
+            }
+            // A dead server never says what it has done. We wait until the group does without it.
+            let needed = self.groups.needed_servers(member, until).await?;
+            doubts.retain(|&(server, _)| {
+                needed.contains(server) || self.sessions.conn(server).is_some()
+            });
+            if !doubts.is_empty() {
+                self.runtime.sleep_until(until.min(self.runtime.now() + TICK)).await;
+            }
+            doubts.retain(may_add_a_root);
+        }
+        Ok(())
     }
 
     fn wake_leftovers(&self, server: usize) -> &Leftovers {
