@@ -195,7 +195,6 @@ class SignalAtTheEnd:
 
     def __init__(self, native: Any) -> None:
         self.native = native
-        self.seek, self.tell, self.close = native.seek, native.tell, native.close
 
     def __getattr__(self, name: str) -> Callable[..., Any]:
         def call(*arguments: Any) -> Any:
@@ -206,7 +205,7 @@ class SignalAtTheEnd:
             finally:
                 signal.signal(signal.SIGINT, before)
 
-        return call
+        return getattr(self.native, name) if name in ("seek", "tell", "close") else call
 
 
 @pytest.mark.parametrize("name", ["read", "read1", "readinto", "readline"])
