@@ -165,7 +165,7 @@ impl Suite {
             Suite::Hazards => hazards::BRIEF_LIVES + 1,
             Suite::Removals => removals::MAJORITIES.end,
             Suite::Operators => operators::GUESSES.end,
-            Suite::Reboots => reboots::HELD_UP.end,
+            Suite::Reboots => reboots::FROZEN.end,
             Suite::Restores => restores::SEEDS,
             Suite::Foundings => foundings::DROPOUTS.end,
             Suite::Additions => 200 * additions::COUNT,

@@ -27,16 +27,28 @@ use crate::world::injection::{Injection, Kind};
 /// Several times what a warden waits.
 const LONG: Duration = ms(60_000);
 
-/// The last seeds, in which a deposed leader meets a node that was removed since.
-pub(super) const HELD_UP: std::ops::Range<u64> = 300..304;
+/// The seeds in which a deposed leader meets a node that was removed since.
+const HELD_UP: std::ops::Range<u64> = 300..304;
+
+/// The last seeds, in which a leader freezes at each step of its format in turn.
+pub(super) const FROZEN: std::ops::Range<u64> = HELD_UP.end..HELD_UP.end + 24;
 
 scene!("reboots/late-volume", 0..8, |seed, traced| play(seed, traced, false, mount_late));
 
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     // The checker knows one region for each server.
-    let checked = seed % 10 < 4 && !HELD_UP.contains(&seed);
+    let checked = seed % 10 < 4 && !HELD_UP.contains(&seed) || FROZEN.contains(&seed);
     play(seed, traced, checked, async move |pool, world| match seed % 10 {
         _ if HELD_UP.contains(&seed) => remove_behind_a_warden(pool, world).await,
+        _ if FROZEN.contains(&seed) => {
+            let pause = Injection { kind: Kind::Pause, span: ms(15_000) };
+            world.failpoints.arm(Failpoint::at_step(
+                "format",
+                3 * (seed - FROZEN.start) as usize,
+                pause,
+            ));
+            reboot(pool, world).await
+        }
         0..4 => reboot(pool, world).await,
         4 => replace_the_region(pool, world).await,
         5 => mistake_the_path(world).await,
