@@ -7,7 +7,7 @@ Other puts failed at once with `Busy`, long before their deadlines.
 
 **Fix.**
 
-- While its second root is sealed, a seal reads the settings word of the first root's server. If a newer map puts two of its copies in one rack, it frees its parts, and fails.
+- While its second root is sealed, a seal reads the settings word of the first root's server. If a newer map puts two of its copies in one rack, it frees its parts, and the put takes other pages.
 - The seal looks again after its last CAS. A list may have shown the parcel by then, so that stays, and the wardens commit their doubt before the seal returns.
 - The leader gives its map to a server before it opens a share for pairs there, and before a search that may end a doubt. So either that search sees a pair, or the pair's sealer sees the rack.
 
@@ -15,6 +15,6 @@ Failing the seal at the second look would have left a whole parcel in one rack, 
 
 **Cost.** One more READ for each seal of a pair, beside a commit. We did not time it.
 
-**What is left.** A put or a seal can fail with `Busy` before its deadline if it meets a new rack.
+**What is left.** A writer no longer has its bytes, so its seal fails with `Busy` if a rack was declared meanwhile.
 
-**Tests.** `pairs/rack-before-a-seal` and `pairs/rack-in-a-seal`.
+**Tests.** `pairs/rack-before-a-seal`, `pairs/rack-in-a-seal`, and `puts_just_after_a_declaration_keep_their_copies_in_two_racks`.

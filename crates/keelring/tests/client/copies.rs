@@ -179,3 +179,20 @@ fn a_put_that_has_no_time_for_its_second_copy_does_not_call_the_pool_full() {
         assert!(!outcome.as_ref().is_err_and(Error::is_full), "{outcome:?}");
     }
 }
+
+#[test]
+fn puts_just_after_a_declaration_keep_their_copies_in_two_racks() {
+    let mut fixture = Fixture::new(4, small(8_192)).governed();
+    (0..2).for_each(|server| _ = admin::set_rack(&fixture.pool, server, "large").unwrap());
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    fill(&group);
+    admin::set_rack(&fixture.pool, 2, "large").unwrap();
+    let mut made = Vec::new();
+    for _ in 0..20 {
+        made.extend(group.put_many(&[(b"", b"rows"), (b"", b"rows")], twice()).unwrap());
+        made.push(group.put_with(b"", b"rows", twice()).unwrap());
+    }
+    (0..3).for_each(|server| fixture.stop(server));
+    expect_whole(&client, &made.into_iter().map(|it| (it, b"rows".into())).collect());
+}

@@ -166,9 +166,16 @@ impl Group {
         let mut store = BlockingStore::new(self.client().get()?, options, None);
         let (earlier, put) = Default::default();
         let announce = |pages: &[_]| self.announce(&earlier, pages, &put);
-        let mut pages = store.write_copies(bytes, options.copies, &earlier, &announce)?;
-        let (copies, sums) = (&mut pages[..options.copies.into()], Part::sums(bytes).collect());
-        self.seal_until(key, copies, (bytes.len() as u64, Some(sums)), store.until())
+        loop {
+            let mut pages = store.write_copies(bytes, options.copies, &earlier, &announce)?;
+            let (copies, sums) = (&mut pages[..options.copies.into()], Part::sums(bytes).collect());
+            match self.seal_until(key, copies, (bytes.len() as u64, Some(sums)), store.until()) {
+                Err(crate::Error::Busy(crate::Busy::Contention)) => {
+                    store.recover(Failure::MOVING.into())?
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Whether the pages of a lease belong to this group's client, as far as that client knows. Only
