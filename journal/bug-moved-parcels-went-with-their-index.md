@@ -19,6 +19,6 @@ The rebuild relies on [frees that leave no replaced root](bug-replaced-copy-outl
 
 **The cost.** A round takes three more round trips for each 512 guests, and a new leader reads every guest's body once. A rebuild waits until each server answers or is removed. Calls that need that index give `Busy` meanwhile.
 
-**What is left.** A map from before a move makes readers say `Gone` until the rebuild. A copy that format 11 left on a silent server, of a parcel that it freed, counts again if its index is lost before the first sweep.
+**What is left.** A copy that format 11 left on a silent server, of a parcel that it freed, counts again if its index is lost before the first sweep.
 
 **Tests.** The simulator's `moves/lost-index*` and `moves/forgotten-index` catch five planted bugs.

@@ -11,9 +11,10 @@ use keelring::Pool;
 use keelring::admin::{self, Limit};
 use keelring_harness::{Launcher, Process};
 use keelring_node::Node;
+use keelring_protocol::layout::{HEADER_LEN, Header, Layout, Part, Slot, SlotState};
 
 use super::old_pool::{INDEXES, MINUTE, connect, nodes_on, pages, parcels, regions};
-use crate::fixture::{command, eventually, fails, start, succeeds};
+use crate::fixture::{command, eventually, fails, start, succeeds, tamper};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/format-11");
 
@@ -105,6 +106,33 @@ fn an_upgrade_keeps_pairs_moved_parcels_a_drain_and_the_wardens_log() {
     assert!(succeeds(&file, "upgrade").contains("already"));
     drop(early);
     check_and_empty(&mut nodes);
+}
+
+/// Whether each moved part in the pool has its mark.
+fn marks(pool: &Pool) -> Vec<bool> {
+    let on_server = |server| {
+        let read = |address, len| tamper(pool, server, |work| work.read(address, len));
+        let header = Header::decode(&read(0, HEADER_LEN)).unwrap();
+        let layout = Layout::new(header.geometry, header.format_id);
+        Vec::from_iter(layout.table().filter_map(|slot| {
+            let word =
+                Slot::from_word(u64::from_le_bytes(*read(layout.slot(slot), 8).first_chunk()?));
+            let body =
+                (word.state == SlotState::Full).then(|| read(layout.part(slot), Part::LEN))?;
+            let part = layout.decode_part(slot, word.stamp, &body)?;
+            // The drain of server 2 was under way, so no index has some of its guests.
+            (part.birth?.server() == 4).then_some(part.is_named)
+        }))
+    };
+    (0..4).flat_map(on_server).collect()
+}
+
+#[test]
+fn an_upgrade_marks_the_moved_parts_before_any_warden_runs() {
+    let (_turn, nodes) = nodes();
+    succeeds(&nodes.pool_file(), "upgrade");
+    let marks = marks(&nodes.pool);
+    assert!(!marks.is_empty() && !marks.contains(&false), "{marks:?}");
 }
 
 #[test]

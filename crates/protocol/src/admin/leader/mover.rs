@@ -185,7 +185,10 @@ impl Mover<'_> {
         let Findings { mut jobs, garbage, mut unsettled, outdated, .. } =
             surveys.into_values().sum();
         if !outdated.is_empty() {
-            // What those indexes call garbage may not be.
+            // What those indexes call garbage may not be, and what they lack is not gone.
+            if !planted!("outdated-index-denies") {
+                self.hold(&outdated).await?;
+            }
             self.indexes.lost.extend(outdated);
             self.swept.clear();
             return Ok(());

@@ -44,3 +44,19 @@ play!(
 // A new leader has surveyed the pairs, and the pool changes while one of its commits is on its way.
 play!("moves/change-during-a-commit", "5 servers, steady: a join 1h; a pair 0*9,1*9; a:other join 1h; a:other seal 4; leader far 20ms; drain 4; moved;
     leader killed 0s; risky; & at point [#16] 100ms then rack 0,1 east then blank 0,1 1s; wait 60s; await; a list");
+
+// The map goes back, and a silent server puts the rebuild off. The moved parcel must not pass for gone meanwhile.
+play!(
+    "moves/rebuild-waits",
+    "4 servers, steady: a join 1h; a seal 0; drain 3,0; wait 9s; down 3 30s; wait 3s; unshelve 0;
+    wait 5s; b may within 3s read 0; wait 40s; b read 0; a free 0; a tidy"
+);
+
+// A power cut takes an index with strays. A new job seals while the last server that had that index is still down.
+play!("moves/index-from-before-a-power-cut", "4 servers, steady: a join 1h; a pair 0,2; a pair 1,3; a exit; down 0,1 20s; wait 19s;
+    risky; blank 0,1,2 1s; blank 3 40s; wait 25s; b start; b:new join 1h; b:new insists pair 0,1; b:new insists seal 0; wait 60s;
+    b:new read 2; b:new read 3; b:new list");
+
+// The server with the most room is slow. It gets the copies only if no other can take them.
+play!("moves/slow-host", "4 servers, 512 pages, steady: a join 1h; a pair 0*100,1*100; b grab 2*50; slow 3 450ms 1h; wait 5s;
+    [down 0 200s; wait 60s; down 3 5s; whole 0s|b grab 2*462; down 0 200s; whole 150s]; wait 200s");

@@ -72,12 +72,24 @@ impl Mover<'_> {
         let all = Copying { jobs: jobs.into(), guests, reserve, began, next_at, has_offered };
         let hosts =
             self.sight.hosts().into_iter().filter(|at| room(&self.sight.conns[at]) > reserve);
+        let (slow, prompt) = hosts.partition(|&at| self.sight.is_slow(at));
+        self.copy_among(prompt, &all).await;
+        // No guest counts until the round ends. So the slow hosts get only the urgent work that no other takes.
+        let has_repairs = all.jobs.borrow().has_repairs();
+        if all.guests.borrow().iter().all(|it| has_repairs && it.kind.replaces_source) {
+            all.began.set(None);
+            self.copy_among(slow, &all).await;
+        }
+        all.guests.into_inner()
+    }
+
+    async fn copy_among(&mut self, servers: Vec<usize>, all: &Copying<'_>) {
         let host = |server| Host { server, refused: Vec::new(), load: None, time_left: ROUND };
-        let mut hosts = Vec::from_iter(hosts.map(host));
+        let mut hosts = Vec::from_iter(servers.into_iter().map(host));
         // A host may put jobs back after the others have found none, so those look again.
         loop {
             let porters = stream::iter(std::mem::take(&mut hosts))
-                .map(async |mut host| (self.copy_to(&mut host, &all).await, host));
+                .map(async |mut host| (self.copy_to(&mut host, all).await, host));
             for (outcome, host) in porters.buffer_unordered(PORTERS).collect::<Vec<_>>().await {
                 if outcome.is_ok() {
                     hosts.push(host);
@@ -91,7 +103,7 @@ impl Mover<'_> {
                 }
             }
             if !all.has_offered.take() || planted!("refused-jobs-are-not-offered-again") {
-                return all.guests.into_inner();
+                return;
             }
         }
     }

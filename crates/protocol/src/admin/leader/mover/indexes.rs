@@ -9,7 +9,7 @@ pub(super) use crate::admin::guests::read_pages;
 use crate::admin::guests::{name_guests, read_index};
 use crate::connection::steps;
 use crate::layout::{Index, IndexCopy, Name, Shelf, SlotState, Spot, Strays};
-use crate::planted;
+use crate::{map, planted};
 
 /// One shelf's index.
 #[derive(Clone, Default)]
@@ -19,6 +19,8 @@ pub(super) struct Loaded {
     /// The stored copies for which it stands, and how many places those have.
     pub copies: Vec<IndexCopy>,
     pub stored: usize,
+    /// Whether it was made from the parts, and has not been stored since.
+    pub is_rebuilt: bool,
 }
 
 impl Loaded {
@@ -84,6 +86,12 @@ impl Indexes {
         }
     }
 
+    /// The shelves whose indexes are yet to be rebuilt, or to be stored after that.
+    pub fn unstored(&self) -> BTreeSet<usize> {
+        let rebuilt = self.loaded.iter().filter(|(_, it)| it.is_rebuilt).map(|(at, _)| at);
+        rebuilt.chain(&self.lost).copied().collect()
+    }
+
     /// Whether an index says that this guest has been replaced.
     pub fn is_stray(&self, name: Name, spot: Spot) -> bool {
         let strays = self.loaded.get(&name.shelf.into()).and_then(|it| it.strays.get(&name));
@@ -119,15 +127,18 @@ impl Indexes {
             };
             self.unnamed.extend(places.values());
             let (copies, stored) = (shelf.index.clone(), places.len());
-            self.loaded.insert(number, Loaded { places, strays, copies, stored });
+            self.loaded
+                .insert(number, Loaded { places, strays, copies, stored, is_rebuilt: false });
         }
     }
 
-    /// Marks the guests that may lack their marks, on the servers that answer.
+    /// Marks the guests that may lack their marks, on the servers that answer. Each gets the map first, so that
+    /// wardens which have lost their disks find it for as long as the guest lasts.
     pub async fn name_guests(&mut self, sight: &Sight) {
         self.unnamed.retain(|&it| !sight.lacks(it) && !planted!("guests-are-not-named"));
         let each = by_server(sight, self.unnamed.iter().copied()).into_iter();
         let each = each.map(async |(server, guests)| {
+            map::publish(&sight.conns[&server], &sight.map).await?;
             name_guests(&sight.conns[&server], &guests).await.map(|()| guests)
         });
         for guest in join_all(each).await.into_iter().flatten().flatten() {

@@ -98,9 +98,10 @@ impl Mover<'_> {
         .await?;
         for (number, (index, _)) in rebuilt {
             let copies = before.shelves().get(&number).map(|it| it.index.clone());
-            self.indexes
-                .loaded
-                .insert(number, Loaded { copies: copies.unwrap_or_default(), ..index });
+            self.indexes.loaded.insert(
+                number,
+                Loaded { copies: copies.unwrap_or_default(), is_rebuilt: true, ..index },
+            );
             self.indexes.damaged.insert(number);
         }
         self.indexes.lost.clear();

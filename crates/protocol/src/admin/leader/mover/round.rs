@@ -48,13 +48,7 @@ impl Mover<'_> {
             return self.leader.leadership.confirm().await.map(|()| false);
         }
         let shelves = shelves_of(&sealed);
-        let hold = |at, shelf: Option<&Shelf>| match shelves.contains(&at)
-            && !planted!("move-holds-no-free")
-        {
-            true => Some(Shelf { is_moving: true, ..shelf.cloned().unwrap_or_default() }),
-            false => shelf.cloned(),
-        };
-        let told = self.change_shelves(hold).await?;
+        let told = self.hold(&shelves).await?;
         let (mut guests, mut garbage) = (Vec::new(), Vec::new());
         let verdicts = self.check(&sealed, &told).await;
         for (guest, is_good) in sealed.into_iter().zip(verdicts) {
@@ -92,11 +86,30 @@ impl Mover<'_> {
             || self.sight.map.shelves().get(&server).is_some_and(|it| !it.doubted.is_empty())
     }
 
-    /// Step 8.
+    /// Step 2. Gives the servers that were told.
+    pub(super) async fn hold(
+        &mut self,
+        shelves: &BTreeSet<usize>,
+    ) -> Result<BTreeSet<usize>, Deposed> {
+        let hold = |at, shelf: Option<&Shelf>| match shelves.contains(&at)
+            && !planted!("move-holds-no-free")
+        {
+            true => Some(Shelf { is_moving: true, ..shelf.cloned().unwrap_or_default() }),
+            false => shelf.cloned(),
+        };
+        let told = self.change_shelves(hold).await?;
+        let is_held = |at| self.sight.map.shelves().get(at).is_some_and(|it| it.is_moving);
+        // That is no news if they have been held for a rebuild.
+        let was_held = told.is_empty() && shelves.iter().all(is_held);
+        Ok(if was_held { self.sight.publish().await } else { told })
+    }
+
+    /// Step 8. A shelf whose stored index lacks some guests stays held.
     pub(super) async fn end_hold(&mut self) -> Result<(), Deposed> {
-        let swept = self.swept.clone();
+        let (swept, unstored) = (self.swept.clone(), self.indexes.unstored());
         let release = |at, shelf: Option<&Shelf>| {
-            let mut next = Shelf { is_moving: false, ..shelf?.clone() };
+            let is_moving = shelf?.is_moving && unstored.contains(&at);
+            let mut next = Shelf { is_moving, ..shelf?.clone() };
             next.stray_kinds.retain(|_| !swept.contains(&at));
             Some(next)
         };
@@ -133,7 +146,9 @@ impl Mover<'_> {
         let done = BTreeSet::from_iter(next.keys().copied());
         for (number, (shelf, index)) in next {
             let (copies, stored) = (shelf.unwrap_or_default().index, index.places.len());
-            self.indexes.loaded.insert(number, Loaded { copies, stored, ..index });
+            self.indexes
+                .loaded
+                .insert(number, Loaded { copies, stored, is_rebuilt: false, ..index });
             self.indexes.damaged.remove(&number);
         }
         let used = BTreeSet::from_iter(now.shelves().values().flat_map(|it| &it.index).copied());
@@ -167,7 +182,7 @@ impl Mover<'_> {
         let kinds = kinds.filter(|it| it.replaces_source || self.may_keep_strays(number));
         shelf.stray_kinds.extend(kinds.map(|it| it.copies));
         shelf.buckets = (bytes.len() / Shelf::BUCKET_LEN) as u32;
-        shelf.index = self.store(nonce, &bytes).await?;
+        shelf.index = self.store(nonce, &bytes, shelf.is_moving).await?;
         if self.sight.spread(&shelf).0 == 1
             && self.has_pairs()
             && !planted!("older-index-is-dropped")
@@ -214,14 +229,24 @@ impl Mover<'_> {
         next.buckets == 0 || lasts && sight.spread(next).0 > usize::from(needs_two)
     }
 
-    /// Writes an index in as many racks as it needs and can have.
-    async fn store(&mut self, nonce: u64, bytes: &[u8]) -> Result<Vec<IndexCopy>, Deposed> {
+    /// Writes an index in as many racks as it needs and can have. If it `is_urgent`, a slow third rack gets it later.
+    async fn store(
+        &mut self,
+        nonce: u64,
+        bytes: &[u8],
+        is_urgent: bool,
+    ) -> Result<Vec<IndexCopy>, Deposed> {
         let (group, mut hosts, mut copies) =
             (self.group_of_indexes().await?, self.sight.index_hosts(), BTreeMap::new());
+        let lasting = self.sight.hosts();
+        hosts.sort_by_cached_key(|at| (!lasting.contains(at), self.sight.is_slow(*at)));
         loop {
             let spread = |more: Option<usize>| {
                 self.sight.spread_of(&Vec::from_iter(copies.keys().copied().chain(more)))
             };
+            if is_urgent && spread(None).0 > 1 {
+                hosts.retain(|&at| !self.sight.is_slow(at));
+            }
             let best = hosts.iter().rev().copied().max_by_key(|&at| spread(Some(at)));
             let Some(host) = best.filter(|_| spread(best) > spread(None)) else {
                 return Ok(copies.into_values().collect());

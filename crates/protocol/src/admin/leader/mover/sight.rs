@@ -18,6 +18,9 @@ use crate::{Connection, Instant, planted};
 /// A new leader is less patient, or leaders that keep changing would repair nothing.
 const SILENCE: Duration = Duration::from_secs(12);
 
+/// A server is slow if its round trips take so much more than twice those of the nearest host.
+const SLOWNESS: Duration = Duration::from_millis(20);
+
 /// The most stored indexes of one shelf.
 pub(super) const INDEX_COPIES_MAX: usize = 3;
 
@@ -117,6 +120,14 @@ impl Sight {
         );
         hosts.sort_by_key(|at| Reverse(room(&self.conns[at])));
         hosts
+    }
+
+    /// Whether a round that waited for this server would hold up what the other hosts can do.
+    pub fn is_slow(&self, server: usize) -> bool {
+        let round_trip = |at| self.conns[&at].round_trips.get().shortest();
+        let nearest = self.hosts().into_iter().map(round_trip).min();
+        nearest.is_some_and(|nearest| round_trip(server) > 2 * nearest + SLOWNESS)
+            && !planted!("slow-host-holds-a-round-up")
     }
 
     /// The servers that can get an index. If the hosts with room share a rack, pairs stay on the draining servers

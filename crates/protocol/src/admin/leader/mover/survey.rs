@@ -44,6 +44,10 @@ impl Jobs {
         self.0.is_empty()
     }
 
+    pub fn has_repairs(&self) -> bool {
+        self.0.keys().any(|kind| !kind.replaces_source)
+    }
+
     pub fn names(&self) -> impl Iterator<Item = Name> {
         self.0.values().flatten().map(|job| job.name)
     }
