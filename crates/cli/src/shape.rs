@@ -82,7 +82,7 @@ impl Shape {
             |flag: Option<u64>, has| flag.is_some_and(|it| Duration::from_secs(it) != has);
         let flags = [
             ("--pages", differs(self.pages, own.pages)),
-            ("--seats", differs(self.seats, own.seats)),
+            ("--seats", differs(self.seats, own.client_seats())),
             ("--batch", differs(self.batch.or(plain), own.batch)),
             ("--lanes", differs(self.lanes.or(plain), own.lanes)),
             (
@@ -108,13 +108,14 @@ impl Shape {
         Geometry {
             batch: self.batch.unwrap_or(base.batch),
             lanes: self.lanes.unwrap_or(base.lanes),
-            seats: self.seats.unwrap_or(shared.seats),
+            seats: self.seats.unwrap_or(shared.client_seats()),
             parcel_slots: self.parcel_slots.unwrap_or(base.parcel_slots),
             annexes: if self.parcel_slots.is_some() { 0 } else { base.annexes },
             lease: self.lease_s.map_or(shared.lease, Duration::from_secs),
             quarantine: self.quarantine_s.map_or(shared.quarantine, Duration::from_secs),
             ..base
         }
+        .with_wardens_seat()
     }
 }
 
@@ -133,7 +134,11 @@ pub fn reference_geometry(pool: &Pool, except: &[usize]) -> Reference {
 /// How two servers differ in what clients would notice. Sizes, batches and lanes may differ freely.
 pub fn differences(ours: (usize, Geometry), theirs: (usize, Geometry)) -> Vec<String> {
     let figures = |geometry: Geometry| {
-        [geometry.lease.as_secs_f64(), geometry.seats.into(), geometry.quarantine.as_secs_f64()]
+        [
+            geometry.lease.as_secs_f64(),
+            geometry.client_seats().into(),
+            geometry.quarantine.as_secs_f64(),
+        ]
     };
     let meanings = [
         ("--lease-s", "one pause can cost a client only some of its pages"),

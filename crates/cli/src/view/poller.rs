@@ -95,7 +95,7 @@ impl<'a> Poller<'a> {
             draining: snapshot.state != ServerState::Active,
             pages: snapshot.geometry.pages.into(),
             free: snapshot.free,
-            seats: snapshot.geometry.seats.into(),
+            seats: snapshot.geometry.client_seats().into(),
             seats_used: snapshot.seats.len() as u64,
             slots_quarantined: snapshot.slots_quarantined.into(),
             sealed: snapshot.sealed,

@@ -163,3 +163,23 @@ fn doctor_names_a_dead_job_whose_pairs_a_silent_server_keeps() {
     expect_all_free(&cluster, 1);
     holder.thaw();
 }
+
+#[test]
+fn parcels_move_while_clients_have_every_seat() {
+    let cluster = fixture::cluster(&PoolSpec { seats: Some(1), ..spec(3) });
+    let (file, _warden) = (cluster.pool_file(), start_warden(&cluster));
+    fixture::await_adoption(cluster.pool());
+    let client = Client::connect(cluster.pool(), Options::default()).unwrap();
+    let (job, two) =
+        (client.join_group("job", KEEP).unwrap(), StoreOptions::default().with_copies(2));
+    let (servers, mut stored) = (|| json(&file, "status")["servers"].clone(), Vec::new());
+    eventually(|| {
+        stored.push(job.put_with(b"", &bytes(1), two).unwrap());
+        let is_used =
+            |it: &serde_json::Value| it["seats_used"] == 1 && it["parcel_slots_used"] != 0;
+        servers().as_array()?.iter().all(is_used).then_some(())
+    });
+    succeeds(&file, "server drain 0");
+    eventually(|| (servers()[0]["parcel_slots_used"] == 0).then_some(()));
+    assert!(stored.iter().all(|it| read(&client, it).unwrap() == bytes(1)));
+}

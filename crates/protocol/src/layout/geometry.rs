@@ -25,8 +25,11 @@ pub struct Geometry {
     pub batch: u32,
     /// The number of lanes. Each lane is an independent ring with a head and a tail.
     pub lanes: u32,
-    /// The most clients, counting dead ones that are still in quarantine.
+    /// The most clients, counting dead ones that are still in quarantine, and the wardens' seat if there is one.
     pub seats: u32,
+    /// Whether the last seat is kept for the wardens, so that they can always move parcels and restore copies.
+    #[serde(default)]
+    pub has_wardens_seat: bool,
     /// The size in bytes of a segment, which is the unit in which ledger space is claimed.
     pub segment_len: u32,
     /// Slots in the parcel table. A parcel takes one for each 512 KiB or part of that, on each server.
@@ -55,6 +58,7 @@ impl Geometry {
             batch: (pages / 256).clamp(1, 1024),
             lanes: 8,
             seats: 4096,
+            has_wardens_seat: false,
             segment_len: 8192,
             // A slot for each MiB, and many for small parcels. Annexes supply the rest.
             parcel_slots: pages / 256 + (pages / 16).clamp(16, 1 << 15),
@@ -80,9 +84,20 @@ impl Geometry {
         Geometry { lanes, ..self }
     }
 
-    /// This geometry with another number of seats.
+    /// This geometry with another number of seats for clients.
     pub fn with_seats(self, seats: u32) -> Geometry {
-        Geometry { seats, ..self }
+        Geometry { seats: seats.saturating_add(self.has_wardens_seat.into()), ..self }
+    }
+
+    /// This geometry with a further seat that only the wardens take, unless it has the most seats already.
+    pub fn with_wardens_seat(self) -> Geometry {
+        let seats = self.client_seats();
+        Geometry { has_wardens_seat: seats < Self::SEATS_MAX, ..self }.with_seats(seats)
+    }
+
+    /// How many of the seats clients can take.
+    pub fn client_seats(&self) -> u32 {
+        self.seats.saturating_sub(self.has_wardens_seat.into())
     }
 
     /// This geometry with a parcel table of a fixed size.
@@ -113,7 +128,8 @@ impl Geometry {
             ("pages", self.pages, 1, Self::PAGES_MAX),
             ("batch", self.batch, 1, 4096),
             ("lanes", self.lanes, 1, 64),
-            ("seats", self.seats, 1, Self::SEATS_MAX),
+            ("seats", self.client_seats(), 1, Self::SEATS_MAX),
+            ("seats with the wardens'", self.seats, 1, Self::SEATS_MAX),
             ("segment length", self.segment_len, 256, 1 << 16),
             ("parcel slots", self.parcel_slots, 0, 1 << 24),
             ("annexes", self.annexes, 0, ANNEXES_MAX.min(self.parcel_slots.saturating_sub(1) / 2)),

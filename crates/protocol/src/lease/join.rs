@@ -29,8 +29,25 @@ impl Seat {
         id: ClientId,
         term: Term,
     ) -> Result<Seat, Fault> {
+        Seat::take(conn, (name, id, term), false).await
+    }
+
+    /// Takes the seat that is kept for the wardens, or else any other.
+    pub(crate) async fn join_as_warden(
+        conn: &Connection,
+        name: &str,
+        id: ClientId,
+    ) -> Result<Seat, Fault> {
+        Seat::take(conn, (name, id, Term::default()), true).await
+    }
+
+    async fn take(
+        conn: &Connection,
+        (name, id, term): (&str, ClientId, Term),
+        is_warden: bool,
+    ) -> Result<Seat, Fault> {
         loop {
-            let (index, free) = find_free_seat(conn).await?;
+            let (index, free) = find_free_seat(conn, is_warden).await?;
             // After a rollback, the clients of the lost time and of the new time start from the same
             // word. A random generation keeps nearly all their words and owner tags apart.
             let skip = conn.pick(usize::from(LeaseWord::SKIP_MAX) + 1) as u16;
@@ -115,12 +132,18 @@ impl Seat {
                 return Ok(Seat::new(conn, lease));
             }
         }
-        Err(Unusable::NoSeat(conn.layout.geometry.seats).into())
+        Err(Unusable::NoSeat(conn.layout.geometry.client_seats()).into())
     }
 }
 
-async fn find_free_seat(conn: &Connection) -> Result<(u16, LeaseWord), Fault> {
-    let (seats, mut count) = (conn.layout.geometry.seats, 0);
+async fn find_free_seat(conn: &Connection, is_warden: bool) -> Result<(u16, LeaseWord), Fault> {
+    let (seats, mut count) = (conn.layout.geometry.client_seats(), 0);
+    if is_warden
+        && conn.layout.geometry.has_wardens_seat
+        && let Some(kept) = pick_free_seat(conn, seats as u16, 1).await?
+    {
+        return Ok(kept);
+    }
     while count < seats {
         count = seats.min(count.max(1) * SEATS_READ);
         // Aligned stretches give each seat nearly the same chance, the first and last ones too.

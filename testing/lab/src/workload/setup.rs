@@ -100,7 +100,7 @@ impl PoolSpec {
         let geometry = base(self.pages_per_server);
         let geometry = self.batch.into_iter().fold(geometry, Geometry::with_batch);
         let geometry = self.lanes.into_iter().fold(geometry, Geometry::with_lanes);
-        self.seats.into_iter().fold(geometry, Geometry::with_seats)
+        self.seats.into_iter().fold(geometry, Geometry::with_seats).with_wardens_seat()
     }
 
     /// Whether clients that are connected need nothing from a server's process.

@@ -63,6 +63,7 @@ impl Scenario {
                 segment_len,
                 parcel_slots: 0,
                 annexes: 0,
+                has_wardens_seat: false,
                 lease,
                 quarantine,
             },

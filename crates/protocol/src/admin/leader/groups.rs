@@ -279,6 +279,7 @@ impl Leader {
                 shares: group
                     .shares
                     .keys()
+                    .filter(|&&at| !groups.is_emptied(at, &self.map()))
                     .filter_map(|&at| self.share(group, at))
                     .map(counted)
                     .collect(),

@@ -9,10 +9,12 @@
 //! | `guests`  | copying parts, and checking the copies |
 //! | `round`   | the steps by which guests take their sources' names |
 //! | `rebuild` | making an index again from the guests' own marks |
+//! | `emptied` | noting which drains are complete |
 //!
 //! A leader remembers nothing for its successor. It never uses a guest that another has sealed, so garbage stays
 //! garbage, and a deposed leader's late frees harm nothing. The group of the indexes lives while there may be any.
 
+mod emptied;
 mod guests;
 mod indexes;
 mod porter;
@@ -103,6 +105,7 @@ impl Mover<'_> {
             self.rebuild_indexes().await?;
             self.survey_and_move().await?;
             self.tidy_shelves().await?;
+            self.note_emptied().await;
         }
         Ok(())
     }

@@ -149,5 +149,6 @@ pub(super) async fn free_from_any_seat(
 
 async fn has_spare_seat(conn: &Connection) -> Result<bool, Fault> {
     let seats = conn.read_lease_words(steps::GROUP_READ).await?;
-    Ok(seats.iter().any(|word| matches!(word.state, SeatState::Free | SeatState::Quarantined)))
+    let mut seats = seats.iter().take(conn.layout.geometry.client_seats() as usize);
+    Ok(seats.any(|word| matches!(word.state, SeatState::Free | SeatState::Quarantined)))
 }

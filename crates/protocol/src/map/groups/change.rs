@@ -44,6 +44,8 @@ pub enum Change {
     AcceptLoss,
     /// Notes that a group has a new pair with both copies in one rack.
     SharesRack(GroupId),
+    /// Notes that a server has no part, and can get none in the drain that began at `drained`.
+    Emptied { server: usize, format_id: u64, drained: Revision },
 }
 
 impl Groups {
@@ -97,7 +99,14 @@ impl Groups {
                 self.uncoverings += 1;
                 self.living.entry(group).and_modify(|it| it.exposure.may_share_racks = true);
             }
-            Change::Enter { .. } | Change::Survey(_) | Change::Mended { .. } => {}
+            Change::Emptied { server, format_id, drained } if has_format(server, format_id) => {
+                let latest = self.emptied.entry(server).or_default();
+                *latest = drained.max(*latest);
+            }
+            Change::Emptied { .. }
+            | Change::Enter { .. }
+            | Change::Survey(_)
+            | Change::Mended { .. } => {}
         }
         if !is_passing || before != (self.living.len(), self.relabelled) {
             self.decided = self.serial;

@@ -78,6 +78,8 @@ pub struct Groups {
     pub(crate) uncoverings: u64,
     /// A lost server that may have had all of a forgotten group, and the names that have been closed since.
     forgotten_loss: Option<(usize, BTreeSet<String>)>,
+    /// The servers that a drain has emptied, each with the revision at which that began.
+    emptied: BTreeMap<usize, super::Revision>,
 }
 
 /// A group that lives.

@@ -71,9 +71,13 @@ impl Groups {
             if was_unsurveyed && (self.has_forgotten || self.inherited.is_some()) && !is_orderly {
                 self.doubt_names(server);
             }
+            let was_empty = self.is_emptied(server, before)
+                && (self.is_emptied(server, after) || !after.lists(server))
+                && !self.has_forgotten;
+            self.emptied.remove(&server);
             for (id, group) in &mut self.living {
                 let is_unknown = was_unsurveyed && group.label.born <= self.started_at;
-                let is_lost = !is_orderly || planted!("retired-is-lost");
+                let is_lost = !is_orderly && !was_empty || planted!("retired-is-lost");
                 if is_lost
                     && (group.exposure.lose(server, before) || is_unknown)
                     && !planted!("lost-share-goes-unnoted")
@@ -102,6 +106,13 @@ impl Groups {
                     !exposure.pairs.is_empty() && !planted!("new-rack-goes-unchecked");
             }
         }
+    }
+
+    /// Whether a server was seen to be empty in the drain that this map has.
+    pub(crate) fn is_emptied(&self, server: usize, map: &Map) -> bool {
+        self.emptied.get(&server).is_some_and(|&drained| {
+            drained == map.revised_at(server) || planted!("refilled-server-passes-for-empty")
+        })
     }
 
     /// Hears that the wardens have adopted a pool that has had wardens before.

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::groups::Change;
 use super::rules::Limit;
-use super::servers::{FormatRecord, Revision};
+use super::servers::{FormatRecord, Geometry, Revision};
 use super::view::Map;
-use crate::layout::{Geometry, Shelf};
+use crate::layout::Shelf;
 
 /// A command, with a random number by which a repeat of it is known.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

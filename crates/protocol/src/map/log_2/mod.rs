@@ -33,6 +33,10 @@ pub(super) fn fold(saved: Option<&[u8]>, commands: &[Vec<u8>]) -> Option<Vec<u8>
 fn convert(state: &State) -> Vec<u8> {
     let State { map, groups, geometries, runs, era, done } = state;
     let lifetimes = BTreeMap::<usize, keelring_verbs::Lifetime>::new();
+    let has_wardens_seat = false;
+    let geometries =
+        geometries.iter().map(|(at, it)| (at, (it.counts, has_wardens_seat, it.areas, it.periods)));
+    let geometries = BTreeMap::from_iter(geometries);
     let base = None::<super::Revision>;
     encode(&((map, base), convert_groups(groups), geometries, runs, era, done, lifetimes))
 }
@@ -47,6 +51,7 @@ fn convert_groups(old: &Groups) -> impl Serialize {
             (id, (it.ticket, &it.groups, it.absent_since, None::<()>, it.heard_at))
         }));
     let (comebacks, forgotten_loss) = (BTreeMap::<(), ()>::new(), None::<()>);
+    let emptied = BTreeMap::<(), ()>::new();
     (
         (living, &old.names, &old.shadowed, &old.remnants, &old.bygones, clients, &old.servers),
         (&old.unsurveyed, old.started_at, old.serial, old.has_forgotten, &old.unproven),
@@ -59,6 +64,7 @@ fn convert_groups(old: &Groups) -> impl Serialize {
             old.relabelled,
             old.uncoverings,
             forgotten_loss,
+            emptied,
         ),
     )
 }

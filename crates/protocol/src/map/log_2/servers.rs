@@ -1,5 +1,7 @@
 //! What the map says about one server number.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::layout::ServerState;
@@ -9,6 +11,17 @@ pub const ADDRESS_LEN_MAX: usize = 255;
 
 /// The longest name of a rack, in bytes.
 pub const RACK_LEN_MAX: usize = 32;
+
+/// The shape of one server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Geometry {
+    /// Its pages, batch, lanes and seats.
+    pub counts: [u32; 4],
+    /// Its segment length, parcel slots and annexes.
+    pub areas: [u32; 3],
+    /// Its lease and quarantine.
+    pub periods: [Duration; 2],
+}
 
 pub fn check_rack(rack: &str) -> Result<(), String> {
     let is_good = rack.len() <= RACK_LEN_MAX && !rack.contains(char::is_control);

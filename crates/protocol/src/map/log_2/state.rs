@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::command::{Command, Order};
 use super::groups::Groups;
-use super::servers::{Entry, Revision, check_rack};
+use super::servers::{Entry, Geometry, Revision, check_rack};
 use super::view::{COMMAND_BITS, Map};
-use crate::layout::{ClientId, Geometry, ServerState};
+use crate::layout::{ClientId, ServerState};
 
 /// How many commands are remembered, so that a repeat of one undoes no later one.
 const NONCES_MAX: usize = 4096;

@@ -286,3 +286,13 @@ play!(
     "moves/host-is-removed-in-a-drain",
     "4 servers, steady: a join 1h; a seal 0,1*9,3*9; leader far 100ms from 2; drain 0; wait 700ms; drain 2; bare 2 9s; remove 2,0; a tidy"
 );
+
+// A drained server is down for a while, and comes back blank or is given up. No group needs it.
+play!("moves/drained-server-reboots", "3 servers, steady: a join 1h; a seal 0; a pair 0,1; drain 0; wait 15s; blank 0 20s; safe; intact; wait 5s;
+    a within 5s list; [wait 40s; add 0|abandon 0; safe; intact]; a list; a read 0; a read 1");
+
+// Its drain is called off, so its reboot does cost a parcel.
+play!(
+    "moves/drained-server-lends-again",
+    "3 servers, steady: a join 1h; a seal 0; drain 0; wait 15s; add 0; wait 3s; a seal 0; a list; wipe 0; wait 9s; a list"
+);

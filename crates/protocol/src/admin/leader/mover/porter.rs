@@ -61,8 +61,8 @@ impl Porter {
             return Err(Fault::Unreachable("its node has restarted".into()));
         }
         conn.link.allowance.set(beside.link.allowance.get());
-        let mut seat =
-            Seat::join(&conn, "warden moving parcels", ID).await.inspect_err(|fault| {
+        let mut seat = Seat::join_as_warden(&conn, "warden moving parcels", ID).await.inspect_err(
+            |fault| {
                 if matches!(fault, Fault::Unusable(Unusable::NoSeat(_))) {
                     let text = format!(
                         "server {} has no seat for moving parcels; stop a client",
@@ -70,7 +70,8 @@ impl Porter {
                     );
                     leader.warn(Some(conn.server), text);
                 }
-            })?;
+            },
+        )?;
         conn.own.seat.set(Some(seat.index()));
         // Clients that a restarted node has forgotten may use their pages for so long.
         let wait =

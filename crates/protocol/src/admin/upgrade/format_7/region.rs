@@ -28,6 +28,7 @@ pub(crate) fn decode_header(bytes: &[u8]) -> Option<Header> {
             segment_len: reader.u32()?,
             parcel_slots: reader.u32()?,
             annexes: 0,
+            has_wardens_seat: false,
             lease: Duration::from_millis(reader.u32()?.into()),
             quarantine: Duration::from_millis(reader.u32()?.into()),
         },

@@ -128,6 +128,9 @@ impl Stage {
                     self.oracle().run(job()).end.confirm(world.now());
                 }
             }
+            "intact" => {
+                self.oracle().runs.values_mut().for_each(|it| it.may_be_partly_lost = false)
+            }
             "lapsing" => self.oracle().runs.values_mut().for_each(|it| it.may_have_expired = true),
             "lost" => {
                 words.servers().into_iter().for_each(|at| self.oracle().lose(at, world.now()))

@@ -1,0 +1,36 @@
+//! Noting which drains are complete. Such a server can be down, or lose its memory, at no cost to any group.
+
+use futures_util::future::join_all;
+
+use super::Mover;
+use crate::admin::remove::expect_empty;
+use crate::client::parcels::read_places;
+use crate::layout::ServerState;
+use crate::map::groups::Change;
+use crate::map::{self, Stored};
+use crate::{Connection, Fault, planted};
+
+impl Mover<'_> {
+    /// A server that fails is asked again at the next step.
+    pub(super) async fn note_emptied(&self) {
+        let map = &self.sight.map;
+        let is_due = |at: usize| {
+            map.server_state(at) == ServerState::Draining
+                && self.leader.read_groups(|it| it.has_shares_on(at) && !it.is_emptied(at, map))
+                && !planted!("drained-server-is-still-needed")
+        };
+        let due = self.sight.conns.values().filter(|it| is_due(it.server));
+        join_all(due.map(|it| self.note_if_empty(it))).await;
+    }
+
+    async fn note_if_empty(&self, conn: &Connection) -> Result<(), Fault> {
+        let (leader, server) = (self.leader, conn.server);
+        let Stored { word, map, .. } = map::publish(conn, &self.sight.map).await?;
+        if word.state() == ServerState::Draining && expect_empty(conn).await?.is_ok() {
+            leader.note_repairs(server, &read_places(conn).await?).await?;
+            let (format_id, drained) = (conn.layout.format_id, map.revised_at(server));
+            leader.change_groups(Change::Emptied { server, format_id, drained }).await?;
+        }
+        Ok(())
+    }
+}
