@@ -8,6 +8,8 @@
 //! A word has one list at a time. If its newest list has completed, the word must have that serial. If
 //! not, the word may be torn, and shows a rollback only by having a whole serial from before the last
 //! completed list. Serials are scrambled, so that a torn word does not pass for one.
+//!
+//! A serial that the holder has yet to draw shows that it is the holder which was restored, or cloned.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -45,6 +47,8 @@ pub(crate) struct WriteSerials {
     checked: AtomicUsize,
     /// Whether a worker's check has found a WRITE undone.
     was_undone: AtomicBool,
+    /// Whether one has found a serial that was never drawn.
+    was_overtaken: AtomicBool,
     serials: [AtomicU64; PLACES],
     /// What each place's list writes.
     words: [AtomicU64; PLACES],
@@ -58,13 +62,14 @@ impl WriteSerials {
     /// The words still have what their earlier holders wrote, so the serials start far from those.
     pub fn new(address: u64, start: u64) -> Arc<WriteSerials> {
         let serials = std::array::from_fn(|_| AtomicU64::new(start.wrapping_mul(STEP)));
-        let (next, checked, was_undone, words, completed) = Default::default();
+        let (next, checked, was_undone, was_overtaken, words, completed) = Default::default();
         let newest = AtomicUsize::new(PLACES);
         Arc::new(WriteSerials {
             address,
             next,
             checked,
             was_undone,
+            was_overtaken,
             serials,
             words,
             completed,
@@ -103,16 +108,25 @@ impl WriteSerials {
         Some(SerialCheck { address: self.address, expected: self.expect()? })
     }
 
-    /// Says whether the words that a check has read show a rollback, and notes that for the driver.
+    /// Says whether the words that a check has read show a restore of either side, and notes that for the driver.
     pub fn fails(&self, check: &SerialCheck, found: &[u8]) -> bool {
         let is_undone = self.is_any_undone(check.expected, found);
         if is_undone {
             self.was_undone.store(true, SeqCst);
         }
-        is_undone
+        let is_ahead = self.is_any_ahead(check.expected, found);
+        if is_ahead {
+            self.was_overtaken.store(true, SeqCst);
+        }
+        is_undone || is_ahead
     }
 
-    /// Whether a check has ever failed.
+    /// Whether a check has ever shown that this process is out of date.
+    pub(super) fn was_overtaken(&self) -> bool {
+        self.was_overtaken.load(SeqCst)
+    }
+
+    /// Whether a check has ever shown a rollback.
     pub(super) fn was_undone(&self) -> bool {
         self.was_undone.load(SeqCst)
     }
@@ -128,8 +142,7 @@ impl WriteSerials {
         let found = found.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word));
         (self.serials.iter().zip(expected).zip(found)).any(|((serial, expected), found)| {
             // A later serial shows that it is this process which was restored, and not the server.
-            let lead =
-                found.wrapping_mul(UNSCRAMBLE).wrapping_sub(expected & !COMPLETED | OUTSTANDING);
+            let lead = lead(found, expected);
             let is_undone = match serial.load(SeqCst) == expected {
                 true => lead > u32::MAX.into(),
                 false => (1..LAG_MAX).contains(&lead.wrapping_neg()),
@@ -137,6 +150,21 @@ impl WriteSerials {
             expected & COMPLETED != 0 && is_undone
         })
     }
+
+    /// Whether such a READ has found a serial that only a later state of this process can have drawn.
+    pub(super) fn is_any_ahead(&self, expected: [u64; PLACES], found: &[u8]) -> bool {
+        let found = found.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word));
+        (self.serials.iter().zip(expected).zip(found)).any(|((serial, expected), found)| {
+            expected & COMPLETED != 0
+                && (1..=u32::MAX.into()).contains(&lead(found, expected))
+                && serial.load(SeqCst) == expected
+        }) && !planted!("restored-holder-reads-on")
+    }
+}
+
+/// How far the serial in a word is ahead of a completed one.
+fn lead(found: u64, completed: u64) -> u64 {
+    found.wrapping_mul(UNSCRAMBLE).wrapping_sub(completed & !COMPLETED | OUTSTANDING)
 }
 
 /// A READ of all the serials, which goes with a list of READs.
@@ -227,6 +255,23 @@ mod tests {
             assert!(serials.is_any_undone(expected, &snapshot));
             assert!(!serials.is_any_undone(expected, &words), "torn words show no rollback");
         }
+    }
+
+    #[test]
+    fn a_holder_that_was_restored_fails_its_check_and_blames_no_server() {
+        let [original, restored] = [(); 2].map(|()| WriteSerials::new(0, 7));
+        let mut words = [0; 8 * PLACES];
+        for round in 0..2 * PLACES {
+            let serial = original.draw().unwrap();
+            land(&serial, &mut words);
+            serial.complete();
+            if round < PLACES {
+                restored.draw().unwrap().complete();
+            }
+            assert!(!original.fails(&original.begin_check().unwrap(), &words));
+            assert_eq!(restored.fails(&restored.begin_check().unwrap(), &words), round >= PLACES);
+        }
+        assert!(restored.was_overtaken() && !restored.was_undone());
     }
 
     #[test]

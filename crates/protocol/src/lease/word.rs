@@ -316,6 +316,13 @@ impl Lease {
         if let Some(loss) = self.explain(found, sequence) {
             return Ok((replies, Err(loss)));
         }
+        let is_overtaken = |ours: &Arc<WriteSerials>| {
+            let leads = |(expected, read)| ours.is_any_ahead(expected, replies.bytes(read));
+            ours.was_overtaken() || serials.is_some_and(leads)
+        };
+        if self.serials.as_ref().is_some_and(is_overtaken) {
+            return Ok((replies, Err(Loss::OutOfDate)));
+        }
 
         self.confirm(conn, to);
         self.covered = expected;

@@ -1,0 +1,26 @@
+# A restore that no hypervisor reports
+
+**Who found it.** An independent review of the documented limits, by reading.
+
+## A restored client
+
+**How it shows.** A client goes back to a snapshot from which its lease word can still be explained. It then reads pages that its later self has written.
+
+**Cause.** The client saw a write serial that it had never drawn, rightly did not blame the server, and went on.
+
+**Fix.** Such a serial fails the read, and ends the lease. It costs a multiplication for each word of a check, and no verb.
+
+**Test.** `a_holder_that_was_restored_fails_its_check_and_blames_no_server`, with the planted bug `restored-holder-reads-on`. No real process was restored.
+
+**What is left.** Only a word whose last list has completed is judged. The restored client's first WRITEs land before any reply can warn it, and replace the serials of their words. To stop those, the node would have to judge each WRITE, which a one-sided verb does not allow.
+
+## A restored node
+
+A holder notices a restore that undoes its renewal or its WRITE, and makes everybody refuse the server. No rule can cover the rest.
+
+Compare two runs. In the first, a server's machine is paused, and later resumed. In the second, a snapshot is taken at that moment, a client frees a parcel there and exits, and the snapshot is restored. In both, a new client then reaches only that server, and reads the parcel.
+Nothing reports the restore, so the machine has the same bytes in both runs, and [its clock can be the same too](310-ask-the-hypervisor.md#what-a-guest-can-see). The client gets the same replies. A healthy server must serve while the others and the wardens are silent, so the first read succeeds. So does the second.
+
+The same holds for a block device that goes back to an orderly stop while no warden looks. On RDMA it holds for a copy from between two of the node's counts, since the node's processor sees no WRITE.
+
+The leader could narrow this by raising a counter on each server, and refusing a server whose counter has gone back. That was not built. It would end the wrong answers once the leader looks, but not prevent the first.
