@@ -34,6 +34,7 @@ pub(super) struct Answer {
     has_caught_up: bool,
     founding: u64,
     format: FormatRecord,
+    run: map::RegionRun,
 }
 
 impl Answer {
@@ -41,7 +42,8 @@ impl Answer {
         let (has_caught_up, format) = (conn.has_caught_up(), FormatRecord::of(conn));
         let (copy, is_witness) = map::load_testimony(conn, known).await?;
         let (server, founding) = (conn.server, conn.standing.founding);
-        Ok(Answer { server, copy, is_witness, has_caught_up, founding, format })
+        let run = map::RegionRun::of(conn);
+        Ok(Answer { server, copy, is_witness, has_caught_up, founding, format, run })
     }
 }
 
@@ -55,6 +57,7 @@ impl Census {
         for (server, answer) in answers {
             let copy = answer.and_then(|answer| {
                 census.map.admit_format(server, answer.founding, &answer.format)?;
+                census.map.admit_run(answer.run)?;
                 // The server's own copy has this record, unless that copy is corrupt.
                 census.map.record_fixed_format(server, answer.format);
                 census.intact.extend((!answer.copy.is_corrupt).then_some(server));

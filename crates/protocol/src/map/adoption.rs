@@ -14,7 +14,15 @@ impl Command {
     /// Whether no forgotten decision can contradict this one.
     pub(crate) fn may_be_provisional(&self) -> bool {
         use Command::*;
-        matches!(self, Formatted { .. } | Drain { .. } | Remove { .. } | Evict { .. } | ReloadKeys)
+        matches!(
+            self,
+            Formatted { .. }
+                | Drain { .. }
+                | Remove { .. }
+                | Evict { .. }
+                | ReloadKeys
+                | Supersede { .. }
+        )
     }
 }
 
@@ -94,6 +102,7 @@ impl Map {
             }
         }
         provisional.evictions.clients().for_each(|client| self.evictions.add(client));
+        provisional.superseded.iter().rev().for_each(|&original| self.supersede(original));
         self.key_reload = self.key_reload.max(provisional.key_reload);
     }
 }

@@ -64,10 +64,11 @@ impl Map {
         let servers = (0..end).step_by(SERVERS_IN_A_SECTION).map(|first| {
             encode(&Vec::from_iter(self.servers.range(first..first + SERVERS_IN_A_SECTION)))
         });
-        [rules, encode(&self.evictions), encode(&(&self.shelves, &self.silent, &self.bygones))]
-            .into_iter()
-            .chain(servers)
-            .collect()
+        let mut shelves = encode(&(&self.shelves, &self.silent, &self.bygones));
+        if !self.superseded.is_empty() {
+            shelves.extend(encode(&self.superseded));
+        }
+        [rules, encode(&self.evictions), shelves].into_iter().chain(servers).collect()
     }
 
     /// The index's checksum covers `context`, which names the format and the copy's serial number.
@@ -89,7 +90,9 @@ impl Map {
         let ((pool_id, key_reload, reserved, limits, teams), rest) =
             postcard::take_from_bytes(rules).ok()?;
         let base = if rest.is_empty() { None } else { Some(decode(rest)?) };
-        let ((shelves, silent, bygones), mut servers) = (decode(shelves)?, BTreeMap::new());
+        let ((shelves, silent, bygones), rest) = postcard::take_from_bytes(shelves).ok()?;
+        let superseded = if rest.is_empty() { Vec::new() } else { decode(rest)? };
+        let mut servers = BTreeMap::new();
         for block in blocks {
             servers.extend(decode::<Vec<(usize, Entry)>>(block)?);
         }
@@ -108,6 +111,7 @@ impl Map {
             bygones,
             key_reload,
             base,
+            superseded,
         })
         .filter(Map::is_plausible)
     }

@@ -75,4 +75,6 @@ pub enum Command {
     Silent { servers: BTreeSet<usize> },
     /// Adopts the pool after a cold start, at which `mark` was the highest on any server that answered.
     Resume { found: Map, era: u32, mark: u64, is_provisional: bool },
+    /// Shuts out a region whose place a copy has taken.
+    Supersede { original: super::RegionRun },
 }

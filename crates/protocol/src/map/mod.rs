@@ -17,7 +17,7 @@
 //! If every server is blank, nobody can find the wardens, and a format founds a pool with a fixed map. The wardens
 //! *take over* each new region that lies in the same file as the server's last. They add the servers that they
 //! lack, and publish their own map. Clients keep their leases. A region on another path may be a mistake. It is
-//! taken over only if its format is the later one by the operators' clocks, and its node has a stamp. Otherwise it
+//! taken over only if its format is provably the later one, and its node has a stamp. Otherwise it
 //! needs `keelring format --force`. If other wardens have adopted the new pool, wardens that start on the old disks
 //! adopt it too.
 
@@ -32,6 +32,7 @@ mod rules;
 mod servers;
 mod state;
 mod store;
+mod superseded;
 mod teams;
 mod view;
 
@@ -45,6 +46,7 @@ pub use servers::{ADDRESS_LEN_MAX, FormatRecord, RACK_LEN_MAX, Revision, machine
 pub use state::State;
 pub use store::{Stored, load, publish};
 pub(crate) use store::{initial, load_beside, load_news, load_testimony, mend, stamp, try_store};
+pub use superseded::RegionRun;
 pub use teams::Team;
 pub use view::Map;
 

@@ -253,6 +253,7 @@ impl Map {
                     self.shelves.extend(shelf.clone().map(|shelf| (*number, shelf)));
                 }
             }
+            Command::Supersede { original } => self.supersede(original),
             Command::Groups(_) | Command::Ran { .. } => {}
         }
         Ok(())

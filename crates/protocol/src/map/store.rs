@@ -123,7 +123,8 @@ async fn publish_beside(conn: &Connection, map: &Map, known: &Map) -> Result<Sto
         let stored = load_beside(conn, known).await?;
         let mut newest = map.clone();
         newest.advance(&stored.map);
-        newest.admit(conn)?;
+        // A superseded region gets the map, which then turns away the clients that reach no other server.
+        newest.admit_format(conn.server, conn.standing.founding, &super::FormatRecord::of(conn))?;
         if newest == stored.map && !stored.is_corrupt {
             return Ok(stored);
         }

@@ -46,6 +46,8 @@ pub struct Map {
     pub(super) key_reload: Revision,
     /// If the map is [provisional](super::adoption), the last revision that was not.
     pub(super) base: Option<Revision>,
+    /// The regions whose place a copy has taken, newest first.
+    pub(super) superseded: Vec<super::RegionRun>,
 }
 
 impl Map {
@@ -234,6 +236,7 @@ impl Map {
     /// Fails unless a session is with the very region that is this server. Another region says nothing
     /// of what the server holds.
     pub(crate) fn admit(&self, conn: &Connection) -> Result<(), Unusable> {
+        self.admit_run(super::RegionRun::of(conn))?;
         self.admit_format(conn.server, conn.standing.founding, &FormatRecord::of(conn))
     }
 
@@ -377,6 +380,7 @@ impl Map {
             + self.shelves.values().map(|it| SHELF_LEN + 8 * it.doubted.len()).sum::<usize>()
             + 8 * self.bygones.len()
             + 2 * self.silent.len()
+            + super::RegionRun::LEN * self.superseded.len()
             <= ROOM)
             .then_some(())
             .ok_or(why.into())

@@ -3,8 +3,10 @@
 use keelring_verbs::ServerHello;
 
 use super::Leader;
+use crate::admin::error::ChangeError;
 use crate::admin::format::confirm;
-use crate::map::{Command, Order};
+use crate::layout::Layout;
+use crate::map::{Command, Order, RegionRun};
 use crate::{Connection, Fault, Server, planted};
 
 impl Leader {
@@ -13,9 +15,26 @@ impl Leader {
         let run = conn.session.server_hello().incarnation;
         if self.leadership.state().run(conn.server) != Some(run)
             && self.expect_current(conn).is_ok()
+            && self.supersede_last_run(conn).await.is_ok()
         {
             let command = Command::Ran { server: conn.server, run, after: None };
             _ = self.leadership.commit(Order { nonce: 0, command }).await;
+        }
+    }
+
+    /// If this region may be a copy of the one that we met last, shuts that one out.
+    async fn supersede_last_run(&self, conn: &Connection) -> Result<(), Fault> {
+        let (format_id, run) = (conn.layout.format_id, conn.session.server_hello().incarnation);
+        let last = self.leadership.state().run(conn.server).map(|run| RegionRun { format_id, run });
+        let Some(original) = last.filter(|last| !last.is_served_by(run)) else { return Ok(()) };
+        let formatted_in = conn.read_words("format.found", Layout::FORMATTED_IN, 1).await?[0];
+        if ServerHello::continues(run, formatted_in) {
+            return Ok(());
+        }
+        match self.operator().commit(Command::Supersede { original }).await {
+            // A full map must not keep the run from being noted.
+            Ok(_) | Err(ChangeError::Refused(_)) => Ok(()),
+            Err(error) => Err(Fault::Unreachable(format!("{error:?}"))),
         }
     }
 

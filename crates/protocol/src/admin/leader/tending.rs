@@ -15,7 +15,7 @@ use crate::admin::revive::LastFormat;
 use crate::base::timing::RENEWAL;
 use crate::connection::{Allowance, Found};
 use crate::layout::{ServerState, SettingsWord};
-use crate::map::{self, Command, FormatRecord, Map, Revision, Stored};
+use crate::map::{self, Command, FormatRecord, Map, RegionRun, Revision, Stored};
 use crate::{Connection, Fault, Server, Unusable, planted};
 
 /// How often the leader checks a copy whose word has not changed. Damage changes no word.
@@ -97,6 +97,7 @@ impl Leader {
             if !map.lists(server) {
                 return Err(Unusable::Removed.into());
             }
+            map.admit_run(RegionRun::of(conn))?;
             let recorded_by = *recorded_by.get_or_insert(map.revision());
             if !conn.has_caught_up()
                 && (conn.was_ever_stamped() || self.is_told(server, recorded_by))
@@ -165,7 +166,7 @@ impl Leader {
             || map.shares_a_region(&stored.map) && map.members().all(|at| stored.map.lists(at));
         if stored.map.revision() > map.revision() && (!is_foreign || has_our_servers()) {
             Some(Command::Adopt { found: stored.map, era: self.leadership.era() })
-        } else if !map.lists(server) {
+        } else if !map.lists(server) || map.admit_run(RegionRun::of(conn)).is_err() {
             None
         } else if is_new {
             let is_sibling = |it: &Rc<Post>| {
@@ -228,16 +229,17 @@ fn is_successor(
 ) -> bool {
     let (format, is_ours) = (FormatRecord::of(conn), conn.standing.founding == map.founding);
     let is_wardenless = (stored.map.is_fixed() || is_half_ours) && !stored.is_corrupt;
+    // Revisions of two foundings come from two clocks, and so say nothing of their order.
+    let follows = |latest| if is_ours { &format > latest } else { is_wardenless && is_later };
     match map.latest_format(conn.server) {
         None => is_ours || is_wardenless && is_later,
         Some(latest) if latest.place == format.place || planted!("stray-format-recorded") => {
-            !planted!("format-left-unrecorded")
-                && if is_ours { format > *latest } else { is_wardenless && is_later }
+            !planted!("format-left-unrecorded") && follows(latest)
         }
         // An operator made it on another path without finding the wardens, and it lends already.
         Some(latest) => {
             is_wardenless
-                && format > *latest
+                && follows(latest)
                 && conn.has_caught_up()
                 && !planted!("moved-server-not-taken-over")
         }
