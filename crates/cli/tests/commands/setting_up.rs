@@ -108,6 +108,33 @@ fn a_pool_set_up_by_hand_survives_a_restart() {
 }
 
 #[test]
+fn only_a_new_pool_file_founds_a_pool_without_force() {
+    let directory = TempDir::new().unwrap();
+    let [file, copy] = ["pool.toml", "copy.toml"].map(|name| directory.path().join(name));
+    let address = TcpListener::bind("127.7.4.0:0").unwrap().local_addr().unwrap();
+    let serve = |region: &str| {
+        let mut node = command(&file, "memnode --server 0 --size 8MiB --region");
+        node.arg(directory.path().join(region));
+        start(node).0
+    };
+    succeeds(&file, &format!("init {address}"));
+    let mut of_yesterday = Pool::load(&file).unwrap();
+    of_yesterday.new_until = of_yesterday.new_until.map(|until| until - 24 * 3600);
+    of_yesterday.save(&copy).unwrap();
+    let node = serve("first");
+    succeeds(&file, "format --seats 16");
+    drop(node);
+
+    let _blank = serve("second");
+    for outdated in [&copy, &file] {
+        fails(outdated, "format --seats 16", "the file is not new");
+        fails(outdated, "format --server 0 --seats 16", "the file is not new");
+    }
+    succeeds(&file, "format --seats 16 --force");
+    succeeds(&copy, "format --seats 16");
+}
+
+#[test]
 fn format_spares_a_pool_in_use_unless_forced() {
     let cluster = cluster(&spec(2));
     let (pool, file) = (cluster.pool(), cluster.pool_file());

@@ -104,7 +104,8 @@ pub fn decided_settings(pool: &Pool) -> Result<Settings> {
 /// until it is repeated.
 ///
 /// The server starts with the pool's [`Settings`]. If no server has any, as after a power cycle,
-/// the pool is founded with the servers and the [limits](Pool::limits) of `pool`. All of those
+/// the pool is founded with the servers and the [limits](Pool::limits) of `pool`. That needs force
+/// unless the pool is [new](Pool::new_until) or has no id. All of those
 /// servers must then answer, even if the format is forced. Otherwise it needs the wardens, if the pool
 /// has ever had one.
 ///
@@ -117,8 +118,18 @@ pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     format.geometry.check().map_err(Invalid::Geometry)?;
     run(pool, async |operator| {
         outrank_for_format();
+        check_founding(operator, pool, format).await?;
         operator.format_with_teams(server, format, &pool.limits, &pool.teams).await.map(drop)
     })
+}
+
+/// Only a new pool is founded without force.
+async fn check_founding(
+    operator: &Operator<'_>,
+    pool: &Pool,
+    format: &Format,
+) -> Result<(), ChangeError> {
+    if format.force || pool.may_be_new() { Ok(()) } else { operator.expect_no_founding().await }
 }
 
 /// A format computes for seconds. On full cores, at a worker's priority, its session would lapse.
@@ -133,7 +144,10 @@ fn outrank_for_format() {
 /// Fails as [`format()`] would.
 pub fn check_format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     format.geometry.check().map_err(Invalid::Geometry)?;
-    run(pool, async |operator| operator.check_format(server, format).await)
+    run(pool, async |operator| {
+        operator.check_format(server, format).await?;
+        check_founding(operator, pool, format).await
+    })
 }
 
 /// Sets the most pages that each client which matches `pattern` may hold, or with `None`, unsets

@@ -81,6 +81,11 @@ impl Census {
         }
     }
 
+    fn is_unfinished(&self, server: usize) -> bool {
+        use Unusable::{Reformatted, Unfinished};
+        matches!(self.copies[&server], Err(Fault::Unusable(Unfinished | Reformatted)))
+    }
+
     fn expect_admission(&self, own: usize) -> Result<(), ChangeError> {
         let refusal = |server: &usize| match self.copies.get(server)? {
             Err(Fault::Unusable(Unusable::Refused(why))) => Some((*server, why)),
@@ -98,6 +103,28 @@ impl Census {
 }
 
 impl Operator<'_> {
+    /// Checks a plain format of a pool that may have been founded before.
+    ///
+    /// # Errors
+    ///
+    /// Fails if that format would begin another founding. The pool may live on servers that the pool file lacks.
+    pub async fn expect_no_founding(&self) -> Result<(), ChangeError> {
+        let known = self.read_for_format(false).await?;
+        // Whoever has begun a format had a proof or an order.
+        let is_begun = known.copies.keys().any(|&server| known.is_unfinished(server));
+        let would_found = known.is_lost() && known.map.is_fixed() && !is_begun;
+        if !would_found || crate::planted!("outdated-file-founds-a-pool") {
+            return Ok(());
+        }
+        known.expect_no_old_pool(false)?;
+        Err(ChangeError::Refused(
+            "no server of this pool file has the pool, and the file is not new, so the pool may live \
+             on servers that were added since. Use the latest pool file, or start the wardens. If \
+             this file lists every server, add --force"
+                .into(),
+        ))
+    }
+
     /// Reads the map with which to format. That is the wardens', unless the pool has had none.
     pub(super) async fn read_for_format(&self, force: bool) -> Result<Census, ChangeError> {
         let known = self.read().await;
@@ -148,10 +175,7 @@ impl Operator<'_> {
     async fn agree(&self, known: &Census, own: usize) -> Result<Option<Agreement>, ChangeError> {
         let dial = |server: usize| (self.dial)(server, &known.addresses[server]);
         let fault_of = |server: usize| known.copies[&server].as_ref().err();
-        let is_unfinished = |server: usize| {
-            use Unusable::{Reformatted, Unfinished};
-            matches!(fault_of(server), Some(Fault::Unusable(Unfinished | Reformatted)))
-        };
+        let is_unfinished = |server| known.is_unfinished(server);
         let servers = || known.copies.keys().copied();
         let watch = async |other: usize| {
             let node = dial(other);
