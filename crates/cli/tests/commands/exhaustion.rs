@@ -18,7 +18,7 @@ use crate::fixture::{
 };
 
 /// Runs a shell script that ends by starting the command, which the script knows as `$0`.
-fn shell(prefix: &[&str], script: &str, pool_file: &Path) -> Command {
+pub fn shell(prefix: &[&str], script: &str, pool_file: &Path) -> Command {
     let mut command = Command::new("env");
     command.args(prefix).args(["sh", "-c", script, KEELRING]).env("KEELRING_POOL", pool_file);
     command.current_dir(pool_file.parent().unwrap());

@@ -4,8 +4,9 @@ use std::fs;
 use std::time::Duration;
 
 use keelring::{Client, Options, Transport, admin};
-use keelring_harness::{Site, Warden};
+use keelring_harness::{Process, Site, Warden};
 
+use crate::exhaustion::{allows_private_mounts, shell};
 use crate::fixture::{Holder, command, eventually, fails, start, succeeds};
 
 /// Each server's pod before and after, if its node states that the region ends with it.
@@ -135,4 +136,93 @@ fn a_region_that_was_moved_is_formatted_after_a_reboot() {
     fs::remove_file(&moved).unwrap();
     let _node = serve(&moved, "two");
     eventually(|| admin::geometry(pool, 0).ok());
+}
+
+/// Starts a node that sees no other's IPC namespace, as on another machine with our machine id.
+fn serve_on_host(site: &Site, server: usize, host: &str, flags: &str) -> Process {
+    let folder = site.region(server).with_added_extension(host);
+    let script = format!(
+        "mkdir -p {0} && hostname {host} && \
+         exec $0 memnode --server {server} --size 8MiB --region {0}/region {flags}",
+        folder.display()
+    );
+    start(shell(&["unshare", "-Urui"], &script, &site.pool_file())).0
+}
+
+#[test]
+fn a_machine_with_the_same_machine_id_is_another_place() {
+    if !allows_private_mounts() {
+        return eprintln!("SKIPPED: this machine allows no namespace for another host name");
+    }
+    let site = Site::new("tide", 2, &[], Transport::Tcp, 0).unwrap();
+    let (pool, file) = (&site.pool, site.pool_file());
+    let pod = site.region(0).with_added_extension("pod");
+    let serve_all = |hosts: [&str; 2], pod_id| {
+        fs::write(&pod, pod_id).unwrap();
+        let flags = format!("--ends-with-pod {}", pod.display());
+        [0, 1].map(|server| serve_on_host(&site, server, hosts[server], &flags))
+    };
+    let nodes = serve_all(["mem0", "mem1"], "one");
+    succeeds(&file, "format --seats 16");
+    let _warden = Warden::start(pool);
+    eventually(|| command(&file, "doctor").output().unwrap().status.success().then_some(()));
+    drop(nodes);
+
+    // The clone has the same path, and another lifetime.
+    let at = |server, host| site.region(server).with_added_extension(host);
+    fs::remove_file(at(0, "mem0").join("region")).unwrap();
+    fs::remove_file(at(1, "mem1").join("region")).unwrap();
+    std::os::unix::fs::symlink(at(0, "mem0"), at(0, "clone")).unwrap();
+    let _nodes = serve_all(["clone", "mem1"], "two");
+    // The wardens wait for four leases.
+    std::thread::sleep(Duration::from_secs(18));
+    eventually(|| admin::geometry(pool, 1).ok());
+    assert!(admin::geometry(pool, 0).is_err(), "the clone was formatted");
+}
+
+#[test]
+fn an_original_is_refused_once_the_wardens_have_met_its_copy() {
+    if !allows_private_mounts() {
+        return eprintln!("SKIPPED: this machine allows no private IPC namespace");
+    }
+    let site = Site::new("tide", 2, &[], Transport::Tcp, 0).unwrap();
+    let (pool, file) = (&site.pool, site.pool_file());
+    let [here, away, there] =
+        ["here", "away", "there"].map(|it| site.region(0).with_added_extension(it));
+    let serve_here = |flags| {
+        let mut node = command(&file, format!("memnode --server 0 --size 8MiB {flags}").trim());
+        node.arg("--region").arg(here.join("region"));
+        start(node).0
+    };
+    fs::create_dir(&here).and_then(|()| fs::create_dir(&there)).unwrap();
+    let (node, _other) = (serve_here(""), serve_on_host(&site, 1, "other", ""));
+    succeeds(&file, "format --seats 16");
+    let _warden = Warden::start(pool);
+    let connect = || Client::connect(pool, Options::default()).unwrap();
+    let client = connect();
+    let group = client.join_group("job", Duration::from_secs(600)).unwrap();
+    let put = || eventually(|| group.put(b"", b"precious").ok().filter(|it| it.server() == 0));
+    let (freed, kept) = (put(), put());
+    eventually(|| command(&file, "doctor").output().unwrap().status.success().then_some(()));
+    drop((group, client, node));
+
+    fs::copy(here.join("region"), there.join("region")).unwrap();
+    fs::rename(&here, &away).unwrap();
+    let revision = || admin::configuration(pool).unwrap().settings.revision().0;
+    let before = revision();
+    let node = serve_on_host(&site, 0, "there", "--assume-current");
+    eventually(|| connect().free_parcels(std::slice::from_ref(&freed)).ok());
+    // One change records the new place, and one shuts the original out.
+    eventually(|| (revision() >= before + 2).then_some(()));
+    // A command ends only once the servers have the map.
+    succeeds(&file, "limit 100000");
+    drop(node);
+
+    fs::rename(&away, &here).unwrap();
+    let node = serve_here("");
+    assert!(connect().read_parcel(&freed, 0, &mut [0; 8]).is_err(), "a freed parcel is back");
+    fails(&file, "status", "was replaced");
+    drop(node);
+    let _node = serve_here("--assume-current");
+    eventually(|| connect().read_parcel(&kept, 0, &mut [0; 8]).ok());
 }
