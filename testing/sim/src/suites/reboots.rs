@@ -40,15 +40,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let checked = seed % 10 < 4 && !HELD_UP.contains(&seed) || FROZEN.contains(&seed);
     play(seed, traced, checked, async move |pool, world| match seed % 10 {
         _ if HELD_UP.contains(&seed) => remove_behind_a_warden(pool, world).await,
-        _ if FROZEN.contains(&seed) => {
-            let pause = Injection { kind: Kind::Pause, span: ms(15_000) };
-            world.failpoints.arm(Failpoint::at_step(
-                "format",
-                3 * (seed - FROZEN.start) as usize,
-                pause,
-            ));
-            reboot(pool, world).await
-        }
+        _ if FROZEN.contains(&seed) => reboot(pool, world).await,
         0..4 => reboot(pool, world).await,
         4 => replace_the_region(pool, world).await,
         5 => mistake_the_path(world).await,
@@ -84,7 +76,7 @@ fn play(
             format(pool, world).await;
         }
         // Half of the regions that are replaced are those of a pool that has had no warden.
-        if seed % 20 != 4 {
+        if seed % 20 != 4 || FROZEN.contains(&seed) {
             wardens::adopt(pool).await;
         }
         script(pool, &pool[0].rng.pick(pool)).await;
@@ -118,7 +110,15 @@ fn start_wardens(world: &Rc<World>) -> Rc<Cell<u32>> {
                 let kinds = [Kind::Crash, Kind::Pause, Kind::Pause, Kind::Reset, Kind::Stall];
                 let fault = Injection { kind: rng.pick(&kinds), span: rng.up_to(ms(15_000)) };
                 let failpoint = Failpoint::at_step("format", rng.within(0..=150), fault);
-                if rng.percent(50) {
+                if FROZEN.contains(&world.scenario.seed) {
+                    let place = 3 * (world.scenario.seed - FROZEN.start) as usize;
+                    let freeze = Failpoint::at_step(
+                        "format",
+                        place,
+                        Injection { kind: Kind::Pause, span: ms(15_000) },
+                    );
+                    world.failpoints.arm(freeze.only_for(&wardens::leader(&world)));
+                } else if rng.percent(50) {
                     world.failpoints.arm(failpoint.only_for(&wardens::leader(&world)));
                 }
             }
