@@ -80,6 +80,7 @@ impl Leader {
     /// Fails unless the places that the wardens have on record are those of this very region.
     pub(super) fn expect_current(&self, conn: &Connection) -> Result<(), Fault> {
         let state = self.leadership.state();
+        state.map().admit_run(crate::map::RegionRun::of(conn))?;
         let format_id = state.map().latest_format_id(conn.server);
         match state.map().lists(conn.server) && format_id == Some(conn.layout.format_id) {
             true => Ok(()),

@@ -37,8 +37,9 @@ fn convert(state: &State) -> Vec<u8> {
     let geometries =
         geometries.iter().map(|(at, it)| (at, (it.counts, has_wardens_seat, it.areas, it.periods)));
     let geometries = BTreeMap::from_iter(geometries);
-    let base = None::<super::Revision>;
-    encode(&((map, base), convert_groups(groups), geometries, runs, era, done, lifetimes))
+    let (base, superseded) = (None::<super::Revision>, Vec::<super::RegionRun>::new());
+    let map = (map, base, superseded);
+    encode(&(map, convert_groups(groups), geometries, runs, era, done, lifetimes))
 }
 
 /// Leaves out the clients' homes, and the keep times of single shares. The start that follows begins each group's anew.
