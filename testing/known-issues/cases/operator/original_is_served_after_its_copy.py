@@ -2,9 +2,10 @@
 
 Symptom: a copy of a region is served with `--assume-current` in another IPC namespace, and a parcel is freed there.
 That node cannot see the original's folder, as on another machine.
-The original then starts with no flag, and serves that parcel.
+The pool has one server. Its warden stops, and the original starts with no flag, and serves that parcel.
 
 Cause: the marks that supersede the original reach only the copy's own IPC namespace and mounts.
+The map shuts the original out, but nobody who has that map runs.
 
 --control serves the copy in the original's namespace.
 """
@@ -28,6 +29,7 @@ def test():
         client.free_parcels(first)
     time.sleep(2)
     pool.stop(pool.nodes[0], signal.SIGTERM)
+    pool.stop(pool.wardens[0])
     away.rename(volume)
     if not pool.start_node(0, region=volume / "region", may_refuse=True):
         return False, pool.log("node0").splitlines()[-1]
