@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use keelring::admin::{self, Format, Geometry};
+use keelring::admin::{self, Format};
 use keelring::{Error, Pool, Unusable};
 
 use crate::flags::{ChosenServers, not_a_member};
@@ -51,7 +51,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let outcomes = in_waves(&plans, size, |(server, format)| {
         admin::format(&pool, server, &format)?;
-        let Geometry { pages, seats, .. } = format.geometry;
+        let (pages, seats) = (format.geometry.pages, format.geometry.client_seats());
         say(format!("server {server}: {}, {seats} seats", pages_text(pages.into())));
         Ok(server)
     });

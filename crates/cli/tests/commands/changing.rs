@@ -885,7 +885,7 @@ fn format_and_doctor_notice_servers_whose_settings_differ() {
     let difference = "--lease-s is 9 on server 1 and 4 on server 0";
     assert!(String::from_utf8(warning).unwrap().contains(difference));
     assert!(succeeds(&file, "doctor").contains(&format!("WARN  {difference}")));
-    assert!(succeeds(&file, "format --server 1").contains("17 seats"), "one is the wardens'");
+    assert!(succeeds(&file, "format --server 1").contains("16 seats"));
     assert!(succeeds(&file, "doctor").contains("the same lease, seats and quarantine"));
 }
 

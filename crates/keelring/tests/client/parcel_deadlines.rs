@@ -5,6 +5,7 @@ use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use keelring::{Busy, Client, Error, Options, Result};
+use keelring_harness::Relay;
 use keelring_harness::fixture::{Fixture, eventually};
 
 use crate::bad_link::{self, Trouble};
@@ -122,4 +123,20 @@ fn the_first_list_after_a_put_that_has_timed_out_is_final() {
         group.put(b"next", b"rows").unwrap();
         assert_eq!(was_listed, has_key());
     }
+}
+
+/// Reading these pages for their checksums takes over 40 round trips.
+#[test]
+fn a_seal_outlasts_its_deadline_while_a_slow_link_delivers_its_pages() {
+    let fixture = Fixture::new(1, small(16_384)).governed();
+    let (relay, mut pool) = (Relay::start(&fixture.pool.servers[0]), fixture.pool.clone());
+    pool.servers[0] = relay.address().into();
+    let options = Options::default().with_transfer_deadline(Duration::from_secs(4));
+    let client = Client::connect(&pool, options).unwrap();
+    let group = client.join_group("job", HOUR).unwrap();
+    let mut pages = Vec::from_iter((0..10_240).map(|_| eventually(|| client.grab().ok())));
+    pages.iter_mut().for_each(|page| page.write(0, &[7; 4096]).unwrap());
+    relay.delay(Duration::from_millis(100));
+    let parcel = group.seal(b"", &mut pages, 40 << 20).unwrap();
+    assert_eq!(parcel.len(), 40 << 20);
 }

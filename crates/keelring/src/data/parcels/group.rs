@@ -36,7 +36,7 @@ use crate::{
 const OPENED_AT_ONCE: usize = 512;
 
 /// How many pages a seal reads together, for their checksums.
-const SUMMED_AT_ONCE: usize = 1024;
+const SUMMED_AT_ONCE: usize = 256;
 
 /// A membership of a group: a named lease that holds the parcels of one job.
 ///
@@ -200,7 +200,8 @@ impl Group {
     /// - [`Error::Parcel`](crate::Error::Parcel): the group has ended or is at its limit, or a
     ///   server's parcel table is full.
     /// - [`Error::LeaseLost`](crate::Error::LeaseLost): some of the pages are no longer ours.
-    /// - [`Error::Busy`](crate::Error::Busy): the deadline has passed.
+    /// - [`Error::Busy`](crate::Error::Busy): the deadline has passed. It begins anew after each MiB
+    ///   that the seal has read for its checksums.
     pub fn seal(&self, key: &[u8], pages: &mut Vec<Page>, len: u64) -> Result<ParcelRef> {
         self.seal_until(
             key,
@@ -250,7 +251,21 @@ impl Group {
         copies.iter().flatten().try_for_each(|page| shared.check(page.lease()))?;
         let copies = Vec::from_iter(copies.iter_mut().map(std::mem::take));
         copies.iter().try_for_each(|pages| zero_unwritten(shared, pages, len, until))?;
-        let sums = sums.map_or_else(|| read_sums(shared, &copies[0], len, until), Ok)?;
+        let (sums, until) = match sums {
+            Some(sums) => (sums, until),
+            None => {
+                let left = until - clock::now();
+                let sums = read_sums(shared, &copies[0], len, left)?;
+                (
+                    sums,
+                    if keelring_protocol::planted!("sums-use-up-a-seals-deadline") {
+                        until
+                    } else {
+                        clock::now() + left
+                    },
+                )
+            }
+        };
         let handles = |pages: Vec<Page>| pages.into_iter().map(Page::into_handle).collect();
         let copies: Vec<Vec<Handle>> = copies.into_iter().map(handles).collect();
         let key = key.to_vec();
@@ -390,12 +405,13 @@ fn zero_unwritten(shared: &Shared, pages: &[Page], len: u64, until: Instant) -> 
     unsafe { run(shared, plan) }
 }
 
-/// The checksum of each page's share of the first `len` bytes, all of which are written.
-fn read_sums(shared: &Shared, pages: &[Page], len: u64, until: Instant) -> Result<Vec<u32>> {
+/// The checksum of each page's share of the first `len` bytes, all of which are written. Each MiB
+/// may take so long.
+fn read_sums(shared: &Shared, pages: &[Page], len: u64, patience: Duration) -> Result<Vec<u32>> {
     let (mut sums, mut bytes) = (Vec::with_capacity(pages.len()), Vec::new());
     for pages in pages.chunks(SUMMED_AT_ONCE) {
         bytes.resize((len as usize - sums.len() * PAGE_SIZE).min(pages.len() * PAGE_SIZE), 0);
-        let mut plan = TransferPlan::new(Direction::Read, until - clock::now());
+        let mut plan = TransferPlan::new(Direction::Read, patience);
         for (page, into) in pages.iter().zip(bytes.chunks_mut(PAGE_SIZE)) {
             let address = u64::from(page.0.index()) * PAGE_SIZE as u64;
             plan.add_extent(

@@ -23,6 +23,7 @@ pub use exposure::Exposure;
 pub use messages::{Attendance, GroupRecord, Share, Stay};
 pub(crate) use messages::{Attended, Closed, Entered, Records, digest};
 pub use names::Closing;
+pub(super) use recovery::LONG_GRACE;
 pub use recovery::{Found, Survey};
 
 use crate::layout::{Bygones, GroupId, Label};

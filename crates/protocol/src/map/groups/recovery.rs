@@ -21,8 +21,8 @@ use crate::planted;
 /// For so long after a cold start keep times stand still, so that forgotten members can say who they are.
 const GRACE: Duration = Duration::from_secs(3);
 
-/// The same once the wardens know that they have forgotten something.
-const LONG_GRACE: Duration = Duration::from_secs(30);
+/// The same once the wardens know that they have forgotten something, and after an upgrade.
+pub(in crate::map) const LONG_GRACE: Duration = Duration::from_secs(30);
 
 /// The keep time of a group whose label is damaged too.
 const UNKNOWN_KEEP: Duration = Duration::from_secs(3600);
@@ -290,5 +290,16 @@ impl Groups {
         for group in self.living.values_mut().filter(|_| !planted!("forgetting-flags-no-loss")) {
             group.lost_on.get_or_insert(server);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::council::Replicated;
+    use crate::map::State;
+
+    #[test]
+    fn keep_times_stand_still_for_30_s_after_an_upgrade_of_the_log() {
+        assert_eq!(State::from_log_2(None, &[]).unwrap().groups().grace, 30_000);
     }
 }

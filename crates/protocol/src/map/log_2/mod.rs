@@ -60,7 +60,8 @@ fn convert_groups(old: &Groups) -> impl Serialize {
             &old.inherited,
             comebacks,
             old.clock,
-            old.grace,
+            // The jobs have been stopped for the upgrade, and need time to return.
+            old.grace.max(super::groups::LONG_GRACE.as_millis() as i64),
             old.serial,
             old.relabelled,
             old.uncoverings,
