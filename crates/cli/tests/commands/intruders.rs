@@ -103,7 +103,7 @@ impl Relayed {
     async fn is_served(&mut self) -> bool {
         let head = wire::request_head(&work_list_of(|work| work.faa(0, 0)), self.token).unwrap();
         _ = self.stream.write_all(&[&self.signer.sign(&[&head])[..], &head].concat()).await;
-        let mut reply = [0; wire::HEADER_LEN + 8];
+        let mut reply = [0; wire::HEADER_LEN + 8 + 2 * Signer::LEN];
         let is_served = timeout(TIMEOUT, self.stream.read_exact(&mut reply)).await.unwrap().is_ok();
         if is_served {
             self.token = wire::ReplyHeader::decode(reply.first_chunk().unwrap()).unwrap().token;
