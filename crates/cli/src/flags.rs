@@ -1,16 +1,12 @@
 //! The flags with which commands choose a pool and its servers.
 
-use std::fs::{File, Metadata, TryLockError};
+use std::fs::{File, Metadata};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use keelring::Pool;
 use keelring::admin::{self, Configuration};
-
-/// How long a command waits for another to finish its change of the pool file.
-const LOCK_WAIT_MAX: Duration = Duration::from_secs(10);
 
 /// How many other commands may get to the file first.
 const RECORD_ATTEMPTS_MAX: usize = 1000;
@@ -34,7 +30,7 @@ impl PoolFile {
     /// Changes the file. It is read afresh under a lock, so that no command undoes another's change.
     /// Says whether `edit` changed anything.
     pub fn update(&self, edit: impl FnOnce(&mut Pool)) -> Result<bool> {
-        let _lock = self.lock()?;
+        let _lock = Pool::lock_file(&self.path)?;
         let before = self.load()?;
         let mut pool = before.clone();
         edit(&mut pool);
@@ -55,7 +51,7 @@ impl PoolFile {
             // While the file is open, no later file can get its inode.
             let earlier = File::open(&self.path)?;
             let news = look()?;
-            let _lock = self.lock()?;
+            let _lock = Pool::lock_file(&self.path)?;
             if inode(earlier.metadata()?) == inode(self.path.metadata()?) {
                 let before = self.load()?;
                 let mut pool = before.clone();
@@ -66,24 +62,6 @@ impl PoolFile {
             }
         }
         bail!("other commands keep changing {}; run this again", self.path.display())
-    }
-
-    /// Locks the file itself, since only somebody who has the key can hold that lock. Gives `None` if
-    /// the file cannot be opened, or if its file system cannot lock it.
-    fn lock(&self) -> Result<Option<File>> {
-        let began = Instant::now();
-        while began.elapsed() < LOCK_WAIT_MAX {
-            let Ok(file) = File::open(&self.path) else { return Ok(None) };
-            match file.try_lock() {
-                Err(TryLockError::Error(_)) => return Ok(None),
-                // Each change replaces the file, and a lock on an earlier file keeps nobody out.
-                Ok(()) if inode(file.metadata()?) == inode(self.path.metadata()?) => {
-                    return Ok(Some(file));
-                }
-                _ => std::thread::sleep(Duration::from_millis(10)),
-            }
-        }
-        bail!("another process keeps {} locked; end it, and run this again", self.path.display())
     }
 
     /// The number of each server that only the file has, and what to say of it.

@@ -126,8 +126,10 @@ fn only_a_new_pool_file_founds_a_pool_without_force() {
     drop(node);
 
     let _blank = serve("second");
-    fails(&copy, "format --seats 16", "the file is not new");
-    fails(&copy, "format --server 0 --seats 16", "the file is not new");
+    for outdated in [&copy, &file] {
+        fails(outdated, "format --seats 16", "the file is not new");
+        fails(outdated, "format --server 0 --seats 16", "the file is not new");
+    }
     succeeds(&file, "format --seats 16 --force");
     succeeds(&copy, "format --seats 16");
 }

@@ -234,7 +234,7 @@ fn a_pool_from_a_copy_of_the_file_is_told_apart_by_its_founding() {
     let file = machines.init("pool.toml", 2);
     let found = |regions: [&str; 2]| {
         let nodes = [0, 1].map(|machine| machines.node(&file, machine, regions[machine]));
-        succeeds(&file, FORMAT);
+        succeeds(&file, &format!("{FORMAT} --force"));
         nodes
     };
     drop(found(["trial-0", "trial-1"]));
@@ -264,7 +264,7 @@ fn a_forced_format_gives_the_wardens_a_pool_that_was_founded_on_other_paths() {
     warden.pause();
     drop(old);
     let new = nodes("new");
-    succeeds(&file, FORMAT);
+    succeeds(&file, &format!("{FORMAT} --force"));
     // After a restart, these regions look like any strays.
     drop(new);
     let _new = nodes("new");
@@ -304,7 +304,7 @@ fn a_founding_from_an_older_file_does_not_hide_a_server_that_was_added() {
     drop(first);
     let _blank = machines.node(&file, 0, "blank");
     drop(lost_warden);
-    succeeds(&older, FORMAT);
+    succeeds(&older, &format!("{FORMAT} --force"));
 
     fails(&file, "status", "another founding");
     let _warden = warden(&file, "lost");
@@ -336,7 +336,7 @@ fn a_founding_that_gives_a_healthy_servers_number_away_does_not_answer_for_that_
     drop((job, writer, first, added));
     let _blank = machines.node(&file, 0, "blank");
     drop(lost_warden);
-    succeeds(&older, FORMAT);
+    succeeds(&older, &format!("{FORMAT} --force"));
     let _warden = warden(&older, "new");
     succeeds(&older, &format!("server add {third} --pages 1024"));
 
@@ -368,7 +368,7 @@ fn status_and_audit_report_a_server_that_the_founding_has_never_heard_of() {
     drop((first, _added));
     let _blank = machines.node(&file, 0, "blank");
     drop(lost_warden);
-    succeeds(&older, FORMAT);
+    succeeds(&older, &format!("{FORMAT} --force"));
     for line in ["status", "audit"] {
         fails(&file, line, "server 1 is in the pool file, but not in the pool");
         succeeds(&older, line);
@@ -391,7 +391,7 @@ fn the_file_keeps_a_server_whose_number_an_earlier_machine_has_in_a_new_founding
     drop((first, second));
     let _blank = [0, 1].map(|at| machines.node(&file, at, &format!("blank{at}")));
     drop(lost_warden);
-    succeeds(&older, FORMAT);
+    succeeds(&older, &format!("{FORMAT} --force"));
     let _warden = warden(&older, "new");
 
     // The last command adds the earlier machine as a new one, which must not get the number either.
@@ -436,7 +436,7 @@ fn ending_a_group_spares_a_namesake_in_a_region_that_the_pool_refuses() {
     };
     let found = |regions: [&str; 2]| {
         let nodes = nodes(regions);
-        succeeds(&file, FORMAT);
+        succeeds(&file, &format!("{FORMAT} --force"));
         let (warden, client) = (warden(&file, &format!("{}-warden", regions[0])), connect());
         join(&client, "job").put(b"", &[7; 1025 * 4096]).unwrap();
         assert!(has_group());

@@ -120,7 +120,10 @@ pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
         outrank_for_format();
         check_founding(operator, pool, format).await?;
         operator.format_with_teams(server, format, &pool.limits, &pool.teams).await.map(drop)
-    })
+    })?;
+    // A file that cannot be written expires, as its copies do.
+    _ = pool.note_founding();
+    Ok(())
 }
 
 /// Only a new pool is founded without force.

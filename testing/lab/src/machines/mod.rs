@@ -146,11 +146,7 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
 }
 
 /// Helps to drain the pool, and sums up this machine's pages during `still`, in which no machine returns any.
-fn count(
-    fleet: &mut Fleet,
-    still: Span,
-    progress: &mut dyn FnMut(Progress),
-) -> Result<Vec<Sum>> {
+fn count(fleet: &mut Fleet, still: Span, progress: &mut dyn FnMut(Progress)) -> Result<Vec<Sum>> {
     let (began, drainer) = (fleet.clock.now(), fleet.spawn(Role::Drain)?);
     while let Some(now) = Some(fleet.clock.now()).filter(|&now| now < still.from) {
         progress(Progress { phase: "draining", done: (now - began) / (still.from - began) });
@@ -159,7 +155,10 @@ fn count(
     let is_dry = fleet.record.history.events.iter().any(|event| {
         event.client == drainer && event.seen == Seen::Dry && event.span.to > still.from - COUNT_S
     });
-ensure!(is_dry, "the drain was still getting pages, so `lost` cannot be judged; try a larger --count-after");
+    ensure!(
+        is_dry,
+        "the drain was still getting pages, so `lost` cannot be judged; try a larger --count-after"
+    );
     let sums = fleet.summarise_held(|pages| Sum::of(pages));
     ensure!(
         fleet.clock.now() < still.to,

@@ -229,10 +229,12 @@ impl Report {
             row(f, "", format_args!("{kind}: {finding}"))?;
         }
         match kinds(|count| count.is_none()).count() {
-_ if !verdict.is_clean() => Ok(()),
-0 => write!(f, "\nNo violations."),
-unjudged => write!(f, "\nNo violation was seen, but {unjudged} kinds were not checked."),
-}
+            _ if !verdict.is_clean() => Ok(()),
+            0 => write!(f, "\nNo violations."),
+            unjudged => {
+                write!(f, "\nNo violation was seen, but {unjudged} kinds were not checked.")
+            }
+        }
     }
 }
 
