@@ -86,8 +86,13 @@ async fn kept_out(world: &Rc<World>) {
     let doctor = operator::start(&world.pool(), async move |it: &Operator| {
         let conn = (it.dial)(0, "").open().await?;
         let before = admin::is_steady(&conn).await?;
-        clock.sleep(ms(3_000)).await;
-        Ok::<_, Fault>([before, admin::is_steady(&conn).await?])
+        let until = clock.now() + ms(3_000);
+        let mut after = true;
+        while after && clock.now() < until {
+            clock.sleep(ms(300)).await;
+            after = admin::is_steady(&conn).await?;
+        }
+        Ok::<_, Fault>([before, after])
     });
     world.sleep(ms(1_500)).await;
     inject(world, Kind::ServerDeaf, 300_000, &holder.process);
