@@ -23,3 +23,4 @@ same bytes, so any rate above zero evicts both. A second mechanism, `Doubt`, too
 **Tests.** `lone_warden_in_a_crash_loop` in the simulator's corners keeps a holder out for 129 s, and `kept_out` checks what `doctor` asks. The planted bugs
 `brief-sessions-add-up` and `long-queue-evicts` are the old rates. Three scripts demanded a reclaim during endless restarts, which is the loss itself. Two now demand
 it within 5 s of the last restart. `death_between_brief_lives` demands it during the restarts, for an evicted client.
+A fourth waited for brief sessions to add up to a suspicion, and so never ended. It now erases the tallies instead.

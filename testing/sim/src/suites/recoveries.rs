@@ -48,7 +48,7 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         7 => death_before_restarts(world, ms(300), ms(4_000)).await,
         8 => resets_among_brief_watchers(world).await,
         9 => restarts_among_brief_watchers(world).await,
-        10 => suspect_in_brief_sessions(world).await,
+        10 => suspect_without_a_tally(world).await,
         11 => death_before_restarts(world, ms(0), ms(800)).await,
         12 => reclaimers_die_in_a_row(world).await,
         13 => death_under_a_long_lease(world).await,
@@ -128,19 +128,19 @@ async fn death_before_restarts(world: &Rc<World>, round_trip: Duration, up: Dura
     expect_recovery(world, LEASE + ms(5_000)).await;
 }
 
-/// A warden's sessions are too brief for it to raise a tally, but it comes to suspect a dead client, and dies.
+/// A warden comes to suspect a dead client, and dies. None of its tallies has landed.
 /// The next warden must need only the other half of the lease.
-async fn suspect_in_brief_sessions(world: &Rc<World>) {
+async fn suspect_without_a_tally(world: &Rc<World>) {
     let (client, warden) = (start_holder(world).await, fleet::start_warden(world));
     inject(world, Kind::Crash, 0, &client.process);
     let (node, seats) = (&world.node, world.node.layout.geometry.seats as u16);
     let is_suspected = |at| LeaseWord::from_word(node.word(node.layout.lease_word(at))).suspected;
-    while !(0..seats).any(is_suspected) {
-        world.sleep(ms(800)).await;
-        node.restart(world.now(), ms(100));
-    }
+    let has_suspect = || (0..seats).any(is_suspected);
+    crate::run::lifecycle::expect(world, "the client is suspected", LEASE, has_suspect).await;
     inject(world, Kind::Crash, 0, &warden);
+    node.restart(world.now(), ms(100));
     world.sleep(ms(200)).await;
+    (0..seats).for_each(|seat| node.set_word(node.layout.tally(seat), 0));
     fleet::start_warden(world);
     expect_recovery(world, 3 * LEASE / 4).await;
 }
