@@ -6,8 +6,8 @@
 
 **Fix.** A list waits for every seal of its client whose caller has gone, and then for the group's roots in doubt (`await_failed_seals`).
 
-**Cost.** If a server falls silent in the commit of a pair's root, that client's lists of that group fail with `Unreachable`. They work again once the server is back or removed, or the wardens have replaced its copies. Waiting longer would let one dead server block those lists for ever.
+**A failed attempt.** At first a list also waited for a dead server's doubts, until the wardens had replaced its copies. An independent test showed that in a pool of two, lists of pairs then failed for the whole outage. `pairs_are_listed_although_a_server_has_died_in_a_put` guards that.
 
-**Still open.** Another client's list knows nothing of the doubt. A root may also turn up if its server returns after its copies were replaced.
+**Still open.** Another client's list knows nothing of the doubt. A root may also turn up if a list of pairs did without its server.
 
 **Test.** `the_first_list_after_a_put_that_has_timed_out_is_final` holds the commit back. Its planted bug is `list-passes-a-seal-in-doubt`.

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
-use keelring::{Busy, Client, Error, Options, Result};
+use keelring::{Busy, Client, Error, Options, Result, StoreOptions};
 use keelring_harness::Relay;
 use keelring_harness::fixture::{Fixture, eventually};
 
@@ -139,4 +139,24 @@ fn a_seal_outlasts_its_deadline_while_a_slow_link_delivers_its_pages() {
     relay.delay(Duration::from_millis(100));
     let parcel = group.seal(b"", &mut pages, 40 << 20).unwrap();
     assert_eq!(parcel.len(), 40 << 20);
+}
+
+#[test]
+fn pairs_are_listed_although_a_server_has_died_in_a_put() {
+    static IS_HELD: AtomicBool = AtomicBool::new(false);
+    for dead in 0..2 {
+        let mut fixture = Fixture::new(2, small(1_024)).governed();
+        let options = bad_link::options(Trouble::HeldSeals(&IS_HELD)).with_lease(HOUR);
+        let client = Client::connect(&fixture.pool, options).unwrap();
+        let group = client.join_group("job", HOUR).unwrap();
+        let put = |key| group.put_with(key, b"rows", StoreOptions::default().with_copies(2));
+        put(b"first").unwrap();
+        IS_HELD.store(true, Relaxed);
+        for _ in 0..8 {
+            keelring::with_deadline(Duration::from_millis(100), || put(b"doubt")).unwrap_err();
+        }
+        fixture.stop(dead);
+        IS_HELD.store(false, Relaxed);
+        assert!(eventually(|| group.list().ok()).iter().any(|it| it.key == b"first"));
+    }
 }

@@ -89,7 +89,7 @@ impl Parcels {
     ///
     /// # Errors
     ///
-    /// Such a seal is still in doubt at the deadline, or the wardens have not answered.
+    /// Such a seal is still in doubt at the deadline.
     pub async fn await_failed_seals(&self, member: &Member, until: Instant) -> Result<(), Failure> {
         let doubts_on = |server: usize| self.leftovers[server].doubts.borrow().clone();
         let all =
@@ -107,10 +107,10 @@ impl Parcels {
             if self.runtime.now() >= until {
                 return Err(Failure::unreachable(server));
             }
-            // A dead server never says what it has done. We wait until the group does without it.
-            let needed = self.groups.needed_servers(member, until).await?;
+            // A dead server never says what it has done. The list itself fails if it needs that server.
             doubts.retain(|&(server, _)| {
-                needed.contains(server) || self.sessions.conn(server).is_some()
+                self.sessions.conn(server).is_some()
+                    || planted!("list-waits-for-a-dead-servers-seal")
             });
             if !doubts.is_empty() {
                 self.runtime.sleep_until(until.min(self.runtime.now() + TICK)).await;

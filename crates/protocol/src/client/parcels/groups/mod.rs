@@ -42,17 +42,6 @@ pub(super) struct Groups {
 }
 
 impl Groups {
-    /// The servers of the group's shares, except the silent ones whose copies have all been replaced.
-    pub async fn needed_servers(
-        &self,
-        member: &Member,
-        until: Instant,
-    ) -> Result<crate::ServerSet, Failure> {
-        let (record, _) = self.record(member, until).await?;
-        let servers = record.shares.iter().map(|(share, _)| share.server);
-        Ok(servers.filter(|server| !record.covered.contains(server)).collect())
-    }
-
     pub fn new(
         (id, name): (ClientId, &str),
         sessions: Rc<Sessions>,
