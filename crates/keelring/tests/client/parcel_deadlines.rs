@@ -146,7 +146,9 @@ fn pairs_are_listed_although_a_server_has_died_in_a_put() {
     static IS_HELD: AtomicBool = AtomicBool::new(false);
     for dead in 0..2 {
         let mut fixture = Fixture::new(2, small(1_024)).governed();
-        let options = bad_link::options(Trouble::HeldSeals(&IS_HELD)).with_lease(HOUR);
+        let options =
+            bad_link::options_for(move |server| server == dead, Trouble::HeldSeals(&IS_HELD))
+                .with_lease(HOUR);
         let client = Client::connect(&fixture.pool, options).unwrap();
         let group = client.join_group("job", HOUR).unwrap();
         let put = |key| group.put_with(key, b"rows", StoreOptions::default().with_copies(2));
