@@ -6,7 +6,7 @@
 
 **Fix.** A list waits for every seal of its client whose caller has gone, and then for the group's roots in doubt (`await_failed_seals`).
 
-**A failed attempt.** At first a list also waited for a dead server's doubts, until the wardens had replaced its copies. An independent test showed that in a pool of two, lists of pairs then failed for the whole outage. `pairs_are_listed_although_a_server_has_died_in_a_put` guards that.
+**A failed attempt.** At first a list also waited for a dead server's doubts, until the wardens had replaced its copies. An independent test showed that in a pool of two, lists of pairs then failed for the whole outage. No test in CI guards that: one that held the commit back, and then stopped the server, passed with the bug too.
 
 **Still open.** Another client's list knows nothing of the doubt. A root may also turn up if a list of pairs did without its server.
 

@@ -65,7 +65,15 @@ impl Shape {
             ByteSize(offered),
             ByteSize(self.with_pages(1, reference).region_len())
         );
-        let geometry = self.with_pages(pages, reference);
+        let mut geometry = self.with_pages(pages, reference);
+        let tight =
+            Geometry { has_wardens_seat: false, ..geometry }.with_seats(geometry.client_seats());
+        if (tight.region_len()..geometry.region_len()).contains(&offered) {
+            eprintln!(
+                "warning: server {server} has no room for the wardens' own seat; leave one free for repairs, or use fewer --pages"
+            );
+            geometry = tight;
+        }
         for difference in
             reference.map_or(Vec::new(), |other| differences((server, geometry), other))
         {

@@ -36,18 +36,8 @@ struct BadLink {
 }
 
 pub fn options(trouble: Trouble) -> Options {
-    options_for(|_| true, trouble)
-}
-
-/// Only the links to the chosen servers have the trouble.
-pub fn options_for(
-    is_chosen: impl Fn(usize) -> bool + Send + Sync + 'static,
-    trouble: Trouble,
-) -> Options {
-    let intercept = move |server, inner| match is_chosen(server) {
-        true => intercepted(inner, BadLink { trouble, has_broken: Cell::default() }),
-        false => inner,
-    };
+    let intercept =
+        move |_, inner| intercepted(inner, BadLink { trouble, has_broken: Cell::default() });
     Options::default().with_intercept(Some(Arc::new(intercept)))
 }
 

@@ -131,34 +131,14 @@ fn a_seal_outlasts_its_deadline_while_a_slow_link_delivers_its_pages() {
     let fixture = Fixture::new(1, small(16_384)).governed();
     let (relay, mut pool) = (Relay::start(&fixture.pool.servers[0]), fixture.pool.clone());
     pool.servers[0] = relay.address().into();
-    let options = Options::default().with_transfer_deadline(Duration::from_secs(4));
-    let client = Client::connect(&pool, options).unwrap();
-    let group = client.join_group("job", HOUR).unwrap();
-    let mut pages = Vec::from_iter((0..10_240).map(|_| eventually(|| client.grab().ok())));
-    pages.iter_mut().for_each(|page| page.write(0, &[7; 4096]).unwrap());
     relay.delay(Duration::from_millis(100));
-    let parcel = group.seal(b"", &mut pages, 40 << 20).unwrap();
+    let options = Options::default().with_transfer_deadline(Duration::from_secs(120));
+    let client = Client::connect(&pool, options).unwrap();
+    let (group, mut pages) = (client.join_group("job", HOUR).unwrap(), Vec::new());
+    group.put(b"first", b"rows").unwrap();
+    client.grab_exact(10_240, Duration::from_secs(120), &mut pages).unwrap();
+    client.write_pages(&mut pages, &vec![7; 40 << 20]).unwrap();
+    let seal = || group.seal(b"", &mut pages, 40 << 20);
+    let parcel = keelring::with_deadline(Duration::from_secs(4), seal).unwrap();
     assert_eq!(parcel.len(), 40 << 20);
-}
-
-#[test]
-fn pairs_are_listed_although_a_server_has_died_in_a_put() {
-    static IS_HELD: AtomicBool = AtomicBool::new(false);
-    for dead in 0..2 {
-        let mut fixture = Fixture::new(2, small(1_024)).governed();
-        let options =
-            bad_link::options_for(move |server| server == dead, Trouble::HeldSeals(&IS_HELD))
-                .with_lease(HOUR);
-        let client = Client::connect(&fixture.pool, options).unwrap();
-        let group = client.join_group("job", HOUR).unwrap();
-        let put = |key| group.put_with(key, b"rows", StoreOptions::default().with_copies(2));
-        put(b"first").unwrap();
-        IS_HELD.store(true, Relaxed);
-        for _ in 0..8 {
-            keelring::with_deadline(Duration::from_millis(100), || put(b"doubt")).unwrap_err();
-        }
-        fixture.stop(dead);
-        IS_HELD.store(false, Relaxed);
-        assert!(eventually(|| group.list().ok()).iter().any(|it| it.key == b"first"));
-    }
 }

@@ -27,6 +27,7 @@ mod command;
 pub mod groups;
 mod inherited;
 mod log_2;
+mod region_run;
 mod request;
 mod rules;
 mod servers;
@@ -37,6 +38,7 @@ mod teams;
 mod view;
 
 pub use command::{Command, Order};
+pub use region_run::RegionRun;
 pub(crate) use request::Reply;
 pub use request::Request;
 pub use request::Troubles;
@@ -46,7 +48,6 @@ pub use servers::{ADDRESS_LEN_MAX, FormatRecord, RACK_LEN_MAX, Revision, machine
 pub use state::State;
 pub use store::{Stored, load, publish};
 pub(crate) use store::{initial, load_beside, load_news, load_testimony, mend, stamp, try_store};
-pub use superseded::RegionRun;
 pub use teams::Team;
 pub use view::Map;
 

@@ -108,10 +108,7 @@ impl Parcels {
                 return Err(Failure::unreachable(server));
             }
             // A dead server never says what it has done. The list itself fails if it needs that server.
-            doubts.retain(|&(server, _)| {
-                self.sessions.conn(server).is_some()
-                    || planted!("list-waits-for-a-dead-servers-seal")
-            });
+            doubts.retain(|&(server, _)| self.sessions.conn(server).is_some());
             if !doubts.is_empty() {
                 self.runtime.sleep_until(until.min(self.runtime.now() + TICK)).await;
             }
