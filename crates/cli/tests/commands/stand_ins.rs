@@ -222,6 +222,8 @@ fn an_original_is_refused_once_the_wardens_have_met_its_copy() {
     let node = serve_here("");
     assert!(connect().read_parcel(&freed, 0, &mut [0; 8]).is_err(), "a freed parcel is back");
     fails(&file, "status", "was replaced");
+    succeeds(&file, "server drain 0");
+    fails(&file, "server remove 0", "was replaced");
     drop(node);
     let _node = serve_here("--assume-current");
     eventually(|| connect().read_parcel(&kept, 0, &mut [0; 8]).ok());

@@ -25,6 +25,7 @@ impl Mover<'_> {
 
     async fn note_if_empty(&self, conn: &Connection) -> Result<(), Fault> {
         let (leader, server) = (self.leader, conn.server);
+        self.sight.map.admit_run(map::RegionRun::of(conn))?;
         let Stored { word, map, .. } = map::publish(conn, &self.sight.map).await?;
         if word.state() == ServerState::Draining && expect_empty(conn).await?.is_ok() {
             leader.note_repairs(server, &read_places(conn).await?).await?;
