@@ -75,6 +75,21 @@ impl Volumes {
         Volumes(Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap())
     }
 
+    fn warden(&self) -> keelring_harness::Process {
+        let file = self.0.pool_file();
+        let mut warden = command(&file, "warden --listen 127.0.0.1:0 --dir");
+        warden.arg(file.with_file_name("state"));
+        start(warden).0
+    }
+
+    fn put_under_a_warden(&self) {
+        let _warden = self.warden();
+        eventually(|| {
+            let client = Client::connect(&self.0.pool, Options::default()).ok()?;
+            client.join_group("job", Duration::from_secs(600)).ok()?.put(b"", b"new").ok()
+        });
+    }
+
     fn serve<T>(&self, volume: &str, work: impl FnOnce() -> T) -> T {
         let [mounted, away] =
             ["mounted", volume].map(|it| self.0.region(0).with_added_extension(it));
@@ -106,6 +121,51 @@ fn an_older_founding_under_a_late_volume_costs_no_page_and_no_parcel() {
         assert_eq!(holder.client.stats().leases_lost, 0);
         succeeds(&file, "health --server 0");
     });
+}
+
+#[test]
+fn wardens_that_start_beside_an_older_founding_wait_for_the_late_volume() {
+    let volumes = Volumes::new();
+    let (pool, file) = (&volumes.0.pool, volumes.0.pool_file());
+    volumes.serve("hidden", || succeeds(&file, "format --seats 16"));
+    volumes.serve("real", || {
+        succeeds(&file, "format --seats 16 --force");
+        volumes.put_under_a_warden();
+    });
+    volumes.serve("hidden", || {
+        let _warden = volumes.warden();
+        eventually(|| admin::troubles(pool).ok()?.wait.filter(|it| it.contains("a newer map")));
+        fails(&file, "limit 111", "");
+    });
+    volumes.serve("real", || volumes.put_under_a_warden());
+}
+
+#[test]
+fn wardens_take_a_later_founding_whose_node_has_restarted() {
+    let volumes = Volumes::new();
+    let file = volumes.0.pool_file();
+    volumes.serve("first", || {
+        succeeds(&file, "format --seats 16");
+        volumes.put_under_a_warden();
+    });
+    volumes.serve("second", || succeeds(&file, "format --seats 16 --force"));
+    volumes.serve("second", || volumes.put_under_a_warden());
+}
+
+#[test]
+fn a_holder_rejoins_a_pool_that_is_founded_on_another_path() {
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let file = site.pool_file();
+    let found = |name| {
+        let mut node = command(&file, "memnode --server 0 --size 8MiB --region");
+        node.arg(site.region(0).with_added_extension(name));
+        (start(node), succeeds(&file, "format --seats 16 --force"))
+    };
+    let (first, holder) = (found("first"), Holder::new(&site.pool, "holder", 1));
+    drop(first);
+    let _second = found("second");
+    eventually(|| (holder.client.stats().leases_lost == 1).then_some(()));
+    eventually(|| holder.client.grab(1).ok());
 }
 
 #[test]

@@ -195,6 +195,23 @@ fn wardens_that_restart_beside_a_dead_half_say_so_and_let_it_be_removed() {
     succeeds(&file, "group accept-loss");
 }
 
+#[test]
+fn a_removal_that_cost_no_group_anything_flags_no_new_one_after_a_loss_of_the_disk() {
+    let cluster = cluster(&spec(2));
+    let file = cluster.pool_file();
+    let warden_line = format!("warden --dir {} --listen 127.0.0.1:0", state(&file).display());
+    let warden = start(command(&file, &warden_line));
+    doctor_says(&file, &["voters up: 1 of 1"]);
+    succeeds(&file, "server drain 1");
+    succeeds(&file, "server remove 1");
+
+    drop(warden);
+    std::fs::remove_dir_all(state(&file)).unwrap();
+    let _warden = start(command(&file, &warden_line));
+    eventually(|| command(&file, "limit 111").output().unwrap().status.success().then_some(()));
+    assert_eq!(admin::troubles(cluster.pool()).unwrap().forgotten_loss, None);
+}
+
 /// Runs a lone warden for one decision.
 fn set_limit(file: &Path, warden_line: &str, pages: u32) {
     let _warden = start(command(file, warden_line));

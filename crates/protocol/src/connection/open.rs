@@ -5,7 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use keelring_verbs::{Fabric, Session, WorkList};
+use keelring_verbs::{Fabric, ServerHello, Session, WorkList};
+use serde::{Deserialize, Serialize};
 
 use super::Connection;
 use crate::base::timing::probe_gap;
@@ -137,17 +138,38 @@ pub(crate) fn decode_header(bytes: &[u8], word: FormatWord) -> Result<Header, Un
     })
 }
 
+/// When a node started, by its machine's own clock, which never goes back within a boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStart {
+    pub(crate) boot: u64,
+    pub(crate) at: Duration,
+}
+
+impl NodeStart {
+    pub(crate) fn of(hello: ServerHello) -> NodeStart {
+        NodeStart { boot: hello.lifetime.boot, at: hello.started_at }
+    }
+}
+
 impl Connection {
-    /// Whether this region's format is provably later than an `earlier` one, which was served from the same path in
-    /// the same boot. The path alone proves nothing, since an older region may lie under a volume that is late.
-    pub(crate) async fn was_formatted_after(&self, earlier: Option<u64>) -> Result<bool, Fault> {
+    /// Whether this region's format is provably later than an `earlier` one, which was served by the node with that
+    /// `start`. The path alone proves nothing, since an older region may lie under a volume that is late.
+    pub(crate) async fn was_formatted_after(
+        &self,
+        earlier: Option<u64>,
+        start: Option<NodeStart>,
+    ) -> Result<bool, Fault> {
         if earlier.is_some_and(|id| self.standing.earlier_formats.contains(&short_format(id)))
             || crate::planted!("path-proves-a-successor")
         {
             return Ok(true);
         }
-        let run = self.read_words("format.found", Layout::FORMATTED_IN, 1).await?[0];
-        Ok(run == self.session.server_hello().incarnation)
+        let words = self.read_words("format.found", Layout::FORMATTED_AT, 2).await?;
+        let (at, run) = (Duration::from_micros(words[0]), words[1]);
+        let ServerHello { incarnation, lifetime, .. } = self.session.server_hello();
+        let is_later = start.is_some_and(|it| it.boot == lifetime.boot && it.at < at)
+            && !crate::planted!("restart-hides-a-later-format");
+        Ok(run == incarnation || is_later && ServerHello::continues(incarnation, run))
     }
 
     /// Runs a step on the way back to a seat, during which the lease runs out. See [`with_probes`].

@@ -9,6 +9,9 @@ impl Layout {
     /// The address of the incarnation of the node during which the region was formatted. It is zero before format 12.
     pub const FORMATTED_IN: u64 = Self::FOUNDING_WORD - 24;
 
+    /// The address of the microseconds for which the node's machine had run by then, at least.
+    pub const FORMATTED_AT: u64 = Self::FORMATTED_IN - 8;
+
     /// The address of the last of its node's stops for which the wardens have vouched, or at which it was blank.
     pub const CONFIRMED_STOP: u64 = Self::FOUNDING_WORD - 64;
 

@@ -10,6 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::servers::{ADDRESS_LEN_MAX, Entry, Revision};
+use super::toll::Toll;
 use super::view::Map;
 use crate::SERVERS_MAX;
 use crate::council::{decode, encode};
@@ -68,7 +69,11 @@ impl Map {
         if !self.superseded.is_empty() {
             shelves.extend(encode(&self.superseded));
         }
-        [rules, encode(&self.evictions), shelves].into_iter().chain(servers).collect()
+        let mut evictions = encode(&self.evictions);
+        if self.toll != Toll::default() {
+            evictions.extend(encode(&self.toll));
+        }
+        [rules, evictions, shelves].into_iter().chain(servers).collect()
     }
 
     /// The index's checksum covers `context`, which names the format and the copy's serial number.
@@ -96,7 +101,9 @@ impl Map {
         for block in blocks {
             servers.extend(decode::<Vec<(usize, Entry)>>(block)?);
         }
-        let (&Index { founding, revision, .. }, evictions) = (index, decode(evictions)?);
+        let (evictions, rest) = postcard::take_from_bytes(evictions).ok()?;
+        let toll = if rest.is_empty() { Toll::default() } else { decode(rest)? };
+        let &Index { founding, revision, .. } = index;
         Some(Map {
             founding,
             pool_id,
@@ -112,6 +119,7 @@ impl Map {
             key_reload,
             base,
             superseded,
+            toll,
         })
         .filter(Map::is_plausible)
     }

@@ -9,6 +9,7 @@ use super::groups::Change;
 use super::rules::Limit;
 use super::servers::{FormatRecord, Revision};
 use super::view::Map;
+use crate::connection::NodeStart;
 use crate::layout::{Geometry, Shelf};
 
 /// A command, with a random number by which a repeat of it is known.
@@ -70,7 +71,7 @@ pub enum Command {
     /// Replaces or drops the shelves of some servers' numbers.
     Shelve { changes: Vec<(usize, Option<Shelf>)> },
     /// Notes which run of a node serves a server's region, unless the last was another than `after`. The map stays as it is.
-    Ran { server: usize, run: u64, after: Option<u64> },
+    Ran { server: usize, run: u64, after: Option<u64>, start: NodeStart },
     /// Names the servers whose copies of pairs are replaced. No other stays covered.
     Silent { servers: BTreeSet<usize> },
     /// Adopts the pool after a cold start, at which `mark` was the highest on any server that answered.

@@ -35,6 +35,7 @@ mod state;
 mod store;
 mod superseded;
 mod teams;
+mod toll;
 mod view;
 
 pub use command::{Command, Order};

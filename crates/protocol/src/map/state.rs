@@ -11,6 +11,7 @@ use super::groups::Groups;
 use super::servers::{Entry, Revision, check_rack};
 use super::view::Map;
 use crate::base::timing::LEASE;
+use crate::connection::NodeStart;
 use crate::council::{Replicated, decode};
 use crate::layout::{ClientId, Geometry, ServerState};
 use crate::planted;
@@ -36,6 +37,8 @@ pub struct State {
     done: VecDeque<(u64, Result<(), String>)>,
     /// The boot and the pod in which each server's latest format was last seen.
     lifetimes: BTreeMap<usize, Lifetime>,
+    /// The start of the last run that was seen to serve each of those formats.
+    starts: BTreeMap<usize, NodeStart>,
 }
 
 impl Replicated for State {
@@ -51,13 +54,15 @@ impl Replicated for State {
         if let Command::Groups(change) = command {
             let lease = self.longest_lease();
             self.groups.apply(change, &self.map, lease);
+            self.update_toll();
             self.list_bygones();
             return Ok(());
-        } else if let Command::Ran { server, run, after } = command {
+        } else if let Command::Ran { server, run, after, start } = command {
             if after.is_some() && ![after, Some(run)].contains(&self.run(server)) {
                 return Err("another run has come between".into());
             }
             self.runs.insert(server, run);
+            self.starts.insert(server, start);
             return Ok(());
         }
         if let Some((_, outcome)) = self.done.iter().find(|(earlier, _)| *earlier == nonce)
@@ -83,6 +88,7 @@ impl State {
         next.obey(&command)?;
         next.expect_room()?;
         self.geometries.retain(|&at, _| next.latest_format_id(at) == self.map.latest_format_id(at));
+        self.starts.retain(|&at, _| next.latest_format_id(at) == self.map.latest_format_id(at));
         self.lifetimes.retain(|at, _| self.geometries.contains_key(at));
         match command {
             Command::Adopt { era, .. } | Command::Resume { era, .. } => self.era = Some(era),
@@ -100,8 +106,10 @@ impl State {
         match &command {
             Command::Adopt { found, .. } => self.resume(found, &next, 0, is_cold),
             Command::Resume { found, mark, .. } => self.resume(found, &next, *mark, is_cold),
-            _ => {}
+            _ if is_orderly => {}
+            _ => next.note_unknown_toll(&self.map),
         }
+        next.toll = next.toll_of(&self.groups);
         self.map = next;
         self.list_bygones();
         Ok(())
@@ -121,11 +129,18 @@ impl State {
                 groups.begin_to_inherit();
                 found.disinherited().into_iter().for_each(|server| groups.doubt_names(server));
             } else if has_forgotten {
-                next.loss_since(map).into_iter().for_each(|server| groups.doubt_names(server));
+                next.forgotten_loss(map).into_iter().for_each(|server| groups.doubt_names(server));
             }
         }
         if !next.is_provisional() {
             groups.note_adoption();
+        }
+    }
+
+    fn update_toll(&mut self) {
+        let toll = self.map.toll_of(&self.groups);
+        if std::mem::replace(&mut self.map.toll, toll) != toll {
+            self.map.revision.0 = self.map.revision.0.saturating_add(1);
         }
     }
 
@@ -158,6 +173,10 @@ impl State {
 
     pub(crate) fn run(&self, server: usize) -> Option<u64> {
         self.runs.get(&server).copied()
+    }
+
+    pub(crate) fn start(&self, server: usize) -> Option<NodeStart> {
+        self.starts.get(&server).copied()
     }
 
     fn longest_lease(&self) -> Duration {

@@ -48,6 +48,7 @@ pub struct Map {
     pub(super) base: Option<Revision>,
     /// The regions whose place a copy has taken, newest first.
     pub(super) superseded: Vec<super::RegionRun>,
+    pub(super) toll: super::toll::Toll,
 }
 
 impl Map {

@@ -123,13 +123,12 @@ impl Leader {
                 Ok(_) => marked += 1,
             }
         }
-        let blank = found.copies.iter().filter(|(_, it)| **it == Err(Unusable::Blank.into()));
-        let blank = blank.map(|(&server, _)| server);
+        let stand_ins = found.copies.iter().filter(|it| it.1.as_ref().is_err_and(may_stand_in));
+        let stand_ins = stand_ins.map(|(&server, _)| server);
         if planted!("blank-server-vouches-for-a-disk") {
-            marked += blank.clone().count();
+            marked += stand_ins.clone().count();
         }
-        // A blank region may stand in for one that comes back.
-        silent.extend(blank.filter(|&it| !self.has_lost_its_mark(it)));
+        silent.extend(stand_ins.filter(|&it| !self.has_lost_its_mark(it)));
         let is_behind =
             map.rank() > self.map().rank() || self.read_groups(|it| it.is_behind(highest));
         let is_behind = is_behind && !planted!("forgetful-wardens-skip-a-server");
@@ -187,8 +186,16 @@ impl Leader {
     }
 }
 
-const WAY_OUT: &str = "start their nodes, and format any that stays blank; for one that is gone for good, \
-                       run `keelring server drain N` and `keelring server remove N --force --stopped`";
+/// Whether the region that a node has answered with may stand in for one that comes back.
+pub(super) fn may_stand_in(fault: &Fault) -> bool {
+    *fault == Unusable::Blank.into()
+        || matches!(fault, Fault::Unusable(Unusable::OtherFounding | Unusable::Replaced))
+            && !planted!("other-region-vouches-for-a-disk")
+}
+
+const WAY_OUT: &str = "start their nodes, and format any that stays blank or on another region; for one that \
+                       is gone for good, run `keelring server drain N` and `keelring server remove N \
+                       --force --stopped`, while half of the other nodes run, even on blank regions";
 
 fn wait_for(servers: &[usize], why: &str, advice: &str) -> Option<String> {
     (!servers.is_empty()).then(|| format!("servers {servers:?} {why}; {advice}"))

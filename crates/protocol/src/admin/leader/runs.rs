@@ -5,6 +5,7 @@ use keelring_verbs::ServerHello;
 use super::Leader;
 use crate::admin::error::ChangeError;
 use crate::admin::format::confirm;
+use crate::connection::NodeStart;
 use crate::layout::Layout;
 use crate::map::{Command, Order, RegionRun};
 use crate::{Connection, Fault, Server, planted};
@@ -13,11 +14,14 @@ impl Leader {
     /// Notes which run of its node serves a server's region.
     pub(super) async fn note_run(&self, conn: &Connection) {
         let run = conn.session.server_hello().incarnation;
-        if self.leadership.state().run(conn.server) != Some(run)
+        let is_noted = self.leadership.state().run(conn.server) == Some(run)
+            && self.leadership.state().start(conn.server).is_some();
+        if !is_noted
             && self.expect_current(conn).is_ok()
             && self.supersede_last_run(conn).await.is_ok()
         {
-            let command = Command::Ran { server: conn.server, run, after: None };
+            let start = NodeStart::of(conn.session.server_hello());
+            let command = Command::Ran { server: conn.server, run, after: None, start };
             _ = self.leadership.commit(Order { nonce: 0, command }).await;
         }
     }
@@ -52,7 +56,8 @@ impl Leader {
         // The new run is on record before it serves, so no stop is confirmed twice. A crash leaves the rest to the next leader.
         let may_be_latest =
             continues(doubted_stop) || continues(run) || planted!("any-stop-is-the-latest");
-        let order = Order { nonce: 0, command: Command::Ran { server, run, after: last } };
+        let start = NodeStart::of(session.server_hello());
+        let order = Order { nonce: 0, command: Command::Ran { server, run, after: last, start } };
         if may_be_latest && self.leadership.commit(order).await?.is_ok() {
             return confirm(&*session).await;
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures_util::future::try_join;
 
 use super::Leader;
+use super::adoption::may_stand_in;
 use super::shares::Post;
 use crate::admin::census::{is_majority_beside, is_silence};
 use crate::admin::error::ChangeError;
@@ -56,10 +57,9 @@ impl Leader {
                     .last_format(server)
                     .zip(found.hello)
                     .is_some_and(|(last, hello)| last.is_gone(hello));
-                // A blank region may stand in for one that comes back, and vouches by an old map.
-                let may_return = fault == Unusable::Blank.into()
-                    && self.map().latest_format(server).is_some()
-                    && !is_gone;
+                // A region that comes back vouches by an old map.
+                let may_return =
+                    may_stand_in(&fault) && self.map().latest_format(server).is_some() && !is_gone;
                 match may_return {
                     true => self.told.borrow_mut().remove(&server),
                     false => self.told.borrow_mut().insert(server, Revision(u64::MAX)),
@@ -142,9 +142,10 @@ impl Leader {
     /// Whether another founding has provably come after the server's latest format, at the same path.
     async fn is_later_founding(&self, conn: &Connection, map: &Map) -> Result<bool, Fault> {
         let is_gone = |last: LastFormat| last.is_gone(conn.session.server_hello());
+        let start = self.leadership.state().start(conn.server);
         Ok(map.admit(conn) == Err(Unusable::OtherFounding)
             && (self.last_format(conn.server).is_some_and(is_gone)
-                || conn.was_formatted_after(map.latest_format_id(conn.server)).await?))
+                || conn.was_formatted_after(map.latest_format_id(conn.server), start).await?))
     }
 
     fn news(

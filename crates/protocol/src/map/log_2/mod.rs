@@ -38,8 +38,9 @@ fn convert(state: &State) -> Vec<u8> {
         geometries.iter().map(|(at, it)| (at, (it.counts, has_wardens_seat, it.areas, it.periods)));
     let geometries = BTreeMap::from_iter(geometries);
     let (base, superseded) = (None::<super::Revision>, Vec::<super::RegionRun>::new());
-    let map = (map, base, superseded);
-    encode(&(map, convert_groups(groups), geometries, runs, era, done, lifetimes))
+    let map = (map, base, superseded, super::toll::Toll::default());
+    let starts = BTreeMap::<(), ()>::new();
+    encode(&(map, convert_groups(groups), geometries, runs, era, done, lifetimes, starts))
 }
 
 /// Leaves out the clients' homes, and the keep times of single shares. The start that follows begins each group's anew.
