@@ -165,7 +165,7 @@ fn a_holder_rejoins_a_pool_that_is_founded_on_another_path() {
     drop(first);
     let _second = found("second");
     eventually(|| (holder.client.stats().leases_lost == 1).then_some(()));
-    eventually(|| holder.client.grab(1).ok());
+    eventually(|| holder.client.grab().ok());
 }
 
 #[test]
