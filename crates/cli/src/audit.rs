@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Result<()> {
             return ServerAudit { problem: Some(refusal.to_string()), ..finding };
         }
         finding.problem = match finding.examine(&now.pool, args.repair) {
-            Ok(audit) => flaws(audit),
+            Ok(audit) => flaws(server, audit),
             Err(error) => Some(problem(&error)),
         };
         ServerAudit { sound: finding.problem.is_none(), ..finding }
@@ -113,7 +113,7 @@ impl ServerAudit {
     }
 }
 
-fn flaws(audit: &Audit) -> Option<String> {
+fn flaws(server: usize, audit: &Audit) -> Option<String> {
     if !audit.quiet {
         return Some("pages moved during the audit; run it again when the clients are idle".into());
     }
@@ -128,12 +128,11 @@ fn flaws(audit: &Audit) -> Option<String> {
     let found = kinds.into_iter().filter(|(_, ids)| !ids.is_empty());
     let found: String = found.map(|(kind, ids)| format!("\n  {kind}: {}", sample(ids))).collect();
     let remedy = if audit.doubled.is_empty() && audit.orphaned_slots.is_empty() {
-        "audit --repair"
+        "run `keelring audit --repair`".into()
     } else {
-        "format --force"
+        format!("destroy its region with `keelring format --server {server} --force`")
     };
-    (!audit.is_sound())
-        .then(|| format!("NOT SOUND; stop the clients and run `keelring {remedy}`{found}"))
+    (!audit.is_sound()).then(|| format!("NOT SOUND; stop the clients and {remedy}{found}"))
 }
 
 fn sample(ids: &[u32]) -> String {

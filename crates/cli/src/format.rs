@@ -88,7 +88,13 @@ impl Args {
         let format = Format { geometry, shuffle, force: self.force };
         match admin::check_format(pool, server, &format) {
             Err(error @ Error::Unusable { reason: Unusable::InUse(_), .. }) => {
-                bail!("{error}, or destroy their pages with --force")
+                let other_way = match self.servers.server {
+                    Some(_) => "destroy their pages with --force",
+                    None => {
+                        "format only server N with --server N; --force alone destroys the whole pool"
+                    }
+                };
+                bail!("{error}, or {other_way}")
             }
             outcome => Ok(outcome.map(|()| format)?),
         }

@@ -13,6 +13,7 @@ mod intruders;
 mod memnode;
 mod moves;
 mod orderly_stops;
+mod remedies;
 mod restarting;
 mod restored;
 mod restored_machines;

@@ -270,7 +270,7 @@ fn a_forced_format_gives_the_wardens_a_pool_that_was_founded_on_other_paths() {
     let _new = nodes("new");
     warden.resume();
     let said = command(&file, "limit 8 --client later").output().unwrap().stderr;
-    assert!(String::from_utf8(said).unwrap().contains("keelring format --force"));
+    assert!(String::from_utf8(said).unwrap().contains("keelring format --server N --force"));
     succeeds(&file, &format!("{FORMAT} --force"));
     let pool = Pool::load(&file).unwrap();
     await_adoption(&pool);

@@ -21,16 +21,18 @@ use crate::{Server, Unusable, planted};
 pub(super) enum Revival {
     #[error("its memory is gone, so it was formatted again")]
     Formatted,
-    #[error("no warden has seen it formatted, so it waits for `keelring format`")]
+    #[error("no warden has seen it formatted, so it waits for `keelring format --server N`")]
     Unknown,
-    #[error("its node has another machine or another --region, so it waits for `keelring format`")]
+    #[error(
+        "its node has another machine or another --region, so it waits for `keelring format --server N`"
+    )]
     Moved,
     #[error(
-        "nothing proves that its memory is gone, so it waits for that memory or for `keelring format`"
+        "nothing proves that its memory is gone, so it waits for that memory or for `keelring format --server N`"
     )]
     Unproven,
     #[error(
-        "its format was cut short and its node has no keep-alive, so it waits for `keelring format`"
+        "its format was cut short and its node has no keep-alive, so it waits for `keelring format --server N`"
     )]
     Unguarded,
     #[error("it will be formatted after four leases")]
