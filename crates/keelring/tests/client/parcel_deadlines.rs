@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
-use keelring::{Busy, Client, Error, Options, Result, StoreOptions};
+use keelring::{Busy, Client, Error, Options, Result};
 use keelring_harness::Relay;
 use keelring_harness::fixture::{Fixture, eventually};
 
@@ -125,13 +125,13 @@ fn the_first_list_after_a_put_that_has_timed_out_is_final() {
     }
 }
 
-/// Reading these pages for their checksums takes over 40 round trips.
+/// Reading these pages for their checksums takes 40 round trips. The link recovers after the deadline.
 #[test]
 fn a_seal_outlasts_its_deadline_while_a_slow_link_delivers_its_pages() {
     let fixture = Fixture::new(1, small(16_384)).governed();
     let (relay, mut pool) = (Relay::start(&fixture.pool.servers[0]), fixture.pool.clone());
     pool.servers[0] = relay.address().into();
-    relay.delay(Duration::from_millis(100));
+    relay.delay(Duration::from_millis(150));
     let options = Options::default().with_transfer_deadline(Duration::from_secs(120));
     let client = Client::connect(&pool, options).unwrap();
     let (group, mut pages) = (client.join_group("job", HOUR).unwrap(), Vec::new());
@@ -139,6 +139,12 @@ fn a_seal_outlasts_its_deadline_while_a_slow_link_delivers_its_pages() {
     client.grab_exact(10_240, Duration::from_secs(120), &mut pages).unwrap();
     client.write_pages(&mut pages, &vec![7; 40 << 20]).unwrap();
     let seal = || group.seal(b"", &mut pages, 40 << 20);
-    let parcel = keelring::with_deadline(Duration::from_secs(4), seal).unwrap();
+    let parcel = scope(|scope| {
+        scope.spawn(|| {
+            sleep(Duration::from_millis(4_500));
+            relay.delay(Duration::ZERO);
+        });
+        keelring::with_deadline(Duration::from_secs(4), seal).unwrap()
+    });
     assert_eq!(parcel.len(), 40 << 20);
 }
