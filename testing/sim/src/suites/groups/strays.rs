@@ -16,15 +16,15 @@ play!("groups/free-needs-the-stray", "4 servers, steady: a join 1h; a pair 0,1; 
 
 // All hosts are lost. The strays are then the last copies, and count again.
 play!("groups/stray-without-an-index", "3 servers, steady: a join 1h; a pair [0,1|1,0]; a pair 0,1; a seal 0; down 0 [40s|70s]; whole 30s; a cannot free 0; risky;
-    [leader killed 3s|wardens restarted 3s]; blank 1,2 1s; safe; wait 70s; b read 1; b read 2; a list; sealed 5; b free 0; b read 0; sealed 3");
+    [leader killed 3s|wardens restarted 3s]; blank 1,2 1s; safe; wait 70s; b read 0; b read 1; b read 2; a list; sealed 5; b free 0; b read 0; sealed 3");
 
 // The wardens have lost their disks too, and the server falls silent again before they have read its shares.
 play!("groups/stray-of-a-forgotten-group", "5 servers, steady: a:other join 1h; a:other seal 4*30; a join 1h; a pair 0,1; a pair 0,1; down 0 40s; whole 30s;
-    a cannot free 1; risky; wardens restored 1s; blank 1,2,3 1s; wait 2s; at verb leader 0 0 cut_both 150s group.read; wipe 1,2,3; safe; wait 160s; b read 0");
+    a cannot free 1; risky; wardens restored 1s; blank 1,2,3 1s; wait 2s; at verb leader 0 0 cut_both 150s group.read; wipe 1,2,3; safe; wait 160s; b read 0; b read 1");
 
 // The same for a single, whose server falls silent in a drain just before it is freed there.
 play!("groups/drained-stray-without-an-index", "2 servers, steady: a join 1h; a seal 0; a seal 0; & at verb leader 0 0 cut_both 1s free.claim then down 0 40s;
-    drain 0; wait 9s; a cannot free 0; leader killed 3s; blank 1 1s; safe; wait 70s; b read 1; a list; sealed 2");
+    drain 0; wait 9s; a cannot free 0; leader killed 3s; blank 1 1s; safe; wait 70s; b read 0; b read 1; a list; sealed 2");
 
 // Format 11 has left doubts about the pairs. They are kept until they are freed. The single and a later group's pairs cannot be strays.
 play!("groups/doubted-roots", "3 servers, steady: a join 1h; a pair [0,1|1,0]; a pair 0,1; a seal 0; down 0 40s; wait 20s; overlook 0; wait 2s; a free 0; doubt 0;
