@@ -532,6 +532,69 @@ The bugs that are still open, in whole or in part, are the [known issues](../REA
 - [Watchers that lived for 1.5 s reclaimed nothing](bug-short-lived-watchers-reclaim-nothing.md)
 - [With `--batch 4096`, a commit could exceed a work list](bug-largest-batches-break-the-session.md)
 - [Without the keep-alive, some RDMA transfers needed the node's process](bug-rdma-transfers-need-the-node.md)
+- [A Rust program's blocked logger cost it its leases](bug-blocked-logger-costs-leases.md)
+- [A cloned machine passed for a reboot](bug-cloned-machine-passed-for-a-reboot.md)
+- [A flipped bit in a parcel was read as data](bug-damaged-parcels-were-read.md)
+- [Closes that waited held up a new Dask shuffle](bug-dask-closes-held-up-a-shuffle.md)
+- [Dask decoded and unpickled altered bytes](bug-dask-decoded-altered-bytes.md)
+- [Padding made equal arrays count as other rows in Dask](bug-dask-digested-padding.md)
+- [Some partitions of a Dask join gave task keys for rows](bug-dask-join-gave-keys-for-rows.md)
+- [A Dask job got the rows of an earlier batch](bug-dask-kept-an-earlier-batch.md)
+- [A reboot mixed two runs of a random split in Dask](bug-dask-reboot-mixed-a-split.md)
+- [Without a pool, a dead worker made Dask repeat finished writes](bug-dask-repeated-writes-without-a-pool.md)
+- [Dask mixed two runs of a source, or repeated writes to avoid that](bug-dask-reruns-mixed-or-repeated.md)
+- [A second loss repeated the writes of a Dask shuffle that had left the pool](bug-dask-second-loss-repeated-writes.md)
+- [A Dask worker waited one timeout for each of its threads](bug-dask-threads-repeated-a-failed-join.md)
+- [A distant leader never ends a drain beside many refusing hosts](bug-distant-leader-never-ends-a-drain.md)
+- [A drain moved roots onto a server that was being removed](bug-drain-moved-roots-onto-a-removed-server.md)
+- [The reboot of a drained server was reported as a loss](bug-drained-server-reported-a-loss.md)
+- [An earlier holder of a node's port got a report](bug-earlier-holder-of-a-port-got-a-report.md)
+- [Two seeds gave a page twice, and a panic](bug-forged-batch-panicked-the-simulator.md)
+- [One full file system held up a stream's repair](bug-full-file-system-stops-a-streams-repair.md)
+- [No copy was restored while clients had all the seats](bug-full-seats-stopped-every-repair.md)
+- [After a drain beside a full server, pairs depended on one rack](bug-full-server-counted-as-a-rack.md)
+- [A harmless removal flagged every new group](bug-harmless-removal-flagged-new-groups.md)
+- [A Python read that raised at a signal had moved on](bug-interrupted-read-skips-bytes.md)
+- [A client that its node kept out lost its lease after a minute](bug-kept-out-client-lost-its-lease.md)
+- [No verdict of a known issue's test could fail CI](bug-known-issues-could-not-fail-ci.md)
+- [Wardens and holders never followed a later founding](bug-later-founding-was-never-followed.md)
+- [A client at its limit never repaired its streams](bug-limit-stops-a-streams-repair.md)
+- [A list missed a put that had timed out](bug-list-misses-a-timed-out-put.md)
+- [A list of pairs waited for a server that it did not need](bug-list-waited-for-a-twin.md)
+- [The Kubernetes manifest lost a node's pages with its pod](bug-manifest-lost-pages-with-a-pod.md)
+- [A moved parcel passed for gone under a map that had gone back](bug-moved-parcel-passed-for-gone.md)
+- [Moved parcels were lost with their index](bug-moved-parcels-went-with-their-index.md)
+- [Wardens on old disks forgot what they had confirmed](bug-old-disks-forgot-confirmed-decisions.md)
+- [An index from before a power cut damaged new parcels](bug-old-index-damaged-new-parcels.md)
+- [An older region under a late volume cost the real one](bug-older-region-under-a-late-volume.md)
+- [An open pair could not be read after its twin had moved](bug-open-pair-misses-its-twins-move.md)
+- [An original was served after its copy](bug-original-was-served-after-its-copy.md)
+- [Another founding's region vouched for an old disk](bug-other-founding-vouched-for-an-old-disk.md)
+- [An outdated pool file founded a second pool](bug-outdated-file-founded-a-second-pool.md)
+- [An overlay hid a file system that copies on write](bug-overlay-hid-its-file-system.md)
+- [A pair that was put just after a declaration lay in one rack](bug-pair-put-after-a-rack-declaration.md)
+- [The remedy that was printed for one server destroyed the pool](bug-printed-remedy-destroyed-the-pool.md)
+- [The probes failed for an added node](bug-probe-failed-for-an-added-node.md)
+- [Old regions were served, and current ones stayed out](bug-proof-of-a-later-run-was-ignored.md)
+- [Whoever held a relay's port could alter pages](bug-relay-could-alter-pages.md)
+- [A removal trusted an original whose copy had the parcels](bug-removal-trusted-a-superseded-original.md)
+- [A replaced copy was read after its parcel's free](bug-replaced-copy-outlived-its-free.md)
+- [The write-back of a deleted region gave up for lack of room](bug-rescue-gave-up-for-lack-of-room.md)
+- [A restore that no hypervisor reports](bug-restore-that-nobody-reports.md)
+- [A server whose number was taken lost its rack](bug-returning-server-lost-its-rack.md)
+- [A large seal failed on a narrow link](bug-seal-failed-on-a-narrow-link.md)
+- [A slow disk kept a restarted warden out](bug-slow-disk-kept-a-restarted-warden-out.md)
+- [A slow server held up a repair](bug-slow-host-held-up-a-repair.md)
+- [One slow server held up a stream's repair](bug-slow-server-holds-up-a-streams-repair.md)
+- [A deeply linked value ended Spark's JVM](bug-spark-digest-overflowed-the-stack.md)
+- [A lost server made Spark lose and repeat rows](bug-spark-mixed-two-runs-of-a-map-task.md)
+- [An offset skipped the wrong rows in a full pool](bug-spark-offset-skipped-the-wrong-rows.md)
+- [A node's start deleted a user's file](bug-start-deleted-a-users-file.md)
+- [A stranger kept a distant client from the wardens](bug-stranger-kept-a-client-from-the-wardens.md)
+- [An upgrade of format 11 gave jobs no time to return](bug-upgrade-gave-no-grace.md)
+- [`upgrade --lost` left a group silently empty](bug-upgrade-hid-a-lost-group.md)
+- [An upgraded parcel table never grew](bug-upgraded-table-never-grew.md)
+- [A member that woke up unseen lost its group](bug-woken-member-lost-its-group.md)
 
 ## Bugs of mechanisms that are gone
 
@@ -758,3 +821,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [the-29-known-issues.md](runs/the-29-known-issues.md) | What became of each known issue of 325c1a76 |
 | [second-reading-of-the-final-changes.md](runs/second-reading-of-the-final-changes.md) | Three failures of CI, and a review of the fault tests that changed after 24c1a698 |
 | [after-the-first-fixes.md](runs/after-the-first-fixes.md) | What the fixes since e47feb22 cost, and what a history check still found |
+| [second-reading-for-format-12.md](runs/second-reading-for-format-12.md) | A review of the fault tests that changed with format 12 |

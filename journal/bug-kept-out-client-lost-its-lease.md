@@ -18,7 +18,7 @@ same bytes, so any rate above zero evicts both. A second mechanism, `Doubt`, too
 
 **Cost.** A dead client's pages wait for as long as the trouble lasts. `doctor` takes up to 1 s longer just after a node's start.
 
-**What is left.** A session of over 1 s counts in full unless the client has published its distance.
+**What is left.** A session of over 1 s counts in full unless the client has published its distance. An independent test found that `evict` and `doctor` give up after 1 s at a node that is out of files, whose turns come every 10 s. So there the only way out is more files.
 
 **Tests.** `lone_warden_in_a_crash_loop` in the simulator's corners keeps a holder out for 129 s, and `kept_out` checks what `doctor` asks. The planted bugs
 `brief-sessions-add-up` and `long-queue-evicts` are the old rates. Three scripts demanded a reclaim during endless restarts, which is the loss itself. Two now demand

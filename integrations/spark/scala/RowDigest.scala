@@ -50,7 +50,7 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _]) {
     case _ if opaque(value.getClass) => 0
     case _ =>
       try hashOfBytes(serializer.serialize(value))
-      catch { case NonFatal(_) => opaque += value.getClass; 0 }
+      catch { case NonFatal(_) | _: StackOverflowError => opaque += value.getClass; 0 }
   }
 }
 

@@ -26,6 +26,8 @@ pub(super) const COUNT: u64 = 10;
 
 const LONG_LEASE: Duration = Duration::from_secs(1_000);
 
+scene!("leases/short-lives", 0..4, |seed, traced| run(17, seed, traced));
+
 pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
     // The checker excuses more than these scripts do, so they make their own demands.
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 1_024, 2, 2, 128) };
@@ -52,6 +54,7 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         11 => death_before_restarts(world, ms(0), ms(800)).await,
         12 => reclaimers_die_in_a_row(world).await,
         13 => death_under_a_long_lease(world).await,
+        17 => death_before_short_lives(world).await,
         14 | 16 => givers_die_in_mid_commit(world).await,
         _ => givers_die_together(world).await,
     })
@@ -126,6 +129,19 @@ async fn death_before_restarts(world: &Rc<World>, round_trip: Duration, up: Dura
     inject(world, Kind::Crash, 0, &start_distant_holder(world, round_trip).await.process);
     faults::crash_loop(world, up, ms(100), ms(60_000));
     expect_recovery(world, LEASE + ms(5_000)).await;
+}
+
+/// The node's lives are just long enough to count, and no tally lands. So one warden's own count must add up.
+async fn death_before_short_lives(world: &Rc<World>) {
+    fleet::start_warden(world);
+    inject(world, Kind::Crash, 0, &start_holder(world).await.process);
+    let (node, seats) = (&world.node, world.node.layout.geometry.seats as u16);
+    for _ in 0..4 {
+        node.restart(world.now(), ms(100));
+        (0..seats).for_each(|seat| node.set_word(node.layout.tally(seat), 0));
+        world.sleep(ms(1_550)).await;
+    }
+    expect_recovery(world, ms(1)).await;
 }
 
 /// A warden comes to suspect a dead client, and dies. None of its tallies has landed.

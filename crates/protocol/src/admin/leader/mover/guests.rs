@@ -138,7 +138,7 @@ impl Mover<'_> {
                 {
                     self.carry(porter, (kind, share), &mut jobs, all).await?;
                 }
-                if !all.guests.borrow().is_empty() || planted!("refusals-use-up-the-round") {
+                if !all.guests.borrow().is_empty() {
                     all.began.update(|began| began.or(Some(taken_at)));
                 }
                 host.refused.extend((jobs.len() == before).then_some(kind.group));
