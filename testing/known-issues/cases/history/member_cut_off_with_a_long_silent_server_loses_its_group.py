@@ -1,8 +1,7 @@
 """Promise: docs/parcels.md, a member "that may be renewing on a silent server, behind a cut, is present too".
 
 Server 0 is cut off. A job joins and runs for 15 s. The cut then widens to the job's machine, which reaches server 0 again, takes
-a seat and holds pages there. Its group ends, and all 20 confirmed pairs are Gone. This is the half of the README's known issue
-("or that server's long silence") that 41d90aee does not fix.
+a seat and holds pages there. Its group ends, and all 20 confirmed pairs are Gone.
 
 Cause: presence.rs, `may_sit_on`: a member that ran for over CUT_SPREAD after a server fell silent is never hidden by it.
 --control cuts both off at the same time.

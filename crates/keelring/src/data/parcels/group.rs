@@ -255,15 +255,7 @@ impl Group {
             Some(sums) => (sums, until),
             None => {
                 let left = until - clock::now();
-                let sums = read_sums(shared, &copies[0], len, left)?;
-                (
-                    sums,
-                    if keelring_protocol::planted!("sums-use-up-a-seals-deadline") {
-                        until
-                    } else {
-                        clock::now() + left
-                    },
-                )
+                (read_sums(shared, &copies[0], len, left)?, clock::now() + left)
             }
         };
         let handles = |pages: Vec<Page>| pages.into_iter().map(Page::into_handle).collect();
@@ -409,7 +401,13 @@ fn zero_unwritten(shared: &Shared, pages: &[Page], len: u64, until: Instant) -> 
 /// may take so long.
 fn read_sums(shared: &Shared, pages: &[Page], len: u64, patience: Duration) -> Result<Vec<u32>> {
     let (mut sums, mut bytes) = (Vec::with_capacity(pages.len()), Vec::new());
+    let until = clock::now() + patience;
     for pages in pages.chunks(SUMMED_AT_ONCE) {
+        let patience = if keelring_protocol::planted!("sums-use-up-a-seals-deadline") {
+            until - clock::now()
+        } else {
+            patience
+        };
         bytes.resize((len as usize - sums.len() * PAGE_SIZE).min(pages.len() * PAGE_SIZE), 0);
         let mut plan = TransferPlan::new(Direction::Read, patience);
         for (page, into) in pages.iter().zip(bytes.chunks_mut(PAGE_SIZE)) {
