@@ -822,3 +822,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [second-reading-of-the-final-changes.md](runs/second-reading-of-the-final-changes.md) | Three failures of CI, and a review of the fault tests that changed after 24c1a698 |
 | [after-the-first-fixes.md](runs/after-the-first-fixes.md) | What the fixes since e47feb22 cost, and what a history check still found |
 | [second-reading-for-format-12.md](runs/second-reading-for-format-12.md) | A review of the fault tests that changed with format 12 |
+| [after-format-12.md](runs/after-format-12.md) | A history check after the change to format 12, and what its fixes cost |
