@@ -6,3 +6,22 @@ No scenario showed a wrong byte or a page with two holders. Three had findings, 
 - Under churn, two puts of two copies with a deadline of 1 s called the pool full.
 - Among repeated losses, one read of a pair gave `Unreachable`.
 - With a lone warden, a list twice showed a large parcel that a read had called `Gone`.
+
+## A planted bug that was caught only sometimes
+
+`a_draining_server_keeps_its_copy_while_the_other_is_repaired` caught `drain-stops-a-streams-repair` in one full check, and passed with it in the next. The cause is not known.
+That planted bug is gone, and the test is unchanged. To bring it back, make `fit_among` refuse a draining server during a repair too.
+
+## Cost
+
+e47feb22 and d2bb3f7f ran `keelring-lab parcels --copies` in turn, three times each, on a virtual EPYC with 32 cores. These are medians in ms, for one copy unless stated.
+The likely cause is [the checksums](../bug-damaged-parcels-were-read.md), with their smaller parts.
+
+| | e47feb22 | d2bb3f7f |
+|---|---|---|
+| Put of 8 MiB | 4.4, 5.8, 4.9 | 6.9, 5.8, 8.1 |
+| Read of 8 MiB | 5.2, 5.4, 5.4 | 6.0, 5.9, 6.0 |
+| Put of 64 MiB | 22.1, 23.0, 22.2 | 31.5, 27.7, 28.7 |
+| Put of 64 MiB, two copies | 27.9, 29.8, 29.7 | 39.0, 38.4, 40.2 |
+| Read of 64 MiB | 17.6, 20.4, 19.3 | 27.7, 22.6, 24.7 |
+| Free of 64 MiB | 2.9, 2.9, 3.2 | 5.2, 4.4, 5.0 |

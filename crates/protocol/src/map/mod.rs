@@ -36,6 +36,7 @@ mod store;
 mod superseded;
 mod teams;
 mod toll;
+mod tolling;
 mod view;
 
 pub use command::{Command, Order};

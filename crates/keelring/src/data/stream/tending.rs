@@ -116,8 +116,7 @@ impl Body {
         let home = self.target.home_for_all();
         for replica in replicas {
             let is_fit = |server: ServerId| {
-                (pass.goal == Goal::Repair && !planted!("drain-stops-a-streams-repair")
-                    || !sites.is_draining(server))
+                (pass.goal == Goal::Repair || !sites.is_draining(server))
                     && (!pass.failed.contains(server.get()) || self.target.options.one_server)
                     && home.is_none_or(|home| home == server)
                     && kept.iter().all(|other| sites.are_apart(server, other.server()))
