@@ -35,7 +35,7 @@ pub struct Shelf {
     /// The parcels that have the bytes of its index. Without any, no part has moved. If the index lies in
     /// only one rack, older ones follow, the latest first. They lead to the parts in the other racks.
     pub index: Vec<IndexCopy>,
-    /// How many buckets the index has.
+    /// How many buckets the index has. Zero says that it is lost, and knew of no part that the next copies lack.
     pub buckets: u32,
     /// Whether the wardens are changing the index. A part that is missing then proves nothing.
     pub is_moving: bool,
@@ -64,6 +64,11 @@ impl Shelf {
     /// The copies of the present index.
     pub fn latest(&self) -> &[IndexCopy] {
         self.index.chunk_by(|one, other| one.nonce == other.nonce).next().unwrap_or_default()
+    }
+
+    /// The copies of the index that leads to every part, and then those of each older one.
+    pub(crate) fn usable(&self) -> impl Iterator<Item = &[IndexCopy]> {
+        self.index.chunk_by(|one, other| one.nonce == other.nonce).skip((self.buckets == 0).into())
     }
 
     /// What must stay in the map when the index goes.

@@ -101,8 +101,7 @@ impl<'a, R: Remote> Lookup<'a, R> {
         let mut all_strays = Strays::new();
         for (number, mut copies) in by_shelf {
             let names = Vec::from_iter(copies.iter().map(|it| it.name));
-            let stored = &self.shelves[&number.into()].index;
-            for stored in stored.chunk_by(|one, other| one.nonce == other.nonce) {
+            for stored in self.shelves[&number.into()].usable() {
                 match look_up(self.remote, (number, stored), &names, self.silent).await? {
                     Ok((index, strays)) => {
                         for copy in &mut copies {
