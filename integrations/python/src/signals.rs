@@ -51,7 +51,7 @@ pub fn unless_signalled<T>(py: Python<'_>, result: T) -> PyResult<T> {
     py.check_signals().map(|()| result)
 }
 
-/// Runs a call that sets how far it has moved a file's position, and then appends that to `moved`. The
+/// Runs a call that sets how far it has moved a file's position, and then puts that in `moved[0]`. The
 /// call's result cannot say so, because a handler's exception may replace it, even after the call has returned.
 pub fn noting<T>(
     moved: &Bound<'_, PyList>,
@@ -59,7 +59,7 @@ pub fn noting<T>(
 ) -> PyResult<T> {
     let mut len = 0;
     let outcome = call(&mut len);
-    moved.append(len).and(outcome)
+    moved.set_item(0, len).and(outcome)
 }
 
 fn should_end() -> bool {

@@ -8,7 +8,7 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import SimpleNamespace
 from typing import Any
 
@@ -196,14 +196,16 @@ class SignalAtTheEnd:
     def __init__(self, native: Any) -> None:
         self.native = native
 
+    def end(self, native: Callable[[], Any]) -> Any:
+        before = signal.signal(signal.SIGINT, signal.default_int_handler)
+        try:
+            return list(map(operator.call, [native, _thread.interrupt_main]))
+        finally:
+            signal.signal(signal.SIGINT, before)
+
     def __getattr__(self, name: str) -> Callable[..., Any]:
         def call(*arguments: Any) -> Any:
-            native = functools.partial(getattr(self.native, name), *arguments)
-            before = signal.signal(signal.SIGINT, signal.default_int_handler)
-            try:
-                return list(map(operator.call, [native, _thread.interrupt_main]))
-            finally:
-                signal.signal(signal.SIGINT, before)
+            return self.end(functools.partial(getattr(self.native, name), *arguments))
 
         return getattr(self.native, name) if name in ("seek", "tell", "close") else call
 
@@ -226,6 +228,47 @@ def test_ctrl_c_at_the_end_of_a_write_tells_of_its_success(job: SimpleNamespace)
         with pytest.raises(KeyboardInterrupt, match="has appended") as raised:
             file.write(DATA)
         assert vars(raised.value)["written"] == file.tell() == len(DATA)
+
+
+class TwoSignalsAtTheEnd(SignalAtTheEnd):
+    """The second signal's handler raises at its first chance, if that is inside the package."""
+
+    SIGNALS = signal.SIGUSR1, signal.SIGUSR2
+
+    def end(self, native: Callable[[], Any]) -> Any:
+        signals = [functools.partial(_thread.interrupt_main, it) for it in self.SIGNALS]
+        return list(map(operator.call, [native, *signals]))
+
+
+@pytest.fixture
+def two_handlers() -> Iterator[None]:
+    def handler(number: int, frame: Any) -> None:
+        if number == signal.SIGUSR1 or frame.f_globals["__name__"].startswith("keelring"):
+            raise KeyboardInterrupt
+
+    before = {it: signal.signal(it, handler) for it in TwoSignalsAtTheEnd.SIGNALS}
+    yield
+    for number, earlier in before.items():
+        signal.signal(number, earlier)
+
+
+@pytest.mark.usefixtures("two_handlers")
+@pytest.mark.parametrize("name", ["read", "readinto", "readline", "readlines"])
+def test_a_second_signal_keeps_the_position_too(job: SimpleNamespace, name: str) -> None:
+    reader = job.stream.reader()
+    reader._native = TwoSignalsAtTheEnd(reader._native)
+    with pytest.raises(KeyboardInterrupt):
+        getattr(reader, name)(job.buffer if name == "readinto" else 1 << 20)
+    assert reader.tell() == 0
+
+
+@pytest.mark.usefixtures("two_handlers")
+def test_a_second_signal_does_not_hide_a_write(job: SimpleNamespace) -> None:
+    for file in job.client.stream(), job.group.writer():
+        file._appender = TwoSignalsAtTheEnd(file._appender)
+        with pytest.raises(KeyboardInterrupt) as raised:
+            file.write(DATA)
+        assert vars(raised.value).get("written") == file.tell() == len(DATA)
 
 
 def test_a_stream_keeps_the_chunks_that_were_in_flight(processes, job):

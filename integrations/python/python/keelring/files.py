@@ -1,8 +1,11 @@
-"""Streams and parcels as binary file objects, for `pickle`, NumPy, Arrow and the like."""
+"""Streams and parcels as binary file objects, for `pickle`, NumPy, Arrow and the like.
+
+A signal's handler can raise as any Python function begins, and after any native one returns. So the
+`except` blocks here call nothing before their work is done, or a second signal would skip it.
+"""
 
 from __future__ import annotations
 
-import contextlib
 import io
 from typing import TYPE_CHECKING, TypeVar
 
@@ -16,6 +19,8 @@ if TYPE_CHECKING:
 
 _Argument = TypeVar("_Argument")
 _Result = TypeVar("_Result")
+
+_APPENDED = "The write has appended its bytes. Do not repeat it."
 
 
 class _Writer(io.BufferedIOBase):
@@ -33,15 +38,15 @@ class _Writer(io.BufferedIOBase):
 
     def write(self, data: _Buffer, /) -> int:
         """Appends all the bytes of a contiguous buffer, and returns how many there were."""
-        moved: list[int] = []
+        moved = [0]
         try:
             return self._appender.write(data, moved)
         except BaseException as error:
-            vars(error)["written"] = written = sum(moved)
-            if written:
-                # A handler's exception may refuse a note, and is raised all the same.
-                with contextlib.suppress(AttributeError):
-                    error.add_note(f"The write has appended its {written} bytes. Do not repeat it.")
+            attributes = error.__dict__
+            attributes["written"] = moved[0]
+            if moved[0]:
+                notes = {"__notes__": [], **attributes}["__notes__"]
+                attributes["__notes__"] = [*notes, _APPENDED]
             raise
 
     def writelines(self, lines: Iterable[_Buffer], /) -> None:
@@ -134,14 +139,15 @@ class Reader(io.BufferedIOBase):
 
     def _whole(self, read: Callable[[_Argument, list[int]], _Result], what: _Argument) -> _Result:
         """Undoes a read whose result is lost, as when a signal's handler raises just after it."""
-        moved: list[int] = []
+        moved = [0]
         try:
             return read(what, moved)
         except BaseException:
-            if any(moved):
-                # The handler may have closed the file.
-                with contextlib.suppress(ClosedError):
-                    self._native.seek(-sum(moved), io.SEEK_CUR)
+            try:
+                if moved[0]:
+                    self._native.seek(-moved[0], io.SEEK_CUR)
+            except ClosedError:
+                pass  # The handler has closed the file.
             raise
 
     def readable(self) -> bool:
@@ -159,6 +165,9 @@ class Reader(io.BufferedIOBase):
     def readinto(self, buffer: _Buffer, /) -> int:
         return self._whole(self._native.readinto, buffer)
 
+    # The inherited method is native, so a handler could raise after it, and lose its bytes.
+    readinto1 = readinto
+
     def readline(self, size: int | None = -1, /) -> bytes:
         return self._whole(self._native.readline, -1 if size is None else size)
 
@@ -167,7 +176,7 @@ class Reader(io.BufferedIOBase):
         try:
             return super().readlines(hint)
         except BaseException:
-            self.seek(start)
+            self._native.seek(start, io.SEEK_SET)
             raise
 
     def peek(self, size: int = 0, /) -> bytes:
