@@ -6,4 +6,6 @@
 
 **Cause.** The digest serializes each value before it is combined, and did not catch a `StackOverflowError`.
 
-**Fix.** Such a class counts only by its rows' keys, as one that cannot be serialized does. No test in CI shows this yet.
+**Fix.** Such a class counts only by its rows' keys, as one that cannot be serialized does.
+
+**Test.** `scripts/spark check reruns`.

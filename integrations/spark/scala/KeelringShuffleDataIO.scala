@@ -80,6 +80,8 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
   override def initializeApplication(): java.util.Map[String, String] = {
     env.rpcEnv.setupEndpoint(Driver.Name, new Endpoint(env.rpcEnv))
     pool.regularly {
+      // A task that prefers an invented host waits for a later offer, which Spark's local mode never makes by itself.
+      SparkContext.getActive.filter(_.isLocal).foreach(_.schedulerBackend.reviveOffers())
       // A task may outlive its shuffle, and so begin a new record of it.
       reruns --= reruns.keys.filterNot(tracker.containsShuffle)
       if (dropped.nonEmpty) sweep()
@@ -154,7 +156,9 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
       case (Driver.Summed, shuffle: Int, map: Int, partitions: Int, sum: Long) =>
         val record = rerunsOf(shuffle)
         if (record.admitsAsSame(map, sum)) context.reply(true)
-        else tasks.betweenEvents(context.reply(record.admitsAsOther(map, partitions, tracker.getEpoch, tasks.isInJob)))
+        else tasks.betweenEvents {
+          context.reply(!tasks.isCached(shuffle) && record.admitsAsOther(map, partitions, tracker.getEpoch, tasks.isInJob))
+        }
       case (Driver.Reads, shuffle: Int, task: Long, stage: Int, maps: Range, partitions: Range) =>
         context.reply(tasks.origin(task).exists { case (epoch, endsJob) =>
           rerunsOf(shuffle).grants(task, epoch, Claim(stage, endsJob, maps, partitions))

@@ -2,11 +2,12 @@
 
 import random
 import tempfile
+import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from harness import Application, Pool, application, finished_maps
-from pyspark import RDD
+from pyspark import RDD, TaskContext
 from row_checks import sql_on, wait_until_used
 from scenario import BRIEF, KEEP_SHUFFLES, say
 
@@ -85,6 +86,55 @@ def reruns() -> None:
         assert found == (100, 19_900), found
         say("an offset skips the first rows, although the last ones went to a file")
 
+        assert app.sc._jvm.Deep.sumOfLengths(app.sc._jsc, 50_000) == 100_000
+        say("values that are combined first may be too deep to serialize")
+
+
+def evict_first(app: Application, rows: RDD) -> None:
+    """Py4J cannot call `SparkEnv`, whose methods name classes that PySpark lacks."""
+    spark = app.sc._jvm.org.apache.spark
+    field = spark.SparkEnv._java_lang_class.getDeclaredField("blockManager")
+    field.setAccessible(True)
+    field.get(app.sc._jsc.sc().env()).removeBlock(spark.storage.RDDBlockId(rows.id(), 0), True)
+
+
+def caches() -> None:
+    def fails_once(rows: Iterator[int]) -> list[int]:
+        found = list(rows)
+        if TaskContext.get().attemptNumber() == 0:
+            raise OSError("a passing error")
+        return found
+
+    with Pool(64, servers=1) as pool, sql_on(pool, "local[1,4]", KEEP_SHUFFLES) as app:
+        pool.start()
+        wait_until_used(app)
+        partly = placements(app)["fixed pairs"].cache()
+        app.sc.runJob(partly, list, [0])
+        patience = threading.Timer(120, app.sc.cancelAllJobs)
+        patience.start()
+        assert sorted(partly.collect()) == ALL
+        patience.cancel()
+        say("in local mode, a job on partly cached rows ends")
+
+        retried, evicted, unread = (placements(app)["random pairs"] for _ in range(3))
+        unread.count()
+        fixed = placements(app)["fixed pairs"]
+        for rows in retried, fixed:
+            app.sc.runJob(rows.cache(), fails_once, [0])
+        evicted.cache().count()
+        evict_first(app, evicted)
+        wipe(app, pool)
+        for name, rows in {"retried": retried, "evicted": evicted}.items():
+            try:
+                found = rows.collect()
+            except Exception as error:
+                assert REFUSAL in str(error), (name, error)
+            else:
+                raise AssertionError(f"{name}: {len(set(found))} ids in {len(found)} rows")
+        say("cached partitions are never mixed with those of an unlike run")
+        assert sorted(fixed.collect()) == sorted(unread.cache().collect()) == ALL
+        say("a like run fills a cache up, and so does any run if the cache is empty")
+
 
 def answers(app: Application, fault: Callable[[], None]) -> Iterator[list[Any]]:
     """The source grows between two rounds. The fault strikes readers that have only begun."""
@@ -120,4 +170,4 @@ def differential() -> None:
         say(f"with {codec}, {len(right)} answers around a lost server are plain Spark's")
 
 
-SCENARIOS = [reruns, differential]
+SCENARIOS = [reruns, caches, differential]
