@@ -18,7 +18,7 @@ use keelring::{Client, Error, LeaseId, PAGE_SIZE, Page, ReadRange, WriteRange};
 const STRIPE_LEN: usize = 1 << 20;
 /// The deadline of one attempt at a grab or a transfer. A stop may wait so long.
 const ATTEMPT: Duration = Duration::from_secs(5);
-/// How long a call waits before there are files to lose. A start holds up its neighbours' mounts.
+/// How long a call waits before there are files to lose.
 const START_WAIT_MAX: Duration = Duration::from_secs(20);
 
 /// The pages of a stripe's blocks. It is empty if no block has a page.

@@ -4,6 +4,7 @@
 
 mod blocks;
 mod image;
+mod lock;
 mod mounts;
 
 use std::fs::File;
@@ -80,7 +81,6 @@ pub fn run(args: Args) -> Result<()> {
         watch(&blocks, root)
     });
     let served = blocks.failure().map_or(served, |why| Err(anyhow!("the files were lost: {why}")));
-    // The unmount waits for a neighbour's start, which may be waiting for our pages.
     blocks.stop();
     blocks.close();
     served.and(point.unmount())

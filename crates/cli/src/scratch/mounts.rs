@@ -9,18 +9,17 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::mount::MsFlags;
-use rustix::fs::{FlockOperation, XattrFlags, fcntl_lock, getxattr, setxattr};
+use rustix::fs::{Mode, OFlags, XattrFlags, getxattr, setxattr};
 use rustix::io::Errno;
-use rustix::process::{FlockType, fcntl_getlk};
+
+use super::lock::Lock;
 
 const NEEDS: &str = "a scratch directory needs root, FUSE and loop devices; \
     use sudo, or a privileged container";
 const FUSE_TYPE: &str = "fuse.keelring-scratch";
-const TURN_WAIT_MAX: Duration = Duration::from_secs(60);
 
 /// There is no journal, since nothing outlives a crash. There are no extents, because an extent whose
 /// writeback has failed stays marked as unwritten, and ext4 may then read it as zeros without asking us.
@@ -48,10 +47,10 @@ pub struct MountPoint {
     /// The directory beneath the mounts.
     beneath: Metadata,
     acls: Acls,
-    /// Locked while we mount and unmount, which keeps other starts away.
-    turn: File,
+    /// Locked while we mount and unmount, which keeps other starts on this directory away.
+    turn: Lock,
     /// The root of the ext4, whose lock says that it is being served.
-    root: Option<File>,
+    root: Option<Lock>,
 }
 
 impl MountPoint {
@@ -60,11 +59,10 @@ impl MountPoint {
         let name = directory.display();
         let unusable = || format!("cannot use {name} as a directory");
         let path = PathBuf::from_iter(directory).canonicalize().with_context(unusable)?;
-        let parent = path.parent().with_context(unusable)?;
-        let turn = File::open(parent).with_context(unusable)?;
-        take_turn(&turn)?;
+        let turn = Lock::in_parent(&path).with_context(unusable)?;
+        turn.wait()?;
         if !our_mounts(&path)?.is_empty() {
-            let is_served = File::open(&path).is_ok_and(|root| is_taken(&root));
+            let is_served = Lock::on(&path).is_ok_and(|root| !root.take());
             ensure!(!is_served, "another `keelring scratch` serves {name}; stop that first");
             unmount(&path)?;
         }
@@ -104,17 +102,18 @@ impl MountPoint {
         call("losetup --direct-io=on", &[device])?;
         call("rmdir", &[path.join("lost+found")])?;
         set_permissions(path, self.beneath.mode(), &self.acls)?;
-        let root = File::open(path)?;
-        ensure!(!is_taken(&root), "cannot lock the new mount");
-        unlock(&self.turn);
-        Ok(self.root.insert(root))
+        let root = Lock::on(path)?;
+        ensure!(root.take(), "cannot lock the new mount");
+        self.turn.release();
+        Ok(&self.root.insert(root).directory)
     }
 
     /// Removes our mounts, which somebody may have removed already, or moved by renaming a parent.
     pub fn unmount(self) -> Result<()> {
-        take_turn(&self.turn)?;
+        self.turn.wait()?;
         let place = |root: File| fs::read_link(format!("/proc/self/fd/{}", root.as_raw_fd())).ok();
-        for path in self.root.and_then(place).into_iter().chain([self.path]) {
+        for path in self.root.and_then(|root| place(root.directory)).into_iter().chain([self.path])
+        {
             if our_mounts(&path)?.first() == Some(&self.image) {
                 unmount(&path)?;
             }
@@ -159,27 +158,6 @@ pub fn shut_down(root: &File) -> Result<()> {
         .context("cannot shut the file system down")
 }
 
-fn take_turn(parent: &File) -> Result<()> {
-    let began = Instant::now();
-    while is_taken(parent) {
-        ensure!(began.elapsed() < TURN_WAIT_MAX, "a process keeps the directory's parent locked");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-    Ok(())
-}
-
-/// Takes a directory's lock, unless another process has it. Programs `flock` directories, so this is a
-/// record lock. On a directory that can only be shared, and whoever then sees another holder lets go.
-fn is_taken(directory: &File) -> bool {
-    _ = fcntl_lock(directory, FlockOperation::NonBlockingLockShared);
-    let other = fcntl_getlk(directory, &FlockType::WriteLock.into()).ok().flatten();
-    other.inspect(|_| unlock(directory)).is_some()
-}
-
-fn unlock(directory: &File) {
-    _ = fcntl_lock(directory, FlockOperation::NonBlockingUnlock);
-}
-
 /// A file that is still open keeps its loop device until it is closed.
 fn unmount(path: &Path) -> Result<()> {
     let line = "umount --lazy --no-canonicalize --internal-only";
@@ -188,22 +166,43 @@ fn unmount(path: &Path) -> Result<()> {
 
 /// The sources of our FUSE mount on `path` and of the ext4 over it, as far as those exist.
 fn our_mounts(path: &Path) -> Result<Vec<String>> {
-    let escape = |text: String, it: char| text.replace(it, &format!("\\{:03o}", it as u8));
-    let wanted = ['\\', ' ', '\t', '\n'].into_iter().fold(path.display().to_string(), escape);
-    let table = fs::read("/proc/self/mounts")?;
-    let table = String::from_utf8_lossy(&table);
-    let on_path = table.lines().filter_map(|line| match Vec::from_iter(line.split(' '))[..] {
-        [source, target, kind, ..] if target == wanted => Some((source, kind)),
-        _ => None,
-    });
-    let stack: Vec<_> = on_path.skip_while(|&(_, kind)| kind != FUSE_TYPE).collect();
-    let is_ours = match stack[..] {
+    let stack = mounts_on(path).context("cannot read the mounts in /proc")?;
+    let stack: Vec<_> = stack.into_iter().skip_while(|mount| mount.kind != FUSE_TYPE).collect();
+    let is_ours = match &stack[..] {
         [] | [_] => true,
-        [_, (source, "ext4")] => source.starts_with("/dev/loop"),
+        [_, top] => top.kind == "ext4" && top.source.starts_with("/dev/loop"),
         _ => false,
     };
     ensure!(is_ours, "something else is mounted over {}; unmount that first", path.display());
-    Ok(stack.into_iter().map(|(source, _)| source.into()).collect())
+    Ok(stack.into_iter().map(|mount| mount.source).collect())
+}
+
+struct Mount {
+    kind: String,
+    source: String,
+}
+
+/// The stack that `path` leads to, from the bottom up. The table may have more mounts with that path: those
+/// that a mount above hides, and the kernel's copies beneath a directory that is bound onto itself.
+fn mounts_on(path: &Path) -> Result<Vec<Mount>> {
+    let top = match rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
+        Err(Errno::NOENT) => return Ok(Vec::new()),
+        top => top?,
+    };
+    let about = fs::read_to_string(format!("/proc/self/fdinfo/{}", top.as_raw_fd()))?;
+    let mut next = about.lines().find_map(|line| line.strip_prefix("mnt_id:")).map(str::trim);
+    let escape = |text: String, it: char| text.replace(it, &format!("\\{:03o}", it as u8));
+    let wanted = ['\\', ' ', '\t', '\n'].into_iter().fold(path.display().to_string(), escape);
+    let table = fs::read("/proc/self/mountinfo")?;
+    let (table, mut stack) = (String::from_utf8_lossy(&table), Vec::new());
+    while let Some(line) = table.lines().find(|line| line.split(' ').next() == next)
+        && let [_, parent, _, _, target, .., kind, source, _] = Vec::from_iter(line.split(' '))[..]
+        && target == wanted
+    {
+        stack.insert(0, Mount { kind: kind.into(), source: source.into() });
+        next = Some(parent);
+    }
+    Ok(stack)
 }
 
 /// Runs a command line, with `paths` as its last arguments.

@@ -6,7 +6,7 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -67,8 +67,7 @@ impl Site {
     }
 
     fn mounts(&self) -> usize {
-        let table = fs::read_to_string("/proc/self/mounts").unwrap();
-        table.matches(self.directory.to_str().unwrap()).count()
+        mounts_on(&self.directory)
     }
 
     /// Stops the command, which must leave nothing behind. Gives its exit code.
@@ -79,6 +78,11 @@ impl Site {
         self.await_free(|free| free == ALL_PAGES);
         status.code()
     }
+}
+
+fn mounts_on(directory: &Path) -> usize {
+    let table = fs::read_to_string("/proc/self/mounts").unwrap();
+    table.matches(directory.to_str().unwrap()).count()
 }
 
 /// Runs the calling test again in a process that has a mount namespace of its own.
@@ -459,5 +463,45 @@ fn a_start_that_waits_for_pages_does_not_keep_their_holder_from_stopping() {
             assert!(eventually(|| first.exited()).success());
             assert!(second.first_line().unwrap().contains("holds up to"));
         });
+    });
+}
+
+#[test]
+fn a_start_that_hangs_does_not_hold_up_a_neighbours_stop() {
+    with_mounts(|site| {
+        let (mut first, file) = (site.start(), site.create("large"));
+        let neighbour = site.directory.with_file_name("neighbour");
+        fs::create_dir(&neighbour).unwrap();
+        let line = format!("scratch {} --size 1GiB", neighbour.display());
+        std::thread::scope(|threads| {
+            threads.spawn(|| file.write_all_at(&rows(0, 40 * MIB), 0).and(evict(&file)));
+            site.await_free(|free| free == 0);
+            let mut second = Process::spawn(command(&site.cluster.pool_file(), &line)).unwrap();
+            eventually(|| (mounts_on(&neighbour) > 0).then_some(()));
+            kill_process(Pid::from_child(second.child()), Signal::STOP).unwrap();
+            kill_process(Pid::from_child(first.child()), Signal::TERM).unwrap();
+            assert!(eventually(|| first.exited()).success());
+            assert_eq!(site.mounts(), 0);
+        });
+    });
+}
+
+#[test]
+fn a_directory_beneath_one_that_is_bound_onto_itself_is_mounted_and_cleared() {
+    with_mounts(|mut site| {
+        let mount = |options: &str, paths: &[&Path]| {
+            let mut mount = Command::new("mount");
+            assert!(mount.args(options.split(' ')).args(paths).status().unwrap().success());
+        };
+        mount("--make-shared -t tmpfs none", &[&site.directory]);
+        let bound = site.directory.join("tmp");
+        site.directory = bound.join("spill");
+        fs::create_dir_all(&site.directory).unwrap();
+        mount("--bind", &[&bound, &bound]);
+        drop(site.start());
+        assert_eq!(site.mounts(), 4, "the kernel repeats each of the killed command's mounts");
+        let scratch = site.start();
+        site.store("run", &rows(0, MIB));
+        assert_eq!(site.stop(scratch), Some(0));
     });
 }
