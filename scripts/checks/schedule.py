@@ -14,7 +14,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
 
-from . import ROOT
+from . import ROOT, skips
 from .affinity import confine
 
 # A job that takes this long could end last, so it does not yield to all others.
@@ -136,10 +136,15 @@ class Schedule:
         if job.parts and status == 0 and (words := Path(f"{self.log(job)}.parts").read_text().split()):
             return self.split(job, words)
         verdict, seconds = "FAILED" if status or job.parts else "passed", self.now() - began
+        said = self.log(job).read_text(errors="replace")
+        if verdict == "passed" and skips.MARK in said:
+            refusal = skips.what_is_refused()
+            verdict = "FAILED" if refusal is None else "skipped"
+            said += f"Tests were skipped, and this machine refuses: {'nothing' if refusal is None else refusal}\n"
         self.results[job.name] = Result(began, job.name, verdict, seconds, usage.ru_utime + usage.ru_stime, len(own))
         cost = f"{seconds:.0f} s, with {self.results[job.name].processor_s:.0f} s of processor time"
-        print(f"{self.log(job).read_text(errors='replace')}== {job.name} {verdict} in {cost}", flush=True)
-        if verdict != "passed":
+        print(f"{said}== {job.name} {verdict} in {cost}", flush=True)
+        if verdict == "FAILED":
             self.skip_followers(job)
 
     def split(self, job: Job, words: list[str]) -> None:

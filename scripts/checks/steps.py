@@ -16,7 +16,7 @@ COMMAND_AND_LIBRARY = '"$TARGET/ci/keelring" "$TARGET/ci/deps/libkeelring_ffi.so
 DATAFUSION = "--manifest-path=integrations/datafusion/Cargo.toml"
 RELEASED = 'KEELRING_BIN="$TARGET/release/keelring"'
 SPARK = f"{RELEASED} scripts/spark --no-build check"
-PYTEST = ". target/python/venv/bin/activate; cd integrations/python; pytest --quiet -p no:cacheprovider"
+PYTEST = ". target/python/venv/bin/activate; cd integrations/python; pytest --quiet -rfEs -p no:cacheprovider"
 
 BUILDS = [
     # The tests would fetch these themselves, but then a download would compete with their deadlines.

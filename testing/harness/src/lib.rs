@@ -21,3 +21,9 @@ pub use warden::Warden;
 
 /// A file for `--ends-with-pod` that makes each start a new pod, so that a deleted region is known to be gone.
 pub const NEW_POD: &str = "/proc/sys/kernel/random/uuid";
+
+/// Tells scripts/test that the machine cannot run the calling test. Rust's test runner would hide `eprintln!`.
+pub fn skip(why: &str) {
+    let note = format!("SKIPPED: {}: {why}\n", std::thread::current().name().unwrap_or("a test"));
+    std::io::Write::write_all(&mut std::io::stderr(), note.as_bytes()).unwrap();
+}

@@ -112,7 +112,7 @@ fn a_pool_file_is_on_the_disk_when_its_command_ends() {
         shell(&["timeout", "60", "unshare", "-m"], script, &file).status().unwrap().success()
     };
     if !succeeds("mkdir before after && mkfs.ext4 -q disk 8M && mount -o loop disk before") {
-        return eprintln!("SKIPPED: this user cannot mount a disk's image");
+        return keelring_harness::skip("this user cannot mount a disk's image");
     }
     assert!(succeeds(
         "mkfs.ext4 -q live 8M && mount -o loop,commit=300 live before && cd before && \
@@ -124,7 +124,9 @@ fn a_pool_file_is_on_the_disk_when_its_command_ends() {
 #[test]
 fn up_chooses_a_size_at_which_every_page_can_be_written() {
     if !allows_private_mounts() {
-        return eprintln!("SKIPPED: this machine allows no private mount for a small file system");
+        return keelring_harness::skip(
+            "this machine allows no private mount for a small file system",
+        );
     }
     let directory = TempDir::new().unwrap();
     let file = directory.path().join("pool.toml");
@@ -140,7 +142,9 @@ fn up_chooses_a_size_at_which_every_page_can_be_written() {
 #[test]
 fn up_fits_a_few_pages_into_a_small_container() {
     if !allows_private_mounts() {
-        return eprintln!("SKIPPED: this machine allows no private mount for a small file system");
+        return keelring_harness::skip(
+            "this machine allows no private mount for a small file system",
+        );
     }
     let directory = TempDir::new().unwrap();
     let file = directory.path().join("pool.toml");
@@ -155,7 +159,9 @@ fn up_fits_a_few_pages_into_a_small_container() {
 #[test]
 fn a_full_file_system_fails_the_write_and_the_node_serves_on() {
     if !allows_private_mounts() {
-        return eprintln!("SKIPPED: this machine allows no private mount for a small file system");
+        return keelring_harness::skip(
+            "this machine allows no private mount for a small file system",
+        );
     }
     let directory = TempDir::new().unwrap();
     let script = "mkdir small && mount -t tmpfs -o size=8m small small && \

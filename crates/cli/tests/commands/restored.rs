@@ -25,7 +25,7 @@ fn in_new_namespace(directory: &TempDir, script: &str) -> Option<String> {
         command
     };
     if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
-        eprintln!("skipped: this user cannot make namespaces");
+        keelring_harness::skip("this user cannot make namespaces");
         return None;
     }
     let file = directory.path().join("pool.toml");
@@ -65,7 +65,7 @@ fn a_kernel_that_removes_idle_segments_still_tells_a_restart_from_a_restore() {
         restart; cat old > r; cat old.witness > r.witness; KEELRING_LOG=error restart";
     let said = in_new_namespace(&TempDir::new().unwrap(), script).unwrap_or_default();
     if said.is_empty() {
-        return eprintln!("skipped: this user cannot set kernel.shm_rmid_forced");
+        return keelring_harness::skip("this user cannot set kernel.shm_rmid_forced");
     }
     let words = Vec::from_iter(said.lines().flat_map(|line| line.split(' ').next()));
     assert_eq!(words, ["listening", "listening", "precious", "listening", "00000000"], "{said}");

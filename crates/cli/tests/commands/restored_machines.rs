@@ -241,7 +241,7 @@ fn a_restored_server_does_not_bring_back_a_group_that_a_command_has_ended() {
 #[test]
 fn a_guest_without_vmclock_serves_a_relayed_client_only_on_its_operators_word() {
     if !Command::new("unshare").args(["-Urm", "true"]).status().is_ok_and(|it| it.success()) {
-        return eprintln!("skipped: this user cannot make namespaces");
+        return keelring_harness::skip("this user cannot make namespaces");
     }
     for (processor, variable, flag, finding) in [
         ("fpu", "", "", "runs on bare metal"),

@@ -3,7 +3,7 @@
 //! Where the machine allows no such mounts, a test checks the command's refusal instead, and says so.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -110,9 +110,7 @@ fn with_mounts(test: fn(Site)) {
     };
     let site = Site::new();
     fails(&site.cluster.pool_file(), &site.line(), refusal);
-    // The test runner would hide `eprintln!`.
-    let note = format!("{name}: cannot mount here, so only this error was checked: {refusal}\n");
-    io::stderr().write_all(note.as_bytes()).unwrap();
+    keelring_harness::skip(&format!("only this error was checked: {refusal}"));
 }
 
 /// Bytes in which no word is zero, or like another.

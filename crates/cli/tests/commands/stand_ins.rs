@@ -212,7 +212,7 @@ fn serve_on_host(site: &Site, server: usize, host: &str, flags: &str) -> Process
 #[test]
 fn a_machine_with_the_same_machine_id_is_another_place() {
     if !allows_private_mounts() {
-        return eprintln!("SKIPPED: this machine allows no namespace for another host name");
+        return keelring_harness::skip("this machine allows no namespace for another host name");
     }
     let site = Site::new("tide", 2, &[], Transport::Tcp, 0).unwrap();
     let (pool, file) = (&site.pool, site.pool_file());
@@ -243,7 +243,7 @@ fn a_machine_with_the_same_machine_id_is_another_place() {
 #[test]
 fn an_original_is_refused_once_the_wardens_have_met_its_copy() {
     if !allows_private_mounts() {
-        return eprintln!("SKIPPED: this machine allows no private IPC namespace");
+        return keelring_harness::skip("this machine allows no private IPC namespace");
     }
     let site = Site::new("tide", 2, &[], Transport::Tcp, 0).unwrap();
     let (pool, file) = (&site.pool, site.pool_file());

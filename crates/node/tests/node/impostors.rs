@@ -232,7 +232,7 @@ fn a_handshake_for_a_removed_machine_opens_no_session_on_its_successor() {
 #[test]
 fn another_users_relay_gets_no_session_and_names_no_node() {
     if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: only root can give a socket to another user");
+        return skip_without_root();
     }
     let told = TcpFixture::with(|config| config.number.set(Some(0)));
     let untold = TcpFixture::start(false);
@@ -247,7 +247,7 @@ fn another_users_relay_gets_no_session_and_names_no_node() {
 #[test]
 fn a_stranger_in_front_of_our_own_tunnel_gets_no_session_and_names_no_node() {
     if !rustix::process::geteuid().is_root() {
-        return eprintln!("skipped: only root can give a socket to another user");
+        return skip_without_root();
     }
     let fixture = TcpFixture::start(false);
     assert!(run(relay_by(1, 0, [Some(12_345), None], fixture.config.listen)).is_none());
@@ -666,4 +666,10 @@ fn a_session_under_another_clients_name_ends_with_its_own_key() {
 #[test]
 fn a_channel_of_another_clients_session_ends_with_its_own_key() {
     ends_with_the_key_although_the_client_goes_on(Purpose::TcpBulkChannel);
+}
+
+/// The test runner would hide `eprintln!`.
+fn skip_without_root() {
+    let note = b"SKIPPED: only root can give a socket to another user\n";
+    std::io::Write::write_all(&mut std::io::stderr(), note).unwrap();
 }

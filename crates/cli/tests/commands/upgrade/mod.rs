@@ -78,7 +78,7 @@ fn a_blank_server_founds_no_pool_beside_one_that_awaits_its_upgrade() {
 fn a_node_that_doubts_its_region_is_not_called_lost() {
     if !Command::new("unshare").args(["-Ur", "--ipc", "true"]).status().is_ok_and(|it| it.success())
     {
-        return eprintln!("skipped: this user cannot make namespaces");
+        return keelring_harness::skip("this user cannot make namespaces");
     }
     let site = Site::new("old", 1, &[], Transport::Tcp, 0).unwrap();
     let file = site.pool_file();
