@@ -22,7 +22,7 @@ pub struct Args {
     /// Check only that the node answers at this address. A restart mends nothing else
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "warden")]
     alive_at: Option<String>,
-    /// Check that the warden which advertises this address has caught up, and votes if it should
+    /// Check that the warden which advertises this address has caught up and votes if it should, and that the wardens can decide
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "server")]
     warden: Option<String>,
 }
@@ -63,6 +63,14 @@ fn check_node(mut pool: Pool, server: usize, alive_at: Option<String>) -> Result
 }
 
 fn check_warden(pool: &Pool, address: &str) -> Result<String> {
+    let role = check_role(pool, address)?;
+    match admin::troubles(pool)?.wait {
+        Some(wait) => bail!("{role}, but the wardens wait, since {wait}"),
+        None => Ok(role),
+    }
+}
+
+fn check_role(pool: &Pool, address: &str) -> Result<String> {
     let wardens = admin::wardens(pool)?;
     let has_its_place = wardens.iter().any(|(_, report)| {
         matches!(report, Ok(WardenReport::Leads(all)) if keelring_warden::has_its_place(address, all))

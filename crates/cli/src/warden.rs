@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -68,29 +69,34 @@ pub fn run(args: Args) -> Result<()> {
             std::thread::Builder::new().spawn(move || enrol_later(&warden))?;
             None
         }
-        outcome => Some(outcome?),
+        outcome => Some(Arc::new(outcome?)),
     };
     let first_line = format!("watching pool {:?}{}", pool.name, metrics.unwrap_or_default());
     announce(enrolled.iter().fold(first_line, |first, it| format!("{first}\n{}", describe(it))))?;
-    let watched = Arc::downgrade(&warden);
-    std::thread::Builder::new().spawn(move || {
-        loop {
-            std::thread::sleep(Duration::from_secs(1));
-            if watched.upgrade().is_some_and(|warden| is_stranded(&warden, &pool, &args.pool)) {
-                log::warn!(
-                    "no known server answers, and the pool file has new ones; starting afresh"
-                );
-                log::logger().flush();
-                let mut words = std::env::args_os();
-                let error = Command::new("/proc/self/exe")
-                    .arg0(words.next().unwrap_or_default())
-                    .args(words)
-                    .exec();
-                log::error!("cannot start afresh: {error}");
+    let (stop, stopped) = mpsc::channel::<()>();
+    let (watched, running) = (warden.clone(), enrolled.clone());
+    let watch = std::thread::Builder::new().spawn(move || {
+        while stopped.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout) {
+            if is_stranded(&watched, &pool, &args.pool) {
+                start_afresh("no known server answers, and the pool file has new ones");
+            } else if running.as_ref().is_some_and(|it| it.has_missed_its_directory()) {
+                start_afresh("this machine's earlier warden has left its directory");
             }
         }
     })?;
-    serve_until(signals)
+    let outcome = serve_until(signals);
+    drop(stop);
+    _ = watch.join();
+    outcome
+}
+
+fn start_afresh(why: &str) {
+    log::warn!("{why}; starting afresh");
+    log::logger().flush();
+    let mut words = std::env::args_os();
+    let error =
+        Command::new("/proc/self/exe").arg0(words.next().unwrap_or_default()).args(words).exec();
+    log::error!("cannot start afresh: {error}");
 }
 
 fn describe(running: &Running) -> String {

@@ -91,6 +91,17 @@ impl Census<'_> {
         if absent.is_empty() || is_enough { Ok(heirs) } else { Err(Obstacle::Absent(absent)) }
     }
 
+    /// Whether most voters of the newest log have answered from their own disks. One of those has each confirmed entry.
+    pub fn vouches_for_the_newest(&self) -> bool {
+        let Some(tip) = self.newest().and_then(|it| it.tip.as_ref()) else { return false };
+        let vouches = |run: &&u64| {
+            let id = tip.membership.get_node(run).map(|card| card.id);
+            self.answers.iter().any(|it| Some(it.card.id) == id && !it.is_doubted)
+        };
+        let mut sets = tip.membership.get_joint_config().iter();
+        sets.all(|set| 2 * set.iter().filter(vouches).count() > set.len())
+    }
+
     /// Whether a warden that the rolls list as a standby has not answered.
     pub fn misses_a_standby(&self) -> bool {
         let cards = self.rolls.cards(Role::Standby);

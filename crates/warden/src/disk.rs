@@ -10,8 +10,10 @@ use std::rc::Rc;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use keelring_protocol::council::{decode, encode};
 use keelring_protocol::{Instant, planted};
 use redb::{Database, DatabaseError, ReadableTable, TableDefinition};
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::host::{host, now, spawn};
@@ -26,6 +28,21 @@ pub const ROWS: TableDefinition<u64, &[u8]> = TableDefinition::new("rows");
 
 pub type Rows = BTreeMap<u64, Vec<u8>>;
 
+/// The row of the last write's [`Stamp`].
+const STAMP: u64 = u64::MAX;
+
+/// This row exists while the file may lack something that its warden has acknowledged.
+pub const DOUBTED: u64 = STAMP - 1;
+
+/// Tells a file from its copies, and from its own past.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Differs in every copy.
+    pub file: u64,
+    /// How often the file has been written.
+    pub writes: u64,
+}
+
 /// Where a warden's file is.
 pub trait Medium: Send + Sync {
     /// Opens the file, or creates it.
@@ -33,6 +50,14 @@ pub trait Medium: Send + Sync {
 
     /// Moves a damaged file out of the way.
     fn set_aside(&self) -> io::Result<()>;
+
+    /// What is known of the file apart from its bytes. The count may lag.
+    fn stamp(&self) -> Stamp {
+        Stamp::default()
+    }
+
+    /// Hears that the file's bytes have this count, and are on the disk.
+    fn count(&self, _writes: u64) {}
 }
 
 pub enum Change {
@@ -43,7 +68,40 @@ pub enum Change {
 /// The file, which the runs of a warden use one after another.
 pub struct File {
     medium: Box<dyn Medium>,
-    database: Mutex<Option<Database>>,
+    database: Mutex<Option<Opened>>,
+}
+
+struct Opened {
+    database: Database,
+    stamp: Stamp,
+}
+
+impl Opened {
+    /// Doubts a file that is a copy, or has had its own past poured into it.
+    fn new(medium: &dyn Medium, database: Database, rows: &mut Rows) -> Result<Self, redb::Error> {
+        let actual = medium.stamp();
+        // Version 2 has no stamps.
+        let last: Stamp = rows.get(&STAMP).and_then(|row| decode(row)).unwrap_or(actual);
+        let is_copy = last.file != actual.file && !planted!("copied-log-passes-for-its-original");
+        let is_past = last.writes < actual.writes && !planted!("overwritten-log-goes-unnoticed");
+        if is_copy || is_past {
+            write(&database, vec![Change::Put(DOUBTED, Vec::new())])?;
+            rows.insert(DOUBTED, Vec::new());
+        }
+        Ok(Opened { database, stamp: Stamp { writes: last.writes.max(actual.writes), ..actual } })
+    }
+
+    fn write(&mut self, medium: &dyn Medium, mut changes: Vec<Change>) -> Result<(), redb::Error> {
+        if changes.is_empty() {
+            return write(&self.database, changes);
+        }
+        self.stamp.writes += 1;
+        changes.push(Change::Put(STAMP, encode(&self.stamp)));
+        write(&self.database, changes)?;
+        // A crash here leaves the bytes ahead of the count, which raises no doubt.
+        medium.count(self.stamp.writes);
+        Ok(())
+    }
 }
 
 impl File {
@@ -53,7 +111,7 @@ impl File {
 
     async fn offload<T: Send + 'static>(
         self: &Arc<Self>,
-        work: impl FnOnce(&dyn Medium, &mut Option<Database>) -> Result<T, redb::Error> + Send + 'static,
+        work: impl FnOnce(&dyn Medium, &mut Option<Opened>) -> Result<T, redb::Error> + Send + 'static,
     ) -> io::Result<T> {
         let (file, (sender, receiver)) = (self.clone(), oneshot::channel());
         host().offload(Box::new(move || {
@@ -122,7 +180,7 @@ impl Disk {
     pub async fn open(file: &Arc<File>) -> io::Result<(Rc<Disk>, Rows)> {
         let reading = file.offload(|medium, held| {
             *held = None;
-            let (database, rows) = match guarded(|| read(medium)) {
+            let (database, mut rows) = match guarded(|| read(medium)) {
                 Err(error) if is_damage(&error) => {
                     log::error!("the warden's log is damaged, and is set aside: {error}");
                     medium.set_aside()?;
@@ -130,7 +188,7 @@ impl Disk {
                 }
                 outcome => outcome?,
             };
-            *held = Some(database);
+            *held = Some(Opened::new(medium, database, &mut rows)?);
             Ok(rows)
         });
         let rows = reading.await?;
@@ -202,9 +260,9 @@ impl Disk {
         while !self.queue.borrow().is_empty() {
             self.tried_at.set(now());
             let (changes, waiting): (Vec<_>, Vec<_>) = self.queue.take().into_iter().unzip();
-            let writing = self.file.offload(|_, database| {
-                let database = database.as_ref().ok_or(redb::Error::DatabaseClosed)?;
-                write(database, changes.into_iter().flatten().collect())
+            let writing = self.file.offload(|medium, opened| {
+                let opened = opened.as_mut().ok_or(redb::Error::DatabaseClosed)?;
+                opened.write(medium, changes.into_iter().flatten().collect())
             });
             if self.check().is_ok()
                 && let Err(error) = writing.await

@@ -136,6 +136,20 @@ impl Leader {
         }
     }
 
+    /// Waits until every member that is up has the whole log. No commit waits for a standby.
+    pub async fn hand_on(&self) {
+        // This queues behind every commit that was begun.
+        _ = self.confirm().await;
+        let lags = |run: &RunId| {
+            let matched = self.member.metric(|now| *now.replication.as_ref()?.get(run)?);
+            matched < self.member.store.last()
+        };
+        while self.check().is_ok() && self.heard.borrow().iter().any(|(run, it)| it.1 && lags(run))
+        {
+            sleep(ROUND / 40).await;
+        }
+    }
+
     async fn muster(&self, rolls: &Rolls) -> Vec<Seen> {
         let (membership, own) = (self.member.membership(), self.member.raft.node_id());
         let others = membership.nodes().filter(|(run, _)| *run != own);

@@ -15,6 +15,8 @@ pub trait Machine {
     fn apply(&self, command: &[u8]) -> io::Result<Vec<u8>>;
     fn save(&self) -> Vec<u8>;
     fn load(&self, state: &[u8]) -> io::Result<()>;
+    /// A saved state after [`Replicated::doubt`].
+    fn doubt(&self, state: &[u8]) -> io::Result<Vec<u8>>;
     /// [`Replicated::from_log_2`], saved.
     fn fold_log_2(&self, saved: Option<&[u8]>, commands: &[Vec<u8>]) -> io::Result<Vec<u8>>;
     fn open_office(self: Rc<Self>, term: Rc<dyn Term>) -> Rc<dyn Office>;
@@ -62,6 +64,12 @@ impl<S: Replicated> Machine for Typed<S> {
 
     fn load(&self, state: &[u8]) -> io::Result<()> {
         parse(state).map(|state| drop(self.state.replace(state)))
+    }
+
+    fn doubt(&self, state: &[u8]) -> io::Result<Vec<u8>> {
+        let mut state: S = parse(state)?;
+        state.doubt();
+        Ok(encode(&state))
     }
 
     fn fold_log_2(&self, saved: Option<&[u8]>, commands: &[Vec<u8>]) -> io::Result<Vec<u8>> {

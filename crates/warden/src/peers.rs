@@ -66,6 +66,8 @@ pub struct Status {
     pub tip: Option<Tip>,
     pub promised: u32,
     pub candidates: Candidates,
+    /// Whether its disk may lack something that it has acknowledged.
+    pub is_doubted: bool,
 }
 
 /// Gives nothing if the warden is silent or refuses.

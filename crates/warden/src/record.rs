@@ -15,7 +15,7 @@ use openraft::EntryPayload;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Change, Disk, Rows};
+use crate::disk::{Change, DOUBTED, Disk, Rows};
 use crate::machine::{Machine, parse};
 use crate::raft::{Entry, LogId, Membership, SnapshotMeta};
 
@@ -71,6 +71,8 @@ pub struct Record {
     pub promised: u32,
     pub candidates: Candidates,
     pub legacy: Option<Legacy>,
+    /// Whether the disk was found empty, copied or restored, and has not caught up since.
+    pub is_doubted: bool,
 }
 
 fn get<T: DeserializeOwned>(rows: &Rows, key: u64) -> io::Result<Option<T>> {
@@ -94,6 +96,8 @@ impl Record {
             Change::Put(ID, encode(&id)),
             Change::Remove(0..=ERA),
         ];
+        let is_doubted = rows.is_empty() || rows.contains_key(&DOUBTED);
+        changes.extend(is_doubted.then(|| Change::Put(DOUBTED, Vec::new())));
         let converted = rows.range(LEGACY..=ASIDE).filter(|_| is_old);
         changes.extend(converted.map(|(key, row)| Change::Put(*key, row.clone())));
         if let Some(last) = fold(&rows, blank)?
@@ -104,7 +108,8 @@ impl Record {
         // A crash here leaves the rows as they were.
         disk.write(changes).await?;
         let promised = get(&rows, PROMISED)?.unwrap_or_default();
-        Ok(Record { id, promised, candidates: get(&rows, CANDIDATES)?.unwrap_or_default(), legacy })
+        let candidates = get(&rows, CANDIDATES)?.unwrap_or_default();
+        Ok(Record { id, promised, candidates, legacy, is_doubted })
     }
 }
 

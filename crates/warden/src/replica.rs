@@ -9,16 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::select;
-use keelring_protocol::Instant;
 use keelring_protocol::council::roll::Card;
 use keelring_protocol::council::{
     Leadership, Office, PATIENCE, REQUEST_LEN_MAX, Replicated, Report, Request, decode, encode,
 };
+use keelring_protocol::{Instant, planted};
 use keelring_verbs::Pending;
 use tokio::sync::Semaphore;
 
 use crate::disk::{File, Medium};
-use crate::host::{now, random, sleep, spawn};
+use crate::host::{now, random, sleep, spawn, within};
 use crate::leader::{Leader, Superseded};
 use crate::machine::{Machine, Term, Typed};
 use crate::member::Member;
@@ -63,6 +63,8 @@ pub struct Replica {
     /// Why there is no leader, and whether that has been logged.
     hindrance: RefCell<(String, bool)>,
     led_at: Cell<Option<Instant>>,
+    /// Has no permits, and is closed when the warden is about to stop.
+    in_service: Semaphore,
 }
 
 /// The outcome of whichever ends first.
@@ -86,6 +88,7 @@ impl Replica {
             office: RefCell::default(),
             hindrance: RefCell::new(("it is starting".into(), false)),
             led_at: Cell::default(),
+            in_service: Semaphore::new(0),
         })
     }
 
@@ -106,6 +109,16 @@ impl Replica {
                 sleep(PATIENCE).await;
             }
         })
+    }
+
+    /// Decides nothing more, and gives the other wardens a moment to copy what this one has decided.
+    pub async fn retire(&self) {
+        self.in_service.close();
+        self.close_office();
+        let leader = self.leader.borrow().upgrade();
+        if let Some(leader) = leader.filter(|_| !planted!("leader-stops-ahead-of-its-standby")) {
+            within(3 * PATIENCE, leader.hand_on()).await;
+        }
     }
 
     /// The reply to a [`Request`].
@@ -221,6 +234,10 @@ impl Replica {
                 }
                 sleep(TICK).await;
             }
+        };
+        let serving = async {
+            race(async { _ = self.in_service.acquire().await }, serving).await;
+            std::future::pending().await
         };
         let governing = race(leader.govern(), async { match leader.give_way().await {} });
         let outcome = race(deposed, race(async { Err(governing.await) }, serving)).await;

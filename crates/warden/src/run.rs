@@ -23,6 +23,14 @@ use crate::raft::{Membership, RunId};
 use crate::record::{CANDIDATES, Era, PROMISED, Record};
 use crate::store::Store;
 
+/// What a cold start begins with.
+pub struct Founding {
+    pub era: Era,
+    pub voters: Membership,
+    /// Whether most of the last voters have shown disks that nothing casts doubt on.
+    pub is_vouched_for: bool,
+}
+
 pub struct Run {
     pub card: Card,
     id: Cell<RunId>,
@@ -91,6 +99,7 @@ impl Run {
             tip: log.filter(|log| legacy.is_none_or(|it| log.supersedes(it))).or(legacy.cloned()),
             promised: record.promised,
             candidates: record.candidates.clone(),
+            is_doubted: record.is_doubted,
         }
     }
 
@@ -143,12 +152,19 @@ impl Run {
 
     /// Cold start 4, unless this warden has since promised a later era or been admitted to another.
     /// A crash here leaves the legacy, or a snapshot with the same state.
-    pub async fn found(&self, era: Era, voters: Membership) -> io::Result<bool> {
+    pub async fn found(
+        &self,
+        Founding { era, voters, is_vouched_for }: Founding,
+    ) -> io::Result<bool> {
         let is_outbid = self.record.borrow().promised != era.word.number();
         let Some(mut store) = (!is_outbid).then(|| self.enter(era)).flatten() else {
             return Ok(false);
         };
         let state = self.record.borrow().legacy.as_ref().map(|legacy| legacy.state.clone());
+        let state = match state {
+            Some(state) if !is_vouched_for => Some(self.machine.doubt(&state)?),
+            state => state,
+        };
         store.found(voters, state).await?;
         _ = self.start(store).await?.raft.trigger().elect(false).await;
         Ok(true)

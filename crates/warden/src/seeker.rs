@@ -21,9 +21,8 @@ use keelring_protocol::{Instant, planted};
 use crate::census::{Census, Obstacle, has_voted};
 use crate::host::{host, now, random};
 use crate::peers::{Message, Stage, Status, ask, survey};
-use crate::raft::Membership;
 use crate::record::Era;
-use crate::run::Run;
+use crate::run::{Founding, Run};
 
 /// Members leave an era that has had no leader for this long although all of them answer. Raft can
 /// stall for ever if runs end in the middle of a change of voters.
@@ -95,8 +94,8 @@ impl Seeker<'_> {
         match outcome {
             Err(obstacle) => return Ok(Next::Wait(obstacle.to_string())),
             Ok(None) => {}
-            Ok(Some((era, voters))) => {
-                if self.run.found(era, voters).await? {
+            Ok(Some(founding @ Founding { era, .. })) => {
+                if self.run.found(founding).await? {
                     log::debug!(
                         "cold start of era {} in history {:x}",
                         era.word.number(),
@@ -132,7 +131,7 @@ impl Seeker<'_> {
         &mut self,
         own: &Status,
         answers: &[Status],
-    ) -> Result<Option<(Era, Membership)>, Obstacle> {
+    ) -> Result<Option<Founding>, Obstacle> {
         let census = Census { rolls: &self.rolls, answers };
         self.missed_since =
             census.misses_a_standby().then(|| self.missed_since.unwrap_or_else(now));
@@ -171,6 +170,7 @@ impl Seeker<'_> {
         }
         let history = own.tip.as_ref().map_or_else(random, |tip| tip.era.history);
         let era = Era { word: EraWord::new(number, history, random() as u16), history };
-        Ok(Some((era, census.first_voters()?)))
+        let (voters, is_vouched_for) = (census.first_voters()?, census.vouches_for_the_newest());
+        Ok(Some(Founding { era, voters, is_vouched_for }))
     }
 }

@@ -15,7 +15,7 @@ use keelring_protocol::planted;
 use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMachine};
 use openraft::{EntryPayload, LogState, RaftLogReader, RaftSnapshotBuilder, StoredMembership};
 
-use crate::disk::{Change, Disk};
+use crate::disk::{Change, DOUBTED, Disk};
 use crate::machine::Machine;
 use crate::plan::is_same_warden;
 use crate::raft::{Entry, LogId, Membership, RunId, Snapshot, SnapshotMeta, Types, Vote};
@@ -113,7 +113,8 @@ impl Store {
                 changes.push(Change::Put(ASIDE, encode(&legacy)));
             }
             record.candidates.clear();
-            changes.extend([LEGACY, CANDIDATES].map(|row| Change::Remove(row..=row)));
+            record.is_doubted = false;
+            changes.extend([LEGACY, CANDIDATES, DOUBTED].map(|row| Change::Remove(row..=row)));
         }
         self.disk.write(changes).await?;
         self.has_caught_up.update(|earlier| earlier || is_named);

@@ -1,11 +1,27 @@
 //! Whether the wardens can decide, and how many failures they survive.
 
+use std::time::{Duration, Instant};
+
 use keelring::admin::{self, WardenReport, WardenStanding};
 use keelring::{ConnectError, Pool};
 
 use super::Report;
 
+/// So long may an election or a cold start take.
+const SETTLING_TIME: Duration = Duration::from_secs(4);
+
 pub(super) fn examine(pool: &Pool) -> keelring::Result<Report> {
+    let began = Instant::now();
+    loop {
+        let report = look(pool)?;
+        if report.failures == 0 || began.elapsed() > SETTLING_TIME {
+            return Ok(report);
+        }
+        std::thread::sleep(SETTLING_TIME / 16);
+    }
+}
+
+fn look(pool: &Pool) -> keelring::Result<Report> {
     let mut report = Report::new("the wardens".into());
     let wardens = admin::wardens(pool)?;
     let standings = wardens.iter().find_map(|(_, said)| match said {
@@ -40,8 +56,7 @@ pub(super) fn examine(pool: &Pool) -> keelring::Result<Report> {
         None if wardens.is_empty() => {
             report.check(false, "the servers list none".into(), "start `keelring warden`");
         }
-        // Grabs and returns go on, so this is no failure of the pool.
-        None => report.check(false, "none leads, so nothing is decided".into(), "see above"),
+        None => report.fail("none leads, so nothing is decided: see above".into()),
     }
     Ok(report)
 }
@@ -60,7 +75,7 @@ impl Report {
             self.check(false, finding, advice);
         }
         if let Some(wait) = wait {
-            return self.check(false, "joins, closes and most changes wait".into(), &wait);
+            return self.fail(format!("joins, closes and most changes wait: {wait}"));
         }
         let groups = admin::groups(pool).unwrap_or_default();
         let mut kept = groups.iter().filter(|it| it.time_left.is_zero() && !it.shares.is_empty());

@@ -3,6 +3,7 @@
 mod added_nodes;
 mod bad_input;
 mod changing;
+mod cold_starts;
 mod damaged_pages;
 mod exhaustion;
 mod fixture;

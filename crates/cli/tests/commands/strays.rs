@@ -269,11 +269,7 @@ fn a_forced_format_gives_the_wardens_a_pool_that_was_founded_on_other_paths() {
     drop(new);
     let _new = nodes("new");
     warden.resume();
-    let said = command(&file, "limit 8 --client later").output().unwrap().stderr;
-    let said = String::from_utf8(said).unwrap();
-    // A known issue: this refusal should always name the remedy.
-    let is_known_issue = said.contains("the wardens cannot decide at present");
-    assert!(said.contains("keelring format --server N --force") || is_known_issue, "{said}");
+    fails(&file, "limit 8 --client later", "keelring format --server N --force");
     succeeds(&file, &format!("{FORMAT} --force"));
     let pool = Pool::load(&file).unwrap();
     await_adoption(&pool);

@@ -295,6 +295,15 @@ pub(super) fn run<T: Send>(
     task: impl AsyncFnOnce(&Operator) -> Result<T, ChangeError> + Send,
 ) -> Result<T> {
     pool.check()?;
+    let task = async |operator: &Operator| {
+        let outcome = task(operator).await;
+        if let Err(ChangeError::Wardens(Unanswered::Busy)) = outcome
+            && let Some(wait) = operator.awaited().await
+        {
+            relay_log!(Warn, "the wardens wait, since {wait}");
+        }
+        outcome
+    };
     on_event_loop(async || as_operator(pool, task).await)?.map_err(|error| match error {
         ChangeError::Wardens(Unanswered::NoWarden) => Invalid::NoWarden.into(),
         ChangeError::Wardens(Unanswered::Busy) => Busy::Undecided.into(),

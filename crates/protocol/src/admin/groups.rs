@@ -4,6 +4,7 @@ use super::error::ChangeError;
 use super::operator::Operator;
 use crate::Fault;
 use crate::base::timing::{PAUSE, RECONNECT};
+use crate::council::{PATIENCE, within};
 use crate::layout::GroupId;
 use crate::map::groups::{Change, Closed, Closing, GroupRecord, Records};
 use crate::map::{Command, Request, Troubles};
@@ -25,6 +26,11 @@ impl Operator<'_> {
     /// Fails if the wardens do not answer.
     pub async fn troubles(&self) -> Result<Troubles, ChangeError> {
         self.call(&Request::Troubles).await
+    }
+
+    /// The [`Troubles::wait`] of a leader that answers promptly.
+    pub async fn awaited(&self) -> Option<String> {
+        within(self.runtime, 2 * PATIENCE, self.troubles()).await?.ok()?.wait
     }
 
     /// Ends a [`Troubles::forgotten_loss`], so that later groups are whole.

@@ -39,6 +39,9 @@ pub trait Replicated: Default + Serialize + DeserializeOwned + 'static {
     /// Makes the change.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
 
+    /// Hears that a cold start begins with this state, although it may lack confirmed commands.
+    fn doubt(&mut self) {}
+
     /// What version 2 of the log made of a saved state and the commands after it. `None` if they cannot be read.
     fn from_log_2(_saved: Option<&[u8]>, _commands: &[Vec<u8>]) -> Option<Self> {
         None

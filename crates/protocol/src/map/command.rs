@@ -75,7 +75,8 @@ pub enum Command {
     /// Names the servers whose copies of pairs are replaced. No other stays covered.
     Silent { servers: BTreeSet<usize> },
     /// Adopts the pool after a cold start, at which `mark` was the highest on any server that answered.
-    Resume { found: Map, era: u32, mark: u64, is_provisional: bool },
+    /// It `is_proven` if no confirmed decision can have a higher one.
+    Resume { found: Map, era: u32, mark: u64, is_provisional: bool, is_proven: bool },
     /// Shuts out a region whose place a copy has taken.
     Supersede { original: super::RegionRun },
 }

@@ -39,6 +39,8 @@ pub struct State {
     lifetimes: BTreeMap<usize, Lifetime>,
     /// The start of the last run that was seen to serve each of those formats.
     starts: BTreeMap<usize, NodeStart>,
+    /// Whether a cold start has doubted its log, and the servers have yet to settle that.
+    may_be_old: bool,
 }
 
 impl Replicated for State {
@@ -47,6 +49,10 @@ impl Replicated for State {
 
     fn from_log_2(saved: Option<&[u8]>, commands: &[Vec<u8>]) -> Option<State> {
         decode(&super::log_2::fold(saved, commands)?)
+    }
+
+    fn doubt(&mut self) {
+        self.may_be_old = true;
     }
 
     /// A command that is refused changes nothing, and says why.
@@ -104,8 +110,10 @@ impl State {
         self.groups.follow(&self.map, &next, is_orderly);
         let is_cold = self.era != era_before;
         match &command {
-            Command::Adopt { found, .. } => self.resume(found, &next, 0, is_cold),
-            Command::Resume { found, mark, .. } => self.resume(found, &next, *mark, is_cold),
+            Command::Adopt { found, .. } => self.resume(found, &next, (0, false), is_cold),
+            Command::Resume { found, mark, is_proven, .. } => {
+                self.resume(found, &next, (*mark, *is_proven), is_cold)
+            }
             _ if is_orderly => {}
             _ => next.note_unknown_toll(&self.map),
         }
@@ -116,10 +124,15 @@ impl State {
     }
 
     /// Tells the groups of an adoption, which has `found` one map and makes the `next`.
-    fn resume(&mut self, found: &Map, next: &Map, mark: u64, is_cold: bool) {
+    fn resume(&mut self, found: &Map, next: &Map, (mark, is_proven): (u64, bool), is_cold: bool) {
+        let may_have_forgotten = !next.is_provisional()
+            && std::mem::take(&mut self.may_be_old)
+            && !is_proven
+            && !planted!("doubted-log-passes-for-current");
         let State { map, groups, .. } = self;
         if !(map.is_fixed() && found.is_fixed()) {
-            let has_forgotten = found.rank() > map.rank() || groups.is_behind(mark);
+            let has_forgotten =
+                found.rank() > map.rank() || groups.is_behind(mark) || may_have_forgotten;
             // Within an era, a share may be opened just after its server's survey.
             if is_cold {
                 groups.demand_proofs(map, next);
@@ -169,6 +182,10 @@ impl State {
     /// Whether the map has been compared with the servers' copies since the cold start of this era.
     pub(crate) fn is_adopted_in(&self, era: u32) -> bool {
         self.era == Some(era)
+    }
+
+    pub(crate) fn may_be_old(&self) -> bool {
+        self.may_be_old
     }
 
     pub(crate) fn run(&self, server: usize) -> Option<u64> {

@@ -196,6 +196,7 @@ fn a_provisional_map_gives_way_to_a_forgotten_one_and_keeps_its_own_changes() {
     let mut forgotten = old.clone();
     apply(&mut forgotten, limit.clone()).unwrap();
     let resume = |found: &Map, is_provisional| Command::Resume {
+        is_proven: false,
         found: found.clone(),
         era: 1 << 17,
         mark: 0,

@@ -4,15 +4,18 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use keelring::Pool;
 use keelring_protocol::council::roll::{ADDRESS_LEN_MAX, Card, WARDENS_MAX};
+use keelring_protocol::planted;
 use redb::{Database, DatabaseError};
+use rustix::fs::{XattrFlags, listxattr, removexattr, setxattr};
 use sha2::{Digest, Sha256};
 
-use crate::disk::Medium;
+use crate::disk::{Medium, Stamp};
 
 /// The port of a machine's first warden. Further ones take the next.
 const FIRST_PORT: u16 = 7420;
@@ -22,6 +25,12 @@ const SPARE_PORTS: std::ops::Range<u16> = 10_000..20_000;
 
 /// The file is read once, at the start of a run.
 const CACHE_LEN: usize = 8 << 20;
+
+/// For how long a warden waits for a directory, whose last warden may be stopping.
+const LOCK_WAIT: Duration = Duration::from_secs(2);
+
+/// The file's count of writes follows this in the name of an extended attribute. A restore in place would overwrite a value.
+const WRITES: &str = "user.keelring.writes.";
 
 /// Where an operator wants a warden. Whatever is left open has a default that a reboot does not change.
 #[derive(Clone, Debug, Default)]
@@ -83,12 +92,29 @@ fn state_directory() -> Option<PathBuf> {
     given("STATE_DIRECTORY").or_else(|| Some(own()?.join("keelring")))
 }
 
+fn default_name(ordinal: u16) -> String {
+    format!("warden-{ordinal}")
+}
+
+/// Whether no warden is using this directory.
+pub fn is_free(dir: &Path) -> bool {
+    File::open(dir).is_ok_and(|it| it.try_lock().is_ok())
+}
+
 impl Home {
     /// Locks `dir`, or else the first default directory that no warden is using.
     pub fn take(pool: &Pool, dir: Option<&Path>) -> Result<Home, Error> {
         let name = format!("{:016x}", hash(&[&pool.id.to_le_bytes(), pool.name.as_bytes()]));
+        let began = Instant::now();
+        let lock = |dir: &Path, ordinal| loop {
+            let may_wait = began.elapsed() < LOCK_WAIT && !planted!("warden-awaits-no-directory");
+            match Home::lock(dir, &name, ordinal) {
+                Err(Error::InUse(_)) if may_wait => std::thread::sleep(LOCK_WAIT / 200),
+                outcome => break outcome,
+            }
+        };
         if let Some(dir) = dir {
-            return Home::lock(dir, &name, None);
+            return lock(dir, None);
         }
         let state = state_directory().ok_or(Error::NoDirectory)?;
         // Two pools of one name, and without ids, must not meet each other's logs. They are known by their servers.
@@ -101,9 +127,8 @@ impl Home {
         let parent = parents.filter(is_ours).min().unwrap_or_else(|| {
             state.join(format!("{:016x}", hash(&[name.as_bytes(), servers.as_bytes()])))
         });
-        let mut homes = (0..WARDENS_MAX as u16).map(|ordinal| {
-            Home::lock(&parent.join(format!("warden-{ordinal}")), &name, Some(ordinal))
-        });
+        let mut homes = (0..WARDENS_MAX as u16)
+            .map(|ordinal| lock(&parent.join(default_name(ordinal)), Some(ordinal)));
         homes
             .find(|home| !matches!(home, Err(Error::InUse(_))))
             .unwrap_or(Err(Error::InUse(parent)))
@@ -113,6 +138,19 @@ impl Home {
     pub fn server_list(&self, pool: &Pool) -> Option<PathBuf> {
         self.ordinal.filter(|_| pool.id == 0)?;
         Some(self.dir.with_file_name(self.file.file_stem()?))
+    }
+
+    /// The default directories that were in use when this one was taken.
+    pub fn passed_over(&self) -> Vec<PathBuf> {
+        (0..self.ordinal.unwrap_or(0)).map(|it| self.dir.with_file_name(default_name(it))).collect()
+    }
+
+    /// The counts in the file's attributes. A crash can leave two, and some file systems keep none.
+    fn counts(&self) -> Vec<u64> {
+        let mut names = [0; 4096];
+        let len = listxattr(&self.file, &mut names[..]).unwrap_or(0);
+        let names = String::from_utf8_lossy(&names[..len]);
+        names.split('\0').filter_map(|name| name.strip_prefix(WRITES)?.parse().ok()).collect()
     }
 
     fn lock(dir: &Path, name: &str, ordinal: Option<u16>) -> Result<Home, Error> {
@@ -212,6 +250,22 @@ impl Medium for Home {
 
     fn set_aside(&self) -> io::Result<()> {
         fs::rename(&self.file, self.file.with_extension("damaged"))
+    }
+
+    fn stamp(&self) -> Stamp {
+        // Inode numbers are reused, and on some file systems they do not outlast a mount.
+        let file = self.file.metadata().map_or(0, |meta| {
+            let born = meta.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+            born.map_or(meta.ino(), |born| born.as_nanos() as u64)
+        });
+        Stamp { file, writes: self.counts().into_iter().max().unwrap_or(0) }
+    }
+
+    fn count(&self, writes: u64) {
+        let (earlier, name) = (self.counts(), |count| format!("{WRITES}{count}"));
+        if setxattr(&self.file, name(writes), &[], XattrFlags::CREATE).is_ok() {
+            earlier.into_iter().for_each(|count| _ = removexattr(&self.file, name(count)));
+        }
     }
 }
 

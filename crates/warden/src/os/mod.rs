@@ -8,19 +8,20 @@ use std::cell::RefCell;
 use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::sync::mpsc;
+use std::sync::{Arc, Weak, mpsc};
 use std::thread::{self, JoinHandle};
 
 use keelring::Pool;
 use keelring::parts::{PoolReach, outrank_workers, run_event_loop};
-use keelring_protocol::council::{Leadership, Office, Reach, Replicated, decode};
+use keelring_protocol::council::{Leadership, Office, PATIENCE, Reach, Replicated, Report, decode};
+use keelring_protocol::planted;
 use keelring_verbs::Pending;
 use tokio::sync::oneshot;
 
-use crate::host::{Host, hosted, spawn};
+use crate::host::{Host, hosted, sleep, spawn};
 use crate::replica::{Replica, Setup};
 pub use home::{Error, Place, is_address};
-use home::{Home, note_servers};
+use home::{Home, is_free, note_servers};
 use listener::Listener;
 
 const SNAPSHOT_EVERY: u64 = 5000;
@@ -56,6 +57,8 @@ pub struct Running {
     pub address: String,
     /// The directory of its log.
     pub dir: PathBuf,
+    /// These are dropped once the warden has had a leader.
+    passed_over: Weak<Vec<PathBuf>>,
     stop: Option<oneshot::Sender<()>>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -79,7 +82,10 @@ impl Running {
         let (socket, card) = home.listen(&first, place)?;
         let ((stop, stopped), (started, start)) = (oneshot::channel(), mpsc::channel());
         let (address, dir) = (card.address.clone(), home.dir.clone());
-        let mut running = Running { address, dir, stop: Some(stop), threads: Vec::new() };
+        let other_dirs = Arc::new(home.passed_over());
+        let passed_over = Arc::downgrade(&other_dirs);
+        let mut running =
+            Running { address, dir, passed_over, stop: Some(stop), threads: Vec::new() };
 
         let (disk, queue) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
         running.add_thread("keelring-disk", move || queue.into_iter().for_each(|work| work()))?;
@@ -102,15 +108,30 @@ impl Running {
             let outcome = run_event_loop(hosted(process, async {
                 let replica = Replica::new(setup, open_office);
                 drop(spawn(Listener::new(socket, first.keyring(), replica.clone())?.accept()));
-                drop(spawn(replica.take_part()));
+                drop(spawn(replica.clone().take_part()));
+                let watched = replica.clone();
+                drop(spawn(async move {
+                    while matches!(watched.report(), Report::Waits(_)) {
+                        sleep(PATIENCE / 20).await;
+                    }
+                    drop(other_dirs);
+                }));
                 _ = started.send(Ok(()));
                 _ = stopped.await;
+                replica.retire().await;
                 Ok(())
             }));
             _ = started.send(outcome.map_err(io::Error::from).flatten());
         })?;
         start.recv().map_err(io::Error::other)??;
         Ok(running)
+    }
+
+    /// Whether this warden has never had a leader, and a default directory has become free that it would rather
+    /// have taken. It may then be waiting for its own predecessor.
+    pub fn has_missed_its_directory(&self) -> bool {
+        self.passed_over.upgrade().is_some_and(|dirs| dirs.iter().any(|dir| is_free(dir)))
+            && !planted!("warden-keeps-an-empty-directory")
     }
 
     fn add_thread(&mut self, name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {

@@ -5,7 +5,7 @@
 //! | Most were read, and none is ahead. | go on. |
 //! | One is ahead, or too few were read, and another is silent. | keep a provisional map. They format rebooted servers, and let an operator remove dead ones. They decide nothing about groups, and move nothing. |
 //! | One is ahead, and none is silent. | take the newest map, and rebuild the groups from all shares before anybody joins one. |
-//! | Too few were read, and none is silent. | go on, and flag the groups that they know when a blank server is given up. |
+//! | Too few were read, and none is silent. | go on, and flag the groups that they know when a blank server is given up. If their log is a copy, or lacks most voters' word, they rebuild instead. |
 
 use futures_util::future::join_all;
 
@@ -16,7 +16,17 @@ use crate::council::Deposed;
 use crate::layout::{Layout, ServerState};
 use crate::map::groups::Groups;
 use crate::map::{Command, Order, Troubles};
-use crate::{Fault, Unusable, planted};
+use crate::{Connection, Fault, Unusable, planted};
+
+/// What the servers say of the wardens' log.
+struct Weight {
+    /// The highest mark.
+    mark: u64,
+    /// The servers to wait for.
+    awaited: Vec<usize>,
+    /// Whether no confirmed decision can have a higher mark.
+    is_proven: bool,
+}
 
 impl Leader {
     /// Whether the wardens have a map in this era, even a provisional one.
@@ -42,7 +52,7 @@ impl Leader {
 
     async fn adopt(&self) {
         let mut found = self.operator().read_beside((*self.map()).clone()).await;
-        let (mut mark, mut awaited) = self.weigh(&found).await;
+        let Weight { mut mark, mut awaited, is_proven } = self.weigh(&found).await;
         let mut is_provisional = !awaited.is_empty() && found.map.adoptions() > 0;
         // Only wardens make a map that is not fixed. If every server has left our founding for such a
         // map, our disks are those of an earlier pool.
@@ -65,7 +75,8 @@ impl Leader {
         }
         if is_due {
             let (era, nonce) = (self.leadership.era(), self.around.runtime.random(u64::MAX));
-            let command = Command::Resume { found: found.map, era, mark, is_provisional };
+            let command =
+                Command::Resume { found: found.map, era, mark, is_provisional, is_proven };
             _ = self.leadership.commit(Order { nonce, command }).await;
         }
     }
@@ -95,31 +106,32 @@ impl Leader {
         found.unheard().map(|it| it.0).filter(|&it| !is_given_up(it)).collect()
     }
 
-    /// The highest mark, and the servers to wait for.
-    async fn weigh(&self, found: &Census) -> (u64, Vec<usize>) {
+    async fn weigh(&self, found: &Census) -> Weight {
         let (map, mut silent) = (&found.map, self.silent(found));
         // No server that answers has had wardens, and the first need half of the servers.
         if map.adoptions() == 0 {
             let is_blind = !silent.is_empty() && 2 * found.intact.len() < found.copies.len();
             silent.retain(|_| is_blind);
-            return (0, silent);
+            return Weight { mark: 0, awaited: silent, is_proven: true };
         }
         let read = async |&server: &usize| {
             let conn = (self.around.dial)(server, &found.addresses[server]).open().await?;
             map.admit(&conn)?;
-            Ok::<_, Fault>(conn.read_words("close.note", Layout::CLOSE_WORD, 1).await?[0])
+            let mark = conn.read_words("close.note", Layout::CLOSE_WORD, 1).await?[0];
+            let is_draining = map.server_state(server) == ServerState::Draining;
+            Ok::<_, Fault>((mark, is_draining && self.may_be_removed(&conn).await?))
         };
-        let (mut highest, mut marked) = (0, 0);
-        let mut servers = found.copies.len() + map.provisional_removals();
+        let (mut highest, mut marked, mut leaving) = (0, 0, 0);
+        let servers = found.copies.len() + map.provisional_removals();
         for (&server, mark) in
             found.intact.iter().zip(join_all(found.intact.iter().map(read)).await)
         {
-            highest = highest.max(*mark.as_ref().unwrap_or(&0));
+            highest = highest.max(mark.as_ref().map_or(0, |it| it.0));
             match mark {
                 Err(_) => silent.push(server),
-                Ok(0) if !planted!("unmarked-server-vouches-for-a-disk") => {}
+                Ok((0, _)) if !planted!("unmarked-server-vouches-for-a-disk") => {}
                 // The first forgotten decision may be its removal, which only half of the others have.
-                Ok(_) if map.server_state(server) == ServerState::Draining => servers -= 1,
+                Ok((_, true)) => leaving += 1,
                 Ok(_) => marked += 1,
             }
         }
@@ -132,9 +144,20 @@ impl Leader {
         let is_behind =
             map.rank() > self.map().rank() || self.read_groups(|it| it.is_behind(highest));
         let is_behind = is_behind && !planted!("forgetful-wardens-skip-a-server");
-        let are_most =
-            2 * marked > servers && map.reservations() == 0 || planted!("adoption-from-a-minority");
-        (highest, if are_most && !is_behind { Vec::new() } else { silent })
+        let are_most = 2 * marked > servers - leaving && map.reservations() == 0
+            || planted!("adoption-from-a-minority");
+        let awaited = if are_most && !is_behind { Vec::new() } else { silent };
+        Weight { mark: highest, awaited, is_proven: are_most || marked + leaving == servers }
+    }
+
+    /// Whether we may have forgotten the removal of this draining server. An orderly one closes it first. A forced
+    /// one needs its node stopped, and no later run of that node catches up. A doubted log relies on neither.
+    async fn may_be_removed(&self, conn: &Connection) -> Result<bool, Fault> {
+        conn.read_counters().await?;
+        let has_left =
+            !conn.has_caught_up() || conn.settings_word().state() == ServerState::Removed;
+        Ok((has_left || self.leadership.state().may_be_old())
+            && !planted!("removed-server-vouches-for-a-disk"))
     }
 
     /// Commits a change, or its refusal, so that no late repeat has another outcome. No mark is left meanwhile.
@@ -162,8 +185,8 @@ impl Leader {
         wait_for(&self.awaited.borrow(), "may have a newer map than the restarted wardens", advice)
     }
 
-    /// What keeps the wardens from deciding, or from vouching for new groups.
-    pub(super) fn troubles(&self) -> Troubles {
+    /// What keeps the wardens from deciding, or from vouching for new groups. Fails until the servers have been read.
+    pub(super) fn troubles(&self) -> Result<Troubles, Deposed> {
         let unsurveyed = self.read_groups(|it| match it.is_rebuilding() {
             true => Vec::from_iter(it.unsurveyed().iter().copied()),
             false => Vec::new(),
@@ -182,7 +205,10 @@ impl Leader {
                 "cannot be used, and half of all must store a decision",
                 WAY_OUT,
             ));
-        Troubles { wait, forgotten_loss: self.read_groups(Groups::forgotten_loss) }
+        if wait.is_none() && !self.has_adopted() {
+            return Err(Deposed);
+        }
+        Ok(Troubles { wait, forgotten_loss: self.read_groups(Groups::forgotten_loss) })
     }
 }
 
@@ -193,9 +219,10 @@ pub(super) fn may_stand_in(fault: &Fault) -> bool {
             && !planted!("other-region-vouches-for-a-disk")
 }
 
-const WAY_OUT: &str = "start their nodes, and format any that stays blank or on another region; for one that \
-                       is gone for good, run `keelring server drain N` and `keelring server remove N \
-                       --force --stopped`, while half of the other nodes run, even on blank regions";
+const WAY_OUT: &str = "start their nodes on the right regions. For one that stays blank or on another \
+                       region, run `keelring format --server N --force`. For one that is gone for \
+                       good, run `keelring server drain N` and `keelring server remove N --force \
+                       --stopped`, while half of the other nodes run, even on blank regions";
 
 fn wait_for(servers: &[usize], why: &str, advice: &str) -> Option<String> {
     (!servers.is_empty()).then(|| format!("servers {servers:?} {why}; {advice}"))

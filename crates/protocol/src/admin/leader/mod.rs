@@ -177,7 +177,7 @@ impl Office for Leader {
     fn answer<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Deposed>> {
         Box::pin(async {
             let outcome = match decode(request) {
-                Some(Request::Troubles) => return Ok(encode(&self.troubles())),
+                Some(Request::Troubles) => return Ok(encode(&self.troubles()?)),
                 _ if !self.has_a_map() => return Err(Deposed),
                 Some(Request::Read) if planted!("deposed-leader-answers") => Ok(()),
                 Some(Request::Read) => self.leadership.confirm().await.map(Ok)?,

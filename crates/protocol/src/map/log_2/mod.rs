@@ -39,8 +39,18 @@ fn convert(state: &State) -> Vec<u8> {
     let geometries = BTreeMap::from_iter(geometries);
     let (base, superseded) = (None::<super::Revision>, Vec::<super::RegionRun>::new());
     let map = (map, base, superseded, super::toll::Toll::default());
-    let starts = BTreeMap::<(), ()>::new();
-    encode(&(map, convert_groups(groups), geometries, runs, era, done, lifetimes, starts))
+    let (starts, may_be_old) = (BTreeMap::<(), ()>::new(), false);
+    encode(&(
+        map,
+        convert_groups(groups),
+        geometries,
+        runs,
+        era,
+        done,
+        lifetimes,
+        starts,
+        may_be_old,
+    ))
 }
 
 /// Leaves out the clients' homes, and the keep times of single shares. The start that follows begins each group's anew.

@@ -1,0 +1,243 @@
+//! Wardens that all restart: on which directory, and with how much trust in it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use keelring::{Client, Error, Options, ParcelError, Transport, admin};
+use keelring_harness::{NEW_POD, Process, Relay, Site, free_address};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::fixture::{command, eventually, fails, start, succeeds};
+
+const KEEP: Duration = Duration::from_secs(600);
+
+/// A formatted pool whose nodes can reboot.
+struct Machines {
+    nodes: Vec<Process>,
+    site: Site,
+    file: PathBuf,
+}
+
+impl Machines {
+    fn new(servers: usize) -> Machines {
+        let site = Site::new("tide", servers, &[], Transport::Tcp, 0).unwrap();
+        let mut machines = Machines { nodes: Vec::new(), file: site.pool_file(), site };
+        machines.nodes = (0..servers).map(|server| machines.node(server)).collect();
+        succeeds(&machines.file, "format --seats 16");
+        machines
+    }
+
+    fn node(&self, server: usize) -> Process {
+        let line = format!("memnode --server {server} --size 8MiB --ends-with-pod {NEW_POD}");
+        let mut node = command(&self.file, &line);
+        node.arg("--region").arg(self.site.region(server));
+        start(node).0
+    }
+
+    fn reboot(&mut self, server: usize) {
+        self.nodes[server].kill();
+        fs::remove_file(self.site.region(server)).unwrap();
+        self.nodes[server] = self.node(server);
+    }
+
+    fn warden(&self, dir: &str, flags: &str) -> Process {
+        let line = format!("warden --dir {} {flags}", self.site.dir().join(dir).display());
+        start(command(&self.file, &line)).0
+    }
+
+    fn lone_warden(&self) -> Process {
+        self.warden("lone", "--listen 127.0.0.1:0")
+    }
+
+    fn log(&self) -> PathBuf {
+        self.site.dir().join("lone").read_dir().unwrap().next().unwrap().unwrap().path()
+    }
+
+    #[track_caller]
+    fn until(&self, line: &str) {
+        eventually(|| command(&self.file, line).output().unwrap().status.success().then_some(()));
+    }
+
+    fn client(&self) -> Client {
+        let options = Options::default().with_transfer_deadline(Duration::from_secs(2));
+        eventually(|| Client::connect(&self.site.pool, options.clone()).ok())
+    }
+
+    fn put(&self, name: &str) {
+        let client = self.client();
+        let group = eventually(|| client.join_group(name, KEEP).ok());
+        eventually(|| group.put(b"", b"rows").ok());
+    }
+
+    /// Whether a job that joins this group hears of a loss.
+    fn is_partly_lost(&self, name: &str) -> bool {
+        let client = self.client();
+        eventually(|| match client.join_group(name, KEEP).and_then(|it| it.list()) {
+            Ok(_) => Some(false),
+            Err(Error::Parcel(ParcelError::PartlyLost { .. })) => Some(true),
+            Err(_) => None,
+        })
+    }
+}
+
+fn terminate(process: &mut Process) {
+    kill_process(Pid::from_child(process.child()), Signal::TERM).unwrap();
+}
+
+/// Puts another file with these bytes in the place of `log`.
+fn replace(log: &Path, bytes: Vec<u8>) {
+    fs::remove_file(log).and_then(|()| fs::write(log, bytes)).unwrap();
+}
+
+/// Makes a group after a backup of the log, cuts the power, and lets `restore` use that backup.
+fn after_a_power_cut(restore: impl Fn(&Path, Vec<u8>)) -> (Process, Machines) {
+    let mut machines = Machines::new(1);
+    let mut warden = machines.lone_warden();
+    machines.put("earlier");
+    warden.pause();
+    let backup = fs::read(machines.log()).unwrap();
+    warden.resume();
+    machines.put("job");
+    drop(warden);
+    machines.reboot(0);
+    restore(&machines.log(), backup);
+    let warden = machines.lone_warden();
+    eventually(|| admin::geometry(&machines.site.pool, 0).ok());
+    (warden, machines)
+}
+
+#[test]
+fn a_job_hears_of_a_loss_that_a_restored_log_has_forgotten() {
+    let (_warden, machines) = after_a_power_cut(replace);
+    assert!(machines.is_partly_lost("job"));
+    succeeds(&machines.file, "group accept-loss");
+    assert!(!machines.is_partly_lost("later"));
+}
+
+#[test]
+fn a_log_that_is_restored_in_place_is_doubted_too() {
+    let keeps_attributes = std::cell::Cell::new(false);
+    let (_warden, machines) = after_a_power_cut(|log, backup| {
+        let flags = rustix::fs::XattrFlags::empty();
+        keeps_attributes.set(rustix::fs::setxattr(log, "user.trial", b"", flags).is_ok());
+        fs::write(log, backup).unwrap();
+    });
+    assert_eq!(machines.is_partly_lost("job"), keeps_attributes.get());
+}
+
+#[test]
+fn a_plain_power_cut_flags_no_new_group() {
+    let (_warden, machines) = after_a_power_cut(|_, _| {});
+    assert!(machines.is_partly_lost("job") && !machines.is_partly_lost("later"));
+}
+
+#[test]
+fn the_servers_clear_a_current_copy_of_the_log_for_good() {
+    let mut machines = Machines::new(1);
+    let warden = machines.lone_warden();
+    machines.put("job");
+    drop(warden);
+    replace(&machines.log(), fs::read(machines.log()).unwrap());
+    let warden = machines.lone_warden();
+    assert!(!machines.is_partly_lost("job"));
+    drop(warden);
+    machines.reboot(0);
+    let _warden = machines.lone_warden();
+    eventually(|| admin::geometry(&machines.site.pool, 0).ok());
+    assert!(!machines.is_partly_lost("later"));
+}
+
+#[test]
+fn a_draining_server_helps_to_prove_the_log_current() {
+    let mut machines = Machines::new(3);
+    let warden = machines.lone_warden();
+    machines.put("job");
+    succeeds(&machines.file, "server drain 0");
+    machines.nodes[1].kill();
+    succeeds(&machines.file, "server rack 2 east");
+    drop(warden);
+    let _warden = machines.lone_warden();
+    machines.put("later");
+}
+
+#[test]
+fn a_server_whose_removal_was_forgotten_proves_nothing_and_the_checks_say_so() {
+    let mut machines = Machines::new(3);
+    let address = free_address(None).unwrap();
+    let listen = format!("--listen {address}");
+    let mut warden = machines.warden("lone", &listen);
+    machines.put("job");
+    machines.nodes[1].pause();
+    succeeds(&machines.file, "server drain 0");
+    machines.nodes[1].resume();
+    machines.nodes[0].kill();
+    machines.nodes[2].kill();
+    warden.pause();
+    let backup = fs::read(machines.log()).unwrap();
+    warden.resume();
+    machines.until("server remove 0 --force --stopped");
+    drop(warden);
+    machines.site.pool.save(&machines.file).unwrap();
+    machines.nodes[1].kill();
+    (machines.nodes[0], machines.nodes[2]) = (machines.node(0), machines.node(2));
+    replace(&machines.log(), backup);
+    let _warden = machines.warden("lone", &listen);
+    eventually(|| admin::troubles(&machines.site.pool).ok()?.wait);
+    for line in ["doctor", &format!("health --warden {address}")] {
+        fails(&machines.file, line, "[1] may have a newer map");
+    }
+}
+
+#[test]
+fn doctor_fails_while_no_warden_leads() {
+    let machines = Machines::new(1);
+    let warden = machines.lone_warden();
+    machines.put("job");
+    drop(warden);
+    fails(&machines.file, "doctor", "FAIL  none leads");
+}
+
+#[test]
+fn a_lone_voter_that_is_stopped_leaves_its_standby_every_decision() {
+    let machines = Machines::new(1);
+    let [old, new] = [(); 2].map(|()| free_address(None).unwrap());
+    let mut voter = machines.warden("old", &format!("--listen {old}"));
+    machines.put("job");
+    let relay = Relay::start(&new);
+    let _standby =
+        machines.warden("new", &format!("--listen {new} --advertise {}", relay.address()));
+    machines.until(&format!("health --warden {}", relay.address()));
+    let client = machines.client();
+    relay.delay(Duration::from_millis(150));
+    let _jobs = Vec::from_iter((0..20).map(|job| client.join_group(&job.to_string(), KEEP)));
+    terminate(&mut voter);
+    voter.child().wait().unwrap();
+    succeeds(&machines.file, &format!("warden remove {old}"));
+    assert!(!machines.is_partly_lost("job"));
+}
+
+#[test]
+fn a_warden_waits_for_the_directory_of_one_that_is_stopping() {
+    let machines = Machines::new(1);
+    let old = machines.lone_warden();
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(700));
+        drop(old);
+    });
+    let _new = machines.lone_warden();
+    machines.put("job");
+}
+
+#[test]
+fn a_warden_goes_back_to_the_directory_of_one_that_was_slow_to_stop() {
+    let machines = Machines::new(1);
+    let warden = || start(command(&machines.file, "warden")).0;
+    let mut old = warden();
+    machines.put("job");
+    old.pause();
+    terminate(&mut old);
+    let _new = warden();
+    old.resume();
+    assert!(!machines.is_partly_lost("job"));
+}
