@@ -39,6 +39,12 @@ pub trait Fabric {
     /// If the server hello says that the keep-alive is on, the node has ended all earlier sessions
     /// of this fabric: each of their verbs has run or never will.
     fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>>;
+
+    /// Whether the node's machine has answered the latest [`connect`](Self::connect), which may still be
+    /// shaking hands. A transport that cannot tell says no.
+    fn is_answered(&self) -> bool {
+        false
+    }
 }
 
 /// A connection to a memory node. Dropping it ends it, and its channels with it.

@@ -67,6 +67,10 @@ impl<I: Interceptor> Fabric for InterceptedFabric<I> {
             Ok(Rc::new(InterceptedSession { inner, interceptor, state: Default::default() }) as _)
         })
     }
+
+    fn is_answered(&self) -> bool {
+        self.inner.is_answered()
+    }
 }
 
 struct InterceptedSession<I: Interceptor> {

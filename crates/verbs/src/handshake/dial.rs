@@ -53,6 +53,8 @@ pub struct Dialer {
     found: RefCell<Vec<SocketAddr>>,
     /// Our place in the node's queue.
     unanswered: RefCell<Option<Handshake>>,
+    /// Whether the latest dial has got a connection.
+    is_answered: Cell<bool>,
     spare: Spare,
 }
 
@@ -116,6 +118,7 @@ impl Dialer {
             lookup: Mutex::default(),
             found: RefCell::default(),
             unanswered: RefCell::default(),
+            is_answered: Cell::new(false),
             spare: Spare::default(),
         }
     }
@@ -146,6 +149,10 @@ impl Dialer {
         &self.keyring
     }
 
+    pub(crate) fn is_answered(&self) -> bool {
+        self.is_answered.get()
+    }
+
     /// The name of a session that is newer than all before it.
     pub fn next_session(&self) -> SessionId {
         let last = self.newest.get();
@@ -161,6 +168,7 @@ impl Dialer {
     ///
     /// Fails if the node refuses us, or if one of the steps takes longer than [`SILENCE_MAX`].
     pub async fn dial(&self, purpose: Purpose, session: SessionId) -> Result<Dialed, ConnectError> {
+        self.is_answered.set(false);
         let handshake = self.proved(purpose, session).await?;
         if let Err(silence) = patiently(handshake.answered()).await {
             self.unanswered.replace(Some(handshake));
@@ -206,6 +214,7 @@ impl Dialer {
             let connected = patiently(self.connect_any_socket()).await?;
             lacks_socket = connected.as_ref().is_err_and(is_out_of_files);
             let mut stream = connected?;
+            self.is_answered.set(true);
             let hello = Hello { purpose, session, server: self.server_name(&stream)? };
             let socket = ClientSocket::of(&*stream, stream.local_addr()?)?;
             let greeting = Some(Greeting::send(&mut *stream, &self.keyring, hello, socket).await?);

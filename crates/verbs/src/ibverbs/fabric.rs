@@ -158,6 +158,10 @@ impl Fabric for RdmaFabric {
             Ok(Rc::new(session) as _)
         })
     }
+
+    fn is_answered(&self) -> bool {
+        self.dialer.is_answered()
+    }
 }
 
 /// Waits for something that needs a turn in the node's queue, for as long as the node shows that it

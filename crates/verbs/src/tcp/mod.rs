@@ -86,6 +86,10 @@ impl Fabric for TcpFabric {
             Ok(Rc::new(TcpSession { server_hello, ack, revocations_sent, shared, pump }) as _)
         })
     }
+
+    fn is_answered(&self) -> bool {
+        self.0.is_answered()
+    }
 }
 
 struct TcpSession {
