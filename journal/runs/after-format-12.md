@@ -9,8 +9,10 @@ No scenario showed a wrong byte or a page with two holders. Three had findings, 
 
 ## A planted bug that was caught only sometimes
 
-`a_draining_server_keeps_its_copy_while_the_other_is_repaired` caught `drain-stops-a-streams-repair` in one full check, and passed with it in the next. The cause is not known.
-That planted bug is gone, and the test is unchanged. To bring it back, make `fit_among` refuse a draining server during a repair too.
+`a_draining_server_keeps_its_copy_while_the_other_is_repaired` caught `drain-stops-a-streams-repair` in one full check, and passed with it in the next. By reading, it had two ways to do so, of which we have not reproduced either.
+It slept for 12 s until a stopped server would count as failed, but the keeper counts 10 s from its own next look, and a refused write delays that look. Until then the drain itself moves the copies.
+And chance decided how many chunks lacked a copy on the third server: as few as 2 of 24, in 30 runs.
+Now all chunks do. The planted bug is pinned to a second test, which removes the server and needs no sleep.
 
 ## Cost
 

@@ -267,6 +267,28 @@ fn a_stream_on_one_server_leaves_a_drain_although_its_next_home_is_too_small() {
 }
 
 #[test]
+fn a_stream_on_one_server_waits_for_no_server_that_it_has_never_used() {
+    let (mut fixture, client) = pool(&[""; 3]);
+    let mut taken = leave_free(&client, [u64::MAX, 0, 0]);
+    let options = StoreOptions::default().with_one_server(true);
+    let streams = [(); 8].map(|()| Stream::new(client.clone(), options));
+    let append = |it: &Stream, len| it.append(&noise(len)).and_then(|()| it.trim()).unwrap();
+    streams.iter().for_each(|it| append(it, CHUNK_LEN));
+    admin::drain_server(&fixture.pool, 0).unwrap();
+    assert_eq!(client.next_drain(TIMEOUT).unwrap(), Some(0));
+    taken.extract_if(.., |it| it.server() == 1).take(32).for_each(drop);
+    // Each stream's home then goes back and forth between the full servers, and they are not in step.
+    for stream in &streams {
+        append(stream, PAGE_SIZE);
+        std::thread::sleep(Duration::from_millis(400));
+    }
+    fixture.stop(2);
+    taken.retain(|it| it.server() == 2);
+    await_held(&client, 0..1, 0);
+    streams.iter().for_each(|it| append(it, CHUNK_LEN));
+}
+
+#[test]
 fn a_full_server_stops_no_repair_that_another_can_take() {
     let (mut fixture, client) = pool(&[""; 3]);
     let stream = filled(&client, twice());
@@ -319,15 +341,35 @@ fn a_slow_server_gets_few_of_a_repairs_copies() {
 #[test]
 fn a_draining_server_keeps_its_copy_while_the_other_is_repaired() {
     let (mut fixture, client) = pool(&[""; 3]);
-    let stream = filled(&client, twice());
+    // Otherwise server 2 may get a copy of every chunk, and nothing is left to repair there.
     let taken = leave_free(&client, [u64::MAX, u64::MAX, 0]);
+    let stream = filled(&client, twice());
     admin::drain_server(&fixture.pool, 1).unwrap();
     assert_eq!(client.next_drain(TIMEOUT).unwrap(), Some(1));
     fixture.stop(0);
     // Until server 0 counts as failed, the drain itself would move the copies.
     std::thread::sleep(Duration::from_secs(12));
-    let lacking = PAGES + taken.len() as u64 - client.stats().servers[2].held;
-    let written = client.stats().writes.completed + lacking / (PAGES / CHUNKS as u64);
+    assert_eq!(client.stats().servers[2].held, taken.len() as u64);
+    let written = client.stats().writes.completed + CHUNKS as u64;
+    drop(taken);
+    eventually(|| (client.stats().writes.completed >= written).then_some(()));
+    await_held(&client, 2..3, PAGES);
+    fixture.stop(1);
+    assert_whole(&stream);
+}
+
+#[test]
+fn a_draining_server_keeps_its_copy_while_a_lost_one_is_restored() {
+    let (mut fixture, client) = pool(&[""; 3]);
+    let taken = leave_free(&client, [u64::MAX, u64::MAX, 0]);
+    let stream = filled(&client, twice());
+    admin::drain_server(&fixture.pool, 1).unwrap();
+    assert_eq!(client.next_drain(TIMEOUT).unwrap(), Some(1));
+    admin::drain_server(&fixture.pool, 0).unwrap();
+    fixture.stop(0);
+    eventually(|| admin::remove_stopped_server(&fixture.pool, 0).ok());
+    await_held(&client, 0..1, 0);
+    let written = client.stats().writes.completed + CHUNKS as u64;
     drop(taken);
     eventually(|| (client.stats().writes.completed >= written).then_some(()));
     await_held(&client, 2..3, PAGES);

@@ -23,6 +23,7 @@ const STALL: Duration = Duration::from_millis(500);
 
 impl Tended for Body {
     fn tend(self: Arc<Self>, pass: &mut Pass) -> bool {
+        self.leave_an_unused_home();
         let (mut is_done, mut offset) = (self.settle(pass), 0);
         while let Some(chunk) = self.chunks.from(offset, 1).pop()
             && Arc::strong_count(&self) > 1
@@ -41,6 +42,25 @@ impl Tended for Body {
 }
 
 impl Body {
+    /// A silent home is waited for only if it has some of the stream.
+    fn leave_an_unused_home(&self) {
+        let is_silent = |&at: &ServerId| !self.target.shared.cache.is_valid(at, clock::now());
+        let Some(home) = self.target.home().filter(is_silent) else { return };
+        let servers = ServerSet::from_iter(
+            self.chunks
+                .from(0, usize::MAX)
+                .iter()
+                .flat_map(|it| it.replicas())
+                .map(|it| it.server()),
+        );
+        if !servers.is_empty()
+            && !servers.contains(home.get())
+            && !planted!("stream-waits-for-an-unused-home")
+        {
+            self.target.outgrow(home);
+        }
+    }
+
     /// Collects the writes that an idle owner has left behind, since they hold pages too.
     /// It waits for none of them, because they have their owner's deadline.
     fn settle(&self, pass: &mut Pass) -> bool {
@@ -99,7 +119,7 @@ impl Body {
                 return true;
             }
         }
-        // The client's limit is the same everywhere. A silent home is waited for, since it has the only copies.
+        // The client's limit is the same everywhere.
         let is_full = |why: &Error| why.is_full() && !matches!(why, Error::Busy(Busy::OverLimit));
         if let Some(home) = wish.home
             && pass.refusal(wish, chunk.len).is_some_and(is_full)
@@ -116,7 +136,8 @@ impl Body {
         let home = self.target.home_for_all();
         for replica in replicas {
             let is_fit = |server: ServerId| {
-                (pass.goal == Goal::Repair || !sites.is_draining(server))
+                (pass.goal == Goal::Repair && !planted!("drain-stops-a-streams-repair")
+                    || !sites.is_draining(server))
                     && (!pass.failed.contains(server.get()) || self.target.options.one_server)
                     && home.is_none_or(|home| home == server)
                     && kept.iter().all(|other| sites.are_apart(server, other.server()))
