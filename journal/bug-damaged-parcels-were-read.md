@@ -16,7 +16,7 @@ The mover checks each page that it copies, and takes a bad one from the twin. Wi
 
 A flag tells such parts from those of formats 7 and 11, which are read unchecked. The simulator's parcels are of that old kind.
 
-**Not done.** A damaged copy is replaced only when it moves. Nothing looks for damage, and a reader tells nobody of it.
+A damaged copy was at first [never restored](bug-damaged-copy-was-never-restored.md).
 
 **Cost.** A table of a fixed size holds half as many large parcels, and a third as many of 1 MiB. One that grows spends a page on each further part.
 These are microseconds for one C client and one node, on loopback and four cores of a busy machine. Each is the range of three alternating runs' medians of 41 calls.

@@ -1,9 +1,11 @@
-# A distant leader never ends a drain beside many refusing hosts
+# Moves of many groups were late, and a distant leader's drain seemed endless
 
-**Open. Found by** a play that was written for the planted bug `refusals-use-up-the-round`, which its old scene no longer caught.
+**Found by** an independent check of histories, in which 10,000 groups had their second copies after 100 s, and by a play with the leader 300 ms away from six hosts with full tables.
 
-With the leader 200 ms away, this play passes with that bug and without it. From 300 ms it fails either way, with two parts left after 900 s. The cause has not been traced.
-The planted bug is gone, so its rule in `mover/guests.rs` has no test that is known to fail without it.
+**Cause.** A load had one group, and paid for a commit and a dozen round trips. At 300 ms one load used up a round's time. Each round then asked the six hosts again, for its guest and for its index, and so moved one group in two minutes.
 
-    8 servers, 256 pages, steady: a join 1h; 24 times a seal 1 then a seal 2 then a seal 3 then a seal 4 then a seal 5 then a seal 6;
-    a seal 7*60; 4 times a:other% join 1h then a:other% seal 0; leader far 300ms for 900s; drain 0; wait 900s; remove 0 from 1ms
+**Fix.** A load has up to 64 groups from one server. They enter the host at once, and share every round trip but those of their seals.
+
+**What is left.** Each round still asks the full hosts first, so that play takes 200 s.
+
+**Test.** `moves/distant-leader-and-many-groups` catches the planted bugs `load-has-one-group` and `refusals-use-up-the-round`.

@@ -17,4 +17,5 @@ The freer marks and frees those roots like the others. While their server is sil
 **What is left.** If that server falls silent in mid-free, the free fails, and readers on the two sides of a cut can disagree until it is repeated.
 
 **Tests.** `groups/free-needs-the-stray` catches two planted bugs, and `commands/moves.rs` checks real processes. Older tests that demanded such a free now wait for the server.
-Two planted bugs were dropped, since their scenes no longer come to harm: `hold-ends-before-the-sources-go` and `list-trusts-its-own-shelves`. Their rules stay.
+Two planted bugs were dropped, since their scenes no longer come to harm: `hold-ends-before-the-sources-go` and `list-trusts-its-own-shelves`. Both are back with new scenes.
+`moves/lister-misses-the-index` shows a list that lacks a parcel. `moves/free-waits-for-the-source` pins only the rule, since we found no schedule in which an early end of the hold still breaks a promise.

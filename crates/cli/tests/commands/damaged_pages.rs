@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use keelring::{
     Client, Error, Group, Options, PAGE_SIZE, ParcelError, ParcelRead, ParcelRef, StoreOptions,
+    admin,
 };
 use keelring_harness::Warden;
 use keelring_lab::Cluster;
 use keelring_lab::workload::PoolSpec;
+use keelring_protocol::layout::Shelf;
 
-use crate::fixture::{self, eventually, fails, spec, succeeds};
+use crate::fixture::{self, eventually, spec, succeeds};
 
 const LEN: usize = 300 * PAGE_SIZE + 100;
 
@@ -121,7 +123,7 @@ fn a_drain_takes_a_damaged_page_from_its_twin() {
 }
 
 #[test]
-fn a_drain_leaves_only_the_damaged_parcel_behind_until_that_is_freed() {
+fn a_drain_takes_a_damaged_parcel_along_and_its_reads_still_fail() {
     let (cluster, _warden, client, job) = start(2);
     let (file, all) = (cluster.pool_file(), [0, 1, 2].map(|parcel| bytes(parcel, 9000)));
     let options = StoreOptions::default().with_one_server(true);
@@ -129,11 +131,37 @@ fn a_drain_leaves_only_the_damaged_parcel_behind_until_that_is_freed() {
     let server = made[1].server();
     assert!(flip(&cluster, server, &all[1], 1));
     succeeds(&file, &format!("server drain {server}"));
-    let has_moved = |at: usize| !client.open_parcel(&made[at]).unwrap().servers().contains(server);
-    eventually(|| (has_moved(0) && has_moved(2)).then_some(()));
-    fails(&file, &format!("server remove {server} --wait-s 2"), "");
-    assert!(!has_moved(1));
-    client.free_parcels(&made[1..2]).unwrap();
-    succeeds(&file, &format!("server remove {server} --wait-s 30"));
+    succeeds(&file, &format!("server remove {server} --wait-s 20"));
+    assert!(!is_sound(&client, &made[1], &all[1], 0, 9000));
+    assert!(is_sound(&client, &made[1], &all[1], 0, PAGE_SIZE));
     assert!([0, 2].into_iter().all(|at| is_sound(&client, &made[at], &all[at], 0, 9000)));
+}
+
+/// Loses server 1 once a part has moved, and expects these bytes of server 0.
+fn expect_a_new_copy(mut cluster: Cluster, pair: &ParcelRef, bytes: &[u8]) {
+    let has_moved = |shelf: &Shelf| !shelf.index.is_empty() && !shelf.is_moving;
+    let map = || admin::decided_settings(cluster.pool()).unwrap();
+    eventually(|| map().shelves().values().any(has_moved).then_some(()));
+    cluster.kill(1);
+    let client = Client::connect(cluster.pool(), Options::default()).unwrap();
+    assert!(is_sound(&client, pair, bytes, 0, bytes.len()));
+}
+
+#[test]
+fn a_copy_with_a_damaged_page_is_replaced_although_nobody_reads_it() {
+    let ((cluster, _warden, _client, job), bytes) = (start(2), bytes(0, LEN));
+    let pair = job.put_with(b"", &bytes, StoreOptions::default().with_copies(2)).unwrap();
+    assert!(flip(&cluster, 0, &bytes, 200));
+    expect_a_new_copy(cluster, &pair, &bytes);
+}
+
+#[test]
+fn a_copy_with_a_damaged_body_is_replaced() {
+    let ((cluster, _warden, _client, job), bytes) = (start(2), bytes(0, 9000));
+    let key = b"the key of a damaged root";
+    let pair = job.put_with(key, &bytes, StoreOptions::default().with_copies(2)).unwrap();
+    let at = std::fs::read(cluster.region(0)).unwrap().windows(key.len()).position(|it| it == key);
+    let file = std::fs::File::options().write(true).open(cluster.region(0)).unwrap();
+    file.write_all_at(b"T", at.unwrap() as u64).unwrap();
+    expect_a_new_copy(cluster, &pair, &bytes);
 }

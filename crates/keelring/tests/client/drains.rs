@@ -3,10 +3,11 @@
 use std::time::{Duration, Instant};
 
 use keelring::admin::{self, Format};
-use keelring::{Client, Error, Options};
+use keelring::{Client, Error, Options, StoreOptions};
 use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 use crate::small;
+use crate::stream::noise;
 
 /// The client may still remember that the only lender was draining. That server is sound, so a
 /// refusal must ask for patience, and not for an operator.
@@ -58,4 +59,18 @@ fn the_free_space_is_that_of_all_servers_that_lend_and_answer() {
     fixture.stop(1);
     let space = client.space().unwrap();
     assert_eq!((space.pages, space.silent_servers), (10_000, 1));
+}
+
+#[test]
+fn a_large_parcel_moves_to_a_plain_ring() {
+    let fixture = Fixture::new(2, small(20_000).with_batch(1).with_lanes(1)).governed();
+    let (client, bytes) = (fixture.client(), noise(20 << 20));
+    let group = client.join_group("job", 10 * TIMEOUT).unwrap();
+    let parcel =
+        group.put_with(b"", &bytes, StoreOptions::default().with_one_server(true)).unwrap();
+    admin::drain_server(&fixture.pool, parcel.server()).unwrap();
+    eventually(|| admin::remove_server(&fixture.pool, parcel.server()).ok());
+    let mut found = vec![0; bytes.len()];
+    client.read_parcel(&parcel, 0, &mut found).unwrap();
+    assert!(found == bytes);
 }

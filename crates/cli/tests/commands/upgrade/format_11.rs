@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -108,8 +109,8 @@ fn an_upgrade_keeps_pairs_moved_parcels_a_drain_and_the_wardens_log() {
     check_and_empty(&mut nodes);
 }
 
-/// Whether each moved part in the pool has its mark.
-fn marks(pool: &Pool) -> Vec<bool> {
+/// Each part in the pool, with its server and the address of its first page.
+fn parts(pool: &Pool) -> Vec<(Part, usize, Option<u64>)> {
     let on_server = |server| {
         let read = |address, len| tamper(pool, server, |work| work.read(address, len));
         let header = Header::decode(&read(0, HEADER_LEN)).unwrap();
@@ -120,8 +121,8 @@ fn marks(pool: &Pool) -> Vec<bool> {
             let body =
                 (word.state == SlotState::Full).then(|| read(layout.part(slot), Part::LEN))?;
             let part = layout.decode_part(slot, word.stamp, &body)?;
-            // The drain of server 2 was under way, so no index has some of its guests.
-            (part.birth?.server() == 4).then_some(part.is_named)
+            let page = part.pages.first().map(|&it| layout.page(it));
+            Some((part, server, page))
         }))
     };
     (0..4).flat_map(on_server).collect()
@@ -131,8 +132,26 @@ fn marks(pool: &Pool) -> Vec<bool> {
 fn an_upgrade_marks_the_moved_parts_before_any_warden_runs() {
     let (_turn, nodes) = nodes();
     succeeds(&nodes.pool_file(), "upgrade");
-    let marks = marks(&nodes.pool);
+    // The drain of server 2 was under way, so no index has some of its guests.
+    let mark = |(part, ..): (Part, _, _)| (part.birth?.server() == 4).then_some(part.is_named);
+    let marks = Vec::from_iter(parts(&nodes.pool).into_iter().filter_map(mark));
     assert!(!marks.is_empty() && !marks.contains(&false), "{marks:?}");
+}
+
+#[test]
+fn an_upgrade_that_can_read_no_index_keeps_the_moved_parts() {
+    let indexes = {
+        let (_turn, nodes) = nodes();
+        succeeds(&nodes.pool_file(), "upgrade");
+        parts(&nodes.pool).into_iter().filter(|(part, ..)| part.key == Some(Vec::new()))
+    };
+    let (_turn, mut nodes) = nodes();
+    for (_, server, page) in indexes {
+        let file = File::options().write(true).open(nodes.region(server)).unwrap();
+        file.write_all_at(&[7; 8], (64 << 10) + page.unwrap()).unwrap();
+    }
+    succeeds(&nodes.pool_file(), "upgrade");
+    check_and_empty(&mut nodes);
 }
 
 #[test]

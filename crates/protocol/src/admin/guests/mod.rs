@@ -5,7 +5,7 @@ mod naming;
 use keelring_verbs::WorkList;
 
 use crate::connection::steps;
-use crate::layout::{Index, IndexCopy, PAGE_SIZE, Part, Shelf, Spot, Strays};
+use crate::layout::{Index, IndexCopy, Link, PAGE_SIZE, Part, Shelf, Spot, Strays, short_format};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault};
 pub(crate) use naming::name_guests;
@@ -15,6 +15,11 @@ pub(crate) const PARTS_AT_ONCE: usize = 512;
 
 pub(crate) fn slot_of(spot: Spot) -> SlotRef {
     SlotRef { slot: spot.link.slot, word: spot.link.sealed() }
+}
+
+pub(crate) fn spot_of(conn: &Connection, at: SlotRef) -> Spot {
+    let link = Link { server: conn.server as u16, slot: at.slot, stamp: at.word.stamp.0 };
+    Spot { link, format: short_format(conn.layout.format_id) }
 }
 
 /// Reads the parts that have these places and nonces. Each is `None` unless it is whole, and still FULL afterwards.
@@ -62,16 +67,17 @@ pub(crate) async fn read_pages(conn: &Connection, pages: &[u32]) -> Result<Vec<u
 /// Reads one copy, which is `None` if it is damaged.
 pub(crate) async fn read_index(
     conn: &Connection,
-    (number, shelf): (usize, &Shelf),
+    number: usize,
     copy: IndexCopy,
 ) -> Result<Option<(Index, Strays)>, Fault> {
-    let mut buckets = Vec::new();
-    for (_, part) in parts_of(conn, copy).await?.iter().filter(|(_, it)| !it.pages.is_empty()) {
+    let (parts, mut buckets) = (parts_of(conn, copy).await?, Vec::new());
+    let Some((_, root)) = parts.first() else { return Ok(None) };
+    for (_, part) in parts.iter().filter(|(_, it)| !it.pages.is_empty()) {
         let bytes = read_pages(conn, &part.pages).await?;
         let decode = |(at, bytes)| Shelf::decode(number as u16, copy.nonce, at, bytes);
         buckets.extend((buckets.len()..).zip(bytes.chunks(Shelf::BUCKET_LEN)).map(decode));
     }
-    buckets.resize(shelf.buckets as usize, None);
+    buckets.resize(root.len as usize / Shelf::BUCKET_LEN, None);
     Ok(buckets
         .into_iter()
         .collect::<Option<Vec<_>>>()

@@ -5,21 +5,27 @@
 //! | `sight`   | the map, and the servers that answer |
 //! | `indexes` | where the parts are that have moved |
 //! | `survey`  | finding the parts to copy, and the garbage |
+//! | `jobs`    | sharing those parts among the hosts |
 //! | `porter`  | a seat through which guests are sealed, and garbage is freed |
 //! | `guests`  | copying parts, and checking the copies |
 //! | `round`   | the steps by which guests take their sources' names |
 //! | `rebuild` | making an index again from the guests' own marks |
+//! | `fallback` | doing without a lost index in a full pool |
+//! | `scrub`   | finding the damaged copies of pairs |
 //! | `emptied` | noting which drains are complete |
 //!
 //! A leader remembers nothing for its successor. It never uses a guest that another has sealed, so garbage stays
 //! garbage, and a deposed leader's late frees harm nothing. The group of the indexes lives while there may be any.
 
 mod emptied;
+mod fallback;
 mod guests;
 mod indexes;
+mod jobs;
 mod porter;
 mod rebuild;
 mod round;
+mod scrub;
 mod sight;
 mod survey;
 
@@ -64,6 +70,10 @@ struct Mover<'a> {
     prune_at: Instant,
     /// When an index may next be written for its own sake. Each such change makes some calls begin again.
     rewrite_at: Instant,
+    /// The search for damage, when it goes on, and what it has found since the last survey.
+    pass: scrub::Pass,
+    scrub_at: Instant,
+    damaged: scrub::Damaged,
 }
 
 impl Leader {
@@ -81,6 +91,9 @@ impl Leader {
             pairs_at,
             prune_at,
             rewrite_at: now,
+            pass: Default::default(),
+            scrub_at: now,
+            damaged: Default::default(),
         };
         loop {
             self.sleep(RENEWAL).await;
@@ -106,6 +119,9 @@ impl Mover<'_> {
             self.survey_and_move().await?;
             self.tidy_shelves().await?;
             self.note_emptied().await;
+        }
+        if leader.now() >= self.scrub_at {
+            self.scrub_at = self.scrub().await;
         }
         Ok(())
     }
@@ -157,7 +173,9 @@ impl Mover<'_> {
 
     async fn survey_and_move(&mut self) -> Result<(), Deposed> {
         let (leader, began) = (self.leader, self.leader.now());
-        let has_pairs = began >= self.pairs_at.0 && began < self.troubled_at + LATE_SEALS;
+        let damaged = std::mem::take(&mut self.damaged);
+        let has_pairs = began >= self.pairs_at.0 && began < self.troubled_at + LATE_SEALS
+            || !damaged.is_empty();
         // Either these surveys see a pair, or its sealer sees this map and reports the silent server or the shared rack.
         let uncoverings = leader.read_groups(|it| it.uncoverings);
         let is_told = !has_pairs
@@ -168,7 +186,7 @@ impl Mover<'_> {
             let sweeps = !self.swept.contains(&conn.server);
             Some((
                 conn.server,
-                survey(leader, (&self.sight, &self.indexes), conn, (has_pairs, sweeps))
+                survey(leader, (&self.sight, &self.indexes, &damaged), conn, (has_pairs, sweeps))
                     .await
                     .ok()?,
             ))
@@ -299,6 +317,7 @@ impl Mover<'_> {
         let due = self.indexes.outdated(&self.sight);
         if !due.is_empty() && began >= self.rewrite_at {
             self.replace_indexes(&due, &[]).await?;
+            self.fall_back().await?;
             self.rewrite_at =
                 began + PAUSE_MAX / 4 * (self.indexes.outdated(&self.sight) == due).into();
         }

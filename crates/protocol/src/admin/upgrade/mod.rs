@@ -67,15 +67,16 @@ impl Operator<'_> {
 }
 
 /// Upgrades a pool of format 11.
-async fn convert(Survey { members: mut due, map, .. }: Survey) -> Result<Upgraded, ChangeError> {
-    due.retain(|it| !matches!(it.stage, Stage::Done(_)));
+async fn convert(Survey { members, map, .. }: Survey) -> Result<Upgraded, ChangeError> {
+    let (mut done, mut due): (Vec<_>, Vec<_>) =
+        members.into_iter().partition(|it| matches!(it.stage, Stage::Done(_)));
     if let Some(older) = due.iter().find(|it| !matches!(it.stage, Stage::Converting(_))) {
         return Err(older.refusal(
             "was left out by the last upgrade; finish that with the previous release, correct the \
              node's --region, or give the server up with --lost",
         ));
     }
-    format_11::convert(&mut due, &map).await?;
+    format_11::convert(&mut due, &mut done, &map).await?;
     Ok(Upgraded { servers: due.iter().map(Member::number).collect(), ..Upgraded::default() })
 }
 

@@ -60,3 +60,12 @@ play!("moves/index-from-before-a-power-cut", "4 servers, steady: a join 1h; a pa
 // The server with the most room is slow. It gets the copies only if no other can take them.
 play!("moves/slow-host", "4 servers, 512 pages, steady: a join 1h; a pair 0*100,1*100; b grab 2*50; slow 3 450ms 1h; wait 5s;
     [down 0 200s; wait 60s; down 3 5s; whole 0s|b grab 2*462; down 0 200s; whole 150s]; wait 200s");
+
+// The only server with room has had the latest index, and is given up. No page is free until a parcel is freed.
+play!("moves/lost-index-in-a-full-pool", "3 servers, steady: a join 1h; a pair 0,1; [let F 1*62,2*64|let F 1*61,2*62; drain 0; wait 9s; add 0; wait 9s]; a pair 0,1; a exit;
+    b grab $F; wipe 0; whole 60s; wait 3s; abandon 0; [wait 0s|leader killed 1s|wait 20s; leader killed 1s]; wait 30s;
+    c start; c join 1h; c list; c read 0; c insists within 5s free 0; c read 0; b exit; whole 60s; c list");
+
+// The same where a guest has outlived its index. That must not pass for gone.
+play!("moves/guest-outlives-its-index-in-a-full-pool", "5 servers, steady: a join 1h; a seal 0; drain 2,3,4,0; wait 9s; a seal 1*30; add 2,3,4; wait 20s; a exit;
+    b grab 1*33; abandon 2; abandon 3; abandon 4; safe; wait 30s; c start; c may within 2s read 0; b exit; wait 20s; c read 0");

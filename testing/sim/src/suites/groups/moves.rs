@@ -296,3 +296,22 @@ play!(
     "moves/drained-server-lends-again",
     "3 servers, steady: a join 1h; a seal 0; drain 0; wait 15s; add 0; wait 3s; a seal 0; a list; wipe 0; wait 9s; a list"
 );
+
+// A round takes this leader two minutes, so it must carry many groups, past six hosts that refuse.
+play!("moves/distant-leader-and-many-groups", "8 servers, 256 pages, steady: a join 1h; 24 times a seal 1 then a seal 2 then a seal 3 then a seal 4 then a seal 5 then a seal 6;
+    a seal 7*60; 4 times a:other% join 1h then a:other% seal 0; a exit; leader far 300ms for 290s; drain 0; wait 280s; bare 0 1s");
+
+// The host with the most room could take one parcel and a half.
+play!(
+    "moves/parcels-stay-together",
+    "3 servers, 1024 pages, steady: a join 1h; 2 times a seal 0*400; a seal 1*300; a seal 2*400; a exit;
+    drain 0; wait 20s; holds 1 700; holds 2 800"
+);
+
+// A free comes after the switch, and before the leader has freed the source.
+play!("moves/free-waits-for-the-source", "2 servers, steady: a join 1h; a seal 0; leader far 100ms; drain 0; moved; wait 400ms; a cannot within 900ms free;
+    wait 9s; a insists free; b read");
+
+// The only server that a lister can reach has the guest, and has missed its index.
+play!("moves/lister-misses-the-index", "3 servers, steady: a join 1h; a seal 0; a:other join 1h; a:other seal 2*30; b join 1h; b cut 0,2 60s; a exit; leader far 20ms;
+    drain 0; moved; leader cut 1 40s; freeze 1 5s; wait 1s; abandon 0; off 0; safe; wait 9s; b may within 5s list; wait 60s; b list");

@@ -3,19 +3,20 @@
 mod sources;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 
 use super::Mover;
+use super::jobs::{Job, Jobs, Kind, Load};
 use super::porter::Porter;
 use super::sight::{PARTS_AT_ONCE, fetch, room};
-use super::survey::{Job, Jobs, Kind};
 use crate::council::Deposed;
 use crate::layout::{Copies, GroupId, PAGE_SIZE, Part, Spot};
 use crate::map::groups::{Change, Entered, INDEXES};
-use crate::{Fault, Instant, planted};
+use crate::{Fault, HeldPage, Instant, planted};
 use sources::Source;
 
 /// For how long a round copies.
@@ -36,13 +37,23 @@ pub(super) struct Guest {
     is_abandoned: bool,
 }
 
+/// Guests of one kind that are ready to be sealed, and all their pages.
+#[derive(Default)]
+struct Filled {
+    jobs: Vec<Job>,
+    parts: Vec<Part>,
+    held: Vec<HeldPage>,
+}
+
+type Shares = BTreeMap<(GroupId, Copies), (GroupId, u16)>;
+
 /// A server that may get guests in this round.
 struct Host {
     server: usize,
     /// The groups of which it takes no more.
-    refused: Vec<GroupId>,
+    refused: BTreeSet<GroupId>,
     /// The jobs that it has in hand.
-    load: Option<(Kind, Vec<Job>)>,
+    load: Load,
     /// For how much longer it is offered jobs.
     time_left: Duration,
 }
@@ -70,21 +81,29 @@ impl Mover<'_> {
         let ((guests, began, has_offered), next_at) =
             (Default::default(), self.leader.now().into());
         let all = Copying { jobs: jobs.into(), guests, reserve, began, next_at, has_offered };
-        let hosts =
-            self.sight.hosts().into_iter().filter(|at| room(&self.sight.conns[at]) > reserve);
-        let (slow, prompt) = hosts.partition(|&at| self.sight.is_slow(at));
-        self.copy_among(prompt, &all).await;
-        // No guest counts until the round ends. So the slow hosts get only the urgent work that no other takes.
-        let has_repairs = all.jobs.borrow().has_repairs();
-        if all.guests.borrow().iter().all(|it| has_repairs && it.kind.replaces_source) {
-            all.began.set(None);
-            self.copy_among(slow, &all).await;
+        let mut hosts = self.sight.hosts();
+        hosts.retain(|at| room(&self.sight.conns[at]) > reserve);
+        let mut untried = hosts.clone();
+        loop {
+            let chosen = all.jobs.borrow_mut().keep_together(&self.sight, &self.indexes, &untried);
+            let (slow, prompt) = hosts.iter().partition(|&&at| self.sight.is_slow(at));
+            self.copy_among(prompt, &all).await;
+            // No guest counts until the round ends. So the slow hosts get only the urgent work that no other takes.
+            let has_repairs = all.jobs.borrow().has_repairs();
+            if all.guests.borrow().iter().all(|it| has_repairs && it.kind.replaces_source) {
+                all.began.set(None);
+                self.copy_among(slow, &all).await;
+            }
+            if chosen.is_empty() || !all.guests.borrow().is_empty() {
+                return all.guests.into_inner();
+            }
+            untried.retain(|at| !chosen.contains(at));
         }
-        all.guests.into_inner()
     }
 
     async fn copy_among(&mut self, servers: Vec<usize>, all: &Copying<'_>) {
-        let host = |server| Host { server, refused: Vec::new(), load: None, time_left: ROUND };
+        let host =
+            |server| Host { server, refused: BTreeSet::new(), load: Load::new(), time_left: ROUND };
         let mut hosts = Vec::from_iter(servers.into_iter().map(host));
         // A host may put jobs back after the others have found none, so those look again.
         loop {
@@ -96,10 +115,8 @@ impl Mover<'_> {
                     continue;
                 }
                 self.swept.remove(&host.server);
-                if let Some((kind, jobs)) = host.load
-                    && !planted!("failed-host-keeps-its-jobs")
-                {
-                    all.jobs.borrow_mut().add(kind, jobs);
+                if !planted!("failed-host-keeps-its-jobs") {
+                    all.jobs.borrow_mut().add(host.load);
                 }
             }
             if !all.has_offered.take() || planted!("refused-jobs-are-not-offered-again") {
@@ -113,9 +130,9 @@ impl Mover<'_> {
         let now = self.leader.now();
         let has_time = now < until && all.began.get().is_none_or(|began| now < began + ROUND);
         let take = || all.jobs.borrow_mut().take(&self.sight.map, host.server, &host.refused);
-        host.load = has_time.then(take).flatten();
+        host.load = has_time.then(take).unwrap_or_default();
         host.time_left = until.max(now) - now;
-        all.has_offered.update(|has| has || host.load.is_some());
+        all.has_offered.update(|has| has || !host.load.is_empty());
     }
 
     /// A fault leaves the host with its load, which other hosts can still take.
@@ -123,7 +140,7 @@ impl Mover<'_> {
         let (leader, server) = (self.leader, host.server);
         let until = leader.now() + host.time_left;
         self.offer(host, until, all);
-        if host.load.is_none() {
+        if host.load.is_empty() {
             return Ok(());
         }
         // This share tells later leaders to sweep the server, even if they have lost their disks.
@@ -131,18 +148,18 @@ impl Mover<'_> {
             self.share(self.group_of_indexes().await?, server, Copies::One).await?;
         }
         Porter::on(leader, &self.sight.conns[&server], async |porter| {
-            while let Some((kind, mut jobs)) = host.load.clone() {
-                let (before, taken_at) = (jobs.len(), leader.now());
-                if let Some(share) =
-                    porter.during(self.share(kind.group, server, kind.copies)).await??
-                {
-                    self.carry(porter, (kind, share), &mut jobs, all).await?;
-                }
-                if !all.guests.borrow().is_empty() {
+            while !host.load.is_empty() {
+                let (mut load, taken_at) = (host.load.clone(), leader.now());
+                let shares = porter.during(self.shares(&load, server)).await??;
+                let refused = self.carry(porter, &shares, &mut load, all).await?;
+                if !all.guests.borrow().is_empty() || planted!("refusals-use-up-the-round") {
                     all.began.update(|began| began.or(Some(taken_at)));
                 }
-                host.refused.extend((jobs.len() == before).then_some(kind.group));
-                all.jobs.borrow_mut().add(kind, jobs);
+                host.refused.extend(refused);
+                if load.len() == host.load.len() {
+                    host.refused.extend(load.iter().map(|(kind, _)| kind.group));
+                }
+                all.jobs.borrow_mut().add(load);
                 self.offer(host, until, all);
             }
             Ok(())
@@ -150,58 +167,75 @@ impl Mover<'_> {
         .await
     }
 
-    /// Seals a load of guests, and leaves in `jobs` those that are still to be done.
+    /// The shares on a host that a load needs and can have.
+    async fn shares(&self, load: &Load, host: usize) -> Result<Shares, Deposed> {
+        let wanted = BTreeSet::from_iter(load.iter().map(|(kind, _)| (kind.group, kind.copies)));
+        let shares = wanted.into_iter().map(async |(group, copies)| {
+            Ok(Some((group, copies)).zip(self.share(group, host, copies).await?))
+        });
+        Ok(try_join_all(shares).await?.into_iter().flatten().collect())
+    }
+
+    /// Seals guests, and leaves in the `load` the jobs that are still to be done. Gives the groups that were refused.
     async fn carry(
         &self,
         porter: &mut Porter,
-        (kind, share): (Kind, (GroupId, u16)),
-        jobs: &mut Vec<Job>,
+        shares: &Shares,
+        load: &mut Load,
         all: &Copying<'_>,
-    ) -> Result<(), Fault> {
-        let from = &self.sight.conns[&kind.from];
-        let wanted = Vec::from_iter(jobs.iter().map(|it| (it.source, it.name.nonce)));
+    ) -> Result<Vec<GroupId>, Fault> {
+        let share = |kind: Kind| shares.get(&(kind.group, kind.copies)).copied();
+        let from = &self.sight.conns[&load[0].0.from];
+        let jobs = Vec::from_iter(load.extract_if(.., |(kind, _)| share(*kind).is_some()));
+        let mut refused = Vec::from_iter(load.iter().map(|(kind, _)| kind.group));
+        let wanted = Vec::from_iter(jobs.iter().map(|(_, it)| (it.source, it.name.nonce)));
         let found = porter.during(fetch(from, &wanted)).await?.unwrap_or_default();
         let pages = found.iter().flatten().map(|it| it.pages.len()).sum::<usize>().min(LOAD);
         let most = porter.stock(pages + all.reserve).await?.saturating_sub(all.reserve).min(pages);
-        let (mut load, mut count) = (Vec::new(), 0);
-        for (job, part) in std::mem::take(jobs).into_iter().zip(found) {
+        let (mut copies, mut count) = (Vec::new(), 0);
+        for ((kind, job), part) in jobs.into_iter().zip(found) {
             let make = if kind.replaces_source { Part::as_guest } else { Part::as_twin };
             let Some(part) = part else { continue };
             let Some(guest) = make(&part, job.source, part.pages.clone()) else { continue };
             if count + part.pages.len() > most {
-                jobs.push(job);
+                load.push((kind, job));
                 continue;
             }
             count += part.pages.len();
-            load.push((job, guest, Source::new(job.source, part)));
+            copies.push(((kind, job), guest, Source::new(kind, job.source, part)));
         }
-        let sources = Vec::from_iter(load.iter().flat_map(|(.., source)| source.pages()));
+        let sources = Vec::from_iter(copies.iter().flat_map(|(.., source)| source.pages()));
         let source = async |pages: std::ops::Range<usize>| {
             let start = all.next_at.get().max(from.now());
             all.next_at
                 .set(start + Duration::from_secs_f64((pages.len() * PAGE_SIZE) as f64 / RATE));
             from.runtime.sleep_until(start).await;
-            self.read_sources(kind.group, &sources[pages]).await
+            self.read_sources(&sources[pages]).await
         };
-        let Some(filled) = porter.fill(count, source).await? else { return Ok(()) };
-        let (mut filled, mut held) = (&filled[..], Vec::new());
-        let sound = load.into_iter().filter_map(|(job, mut guest, source)| {
-            let own = filled.split_off(..guest.pages.len()).filter(|_| !source.has_failed.get())?;
+        let Some(filled) = porter.fill(count, source).await? else { return Ok(refused) };
+        let (mut filled, mut sound) = (&filled[..], BTreeMap::<_, Filled>::new());
+        for ((kind, job), mut guest, source) in copies {
+            let own = filled.split_off(..guest.pages.len()).filter(|_| !source.has_failed.get());
+            let Some((own, share)) = own.zip(share(kind)) else { continue };
             guest.pages = own.iter().map(|page| page.index()).collect();
+            let Filled { jobs, parts, held } = sound.entry((kind, share)).or_default();
+            jobs.push(job);
+            parts.push(guest);
             held.extend_from_slice(own);
-            Some((job, guest))
-        });
-        let (mut load, parts): (Vec<_>, Vec<_>) = sound.unzip();
-        let spots = porter.seal(share, &parts, &held).await?;
-        jobs.extend(load.drain(spots.len()..));
-        let sealed = load.into_iter().zip(spots).zip(parts);
-        all.guests.borrow_mut().extend(sealed.map(|((job, spot), part)| Guest {
-            kind,
-            job,
-            spot,
-            is_abandoned: part.is_abandoned,
-        }));
-        Ok(())
+        }
+        for ((kind, share), Filled { mut jobs, parts, held }) in sound {
+            let spots = porter.seal(share, &parts, &held).await?;
+            refused.extend(spots.is_empty().then_some(kind.group));
+            load.extend(jobs.drain(spots.len()..).map(|job| (kind, job)));
+            let sealed = jobs.into_iter().zip(spots).zip(parts);
+            all.guests.borrow_mut().extend(sealed.map(|((job, spot), part)| Guest {
+                kind,
+                job,
+                spot,
+                is_abandoned: part.is_abandoned,
+            }));
+        }
+        Ok(refused)
     }
 
     /// Step 3. Says of each guest whether it is still there, and its source is unchanged on a server that was `told`

@@ -92,6 +92,13 @@ impl Indexes {
         rebuilt.chain(&self.lost).copied().collect()
     }
 
+    /// The guests that are of the same parcel and shelf as a part.
+    pub fn siblings(&self, name: Name) -> impl Iterator<Item = Spot> {
+        let all = Name { piece: 0, ..name }..=Name { piece: u32::MAX, ..name };
+        let entries = self.loaded.get(&name.shelf.into()).map(|it| it.places.range(all));
+        entries.into_iter().flatten().map(|(_, spot)| *spot)
+    }
+
     /// Whether an index says that this guest has been replaced.
     pub fn is_stray(&self, name: Name, spot: Spot) -> bool {
         let strays = self.loaded.get(&name.shelf.into()).and_then(|it| it.strays.get(&name));
@@ -113,8 +120,7 @@ impl Indexes {
             }
             let (mut found, mut is_silent) = (shelf.index.is_empty().then(Default::default), false);
             for &copy in shelf.latest().iter().filter(|it| !sight.is_lost(it.root)) {
-                let read =
-                    async { read_index(sight.conn(copy.root)?, (number, shelf), copy).await.ok() };
+                let read = async { read_index(sight.conn(copy.root)?, number, copy).await.ok() };
                 match read.await {
                     None => is_silent = true,
                     Some(None) => _ = self.damaged.insert(number),

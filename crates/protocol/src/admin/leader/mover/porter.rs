@@ -12,7 +12,9 @@ use crate::base::timing::{PAUSE, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX, with_drif
 use crate::client::parcels::Reach;
 use crate::client::parcels::moves::{self, parts_per_commit};
 use crate::connection::steps;
-use crate::layout::{ClientId, GroupId, IndexCopy, PAGE_SIZE, Part, SeatState, ServerState, Spot};
+use crate::layout::{
+    ClientId, GroupId, IndexCopy, MOVES_MAX, PAGE_SIZE, Part, SeatState, ServerState, Spot,
+};
 use crate::lease::Seat;
 use crate::ring::WantedSlots;
 use crate::{Connection, Fault, HeldPage, Unusable, planted};
@@ -114,7 +116,8 @@ impl Porter {
             let before = seat.arrived.len();
             let takes = (wanted - before)
                 .div_ceil(conn.layout.geometry.batch as usize)
-                .min(conn.depth() as usize);
+                .min(conn.depth() as usize)
+                .min(if planted!("porter-takes-all-at-once") { usize::MAX } else { MOVES_MAX });
             let visit = seat.visit(conn, WantedSlots { takes, ..WantedSlots::default() }).await?;
             seat.settle(conn, visit).await?;
             seat.finish(conn).await?;

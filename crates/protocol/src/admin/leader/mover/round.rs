@@ -21,9 +21,9 @@ use futures_util::future::join_all;
 use super::Mover;
 use super::guests::Guest;
 use super::indexes::Loaded;
+use super::jobs::Jobs;
 use super::porter::Porter;
 use super::sight::INDEX_COPIES_MAX;
-use super::survey::Jobs;
 use crate::admin::guests::parts_of;
 use crate::council::Deposed;
 use crate::layout::{Copies, IndexCopy, Shelf, Spot};
@@ -176,7 +176,7 @@ impl Mover<'_> {
         }
         let nonce = self.leader.around.runtime.random(u64::MAX);
         let bytes = Shelf::encode(&index.places, &index.strays, nonce);
-        shelf.is_moving = !guests.is_empty();
+        shelf.is_moving = !guests.is_empty() && !planted!("hold-ends-before-the-sources-go");
         shelf.has_strays |= !guests.is_empty();
         let kinds = guests.iter().map(|it| it.kind).filter(|it| it.replaced == number);
         let kinds = kinds.filter(|it| it.replaces_source || self.may_keep_strays(number));

@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 
-pub(super) use crate::admin::guests::{PARTS_AT_ONCE, fetch, slot_of};
+pub(super) use crate::admin::guests::{PARTS_AT_ONCE, fetch, slot_of, spot_of};
 use crate::admin::leader::Leader;
-use crate::layout::{IndexCopy, Link, ServerState, Shelf, Spot, short_format};
+use crate::layout::{IndexCopy, ServerState, Shelf, Spot, short_format};
 use crate::map::{self, Map};
-use crate::ring::SlotRef;
 use crate::{Connection, Instant, planted};
 
 /// A server's copies are replaced once it has been silent for so long. A node restarts much sooner.
@@ -37,11 +36,6 @@ pub(super) struct Sight {
     pub without_pairs: BTreeSet<usize>,
     /// Whether the map's servers have changed since the last look at them.
     is_stale: bool,
-}
-
-pub(super) fn spot_of(conn: &Connection, at: SlotRef) -> Spot {
-    let link = Link { server: conn.server as u16, slot: at.slot, stamp: at.word.stamp.0 };
-    Spot { link, format: short_format(conn.layout.format_id) }
 }
 
 /// At most so many pages are in a server's ring.

@@ -6,88 +6,16 @@ use std::iter::Sum;
 use keelring_verbs::WORK_LIST_VERBS_MAX;
 
 use super::indexes::{Indexes, Unread};
+use super::jobs::{Job, Jobs, Kind};
 use super::porter::has_porter;
+use super::scrub::{Damage, Damaged};
 use super::sight::{PARTS_AT_ONCE, Sight, spot_of};
 use crate::admin::leader::Leader;
 use crate::client::parcels::{heads, read_places};
 use crate::connection::steps;
 use crate::layout::{Copies, GroupId, Head, Name, ServerState, SlotState, Spot};
-use crate::map::Map;
 use crate::map::groups::{Group, INDEXES};
 use crate::{Connection, Fault, planted};
-
-/// A guest to seal.
-#[derive(Clone, Copy)]
-pub(super) struct Job {
-    /// The part to copy. In a repair, that is the twin of the one that has this name.
-    pub source: Spot,
-    pub name: Name,
-}
-
-/// What the jobs have in common that can be done together. Repairs come first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Kind {
-    pub replaces_source: bool,
-    pub group: GroupId,
-    pub copies: Copies,
-    /// The servers of the source, of the copy that is replaced, and of the one that stays.
-    pub from: usize,
-    pub replaced: usize,
-    kept: Option<usize>,
-}
-
-#[derive(Default)]
-pub(super) struct Jobs(BTreeMap<Kind, Vec<Job>>);
-
-impl Jobs {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub fn has_repairs(&self) -> bool {
-        self.0.keys().any(|kind| !kind.replaces_source)
-    }
-
-    pub fn names(&self) -> impl Iterator<Item = Name> {
-        self.0.values().flatten().map(|job| job.name)
-    }
-
-    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
-        self.0.keys().filter(|kind| kind.copies == Copies::Two).map(|kind| kind.group)
-    }
-
-    /// How many parcels of each group lack a copy of some part.
-    pub fn lacking(&self) -> BTreeMap<GroupId, u64> {
-        let mut nonces = BTreeMap::<_, Vec<_>>::new();
-        for (kind, jobs) in self.0.iter().filter(|(kind, _)| !kind.replaces_source) {
-            nonces.entry(kind.group).or_default().extend(jobs.iter().map(|job| job.name.nonce));
-        }
-        nonces
-            .into_iter()
-            .map(|(group, nonces)| (group, BTreeSet::from_iter(nonces).len() as u64))
-            .collect()
-    }
-
-    pub fn add(&mut self, kind: Kind, jobs: impl IntoIterator<Item = Job>) {
-        jobs.into_iter().for_each(|job| self.0.entry(kind).or_default().push(job));
-    }
-
-    /// Takes some jobs whose guests may lie on this server, and whose groups it has not `refused`.
-    pub fn take(
-        &mut self,
-        map: &Map,
-        host: usize,
-        refused: &[GroupId],
-    ) -> Option<(Kind, Vec<Job>)> {
-        let is_apart =
-            |kept| map.are_apart(kept, host) || kept != host && planted!("guest-ignores-racks");
-        let suits = |kind: &Kind| kind.kept.is_none_or(is_apart) && !refused.contains(&kind.group);
-        let (&kind, jobs) = self.0.iter_mut().find(|(kind, _)| suits(kind))?;
-        let taken = jobs.split_off(jobs.len().saturating_sub(PARTS_AT_ONCE));
-        self.0.retain(|_, jobs| !jobs.is_empty());
-        Some((kind, taken))
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Findings {
@@ -114,7 +42,7 @@ impl Findings {
 impl Sum for Findings {
     fn sum<I: Iterator<Item = Findings>>(each: I) -> Findings {
         each.fold(Findings::default(), |mut all, one| {
-            one.jobs.0.into_iter().for_each(|(kind, jobs)| all.jobs.add(kind, jobs));
+            all.jobs.append(one.jobs);
             all.garbage.extend(one.garbage);
             all.unsettled.extend(one.unsettled);
             all.outdated.extend(one.outdated);
@@ -126,7 +54,7 @@ impl Sum for Findings {
 /// Looks at all parts of a server that drains or is to be swept. Otherwise it looks at the pairs, or at nothing.
 pub(super) async fn survey(
     leader: &Leader,
-    (sight, indexes): (&Sight, &Indexes),
+    (sight, indexes, damaged): (&Sight, &Indexes, &Damaged),
     conn: &Connection,
     (has_pairs, sweeps): (bool, bool),
 ) -> Result<Findings, Fault> {
@@ -183,8 +111,8 @@ pub(super) async fn survey(
                 }
                 false => found.garbage.push(source),
                 true if at.word.state != SlotState::Full || head.is_unpaired() => {}
-                true => match job_for((sight, indexes), group, source, head) {
-                    Ok(job) => job.into_iter().for_each(|(kind, job)| found.jobs.add(kind, [job])),
+                true => match job_for((sight, indexes, damaged), group, source, head) {
+                    Ok(job) => found.jobs.add(job),
                     Err(Unread) => found.put_off(group),
                 },
             }
@@ -212,10 +140,10 @@ pub(super) async fn survey(
     Ok(found)
 }
 
-/// A part first replaces a twin that is lost or silent. Then it leaves a server that drains, or that shares a rack
-/// with its twin. Only one of a pair moves at a time, so that the other says where it must not go.
+/// A part first replaces a twin that is lost, silent or has a damaged body. Then it leaves a server that drains or that shares
+/// a rack with its twin, or leaves a damaged page. Only one of a pair moves at a time, so that the other says where it must not go.
 fn job_for(
-    (sight, indexes): (&Sight, &Indexes),
+    (sight, indexes, damaged): (&Sight, &Indexes, &Damaged),
     group: GroupId,
     source: Spot,
     head: Head,
@@ -239,26 +167,31 @@ fn job_for(
         from,
         replaced: from,
         kept: None,
+        to: None,
     };
+    let job = Job { source, name, len: head.len };
     let Some((pair, twin)) = head.pair.zip(head.twin()) else {
-        return Ok(drains(from).then_some((own, Job { source, name })));
+        return Ok(drains(from).then_some((own, job)));
     };
     let guest = indexes.find(sight, twin)?;
     let other = guest.unwrap_or(pair.twin).server();
     let is_lost = guest.map_or(sight.is_lost(pair.twin), |it| sight.lacks(it));
     let own = Kind { copies: Copies::Two, kept: (!is_lost).then_some(other), ..own };
-    let lacks_twin = is_lost || sight.silent.contains(&other) || is_doubted(twin, Copies::Two);
+    let lacks_twin = is_lost
+        || sight.silent.contains(&other)
+        || is_doubted(twin, Copies::Two)
+        || damaged.get(&twin) == Some(&Damage::Body);
+    let urgency = |server, name| (drains(server), damaged.contains_key(&name), name);
     let goes_first =
-        (drains(from), name) > (drains(other), twin) || planted!("both-twins-move-at-once");
+        urgency(from, name) > urgency(other, twin) || planted!("both-twins-move-at-once");
     Ok(match lacks_twin {
-        true if drains(from) && planted!("last-copy-is-drained") => {
-            Some((own, Job { source, name }))
-        }
+        true if drains(from) && planted!("last-copy-is-drained") => Some((own, job)),
         true => Some((
             Kind { replaces_source: false, replaced: other, kept: Some(from), ..own },
-            Job { source, name: twin },
+            Job { name: twin, ..job },
         )),
-        false => (goes_first && (drains(from) || !map.are_apart(from, other)))
-            .then_some((own, Job { source, name })),
+        false => (goes_first
+            && (drains(from) || !map.are_apart(from, other) || damaged.contains_key(&name)))
+        .then_some((own, job)),
     })
 }

@@ -2,7 +2,7 @@
 //! the parts and the map stay as they are, and the wardens reclaim what the stopped clients held.
 //!
 //! 1. Claim every server. A crash leaves regions that everybody but the next run refuses.
-//! 2. [`migrate`] adds what today's format has more. After a crash it is simply done again.
+//! 2. Mark the moved parts. After a crash it is simply done again.
 //! 3. Give each server today's header. A crash leaves a mix of both headers, which the next run reads.
 //! 4. Publish each server under its old format id.
 
@@ -14,18 +14,16 @@ use crate::admin::claim::FormatClaim;
 use crate::map::Map;
 use crate::{Connection, Fault};
 
-/// Converts the servers that are `due`. The `map` is the newest that any server has.
-pub(super) async fn convert(due: &mut [Member], map: &Map) -> Result<(), ChangeError> {
+/// Converts the servers that are `due`, while those that are `done` may be in use. The `map` is the newest that any server has.
+pub(super) async fn convert(
+    due: &mut [Member],
+    done: &mut [Member],
+    map: &Map,
+) -> Result<(), ChangeError> {
     on_each(due, usize::MAX, Member::claim).await?;
-    migrate(due, map).await?;
+    guests::mark(due, done, map).await?;
     on_each(due, usize::MAX, Member::write_header).await?;
     on_each(due, usize::MAX, Member::release).await.map(drop)
-}
-
-/// Each step here must be safe to repeat. A member of the map that is not among the `servers` was given up
-/// with `--lost`, or is converted already and may be in use.
-async fn migrate(servers: &mut [Member], map: &Map) -> Result<(), ChangeError> {
-    guests::mark(servers, map).await
 }
 
 impl Member {

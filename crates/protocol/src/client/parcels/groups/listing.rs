@@ -65,7 +65,9 @@ impl Groups {
         let mut lookup = Lookup::new(&*self.sessions, ServerSet::default());
         let (mut record, shelves) = self.record(member, until).await?;
         // Every server that still has a share may have missed a move.
-        lookup.shelves = shelves.into();
+        if !planted!("list-trusts-its-own-shelves") {
+            lookup.shelves = shelves.into();
+        }
         self.sessions.expect_no_dispute().await?;
         let (lists, skipped) = self.read_shares(member.id, &record, &lookup, until).await?;
         let answers = |at: usize| !skipped.contains(at) && lookup.delay(at).is_prompt();

@@ -83,6 +83,15 @@ impl Stage {
                 self.expect_count("parcel_gone", "groups live", living, words.number() as u64);
             }
             "whole" => self.expect_whole(words.span()).await,
+            "holds" => {
+                let pages = sealed_pages(&self.pool[words.number()]);
+                self.expect_count(
+                    "corrupt",
+                    "pages are on the server",
+                    pages,
+                    words.number() as u64,
+                );
+            }
             "risky" => self.oracle().risk(|it| it.is_pair),
             "bare" => self.expect_bare(words.number(), words.span()).await,
             "safe" => self.oracle().parcels.iter_mut().for_each(|it| it.is_at_risk = false),

@@ -1,4 +1,4 @@
-//! Reading the pages of the parts that are copied. No page that fails its checksum is passed on.
+//! Reading the pages of the parts that are copied. A page that fails its checksum is taken from the twin.
 
 use std::cell::{Cell, OnceCell};
 
@@ -6,25 +6,27 @@ use keelring_verbs::WORK_LIST_VERBS_MAX;
 
 use super::Mover;
 use crate::admin::leader::mover::indexes::read_pages;
+use crate::admin::leader::mover::jobs::Kind;
 use crate::admin::leader::mover::sight::{fetch, spot_of};
 use crate::client::parcels::heads;
 use crate::connection::steps;
-use crate::layout::{GroupId, PAGE_SIZE, Part, SlotState, Spot};
+use crate::layout::{PAGE_SIZE, Part, ServerState, SlotState, Spot};
 use crate::planted;
 
 /// A part that is being copied.
 pub(super) struct Source {
+    kind: Kind,
     spot: Spot,
     part: Part,
     /// Its other copy, which is looked for only after damage.
     twin: OnceCell<Option<(Spot, Part)>>,
-    /// Whether no copy had the sealed bytes of one of its pages. It then gets no guest.
+    /// Whether it gets no guest, because of a page that has failed.
     pub has_failed: Cell<bool>,
 }
 
 impl Source {
-    pub fn new(spot: Spot, part: Part) -> Source {
-        Source { spot, part, twin: OnceCell::new(), has_failed: Cell::new(false) }
+    pub fn new(kind: Kind, spot: Spot, part: Part) -> Source {
+        Source { kind, spot, part, twin: OnceCell::new(), has_failed: Cell::new(false) }
     }
 
     /// Each of its pages, by its index.
@@ -34,17 +36,13 @@ impl Source {
 }
 
 impl Mover<'_> {
-    /// Reads some pages of a group's parts on one server.
-    pub(super) async fn read_sources(
-        &self,
-        group: GroupId,
-        pages: &[(&Source, usize)],
-    ) -> Option<Vec<u8>> {
+    /// Reads some pages of parts on one server.
+    pub(super) async fn read_sources(&self, pages: &[(&Source, usize)]) -> Option<Vec<u8>> {
         let ids = Vec::from_iter(pages.iter().map(|&(source, index)| source.part.pages[index]));
         let mut bytes =
             read_pages(self.sight.conns.get(&pages.first()?.0.spot.server())?, &ids).await.ok()?;
         for (&(source, index), page) in pages.iter().zip(bytes.chunks_mut(PAGE_SIZE)) {
-            let Source { spot, part, has_failed, .. } = source;
+            let Source { kind, spot, part, has_failed, .. } = source;
             if has_failed.get() || part.is_sound(index, page) || planted!("damaged-page-is-moved") {
                 continue;
             }
@@ -54,16 +52,25 @@ impl Mover<'_> {
             } else if let Some(sound) = self.read_from_twin(source, index).await {
                 page.copy_from_slice(&sound);
             } else {
-                has_failed.set(true);
-                let name = self.leader.read_groups(|it| Some(it.get(group)?.label.name.clone()));
+                has_failed.set(!self.takes_damage_along(*kind));
+                let name =
+                    self.leader.read_groups(|it| Some(it.get(kind.group)?.label.name.clone()));
                 let text = format!(
-                    "a parcel of group {:?} is damaged, and cannot be moved or copied; free it, or end the group",
+                    "a parcel of group {:?} has a damaged page, and no sound copy of it can be read",
                     name.unwrap_or_default()
                 );
                 self.leader.warn(Some(spot.server()), text);
             }
         }
         Some(bytes)
+    }
+
+    /// Whether a drain goes on without a sound page. The guest has the same checksums, so it fails as its source does.
+    /// But a silent twin may be sound, and is never replaced by such a guest.
+    fn takes_damage_along(&self, kind: Kind) -> bool {
+        self.sight.map.server_state(kind.from) == ServerState::Draining
+            && !self.sight.silent.contains(&kind.replaced)
+            && !planted!("damage-holds-a-drain-up")
     }
 
     async fn is_still_at(&self, spot: Spot, part: &Part) -> bool {
