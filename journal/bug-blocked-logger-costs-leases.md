@@ -4,11 +4,11 @@
 
 **Cause.** The thread that renews the leases called the logger itself.
 
-**Fix.** The client formats its records, and puts them in the process's [queue](../crates/keelring/src/os/log_queue.rs). That queue's thread calls the logger, and runs only while something waits.
+**Fix.** The client formats its records, and puts them in the process's [queue](../crates/verbs/src/log_queue.rs). That queue's thread calls the logger, and runs only while something waits.
 
 **Cost.** Records arrive a moment later, on the thread `keelring-log`. Beyond 512 KiB they are dropped and counted. The process's exit waits up to 1 s for them.
 
-**Still open.** Four records of the RDMA transport still go straight to the logger.
+**RDMA.** Four records of that transport at first still went straight to the logger. So the queue moved down into `keelring-verbs`, and no other way to log is left there. No test provokes those four.
 
 **Test.** `a_blocked_logger_costs_no_page_and_no_record`, with the planted bug `client-waits-for-the-logger`.
 `a_close_whose_last_reply_is_lost_reports_no_lost_lease` knew its client's records by their thread. It has moved to a process in which no other client runs meanwhile, with the same assertion.

@@ -37,6 +37,9 @@ pub mod handshake;
 #[cfg(feature = "ibverbs")]
 pub mod ibverbs;
 pub mod keep_alive;
+#[cfg(feature = "tcp")]
+#[doc(hidden)]
+pub mod log_queue;
 pub mod memory;
 #[doc(hidden)]
 pub mod planted;
@@ -69,10 +72,3 @@ pub use work_list::{
     Bytes, Op, Priority, Replies, Step, Verb, WORK_LIST_BYTES_MAX, WORK_LIST_VERBS_MAX, Word,
     WorkList,
 };
-
-/// Runs a statement that logs. The logger is the application's, and may panic, as `eprintln!` does
-/// on a closed pipe. That must cost only the record, and not a thread that renews leases.
-#[doc(hidden)]
-pub fn shield_log(statement: impl FnOnce()) {
-    _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(statement));
-}

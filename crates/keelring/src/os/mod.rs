@@ -4,8 +4,9 @@ pub mod ahead;
 pub mod clock;
 pub mod fork;
 pub mod lock;
-pub mod log_queue;
 pub mod platform;
 pub mod registry;
 pub mod sync;
 pub mod waits;
+
+pub use keelring_verbs::log_queue;

@@ -46,7 +46,7 @@ impl RdmaChannels {
                     match outcome {
                         Ok(connection) => opener.spares(class).connected.push(connection),
                         Err(error) if error.is_shortage() => {
-                            crate::shield_log(|| log::warn!("{error}"))
+                            crate::relay_log!(Warn, "{error}")
                         }
                         Err(error) => return Err(error),
                     }

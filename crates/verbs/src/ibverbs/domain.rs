@@ -48,7 +48,7 @@ impl Domain {
             // SAFETY: whoever declared the buffer keeps it mapped until the table has released it.
             let region = unsafe { MemoryRegion::new(&device, buffer, Access::Local) }
                 .inspect_err(|error| {
-                    crate::shield_log(|| log::warn!("a buffer's transfers will be copied: {error}"))
+                    crate::relay_log!(Warn, "a buffer's transfers will be copied: {error}")
                 })
                 .ok()?;
             Some((region.local_key(), Box::new(region)))

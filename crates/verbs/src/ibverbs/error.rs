@@ -122,7 +122,7 @@ pub(super) fn object<T>(action: &'static str, pointer: *mut T) -> Result<NonNull
 /// although the kernel has destroyed the object already. That must not end the user's program.
 pub(super) fn destroyed(action: &'static str, code: c_int) {
     if let Err(error) = status(action, code) {
-        crate::shield_log(|| log::debug!("{error}"));
+        crate::relay_log!(Debug, "{error}");
     }
 }
 

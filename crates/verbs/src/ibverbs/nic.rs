@@ -86,7 +86,7 @@ impl Nic {
             (!nic.gid().is_ok_and(|gid| address.owns(&gid)), nic.port().is_err())
         });
         let nic = best.ok_or_else(|| first_refusal.unwrap_or(Error::NoDevice))?;
-        crate::shield_log(|| log::info!("{} uses {nic}", address.ip));
+        crate::relay_log!(Info, "{} uses {nic}", address.ip);
         Ok(Arc::new(nic))
     }
 

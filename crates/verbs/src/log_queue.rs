@@ -4,14 +4,12 @@ use std::io::{self, Write};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
 use log::{Level, Log, Metadata, Record};
 use rustix::io::Errno;
-
-use super::lock::lock;
 
 /// A line is dropped if so many bytes wait already.
 const WAITING_MAX: usize = 1 << 20;
@@ -59,18 +57,21 @@ impl Write for LogQueue {
 }
 
 /// Logs as [`log::log`] does, through the [`Relay`]. The level is a bare name, such as `Warn`.
+#[doc(hidden)]
+#[macro_export]
 macro_rules! relay_log {
     (target: $target:expr, $level:ident, $($message:tt)+) => {
-        log::log!(logger: $crate::os::log_queue::Relay, target: $target, log::Level::$level, $($message)+)
+        log::log!(logger: $crate::log_queue::Relay, target: $target, log::Level::$level, $($message)+)
     };
     ($level:ident, $($message:tt)+) => {
-        $crate::os::log_queue::relay_log!(target: module_path!(), $level, $($message)+)
+        $crate::relay_log!(target: module_path!(), $level, $($message)+)
     };
 }
-pub(crate) use relay_log;
+pub use relay_log;
 
 /// Has the queue's thread call the program's logger, which may block or panic. Our own threads renew leases.
-pub(crate) struct Relay;
+#[derive(Debug)]
+pub struct Relay;
 
 impl Log for Relay {
     fn enabled(&self, _: &Metadata<'_>) -> bool {
@@ -86,7 +87,7 @@ impl Log for Relay {
             file: record.file_static(),
             line: record.line(),
         });
-        if keelring_protocol::planted!("client-waits-for-the-logger") {
+        if crate::planted!("client-waits-for-the-logger") {
             return entry.deliver();
         }
         // The other half is for the lines that the logger may make of these records.
@@ -123,7 +124,7 @@ impl Entry {
     fn deliver(&self) {
         match self {
             Entry::Line(line) => write_unlocked(line),
-            Entry::Record(it) => keelring_verbs::shield_log(|| {
+            Entry::Record(it) => shield(|| {
                 log::logger().log(
                     &Record::builder()
                         .level(it.level)
@@ -143,9 +144,14 @@ impl Entry {
         let note = format!("{count} unread lines of the log were dropped");
         match self {
             Entry::Line(_) => write_unlocked(format!("keelring: {note}\n").as_bytes()),
-            Entry::Record(_) => keelring_verbs::shield_log(|| log::warn!("{note}")),
+            Entry::Record(_) => shield(|| log::warn!("{note}")),
         }
     }
+}
+
+/// The program's logger may panic, as `eprintln!` does on a closed pipe. That must cost only the record.
+fn shield(statement: impl FnOnce()) {
+    _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(statement));
 }
 
 struct Queue {
@@ -200,7 +206,7 @@ impl Queue {
     }
 
     fn write_lines(&self, idle_max: Duration) {
-        let queued = lock(&self.queued);
+        let queued = self.queued.lock().unwrap_or_else(PoisonError::into_inner);
         loop {
             while let Ok(line) = queued.recv_timeout(idle_max) {
                 line.deliver();
