@@ -69,6 +69,8 @@ fn only_the_latest_stop_is_served_and_only_once_the_wardens_say_so() {
     warden.stop();
     let node = start(contained()).0;
     stays_unused();
+    stop(node);
+    let node = start(contained()).0;
     warden.restart(pool);
     assert!(is_served());
     stop(node);

@@ -41,6 +41,9 @@ const TOKEN: usize = 44;
 /// This word holds the incarnation that the next one [continues](keelring_verbs::ServerHello::continues), or zero.
 const CONTINUED: usize = 45;
 
+/// This word is set from the start that raises a doubt until the region first changes, which its confirmation does.
+const IS_UNCONFIRMED: usize = 46;
+
 /// These words hold the token's path, padded with zeros. They end the label's first block, which has memory behind it.
 const TOKEN_PATH: Range<usize> = 64..512;
 
@@ -105,11 +108,13 @@ impl Run {
         let is_untouched = self.condition().ok() == Some(label[CONDITION].load(SeqCst));
         if assume_current {
             label[CONTINUED].store(0, SeqCst);
+            label[IS_UNCONFIRMED].store(0, SeqCst);
             label[DOUBTED].store(0, SeqCst);
         } else if stopped != 0 && !(knows_age && is_untouched && self.follows_a_stop(label)) {
             // Our count has missed whatever a node in another namespace has done.
             label[CONTINUED].store(0, SeqCst);
             label[DOUBTED].store(stopped, SeqCst);
+            label[IS_UNCONFIRMED].store(1, SeqCst);
         }
         // A start that fails before it serves leaves the stop that it has found.
         self.incarnation.store(label[STOPPED].swap(0, SeqCst), SeqCst);
@@ -126,11 +131,22 @@ impl Run {
         Ok(label[DOUBTED].load(SeqCst))
     }
 
+    /// Hears that the region is about to change.
+    pub(super) fn note_change(label: &[AtomicU64]) {
+        if label[IS_UNCONFIRMED].load(SeqCst) != 0 {
+            label[IS_UNCONFIRMED].store(0, SeqCst);
+        }
+    }
+
     /// Nothing may change the region after this. A failure leaves what a crash leaves.
     pub(super) fn end(&self, label: &[AtomicU64]) -> io::Result<()> {
         label[RECEIPT].store(make(&self.receipt)?, SeqCst);
         label[CONDITION].store(self.condition().unwrap_or_default(), SeqCst);
-        label[STOPPED].store(self.incarnation.load(SeqCst), SeqCst);
+        // The wardens know nothing of an unconfirmed run, and the region is still as the doubted stop left it.
+        let is_unknown =
+            label[IS_UNCONFIRMED].load(SeqCst) != 0 && !planted!("unconfirmed-run-names-itself");
+        let run = if is_unknown { &label[DOUBTED] } else { &self.incarnation };
+        label[STOPPED].store(run.load(SeqCst), SeqCst);
         Ok(())
     }
 
