@@ -18,6 +18,7 @@ use tokio::task::spawn_local;
 use crate::admission::shortage::Shortage;
 use crate::tcp::barrier::{AdmittedSession, ExecutionBarrier};
 use crate::tcp::channel::ChannelSocket;
+use crate::tcp::channel_room::ChannelRoom;
 use crate::tcp::connection::SessionSocket;
 use crate::tcp::lag::LagMonitor;
 use crate::tcp::machine::EmulatedServer;
@@ -37,8 +38,7 @@ pub(crate) struct Acceptor {
     workers: Vec<Worker>,
     /// How many connections of each purpose have been handed to a worker.
     admitted: [usize; 3],
-    /// Each open channel has a clone of this.
-    channel_count: Arc<()>,
+    channels: ChannelRoom,
     session_table: SessionTable<Arc<AdmittedSession>>,
     relayed: RelayedSessions,
     pruned_at: Instant,
@@ -70,7 +70,7 @@ impl Acceptor {
             machine,
             workers,
             admitted: [0; 3],
-            channel_count: Arc::new(()),
+            channels: ChannelRoom::default(),
             session_table,
             relayed: RelayedSessions::default(),
             pruned_at: started,
@@ -106,6 +106,7 @@ impl Acceptor {
                 self.pruned_at = Instant::now();
                 // A session that no connection refers to has nothing left to execute.
                 self.session_table.retain(|session| Arc::strong_count(session) > 1);
+                self.channels.prune();
                 self.relayed.end_silent(files_max() / 8, now());
             }
         }
@@ -127,7 +128,7 @@ impl Acceptor {
             Purpose::TcpControl => self.begin(hello, token),
             Purpose::TcpSmallChannel | Purpose::TcpBulkChannel => {
                 let session = self.session_table.get(hello.session);
-                session.filter(|session| self.has_room_for_channel(session)).cloned()
+                session.filter(|_| self.channels.make_room(&hello, files_max(), token.0)).cloned()
             }
             _ => return handshake::answer(&mut stream, &seal, Verdict::WrongTransport).await,
         };
@@ -141,9 +142,9 @@ impl Acceptor {
         let is_relayed = signer.is_some() && hello.purpose == Purpose::TcpControl;
         let relayed = is_relayed.then(|| self.relayed.begin(hello.session, token));
         self.relayed.add(hello.session, &socket);
-        let channel = |socket, session, credential, signer| {
-            let counted = self.channel_count.clone();
-            Box::new(ChannelSocket::new(socket, session, credential, signer, counted))
+        let mut channel = |socket, session, credential, signer| {
+            let place = self.channels.enter(&hello, &socket, token.0);
+            Box::new(ChannelSocket::new(socket, session, credential, signer, place))
         };
         let (kind, peer): (_, Box<dyn Peer>) = match hello.purpose {
             Purpose::TcpSmallChannel => (1, channel(socket, session, credential, signer)),
@@ -159,15 +160,6 @@ impl Acceptor {
     /// How many workers serve each kind of connection.
     fn workers_each(&self) -> usize {
         self.workers.len() / self.admitted.len()
-    }
-
-    /// Channels get at most half of the node's files, so that sessions always fit. Beyond a quarter,
-    /// a session gets no more than two, so that every client can still transfer.
-    fn has_room_for_channel(&self, session: &Arc<AdmittedSession>) -> bool {
-        let files = files_max();
-        // The session table and the session's own connection have the other two references.
-        let share = if Arc::strong_count(session) < 2 + 2 { files / 2 } else { files / 4 };
-        Arc::strong_count(&self.channel_count) as u64 <= share
     }
 
     fn begin(&mut self, hello: Hello, token: KeepAliveToken) -> Option<Arc<AdmittedSession>> {

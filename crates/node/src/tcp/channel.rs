@@ -17,6 +17,7 @@ use keelring_verbs::tcp::vectored::IoVectors;
 use crate::Credential;
 use crate::RangeUse;
 use crate::tcp::barrier::AdmittedSession;
+use crate::tcp::channel_room::Place;
 use crate::tcp::machine::EmulatedServer;
 use crate::tcp::peer::{Close, Peer, SPIN_NS_MAX, Turn};
 
@@ -57,7 +58,7 @@ pub(crate) struct ChannelSocket {
     /// How many bytes the request moves.
     len: usize,
     due: u64,
-    _counted: Arc<()>,
+    place: Arc<Place>,
 }
 
 impl ChannelSocket {
@@ -66,7 +67,7 @@ impl ChannelSocket {
         session: Arc<AdmittedSession>,
         credential: Credential,
         signer: Option<Signer>,
-        counted: Arc<()>,
+        place: Arc<Place>,
     ) -> Self {
         let (vectors, head, reply) = Default::default();
         let (phase, id) = (Phase::ChannelHead, ChannelId(0));
@@ -85,7 +86,7 @@ impl ChannelSocket {
             id,
             len: 0,
             due: 0,
-            _counted: counted,
+            place,
         };
         channel.expect_head();
         channel
@@ -105,6 +106,7 @@ impl ChannelSocket {
     /// Serves the current request as far as the socket allows. The worker's other connections get
     /// a turn before the next one.
     fn serve(&mut self, turn: &mut Turn<'_>) -> Result<(), Close> {
+        self.place.note_use(turn.woke_at);
         loop {
             let goes_on = match self.phase {
                 Phase::ChannelHead => self.receive_head(turn)?,

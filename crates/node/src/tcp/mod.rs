@@ -4,6 +4,7 @@ pub mod acceptor;
 mod barrier;
 mod buffers;
 mod channel;
+mod channel_room;
 mod connection;
 mod crew;
 mod execute;

@@ -1,0 +1,14 @@
+# Idle channels kept new ones out
+
+**Found by** an independent test of the allocator.
+
+**How it showed.** Fourteen idle clients had once used 24 channels each, at a node with 1,024 files. A read of 96 KiB then gave `Unreachable` for ever.
+
+**Cause.** Beyond a quarter of its files, a node gave no session a third channel, and nobody closed an idle one. Two small channels thus kept a client from every bulk transfer.
+
+**Fix.** The two channels [count for each class](../crates/node/src/tcp/channel_room.rs). Any further channel takes the place of the one that has been idle for longest, if that is 0.2 s or more.
+A timer in the client lost, since it would cost every seldom reader a handshake at an empty node too, and a paused client would keep its files.
+
+**Cost.** At a crowded node, a transfer after a rest may need a handshake. If no channel is ever idle, a third of one class is still refused.
+
+**Test.** `idle_channels_keep_no_new_one_out`.
