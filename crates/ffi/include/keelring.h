@@ -698,7 +698,8 @@ enum keelring_status keelring_seek_reader(struct keelring_reader *reader, uint64
 // Frees `reader`.
 enum keelring_status keelring_close_reader(struct keelring_reader *reader);
 
-// Says whether a handle is good, without a round trip.
+// Says whether a handle is good, without a round trip. From 3 s after the last renewal of its lease, as
+// just after a long pause, nobody can tell. The call then gives `KEELRING_UNREACHABLE`.
 enum keelring_status keelring_check(struct keelring_page page);
 
 // Copies `len` bytes at `offset` of a page to `into`.

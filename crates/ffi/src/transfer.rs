@@ -6,10 +6,14 @@ use crate::handle::{self, Handle, PinGuard};
 use crate::status::{Status, call};
 use crate::{Client, KEELRING_PAGE_SIZE, args};
 
-/// Says whether a handle is good, without a round trip.
+/// Says whether a handle is good, without a round trip. From 3 s after the last renewal of its lease, as
+/// just after a long pause, nobody can tell. The call then gives `KEELRING_UNREACHABLE`.
 #[unsafe(no_mangle)]
 pub extern "C" fn keelring_check(page: Handle) -> Status {
-    call(|| handle::vet(None, &[page]))
+    call(|| {
+        handle::vet(None, &[page])?;
+        Ok(keelring::parts::check_renewed(keelring::LeaseId::from_raw(page.lease))?)
+    })
 }
 
 /// Copies `len` bytes at `offset` of a page to `into`.

@@ -96,6 +96,7 @@ pub mod parts {
         os::ahead::looking_ahead,
         os::platform::{prefetch, thread_hint},
         page::check_lease,
+        page::check_renewed,
         page::return_if,
         runtime::outrank_workers,
     };
@@ -103,6 +104,7 @@ pub mod parts {
     pub use crate::{
         os::clock::{CycleCounter, now},
         os::platform::block_on,
+        os::registry::spend_lease_ids,
         os::sync::EventCount,
     };
 }

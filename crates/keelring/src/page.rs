@@ -2,14 +2,16 @@
 
 use std::fmt;
 use std::mem::ManuallyDrop;
+use std::sync::atomic::Ordering::Acquire;
 
-use keelring_protocol::HeldPage;
 use keelring_protocol::client::cache::{Handle, Platform, Pushed, ReturnSet};
+use keelring_protocol::{HeldPage, Instant, planted};
+use keelring_verbs::KEEP_ALIVE;
 
 use crate::os::platform::thread_hint;
-use crate::os::{fork, registry};
+use crate::os::{clock, fork, registry};
 use crate::shared::Shared;
-use crate::{Error, LeaseId, Result};
+use crate::{Busy, Error, LeaseId, Result, ServerSet};
 
 /// Says whether the pages of a lease can be used. An error counts as being told of a loss.
 ///
@@ -20,6 +22,21 @@ use crate::{Error, LeaseId, Result};
 pub fn check_lease(lease: LeaseId) -> Result<()> {
     fork::check(lease.client())?;
     if registry::is_current(lease) { Ok(()) } else { explain(lease) }
+}
+
+/// Fails if a lease may have run out, although its client has not learnt so.
+///
+/// # Errors
+///
+/// [`Busy::Unreachable`], or those of [`check_lease`].
+pub fn check_renewed(lease: LeaseId) -> Result<()> {
+    let renewed_at = Instant(client_of(lease)?.servers[lease.server_id()].renewed_at.load(Acquire));
+    // That renewal may be the next lease's.
+    check_lease(lease)?;
+    // A pool's lease outlasts the keep-alive.
+    let is_recent =
+        clock::now() < renewed_at + KEEP_ALIVE || planted!("check-trusts-an-old-renewal");
+    is_recent.then_some(()).ok_or_else(|| Busy::Unreachable(ServerSet::only(lease.server())).into())
 }
 
 #[cold]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use crate::silences::Silences;
 use crate::terms::{LEASE, OUTAGE};
-use crate::{ClientId, Event, FaultKind, History, Lease, Seen, Span, Verdict, Violation};
+use crate::{ClientId, Event, Fault, FaultKind, History, Lease, Seen, Span, Verdict, Violation};
 
 /// What one lease's holder saw of it.
 #[derive(Default)]
@@ -18,6 +18,9 @@ struct Life {
 pub(crate) struct Leases {
     lives: BTreeMap<Lease, Life>,
     pub(crate) silences: Silences,
+    /// Those of the silences that were made or measured. A slow handshake only suggests a cut, and may be the
+    /// allocator's own doing.
+    measured: Silences,
     /// Those of the silences that are certain.
     blows: Silences,
     crashes: HashMap<ClientId, Span>,
@@ -52,9 +55,13 @@ impl Leases {
                 _ => {}
             }
         }
-        let faults = history.faults.iter().filter(|it| it.certain.is_some()).copied().collect();
-        let blows = Silences::of(&History { faults, ..History::default() });
-        Self { lives, silences: Silences::of(history), blows, crashes, evictions, wipes }
+        let only = |counts: fn(&&Fault) -> bool| {
+            let faults = history.faults.iter().filter(counts).copied().collect();
+            Silences::of(&History { faults, ..History::default() })
+        };
+        let measured = only(|it| it.certain.is_some() || !matches!(it.kind, FaultKind::Cut(..)));
+        let blows = only(|it| it.certain.is_some());
+        Self { lives, silences: Silences::of(history), measured, blows, crashes, evictions, wipes }
     }
 
     pub(crate) fn check(&self, ownership: &[Event], verdict: &mut Verdict) {
@@ -75,7 +82,7 @@ impl Leases {
             self.check_telling(lease, life, verdict);
             let Some(told) = life.told else { continue };
             let was_ordered = self.eviction(lease.client).is_some_and(|it| it.from <= told.to);
-            if was_ordered || self.is_excused(lease, told.to) {
+            if was_ordered || self.is_excused_by(&self.measured, lease, told.to) {
                 verdict.excused.evictions += 1;
                 let was_struck = was_ordered || self.is_excused_by(&self.blows, lease, told.to);
                 verdict.excused.evictions_by_overload += u64::from(!was_struck);

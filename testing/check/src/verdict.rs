@@ -88,7 +88,7 @@ pub struct Verdict {
 pub struct Excused {
     /// Leases that were lost after a long silence or a wipe.
     pub evictions: u64,
-    /// Those of them that no fault explains for certain, but only starvation or slow handshakes.
+    /// Those of them that no fault explains for certain, but only a measured stall.
     #[serde(default)]
     pub evictions_by_overload: u64,
     /// Grabs that outlasted their deadline because their process did not run.

@@ -336,6 +336,7 @@ fn neither_a_stalled_worker_nor_a_slow_server_excuses_an_eviction() {
     let lost = |kind| timeline().at(17.0, Seen::LeaseLost(A)).suspected(10.0, 16.0, kind);
     lost(FaultKind::Stall(A.client)).shows(&[Evicted]);
     lost(FaultKind::Slow(0)).shows(&[Evicted]);
+    lost(FaultKind::Cut(A.client, A.server)).shows(&[Evicted]);
     lost(FaultKind::Starved(B.client)).shows(&[Evicted]);
     lost(FaultKind::Starved(A.client)).shows(&[]);
     lost(FaultKind::Freeze).shows(&[]);

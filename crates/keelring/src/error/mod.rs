@@ -41,7 +41,7 @@ pub enum Error {
     #[error("an operator has evicted this client; find out why before you connect a new one")]
     Evicted,
     /// The page's client has closed, and gave the page back. A client also closes itself if one of
-    /// its background tasks panics or it has lost 4,095 leases on one server, and logs that.
+    /// its background tasks panics, and logs that.
     #[error("the client has closed and given its pages back; keep it open while you use them")]
     Closed,
     /// This process is a child, made by `fork`, of the process that opened the client. The client

@@ -54,6 +54,12 @@ pub(crate) fn return_set(lease: LeaseId) -> Option<&'static ReturnSet> {
     Some(unsafe { &*set })
 }
 
+/// Uses up the ids of so many further leases of this lease's client and server, as losing them would.
+#[cfg(feature = "testing")]
+pub fn spend_lease_ids(lease: LeaseId, count: u16) {
+    current(lease).issued.fetch_add(count, Relaxed);
+}
+
 /// A client's number. Dropping this frees the number.
 #[derive(Debug)]
 pub(crate) struct ClientNumber {
@@ -95,9 +101,10 @@ impl ClientNumber {
         lease
     }
 
-    /// Whether the client has lost so many leases on a server that their ids are about to come round.
+    /// Whether the client has lost so many leases on a server that the current id is the last. It must stay unused,
+    /// since its loss would bring the first one back.
     pub fn is_out_of_ids(&self, server: ServerId) -> bool {
-        u32::from(CURRENT[self.number][server.get()].issued.load(Relaxed)) >= LeaseId::SERIAL_MASK
+        u32::from(CURRENT[self.number][server.get()].issued.load(Relaxed)) > LeaseId::SERIAL_MASK
     }
 
     /// Whether a lease with this client's number is this client's, and not an earlier client's.
@@ -139,11 +146,11 @@ mod tests {
         let (client, _) = ClientNumber::new().unwrap();
         let [first, last] = [0, SERVERS_MAX - 1].map(ServerId::new);
         let (other, mut seen) = (client.next_lease(first), BTreeSet::new());
+        let mut newest = client.next_lease(last);
         while !client.is_out_of_ids(last) {
-            assert!(seen.insert(client.next_lease(last)));
+            assert!(seen.insert(std::mem::replace(&mut newest, client.next_lease(last))));
         }
-        // The loss that closes the client takes one more.
-        let newest = client.next_lease(last);
+        assert_eq!(seen.len(), 4095);
         assert!(seen.iter().all(|&lease| client.has_issued(lease) && !is_current(lease)));
         assert!(is_current(newest) && is_current(other) && !client.is_out_of_ids(first));
         client.end_leases();

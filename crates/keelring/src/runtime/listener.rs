@@ -39,6 +39,8 @@ pub(super) struct ServerListener {
     shared: Arc<Shared>,
     server: ServerId,
     is_seated: Cell<bool>,
+    /// Whether the present session has resumed the seat.
+    is_resumed: Cell<bool>,
     last_renewal: RefCell<LastRenewal>,
 }
 
@@ -62,12 +64,19 @@ impl ServerListener {
             session_end: None,
             retries: 0,
         });
-        ServerListener { shared, server, is_seated: Cell::new(false), last_renewal }
+        let (is_seated, is_resumed) = Default::default();
+        ServerListener { shared, server, is_seated, is_resumed, last_renewal }
     }
 
     /// Whether the client has a seat on this server.
     pub fn is_seated(&self) -> bool {
         self.is_seated.get()
+    }
+
+    /// Whether the server answers, even if its pages cannot be used yet.
+    pub fn is_answering(&self) -> bool {
+        self.is_resumed.get() && !keelring_protocol::planted!("close-misses-a-comeback")
+            || self.shared.servers[self.server].problem.load().is_none()
     }
 
     /// Lets [`Client::connect`](crate::Client::connect) go on.
@@ -85,7 +94,17 @@ impl SessionListener for ServerListener {
         self.shared.servers[self.server].set_problem(self.server.get(), None);
     }
 
+    fn resumed(&self) {
+        self.is_resumed.set(true);
+    }
+
+    // A page that a caller has kept from the first lease would otherwise be taken for a new one.
+    fn may_take_seat(&self) -> bool {
+        !self.shared.cache.platform().registration.is_out_of_ids(self.server)
+    }
+
     fn renewed(&self, posted_at: Instant) {
+        self.shared.servers[self.server].renewed_at.store(posted_at.0, Release);
         let mut last = self.last_renewal.borrow_mut();
         (last.posted_at, last.session_end, last.retries) = (posted_at, None, 0);
         last.thread_times = ThreadTimes::near(posted_at);
@@ -93,6 +112,7 @@ impl SessionListener for ServerListener {
     }
 
     fn shut(&self, why: &Fault) {
+        self.is_resumed.set(false);
         let mut last = self.last_renewal.borrow_mut();
         last.retries += u64::from(last.session_end.is_some());
         last.session_end.get_or_insert_with(|| (clock::now(), why.clone()));
@@ -116,15 +136,6 @@ impl SessionListener for ServerListener {
     }
 
     fn lease_lost(&self) {
-        // A page that a caller has kept from the first lease would otherwise be taken for a new one.
-        if self.shared.cache.platform().registration.is_out_of_ids(self.server) {
-            relay_log!(
-                Error,
-                "this client closes, since it has lost 4,095 leases on server {}; connect a new one",
-                self.server
-            );
-            self.shared.close();
-        }
         let LastRenewal { posted_at, thread_times, session_end, retries } =
             &*self.last_renewal.borrow();
         let session = session_end.as_ref().map_or(String::new(), |(ended_at, why)| {

@@ -152,7 +152,7 @@ async fn patience(counters: &ServerCounters, listener: &ServerListener) -> Endin
     loop {
         sleep(CLOSE_SILENCE / 10).await;
         let (now, releasing) = (clock::now(), counters.releasing.get());
-        if counters.problem.load().is_none() {
+        if listener.is_answering() {
             answered = now;
         }
         if std::mem::replace(&mut seen, releasing) != releasing {

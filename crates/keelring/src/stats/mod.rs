@@ -92,6 +92,8 @@ pub(crate) struct ServerCounters {
     spoiled: Counter,
     /// Rises while a closing client's pages are going back.
     pub releasing: Counter,
+    /// When the last renewal that has won was posted.
+    pub renewed_at: std::sync::atomic::AtomicU64,
     /// Whether the first session has begun or failed.
     pub is_tried: AtomicBool,
     /// Why the server cannot be used, while it cannot.

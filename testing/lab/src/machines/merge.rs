@@ -212,7 +212,7 @@ impl Merged<'_> {
     }
 
     /// One machine cannot tell a cut link from an outage, and a cut excuses more. So a silence is
-    /// taken for a cut unless a server's fault was declared, and then it may cost no lease.
+    /// taken for a cut unless a server's fault was declared. It excuses no lost lease either way.
     fn infer_cuts(&mut self, machine: u32, part: &Part) {
         let mut by_server = BTreeMap::<u32, Vec<Span>>::new();
         for &(server, attempt) in &part.observations.silences {

@@ -50,6 +50,7 @@ impl Driver {
                 Err(Fault::Fenced) if may_have_left => return Ok(()),
                 outcome => outcome?,
             }
+            self.listener.resumed();
         }
         conn.own.seat.set(Some(seat.index()));
         // If the node's memory went back in time, the clients that it has forgotten may use their
@@ -101,6 +102,10 @@ impl Driver {
         let lends = self.membership.pool.lends(self.number());
         if !lends && !self.membership.pool.may_have_parts(conn) {
             self.shut(&Unusable::Draining.into());
+            return Ok(None);
+        }
+        if !self.listener.may_take_seat() {
+            self.shut(&Unusable::NoLeaseId.into());
             return Ok(None);
         }
         let seat = match Seat::join_for(conn, &self.membership.name, self.membership.id, self.term)

@@ -10,6 +10,14 @@ pub trait SessionListener {
     /// The seat is ours under a new session, and `path` leads to its pages.
     fn opened(&self, path: Arc<DataPath>);
 
+    /// The server has answered, and the seat is still ours. It may not be usable yet.
+    fn resumed(&self) {}
+
+    /// Whether the client has a name for another lease on this server.
+    fn may_take_seat(&self) -> bool {
+        true
+    }
+
     /// A renewal that was posted at this time has won.
     fn renewed(&self, posted_at: Instant);
 

@@ -57,7 +57,8 @@ struct Queued<'a, T> {
     /// How many of its extents have got how far.
     posted: usize,
     completed: usize,
-    breaks: u8,
+    /// When the first of the channels broke that have broken under the job since its last progress.
+    broken_since: Option<Instant>,
     /// The session in which the job last posted.
     session: Option<Instant>,
     /// Whether the job has lost its lists to the failure of another.
@@ -161,7 +162,8 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             job.extents[0].address = 0;
         }
         self.deadline = self.deadline.min(job.deadline);
-        let (posted, completed, breaks, session, was_displaced, goes_alone) = Default::default();
+        let (posted, completed, broken_since, session, was_displaced, goes_alone) =
+            Default::default();
         self.queue.push_back(Queued {
             job,
             unwritten,
@@ -169,7 +171,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             queued_at: since,
             posted,
             completed,
-            breaks,
+            broken_since,
             session,
             was_displaced,
             goes_alone,

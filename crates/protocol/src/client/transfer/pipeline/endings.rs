@@ -3,17 +3,13 @@
 use keelring_verbs::channel::{ChannelError, Direction};
 
 use super::{Finish, Pipeline, Queued};
-use crate::base::timing::RECONNECT;
+use crate::base::timing::{RECONNECT, SILENT_AFTER};
 use crate::client::transfer::host::{TransferHost, Wire};
 use crate::client::transfer::job::JobError;
 use crate::client::transfer::path::DataPath;
 use crate::client::transfer::pool::Posted;
 use crate::lease::WriteSerial;
 use crate::{Instant, planted};
-
-/// A job fails when this many channels have broken under it in a row, while their session lasted.
-/// A channel that was idle may have been reset long ago, so the first says nothing.
-const BREAKS_MAX: u8 = 2;
 
 impl<H: TransferHost, T> Pipeline<'_, H, T> {
     /// Polls the channel, and finishes the jobs whose last list has completed. It gives the time.
@@ -68,7 +64,8 @@ impl<H: TransferHost, T> Pipeline<'_, H, T> {
             while left > 0 {
                 let first = &mut self.queue[0];
                 let count = left.min(first.posted - first.completed);
-                (first.completed, first.breaks, left) = (first.completed + count, 0, left - count);
+                (first.completed, first.broken_since, left) =
+                    (first.completed + count, None, left - count);
                 let done =
                     self.queue.pop_front_if(|first| first.completed == first.job.extents.len());
                 if let Some(Queued { owner: Some(owner), unwritten, .. }) = done {
@@ -117,13 +114,16 @@ impl<H: TransferHost, T> Pipeline<'_, H, T> {
             return;
         }
         let Some(first) = self.queue.front_mut() else { return };
-        first.breaks = first.breaks.saturating_add(1);
-        if first.breaks < BREAKS_MAX {
+        // A channel that was idle may have been reset long ago, so the first break says nothing.
+        let Some(since) = first.broken_since else {
+            first.broken_since = Some(now);
             return;
-        }
+        };
+        // The session may have broken too, unknown to us. Its successor gets as long as a silent server does.
+        let has_lasted = now >= since + SILENT_AFTER || planted!("two-breaks-fail-a-transfer");
         self.fail(finish, |queued| match error {
             ChannelError::Resources(error) => Some(JobError::Resources(error.raw_os_error())),
-            _ => (!queued.job.is_patient).then_some(JobError::Unreachable),
+            _ => (has_lasted && !queued.job.is_patient).then_some(JobError::Unreachable),
         });
         if !self.queue.is_empty() {
             self.reopen_at = now + RECONNECT;
