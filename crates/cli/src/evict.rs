@@ -110,7 +110,7 @@ fn reclaim(pool: &Pool, victims: &[ClientId], longest_lease: Duration) -> Result
             ensure!(
                 last_seen.elapsed() < SILENCE_TIMEOUT,
                 "{problem}. The eviction is in force, but the pages are back only on the servers that \
-                 answer. On the others, a warden or a client takes them back once those servers answer"
+                 answer. On the others, the wardens take them back once those servers answer"
             );
         }
         let is_overdue = started.elapsed() > longest_lease + RECLAIM_TIMEOUT;

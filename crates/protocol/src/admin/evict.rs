@@ -19,7 +19,7 @@ impl Operator<'_> {
     /// Fails if the wardens do not answer.
     pub async fn evict(&self, client: ClientId) -> Result<Census, ChangeError> {
         // Evict 1. A crash after this leaves a client that stops renewing as soon as it reads any
-        // server's map. Its leases then expire in the ordinary way.
+        // server's map. The leader fences its seats too, and so reaches a server that we cannot.
         let mut known = self.change(Command::Evict { client: client.0 }).await?;
 
         // Evict 2. Only a server that has the ban is fenced, or the client would just join again.
@@ -27,7 +27,7 @@ impl Operator<'_> {
         let fences = known.copies.iter_mut().filter(|(_, copy)| copy.is_ok());
         join_all(fences.map(async |(&server, copy)| {
             let conn = (self.dial)(server, &addresses[server]).open().await;
-            if let Err(fault) = async { fence(&conn?, client).await }.await {
+            if let Err(fault) = async { fence(&conn?, &[client]).await }.await {
                 *copy = Err(fault);
             }
         }))
@@ -36,18 +36,19 @@ impl Operator<'_> {
     }
 }
 
-/// Moves each of a client's seats on one server to the state [`SeatState::Evicted`]. The wait of
+/// Moves each of these clients' seats on one server to the state [`SeatState::Evicted`]. The wait of
 /// one lease is part of that state, so it binds whoever finishes the job.
-async fn fence(conn: &Connection, client: ClientId) -> Result<(), Fault> {
+pub(super) async fn fence(conn: &Connection, clients: &[ClientId]) -> Result<(), Fault> {
     // A seat that is new may show its previous holder. If it is the victim's after all, the victim
     // reads the ban with its first renewal, which comes before it takes any page.
     let is_candidate = |word: LeaseWord| word.state.is_clients() && !word.may_be_new();
     let words = conn.read_lease_words("evict").await?;
     let holders = conn.read_holders("evict", words.len()).await?;
     for ((seat, mut word), holder) in (0..).zip(words).zip(holders) {
-        if !holder.names(client) {
+        let Some(&client) = clients.iter().find(|&&it| is_candidate(word) && holder.names(it))
+        else {
             continue;
-        }
+        };
         let address = conn.layout.lease_word(seat);
         let mut checked = None;
         while is_candidate(word) {

@@ -38,11 +38,15 @@ impl HolderWord {
         HolderWord(self.0 & !0xf000 | u64::from(term.0) << 12)
     }
 
+    /// Whether this word names the client before the joiner that has written `lease`.
+    pub fn is_inherited(self, lease: LeaseWord) -> bool {
+        lease.may_be_new() && (self.0 as u16 ^ lease.generation) & 0xfff != 0
+    }
+
     /// The lease of a seat that has this word and `lease`. A joiner that has yet to set this word has the pool's.
     pub fn term(self, lease: LeaseWord) -> Term {
-        let is_inherited = lease.may_be_new()
-            && ((self.0 as u16 ^ lease.generation) & 0xfff != 0
-                || crate::planted!("term-begins-with-a-renewal"))
+        let is_inherited = (self.is_inherited(lease)
+            || lease.may_be_new() && crate::planted!("term-begins-with-a-renewal"))
             && !crate::planted!("joiner-inherits-a-term");
         if is_inherited { Term::default() } else { Term((self.0 >> 12 & 0xf) as u8) }
     }

@@ -82,6 +82,11 @@ impl Map {
         self.teams.0.iter().map(|(pattern, team)| (&**pattern, *team))
     }
 
+    /// The evicted clients that the pool remembers, oldest first.
+    pub(crate) fn evicted(&self) -> impl Iterator<Item = ClientId> {
+        self.evictions.clients()
+    }
+
     /// Whether an operator has evicted this client.
     pub fn is_evicted(&self, client: ClientId) -> bool {
         self.evictions.contains(client)

@@ -17,7 +17,7 @@ use crate::map::groups::{
     Stay, digest,
 };
 use crate::map::{Command, Order};
-use crate::{Branch, Connection, Event, Fault, SERVERS_MAX, planted};
+use crate::{Branch, Connection, Event, Fault, planted};
 
 /// For how long one answer waits for a server's work. Its caller then asks again.
 pub(super) const PATIENCE: Duration = TICK.saturating_mul(2);
@@ -78,9 +78,9 @@ impl Leader {
             {
                 return deposed;
             }
-            let (pool, now) = (self.map().members().collect(), self.now());
+            let (map, now) = (self.map(), self.now());
             let tick = self
-                .read_groups(|groups| self.presence.borrow_mut().tick(groups, pool, since, now));
+                .read_groups(|groups| self.presence.borrow_mut().tick(groups, &map, since, now));
             let (Some(tick), before) = (tick, self.read_groups(|it| it.living().len())) else {
                 continue;
             };
@@ -95,9 +95,8 @@ impl Leader {
     }
 
     pub(super) async fn attend_to(&self, attendance: Attendance) -> Result<Attended, Deposed> {
-        let (id, homes) = (attendance.client, attendance.homes.iter().copied());
-        let homes = homes.filter(|&server| server < SERVERS_MAX).collect();
-        let seen_on = self.presence.borrow_mut().hear((id, attendance.call), homes, self.now());
+        let id = attendance.client;
+        let seen_on = self.presence.borrow_mut().hear((id, attendance.call), self.now());
         self.await_rebuilding().await?;
         if attendance.joins.iter().any(|(name, _)| self.read_groups(|it| it.may_yet_inherit(name)))
         {

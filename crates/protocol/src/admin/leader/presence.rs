@@ -1,19 +1,20 @@
 //! Which members are present, and how much time counts against the groups that have none.
 //!
 //! A member is present while it has a seat that nobody has fenced, or has called lately. So the failure
-//! detector stays the only judge of who is dead. It cannot judge a member that is *hidden*, which is one
-//! that may sit on a silent server: a dead member and one that renews behind a cut leave us the same words.
-//! So a hidden member stays present until that server answers or is removed, whatever seats it loses elsewhere.
+//! detector stays the only judge of who is dead. While any server is silent, every other member is *hidden*.
+//! A client that is cut off from its homes takes a seat wherever it can, and then leaves us the same words as a dead one.
+//! So a hidden member stays present until that server answers or is removed, or until an operator evicts the member.
 //!
 //! An absent member may wake up where we cannot see that, so it can be hidden too. Its absence then stands still.
 //! It may also stop again unseen. So it adds to a server's count of *comebacks* before it uses its first new seat, and
 //! the log has each count. All absences begin anew if a count has changed while we did not watch its server.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::base::timing::{LEASE, RENEWAL};
 use crate::layout::{GroupId, HolderWord, LeaseWord, SeatState};
+use crate::map::Map;
 use crate::map::groups::{Comebacks, Group, Groups, Tick};
 use crate::{Connection, Instant, ServerSet, planted};
 
@@ -28,9 +29,6 @@ const CALL_AGE_MAX: Duration = Duration::from_millis(2_500);
 
 /// A member's last renewal may be so much older than its end.
 const RENEWAL_AGE_MAX: Duration = RENEWAL.saturating_mul(2);
-
-/// A cut may take so long to spread. A member that runs for longer after a server has fallen silent is on our side.
-const CUT_SPREAD: Duration = LEASE;
 
 /// While any keep time runs, the leader commits the time so often. A change of leader loses the rest.
 const COMMIT_PERIOD: Duration = PERIOD.saturating_mul(2);
@@ -57,29 +55,17 @@ struct Scan {
     words: Vec<(LeaseWord, HolderWord)>,
 }
 
-/// What may have happened while we did not watch. The worst comes last.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Missed {
-    Nothing,
-    /// A server has lost its count. If that began every absence anew, one reboot a week would keep a group of seven
-    /// days for ever. So a long absence goes on.
-    Unknown,
-    Comeback,
-}
-
 /// What is known of one client.
 #[derive(Default)]
 struct Sighting {
     /// The servers whose last scan has shown its seat.
     seats: ServerSet,
-    /// When it last called, and the servers on which it then had seats.
-    call: Option<(Instant, ServerSet)>,
+    /// When it last called.
+    called_at: Option<Instant>,
     /// The number of that call.
     calls: u64,
     /// By when it last renewed any seat that we can see.
     renewed_at: Instant,
-    /// The latest time at which it surely ran.
-    ran_at: Option<Instant>,
     /// For how long a seat that it has lost since then was silent.
     lost_after: Option<Duration>,
     /// The last round in which it was hidden, and since when it has been, if it still is.
@@ -87,33 +73,12 @@ struct Sighting {
     hidden_since: Option<Instant>,
 }
 
-impl Sighting {
-    /// Whether the client may have a seat on a silent server, for a leader that began at `since`.
-    fn may_sit_on(&self, server: usize, scan: Option<&Scan>, since: Instant) -> bool {
-        let had_seat = match (scan, self.call) {
-            _ if self.seats.contains(server) => true,
-            (Some(scan), Some((at, _))) if scan.at > at + PERIOD => false,
-            (_, Some((_, homes))) => homes.contains(server),
-            (scan, None) => scan.is_none(),
-        };
-        // A client that is cut off from its homes takes a seat wherever it can.
-        let may_have_moved = self.ran_at <= Some(scan.map_or(since, |it| it.at) + CUT_SPREAD);
-        had_seat || may_have_moved && !planted!("no-new-seat-behind-a-cut")
-    }
-}
-
 impl Presence {
     /// Hears a client's call. Gives the servers on which it can rely on its seats.
-    pub fn hear(
-        &mut self,
-        (client, call): (u64, u64),
-        homes: ServerSet,
-        now: Instant,
-    ) -> Vec<usize> {
+    pub fn hear(&mut self, (client, call): (u64, u64), now: Instant) -> Vec<usize> {
         let sighting = self.sightings.entry(client).or_default();
         if call > sighting.calls {
-            (sighting.calls, sighting.call) = (call, Some((now, homes)));
-            sighting.ran_at = Some(now);
+            (sighting.calls, sighting.called_at) = (call, Some(now));
             sighting.lost_after = None;
         }
         let answers =
@@ -125,15 +90,19 @@ impl Presence {
     pub fn see(
         &mut self,
         (conn, count): (&Connection, u64),
-        words: Vec<(LeaseWord, HolderWord)>,
+        mut words: Vec<(LeaseWord, HolderWord)>,
         groups: &Groups,
         now: Instant,
     ) {
         let server = conn.server;
         let comebacks = Comebacks { format_id: conn.layout.format_id, count };
+        for (word, holder) in &mut words {
+            if holder.is_inherited(*word) && !planted!("joiner-passes-for-a-member") {
+                *holder = HolderWord(0);
+            }
+        }
         let scan = Scan { at: now, comebacks, words };
-        let (scanned_at, before) = self.scans.remove(&server).map(|it| (it.at, it.words)).unzip();
-        let before = before.unwrap_or_default();
+        let before = self.scans.remove(&server).map(|it| it.words).unwrap_or_default();
         let here = ServerSet::only(server);
         for (_, holder) in before.iter().filter(|(word, _)| word.state.is_clients()) {
             self.sightings
@@ -154,7 +123,6 @@ impl Presence {
                 if earlier.map(beat) != Some(beat(word)) {
                     sighting.renewed_at = now;
                     sighting.lost_after = None;
-                    sighting.ran_at = sighting.ran_at.max(scanned_at);
                 }
             } else if earlier.is_some_and(|word| word.state.is_clients()) {
                 let watched = now - sighting.renewed_at.max(conn.opened_at);
@@ -168,13 +136,15 @@ impl Presence {
     pub fn tick(
         &mut self,
         groups: &Groups,
-        pool: ServerSet,
+        map: &Map,
         since: Instant,
         now: Instant,
     ) -> Option<Tick> {
         self.sightings.retain(|client, it| {
-            groups.clients().contains_key(client) || it.call.is_some_and(|(at, _)| now < at + LEASE)
+            groups.clients().contains_key(client) || it.called_at.is_some_and(|at| now < at + LEASE)
         });
+        let pool = ServerSet::from_iter(map.members());
+        let evicted = BTreeSet::from_iter(map.evicted().map(|id| HolderWord::new(id, 0).client()));
         let is_fresh = |at: &usize| self.scans.get(at).is_some_and(|it| now < it.at + SCAN_AGE_MAX);
         let answering = ServerSet::from_iter(pool.iter().filter(is_fresh));
         let silent = pool.without(answering);
@@ -192,10 +162,12 @@ impl Presence {
             self.watched = self.watched.without(silent);
         }
         let mut tick = Tick { seen: groups.serial(), ..Tick::default() };
-        let missed = self.compare_comebacks(groups, (pool, answering), &mut tick);
+        let may_have_come = self.compare_comebacks(groups, (pool, answering), &mut tick);
+        let hideouts =
+            Vec::from_iter(silent.iter().filter(|&at| map.latest_format_id(at).is_some()));
         for (&id, client) in groups.clients() {
             let seen = self.sightings.entry(id).or_default();
-            let called_at = seen.call.map(|(at, _)| at);
+            let called_at = seen.called_at;
             let is_away = client.is_absent() || client.absent_for.is_some();
             let has_seat = !seen.seats.and(answering).is_empty()
                 && (seen.lost_after.is_none() || !planted!("one-lost-seat-outweighs-the-rest"));
@@ -207,21 +179,18 @@ impl Presence {
                 tick.back.extend((is_away && !planted!("absent-for-good")).then_some(id));
                 continue;
             }
-            let may_have_come = missed == Missed::Comeback
-                || missed == Missed::Unknown && !groups.has_long_been_away(id);
-            if is_away && may_have_come && !client.groups.is_empty() {
+            let may_run = !client.groups.is_empty()
+                && (!evicted.contains(&id) || planted!("evicted-member-hides"));
+            if is_away && may_have_come && may_run {
                 seen.hidden_at = now;
                 tick.back.push(id);
                 continue;
             }
-            let own = || client.groups.iter().filter_map(|&it| groups.get(it));
-            let may_hide_on = |server: usize| {
-                let has_share = own().any(|it| it.shares.contains_key(&server));
-                let may_run = !(client.groups.is_empty() || is_away && planted!("nobody-wakes-up"));
-                has_share && !planted!("silent-share-expires")
-                    || may_run && seen.may_sit_on(server, self.scans.get(&server), since)
-            };
-            let is_hidden = silent.iter().any(may_hide_on)
+            let may_hide_on =
+                |&at: &usize| seen.seats.contains(at) || !planted!("no-new-seat-behind-a-cut");
+            let is_hidden = may_run
+                && hideouts.iter().any(may_hide_on)
+                && !(is_away && planted!("nobody-wakes-up"))
                 && !planted!("silent-homes-are-absence")
                 && !(planted!("lost-seat-is-a-death") && seen.lost_after.is_some());
             seen.hidden_since = seen.hidden_since.or(Some(now)).filter(|_| is_hidden);
@@ -249,16 +218,16 @@ impl Presence {
             .then(|| Tick { elapsed: std::mem::take(&mut self.counted.1), ..tick })
     }
 
-    /// Puts the counts that the log lacks into a tick.
+    /// Puts the counts that the log lacks into a tick. Says whether a member may have come back while we did not watch.
     fn compare_comebacks(
         &mut self,
         groups: &Groups,
         (pool, answering): (ServerSet, ServerSet),
         tick: &mut Tick,
-    ) -> Missed {
+    ) -> bool {
         let removed = groups.comebacks().keys().copied().filter(|&at| !pool.contains(at));
         let counts = answering.iter().map(|at| (at, Some(self.scans[&at].comebacks)));
-        let mut missed = Missed::Nothing;
+        let mut missed = false;
         for (server, now) in counts.chain(removed.map(|at| (at, None))) {
             let before = groups.comebacks().get(&server).copied();
             if now == before {
@@ -266,12 +235,10 @@ impl Presence {
                 continue;
             }
             tick.comebacks.push((server, now));
-            missed = missed.max(match (before, now) {
-                _ if self.watched.contains(server) => Missed::Nothing,
-                (_, Some(Comebacks { count: 1.., .. })) => Missed::Comeback,
-                (Some(_), _) => Missed::Unknown,
-                (None, _) => Missed::Nothing,
-            });
+            // A server that has lost its memory, or was removed, may have taken a comeback with it.
+            let may_have_risen = now.is_some_and(|it| it.count > 0)
+                || before.is_some() && !planted!("lost-count-is-no-comeback");
+            missed |= may_have_risen && !self.watched.contains(server);
         }
         missed
     }

@@ -12,6 +12,7 @@ use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::Leader;
 use super::presence::PERIOD;
+use crate::admin::evict::fence;
 use crate::base::notify::Notify;
 use crate::base::timing::{RECONNECT, TICK};
 use crate::client::parcels::{
@@ -89,7 +90,7 @@ impl Leader {
     }
 
     async fn scan(&self, post: &Post) -> Result<Infallible, Fault> {
-        let conn = &post.conn;
+        let (conn, mut last_evicted) = (&post.conn, None);
         loop {
             self.expect_current(conn)?;
             let has_teams = self.map().teams().next().is_some();
@@ -113,6 +114,13 @@ impl Leader {
                 if has_teams {
                     self.count_teams(post, &words).await?;
                 }
+            }
+            // An eviction's command may not have reached this server, and its client may have chosen a long lease.
+            let map = self.map();
+            if map.evicted().last() != last_evicted && !planted!("only-the-command-fences") {
+                crate::map::publish(conn, &map).await?;
+                fence(conn, &Vec::from_iter(map.evicted())).await?;
+                last_evicted = map.evicted().last();
             }
             self.sleep(PERIOD).await;
         }

@@ -99,10 +99,6 @@ impl Groups {
         millis.map(Duration::from_millis).or(client.absent_for)
     }
 
-    pub(crate) fn has_long_been_away(&self, client: u64) -> bool {
-        self.absence_of(client) > Some(FORGET_AFTER)
-    }
-
     fn is_long_absent(&self, client: &Client) -> bool {
         client.absent_since.is_some_and(|at| at < self.clock - millis(FORGET_AFTER))
     }

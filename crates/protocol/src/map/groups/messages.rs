@@ -22,9 +22,9 @@ pub struct Attendance {
     pub stay: Stay,
     /// The name and the keep time of each group that it joins, or makes.
     pub joins: Vec<(String, Duration)>,
-    /// The servers on which it has seats.
+    /// The servers on which it has seats. Only version 2 of the log read this, so it is empty.
     pub homes: Vec<usize>,
-    /// Those of them on which it has just renewed. Only version 2 of the log read this.
+    /// Those of them on which it has just renewed. That is empty too.
     pub renews: Vec<usize>,
 }
 

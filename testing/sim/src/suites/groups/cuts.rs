@@ -106,11 +106,11 @@ play!(
     wait 50s; a list; whole 60s"
 );
 
-// A server that has been dead for long keeps no later job's pairs.
+// A server that has been dead for long keeps a later job's pairs only until it is removed, or the member is evicted.
 play!(
     "groups/death-after-a-repair",
-    "3 servers, steady: a:other join 1h; a:other pair 0,1; down 0 90s; whole 20s; wait 5s;
-    b start; b join 4s; b pair 1,2; b crash; kept; wait 5s; living 2; at-most 3"
+    "3 servers, steady: a:other join 1h; a:other pair 0,1; down 0 1h; whole 20s; wait 5s;
+    b start; b join 4s; b pair 1,2; b crash; wait 30s; living 3; [abandon 0|b evict]; lapsing; wait 9s; living 2; at-most 3"
 );
 
 // A member that has lost its seats comes back and seals, at any moment, or while a tick is on its way.
@@ -164,3 +164,24 @@ scene!("groups/list-as-a-cut-begins", 0..6, |seed, traced| {
 // A member has never had a seat on a share's server, which has long been silent. It is cut off with that.
 play!("groups/split-onto-a-silent-share", "3 servers, steady: b join 4s; b seal 0; b seal 1; down 0 20s; leader cut 0 70s; a start; a join 4s;
     b leave; wait 15s; a alone 50s; a cut 1,2 50s; wait 65s; a list");
+
+// The same, and the group has no share there either.
+play!(
+    "groups/split-onto-a-long-silent-server",
+    "3 servers, steady: down 0 25s; leader cut 0 80s; wait 5s; a start; a join 4s; a pair 1,2;
+    wait 15s; a alone 55s; a cut 1,2 55s; wait 70s; a list"
+);
+
+// A member comes and goes unseen after a long absence, and its server then loses the only trace of that.
+play!(
+    "groups/unseen-return-on-a-lost-server",
+    "3 servers, steady: a join 400s; a pair 1,2; a pause 320s; wait 319.9s; a alone 1h;
+    a cut 1,2 1h; leader cut 0 20s; wait 5s; a crash; [wipe|abandon] 0; expires after 50s"
+);
+
+// A member that tells the wardens of its comeback leaves a dead job's keep time alone.
+play!(
+    "groups/another-members-return",
+    "3 servers, steady: a join 40s; a seal 1; b:other join 1h; a crash; b pause 25s; wait 23s;
+    b cut 1,2 6s; leader cut 0 6s; wait 10s; b:other close; expires after 7s"
+);

@@ -16,7 +16,7 @@ use keelring_verbs::WorkList;
 use super::Groups;
 use super::member::{Departures, Member};
 use crate::base::notify::Notify;
-use crate::base::timing::{PAUSE, RECONNECT, RENEWAL};
+use crate::base::timing::{PAUSE, RECONNECT, RENEWAL, TICK};
 use crate::client::parcels::{Failure, ParcelError};
 use crate::council::{Unanswered, within};
 use crate::layout::{ClientId, GroupId, HolderWord, Layout};
@@ -55,6 +55,9 @@ pub(super) struct Clerk {
     is_known: Cell<bool>,
     /// Why the last request has no reply.
     why: Cell<Option<Unanswered>>,
+    /// Whether the next request must put our presence into the log, and the last call that has done so.
+    has_come_back: Cell<bool>,
+    logged_call: Cell<u64>,
     /// The servers that have yet to count our comeback.
     uncounted: RefCell<BTreeSet<usize>>,
 }
@@ -85,6 +88,8 @@ impl Clerk {
             is_in_doubt,
             is_known,
             why,
+            has_come_back: Cell::default(),
+            logged_call: Cell::default(),
             uncounted: RefCell::default(),
         }
     }
@@ -121,7 +126,8 @@ impl Groups {
     }
 
     /// Must precede each session's use of a seat. A member that has only a new one may count as absent, and may
-    /// stop again before a leader has seen that. A crash here leaves a seat that was never used.
+    /// stop again before a leader has seen that. So it tells the wardens, or else the server, whose count does not
+    /// say which member has come back. A crash here leaves a seat that was never used.
     pub async fn count_comeback(&self, conn: &Connection, is_new: bool) -> Result<(), Fault> {
         let (cache, uncounted) = (self.sessions.refiller.cache(), &self.clerk.uncounted);
         let is_valid = |server| cache.is_valid(ServerId::new(server), self.now());
@@ -130,12 +136,26 @@ impl Groups {
             uncounted.borrow_mut().insert(conn.server);
         }
         if uncounted.borrow().contains(&conn.server) && !planted!("comeback-leaves-no-trace") {
-            let mut work = WorkList::labelled("group.comeback");
-            work.faa(Layout::COMEBACKS, 1);
-            conn.post(work).await?;
+            if planted!("every-comeback-is-nameless") || !self.log_presence().await {
+                let mut work = WorkList::labelled("group.comeback");
+                work.faa(Layout::COMEBACKS, 1);
+                conn.post(work).await?;
+            }
             uncounted.borrow_mut().remove(&conn.server);
         }
         Ok(())
+    }
+
+    /// Says whether the wardens have committed, within a tick, that we are present.
+    async fn log_presence(&self) -> bool {
+        let clerk = &self.clerk;
+        let (earlier, until) = (clerk.calls.get(), self.now() + TICK);
+        clerk.has_come_back.set(true);
+        clerk.departures.work.notify();
+        while clerk.logged_call.get() <= earlier && self.now() < until {
+            self.sessions.runtime.sleep_until(self.now() + TICK / 16).await;
+        }
+        clerk.logged_call.get() > earlier
     }
 
     /// Keeps the wardens informed, for ever.
@@ -144,7 +164,9 @@ impl Groups {
         let (mut assurance, mut due) = (Assurance::default(), Instant::NEVER);
         loop {
             let is_due = self.now() >= due;
-            let has_news = clerk.has_wishes() || !clerk.departures.left.borrow().is_empty();
+            let has_news = clerk.has_wishes()
+                || clerk.has_come_back.get()
+                || !clerk.departures.left.borrow().is_empty();
             let must_call = is_due && (clerk.is_in_doubt.get() || !self.is_assured(&mut assurance));
             if (has_news || must_call) && self.expect_standing().is_ok() {
                 assurance.adoptions = self.sessions.settings().adoptions();
@@ -167,9 +189,11 @@ impl Groups {
         }
     }
 
-    /// Leaves all groups, as the client closes.
+    /// Leaves all groups, as the client closes. An evicted one has left already, and must not begin their keep times anew.
     pub async fn say_farewell(&self) {
-        if !self.clerk.members.take().is_empty() || self.clerk.is_in_doubt.get() {
+        let is_member = !self.clerk.members.take().is_empty() || self.clerk.is_in_doubt.get();
+        let is_evicted = self.sessions.refiller.cache().is_evicted();
+        if is_member && (!is_evicted || planted!("evicted-member-leaves-again")) {
             self.clerk.wishes.take();
             self.clerk.is_in_doubt.set(true);
             within(&*self.sessions.runtime, FAREWELL, self.attend()).await;
@@ -204,17 +228,16 @@ impl Groups {
         let mut left = clerk.departures.left.take();
         left.retain(|id| clerk.member(*id).is_none());
         // An earlier request may yet arrive, so a change keeps us in doubt until its reply.
-        let is_change = clerk.is_in_doubt.get() || !joins.is_empty() || !left.is_empty();
+        let is_change = clerk.has_come_back.take()
+            || clerk.is_in_doubt.get()
+            || !joins.is_empty()
+            || !left.is_empty();
         let stay = match clerk.is_in_doubt.replace(is_change) {
             true => Stay::Only(clerk.held()),
             false => Stay::Except(left),
         };
         clerk.ticket.update(|ticket| ticket + u64::from(is_change));
-        let servers = &self.sessions.known.servers;
-        let homes = Vec::from_iter(self.sessions.pool().filter(|&at| servers[at].has_seat.get()));
-        let is_valid =
-            |&at: &usize| self.sessions.refiller.cache().is_valid(ServerId::new(at), self.now());
-        let renews = Vec::from_iter(homes.iter().copied().filter(is_valid));
+        let (homes, renews) = Default::default();
         let (client, name, ticket) = (clerk.client, clerk.name.clone(), clerk.ticket.get());
         let call = clerk.calls.replace(clerk.calls.get() + 1) + 1;
         let request =
@@ -229,6 +252,9 @@ impl Groups {
             clerk.wishes.borrow_mut().extend(wishes);
             return None;
         };
+        if is_change {
+            clerk.logged_call.set(call);
+        }
         clerk.is_known.set(true);
         clerk.why.take();
         reply.ended.iter().filter_map(|id| clerk.member(*id)).for_each(|it| it.has_ended.set(true));

@@ -161,14 +161,18 @@ impl Groups {
         }
         let count = async |conn: Rc<Connection>| {
             let share = match member.share_on(&conn) {
-                None => find(member, &conn).await.ok()??,
-                Some(share) => share,
+                None => find(member, &conn).await.ok()?,
+                known => known,
             };
+            let Some(share) = share else { return Some((conn.server, 0)) };
             Some((conn.server, read_place(&conn, share.place).await.ok()?.pages()))
         };
         let counted = join_all(self.sessions.known.sessions().map(count)).await;
         let told = member.sizes.borrow();
-        let told = told.iter().map(|(share, pages)| (share.server, *pages));
+        let is_listed =
+            |at| self.sessions.pool().any(|it| it == at) || planted!("removed-share-counts");
+        let told =
+            told.iter().map(|(share, pages)| (share.server, *pages)).filter(|it| is_listed(it.0));
         let sizes = BTreeMap::from_iter(told.chain(counted.into_iter().flatten()));
         sizes.into_values().fold(0, u64::saturating_add)
     }
