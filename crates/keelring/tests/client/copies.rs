@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelring::{
     Client, Error, Group, Invalid, Options, ParcelError, ParcelRead, ParcelRef, StoreOptions, admin,
 };
-use keelring_harness::fixture::{Fixture, eventually};
+use keelring_harness::fixture::{Fixture, drain, eventually};
 
 use crate::small;
 
@@ -195,4 +195,37 @@ fn puts_just_after_a_declaration_keep_their_copies_in_two_racks() {
     }
     (0..3).for_each(|server| fixture.stop(server));
     expect_whole(&client, &made.into_iter().map(|it| (it, b"rows".into())).collect());
+}
+
+#[test]
+fn a_writer_moves_its_copies_out_of_a_rack_that_is_declared_before_its_seal() {
+    let mut fixture = Fixture::new(4, small(8_192)).governed();
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    let bytes = Vec::from_iter((0..(5 << 20) + 9).map(|at| (at / 4_093) as u8));
+    let writers = [false, true, false, true].map(|is_one| {
+        let mut writer = group.writer_with(twice().with_one_server(is_one));
+        writer.append(&bytes).unwrap();
+        writer
+    });
+    (0..3).for_each(|server| _ = admin::set_rack(&fixture.pool, server, "large").unwrap());
+    let stored = writers.map(|writer| (writer.seal(b"").unwrap(), bytes.clone()));
+    (0..3).for_each(|server| fixture.stop(server));
+    expect_whole(&client, &stored.into());
+}
+
+#[test]
+fn a_put_that_has_time_only_for_a_full_server_does_not_call_the_pool_full() {
+    let fixture = Fixture::new(3, small(1_024)).governed();
+    let hog = fixture.client();
+    let mut held = drain(&hog);
+    held.retain(|page| page.server() == 0);
+    hog.flush(HOUR).unwrap();
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    for _ in 0..100 {
+        client.free_parcels(&[group.put_with(b"", b"rows", twice()).unwrap()]).unwrap();
+        let outcome = group.put_with(b"", b"rows", twice().with_deadline(Duration::ZERO));
+        assert!(!outcome.as_ref().is_err_and(Error::is_full), "{outcome:?}");
+    }
 }

@@ -10,7 +10,7 @@ use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
 use crate::small;
 
-fn reachable(client: &Client) -> BTreeSet<usize> {
+pub fn reachable(client: &Client) -> BTreeSet<usize> {
     let servers = client.stats().servers;
     (0..servers.len()).filter(|&server| servers[server].reachable).collect()
 }

@@ -6,6 +6,7 @@ mod drains;
 mod heap;
 mod homes;
 mod interruptions;
+mod limits;
 mod overload;
 mod parcel_deadlines;
 mod parcel_outages;

@@ -1,6 +1,7 @@
 //! What the tasks that serve groups share in one session.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use super::Connection;
@@ -11,6 +12,20 @@ use crate::layout::Slot;
 /// The most seats that a session borrows at once, to free the parts of groups. Each has a commit in
 /// flight, behind which a renewal may have to wait.
 pub(crate) const BORROWED_SEATS_MAX: usize = 4;
+
+/// The places of one server whose counts are in doubt.
+#[derive(Default)]
+pub(crate) struct Recounts {
+    pub places: RefCell<BTreeSet<u16>>,
+    pub work: Notify,
+}
+
+impl Recounts {
+    pub fn add(&self, place: u16) {
+        self.places.borrow_mut().insert(place);
+        self.work.notify();
+    }
+}
 
 pub(crate) struct SeenGroups {
     used: Cell<u32>,
@@ -25,6 +40,8 @@ pub(crate) struct SeenGroups {
     pub annex: Cell<Option<u32>>,
     /// The empty slots that the last search of a seal has left over.
     pub vacancies: RefCell<Vec<(u32, Slot)>>,
+    /// The places in which this session has found a move that was cut off.
+    pub recounts: Recounts,
 }
 
 impl SeenGroups {
@@ -36,6 +53,7 @@ impl SeenGroups {
             listers: Turns::new(1),
             annex: Cell::new(None),
             vacancies: RefCell::default(),
+            recounts: Recounts::default(),
         }
     }
 
@@ -52,6 +70,13 @@ impl Connection {
     /// How many places for shares have ever been used, as last read.
     pub(crate) fn groups_used(&self) -> u32 {
         self.groups.used.get()
+    }
+
+    /// Hears that a slot's move was cut off. If that was a part's, it may have left its group's count wrong.
+    pub(crate) fn doubt_count(&self, slot: u32, word: Slot) {
+        if self.layout.has_part_slot(slot) && !crate::planted!("crash-miscounts-a-group") {
+            self.groups.recounts.add(word.stamp.group());
+        }
     }
 
     /// How many slots, from the first, can be in use. The parcel table is empty until there is a group.

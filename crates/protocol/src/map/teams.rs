@@ -25,6 +25,13 @@ impl Team {
         closeness(pattern, client).is_some()
     }
 
+    /// Adds up the pages of those holders that are in the team of this pattern.
+    pub(crate) fn sum<'a>(pattern: &str, holders: impl Iterator<Item = (&'a str, u64)>) -> u64 {
+        holders
+            .filter(|(name, _)| Team::has(pattern, name))
+            .fold(0, |sum, (_, pages)| pages.saturating_add(sum))
+    }
+
     pub(crate) fn room(self) -> u64 {
         self.limit.saturating_sub(self.used)
     }

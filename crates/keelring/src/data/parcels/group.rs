@@ -235,6 +235,17 @@ impl Group {
         });
     }
 
+    /// Whether a declaration has put both copies of a page into one rack.
+    pub(super) fn shares_a_rack(&self, [first, second]: &[Vec<Page>; 2], until: Instant) -> bool {
+        let twins =
+            first.iter().zip(second).map(|(one, other)| [one.server(), other.server()]).collect();
+        let look =
+            async move |parcels: &Parcels, _: &Member| Ok(parcels.share_a_rack(twins, until).await);
+        !second.is_empty()
+            && !keelring_protocol::planted!("writer-ignores-a-new-rack")
+            && matches!(self.call(until, Late::Stop, look), Ok(true))
+    }
+
     /// Without the pages' `sums`, this reads the first copy for them.
     pub(super) fn seal_until(
         &self,

@@ -2,10 +2,14 @@
 
 use std::{fmt, io};
 
+use keelring_protocol::client::parcels::Failure;
 use keelring_protocol::layout::Part;
+use keelring_verbs::channel::Direction;
 
 use super::group::{Group, check_key};
-use crate::data::store::{BlockingStore, check_copies};
+use crate::data::store::{BlockingStore, check_copies, plan};
+use crate::data::transfer::run;
+use crate::shared::Shared;
 use crate::{PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
 
 /// Small appends are gathered until they fill two parts.
@@ -125,9 +129,16 @@ impl ParcelWriter {
     /// Fails as [`append`](Self::append) and [`Group::seal`] do.
     pub fn seal(mut self, key: &[u8]) -> Result<ParcelRef> {
         let (shared, len) = (self.group.client().get()?, self.len());
+        if self.pages[0].is_empty() {
+            return self.group.put_with(key, &self.buffer, self.options);
+        }
         check_key(key)?;
         let mut store =
             BlockingStore::new(shared, self.options, self.pages[0].first().map(Page::server));
+        while self.group.shares_a_rack(&self.pages, store.until()) {
+            store.recover(Failure::MOVING.into())?;
+            rewrite(shared, &mut self.pages, &mut store, self.options)?;
+        }
         let put = Default::default();
         let announce = |last: &[_]| self.group.announce(&self.pages, last, &put);
         let last = store.write_copies(&self.buffer, self.options.copies, &self.pages, &announce)?;
@@ -151,6 +162,27 @@ fn extend(
 ) -> Result<()> {
     let more = store.write_copies(bytes, options.copies, pages, &|_| {})?;
     pages.iter_mut().zip(more).for_each(|(copy, more)| copy.extend(more));
+    Ok(())
+}
+
+/// Moves both copies to pages that are chosen anew.
+fn rewrite(
+    shared: &Shared,
+    pages: &mut [Vec<Page>; 2],
+    store: &mut BlockingStore,
+    options: StoreOptions,
+) -> Result<()> {
+    let [first, _] = std::mem::take(pages);
+    let (mut rest, mut bytes) = (first.into_iter(), Vec::new());
+    while rest.len() > 0 {
+        let old = Vec::from_iter(rest.by_ref().take(Part::PAGES_MAX));
+        bytes.resize(old.len() * PAGE_SIZE, 0);
+        let read = plan(Direction::Read, &old, &raw mut bytes[..], store.time_left(), true)?;
+        // SAFETY: nothing else uses `bytes` during the call.
+        unsafe { run(shared, read) }?;
+        drop(old);
+        extend(pages, store, &bytes, options)?;
+    }
     Ok(())
 }
 

@@ -22,7 +22,7 @@ use crate::{Connection, Instant, ServerSet, planted};
 pub(super) const PERIOD: Duration = RENEWAL;
 
 /// A server is silent once its last scan is so old.
-const SCAN_AGE_MAX: Duration = Duration::from_millis(1_500);
+pub(super) const SCAN_AGE_MAX: Duration = Duration::from_millis(1_500);
 
 /// A call shows its client to be present for so long. A member that the leader cannot see calls more often.
 const CALL_AGE_MAX: Duration = Duration::from_millis(2_500);

@@ -15,10 +15,8 @@ use super::presence::PERIOD;
 use crate::admin::evict::fence;
 use crate::base::notify::Notify;
 use crate::base::timing::{RECONNECT, TICK};
-use crate::client::parcels::{
-    Ender, Place, Progress, Recounts, read_labels, read_places, write_label,
-};
-use crate::connection::steps;
+use crate::client::parcels::{Ender, Place, Progress, read_labels, read_places, write_label};
+use crate::connection::{Recounts, steps};
 use crate::council::Deposed;
 use crate::layout::{GroupId, GroupState, Layout};
 use crate::map::groups::{Change, Found, Groups, Survey};
@@ -104,7 +102,7 @@ impl Leader {
                 let (comebacks, words) =
                     try_join(comebacks, conn.read_lease_words(steps::PRESENCE)).await?;
                 let holders = conn.read_holders(steps::PRESENCE, words.len()).await?;
-                let seats = words.iter().copied().zip(holders).collect();
+                let seats = words.iter().copied().zip(holders.iter().copied()).collect();
                 self.presence.borrow_mut().see(
                     (conn, comebacks[0]),
                     seats,
@@ -112,7 +110,7 @@ impl Leader {
                     self.now(),
                 );
                 if has_teams {
-                    self.count_teams(post, &words).await?;
+                    self.count_teams(post, &words, &holders).await?;
                 }
             }
             // An eviction's command may not have reached this server, and its client may have chosen a long lease.

@@ -1,57 +1,85 @@
 //! Counting the pages of teams: those in their clients' seats, and those of the groups that these have made.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use super::Leader;
+use super::presence::SCAN_AGE_MAX;
 use super::shares::Post;
-use crate::connection::steps;
+use crate::client::parcels::read_holdings;
 use crate::council::Deposed;
-use crate::layout::{ClientInfo, LeaseWord};
+use crate::layout::{ClientInfo, GroupId, HolderWord, LeaseWord};
 use crate::map::{Command, Order, Team};
-use crate::{Fault, planted};
+use crate::{Fault, Instant, planted};
 
-/// The pages of each team on one server.
-pub(super) type Count = BTreeMap<String, u64>;
+/// Who had which pages on one server, when that last answered.
+pub(super) struct Count {
+    at: Instant,
+    /// The clients that had seats.
+    seated: BTreeSet<u64>,
+    /// Those that held pages, each with the servers on which it has been seen since.
+    held: Vec<(ClientInfo, Vec<usize>)>,
+    sealed: Vec<(GroupId, u64)>,
+}
 
 impl Leader {
-    /// Counts on one server. The count stands while that server is silent.
-    pub(super) async fn count_teams(&self, post: &Post, seats: &[LeaseWord]) -> Result<(), Fault> {
-        let (conn, map) = (&post.conn, self.map());
-        let is_holder = |word: &LeaseWord| word.state.is_clients() && word.log_tail != 0;
-        let count =
-            seats.iter().rposition(is_holder).map_or(0, |last| last + 1) * ClientInfo::LEN / 8;
-        let infos =
-            conn.read_words(steps::PRESENCE, conn.layout.client_info(0), count as u32).await?;
-        let held = infos.chunks(ClientInfo::LEN / 8).zip(seats).filter(|(_, word)| is_holder(word));
-        let held = held.filter_map(|(info, _)| {
-            ClientInfo::decode(&Vec::from_iter(info.iter().flat_map(|word| word.to_le_bytes())))
-        });
-        let (held, state, places) =
-            (Vec::from_iter(held), self.leadership.state(), post.places.borrow());
-        let sealed = places
-            .iter()
-            .filter(|_| !planted!("team-ignores-its-groups"))
-            .filter_map(|at| Some((&*state.groups().get(at.word.group)?.label.owner, at.pages())));
-        let holders =
-            Vec::from_iter(held.iter().map(|info| (&*info.name, info.held)).chain(sealed));
-        let counts = map.teams().map(|(pattern, _)| {
-            let pages = holders.iter().filter(|(name, _)| Team::has(pattern, name));
-            (pattern.into(), pages.fold(0, |sum, (_, pages)| pages.saturating_add(sum)))
-        });
-        self.team_counts.borrow_mut().insert(conn.server, counts.collect());
+    /// Counts on one server.
+    pub(super) async fn count_teams(
+        &self,
+        post: &Post,
+        seats: &[LeaseWord],
+        holders: &[HolderWord],
+    ) -> Result<(), Fault> {
+        let (server, held) = (post.conn.server, read_holdings(&post.conn, seats).await?);
+        let held = held.into_iter().map(|it| (it, Vec::new())).collect();
+        let seated = seats.iter().zip(holders).filter(|(word, _)| word.state.is_clients());
+        let seated = seated.map(|(_, holder)| holder.client()).collect();
+        let sealed = post.places.borrow().iter().map(|at| (at.word.group, at.pages())).collect();
+        self.team_counts
+            .borrow_mut()
+            .insert(server, Count { at: self.now(), seated, held, sealed });
         Ok(())
+    }
+
+    /// A silent server's count stands, but for the clients that have since left another server, and sit on none that answers.
+    fn forget_the_departed(&self) {
+        let (mut counts, now) = (self.team_counts.borrow_mut(), self.now());
+        let fresh = counts.iter().filter(|(_, it)| now < it.at + SCAN_AGE_MAX);
+        let seats = BTreeSet::from_iter(
+            fresh.clone().flat_map(|(&at, it)| it.seated.iter().map(move |&id| (id, at))),
+        );
+        let answering = BTreeSet::from_iter(fresh.map(|(&at, _)| at));
+        for (&server, count) in counts.iter_mut() {
+            count.held.retain_mut(|(info, others)| {
+                let id = HolderWord::new(info.id, 0).client();
+                let now = Vec::from_iter(seats.range((id, 0)..(id + 1, 0)).map(|it| it.1));
+                if now.is_empty() {
+                    return !others.iter().any(|at| *at != server && answering.contains(at));
+                }
+                others.retain(|at| !now.contains(at));
+                others.extend(now);
+                true
+            });
+        }
     }
 
     /// Puts the counts into the map, if they have changed enough.
     pub(super) async fn publish_teams(&self) -> Result<(), Deposed> {
         let map = self.map();
         self.team_counts.borrow_mut().retain(|&server, _| map.lists(server));
+        if !planted!("departed-clients-count") {
+            self.forget_the_departed();
+        }
         let counts = Vec::from_iter(map.teams().filter_map(|(pattern, team)| {
-            let servers = self.team_counts.borrow();
-            let counts = servers.values().filter_map(|counts| counts.get(pattern).copied());
-            let used =
-                counts.reduce(u64::saturating_add).filter(|&used| team.is_outdated_by(used))?;
-            Some((pattern.into(), used))
+            let (servers, state) = (self.team_counts.borrow(), self.leadership.state());
+            let sum = |Count { held, sealed, .. }: &Count| {
+                let sealed = sealed.iter().filter(|_| !planted!("team-ignores-its-groups"));
+                let sealed = sealed.filter_map(|&(id, pages)| {
+                    Some((&*state.groups().get(id)?.label.owner, pages))
+                });
+                Team::sum(pattern, held.iter().map(|(it, _)| (&*it.name, it.held)).chain(sealed))
+            };
+            let used = servers.values().map(sum).reduce(u64::saturating_add)?;
+            team.is_outdated_by(used).then(|| (pattern.into(), used))
         }));
         if !counts.is_empty() {
             let nonce = self.around.runtime.random(u64::MAX);

@@ -385,6 +385,11 @@ impl<P: Platform + ?Sized> Cache<P> {
         self.lenders().filter(|&at| !self.is_valid(at, now)).collect()
     }
 
+    /// Whether grabs are waiting for more pages than the client's limit allows.
+    pub(crate) fn waits_beyond_limit(&self) -> bool {
+        self.shortage.waiters.wanted() > self.allowance()
+    }
+
     /// How many more pages the client's limit lets workers have.
     pub(crate) fn allowance(&self) -> usize {
         let held: u64 = self.members().map(|(_, server)| server.held()).sum();

@@ -193,6 +193,20 @@ impl<'a, R: Remote> Lookup<'a, R> {
         if !self.confirm(&mut findings, wanted, goal).await? {
             return Box::pin(self.find(wanted, goal)).await;
         }
+        // A free that has failed may have missed a stray, which a reader with an older map can still use.
+        for (it, copies) in findings.iter_mut().zip(wanted).filter(|_| goal == Goal::Whole) {
+            let is_marked = !it.found.is_empty() && !it.has(goal) && it.failure.is_none();
+            let has_strays = |copy| self.shelf(copy).is_some_and(|it| it.has_strays);
+            if is_marked && copies.iter().any(has_strays) && !planted!("marks-outweigh-a-stray") {
+                it.failure = match Box::pin(self.find(std::slice::from_ref(copies), Goal::All))
+                    .await?
+                    .remove(0)
+                {
+                    Ok(all) => all.found.iter().any(FoundPart::is_whole).then_some(Failure::MOVING),
+                    Err(why) => Some(why),
+                };
+            }
+        }
         let conclude = |mut it: Finding| {
             let corrupt = it.lacks.iter().find(|(_, lack)| lack.is_corrupt);
             let damage = corrupt.map(|(at, _)| ParcelError::Corrupt { server: at.server() }.into());

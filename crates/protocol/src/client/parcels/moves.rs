@@ -120,7 +120,7 @@ pub(crate) async fn seal(
     if !seat.commit_claims(conn, work, &pages).await? {
         return seat.finish(conn).await.map(|()| false);
     }
-    // The group's count only informs. A crash here leaves it too low.
+    // The group's count only informs. After a crash here, our reclaimer counts anew.
     let mut work = WorkList::labelled("seal.finish");
     work.faa(layout.group_pages(place), pages.len() as u64);
     let word = seat.finish_behind(conn, work, layout.group_word(place)).await?;
@@ -177,7 +177,7 @@ pub(crate) async fn free(
     };
     let ours = seat.claims();
 
-    // The groups' counts fall along with the commit. If that loses, they are too low.
+    // The groups' counts fall along with the commit. If that loses, whoever undoes our claims counts anew.
     let mut work = WorkList::labelled("free.commit");
     let (mut outcomes, mut contenders) = (Vec::new(), Vec::new());
     for (index, (claim, found)) in claims.into_iter().zip(found).enumerate() {
@@ -206,6 +206,7 @@ pub(crate) async fn free(
 async fn undo_abandoned_frees(conn: &Connection, claims: &[SlotRef]) -> Result<(), Fault> {
     let closed = closed_claims(conn, claims).await?.into_iter();
     let frees = closed.filter(|at| !at.word.is_filling());
+    let frees = frees.inspect(|at| conn.doubt_count(at.slot, at.word));
     let undos: Vec<CasOp> = frees.map(|at| at.undo(&conn.layout)).collect();
     if conn.cas_all(&undos).await? > 0 {
         conn.took(Branch::FreeUndone);

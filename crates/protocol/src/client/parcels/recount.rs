@@ -1,37 +1,23 @@
-//! Setting a group's count of pages right after a session has broken in a seal or a free.
+//! Setting a group's count of pages right after a seal or a free was cut off, or a repair has discarded a part.
 //!
-//! An FAA that was never answered may have landed or not, and is not harmless to repeat. So the client
-//! counts the pages in the group's parts, which costs as much as a list of that server.
+//! An FAA that was never answered may have landed or not, and is not harmless to repeat. So whoever
+//! notices counts the pages in the group's parts, which costs as much as a list of that server.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use super::sessions::READS_MAX;
 use super::shares::read_place;
-use crate::base::notify::Notify;
 use crate::base::timing::PAUSE;
-use crate::connection::{CasOp, steps};
+use crate::connection::{CasOp, Recounts, steps};
 use crate::layout::{GroupState, SlotState};
+use crate::ring::closed_claims;
 use crate::{Connection, Fault};
 
 /// The longest pause before a group that was busy is counted again.
 const RETRY_MAX: Duration = Duration::from_secs(60);
 
-/// The places of one server whose counts are in doubt.
-#[derive(Default)]
-pub(crate) struct Recounts {
-    places: RefCell<BTreeSet<u16>>,
-    work: Notify,
-}
-
 impl Recounts {
-    pub fn add(&self, place: u16) {
-        self.places.borrow_mut().insert(place);
-        self.work.notify();
-    }
-
     /// Counts until the session fails. A crash leaves the counts as they are.
     pub async fn run(&self, conn: &Connection) -> Result<Infallible, Fault> {
         let mut pause = PAUSE;
@@ -53,7 +39,7 @@ impl Recounts {
 }
 
 /// Says whether the count needs no more work. It can be set only while no part of the group moves.
-async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
+pub(crate) async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
     let read_share = async || read_place(conn, number).await;
     let read_slots = async || {
         // An empty slot keeps its stamp, and so shows a part that has come and gone.
@@ -69,7 +55,10 @@ async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
         return Ok(true);
     }
     let (mut used, mut pages) = (slots.clone(), 0);
-    used.retain(|at| at.word.state != SlotState::Empty);
+    // The claim of a dead sealer never becomes a part.
+    let claims = Vec::from_iter(slots.iter().copied().filter(|at| at.word.is_filling()));
+    let dead = closed_claims(conn, &claims).await?;
+    used.retain(|at| at.word.state != SlotState::Empty && !dead.contains(at));
     if place.count != earlier.count || used.iter().any(|at| at.word.state != SlotState::Full) {
         return Ok(false);
     }

@@ -108,7 +108,9 @@ impl Parcels {
                 return Err(Failure::unreachable(server));
             }
             // A dead server never says what it has done. The list itself fails if it needs that server.
-            doubts.retain(|&(server, _)| self.sessions.conn(server).is_some());
+            doubts.retain(|&(server, _)| {
+                self.sessions.conn(server).is_some() || planted!("list-waits-for-a-dead-doubt")
+            });
             if !doubts.is_empty() {
                 self.runtime.sleep_until(until.min(self.runtime.now() + TICK)).await;
             }

@@ -218,6 +218,12 @@ impl Parcels {
         Ok(())
     }
 
+    /// Whether any two of these twins' servers share a rack, by the map that the first server has now.
+    pub async fn share_a_rack(&self, twins: BTreeSet<[usize; 2]>, until: Instant) -> bool {
+        let Some(&[server, _]) = twins.first() else { return false };
+        self.shows_one_rack(server, &Twins(twins), until).await
+    }
+
     /// Whether a server shows that some twins share a rack. A client hears of a new rack only as it renews.
     async fn shows_one_rack(&self, server: usize, twins: &Twins, until: Instant) -> bool {
         let look = async {
@@ -381,7 +387,11 @@ impl Parcels {
         }
         let pages = parts.iter().map(|(_, part, _)| part.pages.len()).sum();
         self.check_limit(member, pages).await?;
-        self.team.seal(pages, &*self.runtime, until).await;
+        if !self.team.seal(pages, &*self.runtime, until).await
+            && !planted!("hasty-seal-passes-a-team")
+        {
+            self.check_teams(pages as u64, until).await?;
+        }
         let servers = BTreeSet::from_iter(parts.iter().map(|(at, ..)| at.server()));
         let shares =
             servers.into_iter().map(|server| self.groups.share(member, (server, copies), until));

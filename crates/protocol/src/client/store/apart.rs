@@ -25,12 +25,24 @@ impl<H: StoreHost> Store<H> {
     ///
     /// The same as for [`write`](Self::write). The pool is full if each such server has said so, or is silent and not just pausing.
     pub async fn grab_apart(&mut self, count: usize, others: ServerSet) -> Outcome<Vec<Handle>, H> {
+        if !others.is_empty() {
+            return self.grab_afar(count, others).await;
+        }
+        let before = (std::mem::replace(&mut self.is_one_server, true), self.home.take());
+        let outcome = self.grab(count).await;
+        (self.is_one_server, self.home) = before;
+        outcome
+    }
+
+    /// The same, and it looks beyond the client's lenders even if there are no `others`.
+    pub(super) async fn grab_afar(
+        &mut self,
+        count: usize,
+        others: ServerSet,
+    ) -> Outcome<Vec<Handle>, H> {
         let before = (self.is_one_server, self.home, self.until, self.full_wait);
         (self.is_one_server, self.home) = (true, None);
-        let outcome = match others.is_empty() {
-            true => self.grab(count).await,
-            false => self.search(count, others).await,
-        };
+        let outcome = self.search(count, others).await;
         (self.is_one_server, self.home, self.until, self.full_wait) = before;
         outcome
     }
@@ -102,7 +114,7 @@ impl<H: StoreHost> Store<H> {
             self.host.cache().ask_for_seat(server);
             self.pause(Duration::MAX).await;
         }
-        self.grab(count).await
+        self.grab_nearby(count).await
     }
 
     /// Prefers the client's lenders, then its other seats, and then servers that it must open.

@@ -201,6 +201,20 @@ impl<H: StoreHost> Store<H> {
     ///
     /// The same as for [`write`](Self::write).
     pub async fn grab(&mut self, count: usize) -> Outcome<Vec<Handle>, H> {
+        let is_cramped = |server: ServerId| self.cramped.contains(server.get());
+        // The policy looks for other lenders only when the rings run dry, which full file systems prevent.
+        let must_look_afar = self.home.is_none()
+            && !self.cramped.is_empty()
+            && self.host.cache().lenders().all(is_cramped)
+            && !self.host.cache().sites().lending().all(is_cramped);
+        match must_look_afar && !planted!("full-homes-end-a-write") {
+            true => self.grab_afar(count, ServerSet::default()).await,
+            false => self.grab_nearby(count).await,
+        }
+    }
+
+    /// Grabs from the call's home, or else from the client's lenders.
+    async fn grab_nearby(&mut self, count: usize) -> Outcome<Vec<Handle>, H> {
         let mut pages = Vec::with_capacity(count);
         let outcome = self.gather(count, &mut pages).await;
         if outcome.is_err() {
@@ -214,6 +228,8 @@ impl<H: StoreHost> Store<H> {
         let (mut findings_from, mut full_at) = (self.now(), self.now() + self.full_wait);
         // `unasked` has the servers that were silent during this turn of the servers.
         let (mut has_waited, mut unasked) = (false, ServerSet::default());
+        // What the last whole turn has shown of the pool.
+        let mut verdict = Refusal::Contention;
         while pages.len() < count {
             match self.bound_to(pages) {
                 Some(only) => self.give_notice(|server| server == only)?,
@@ -256,11 +272,22 @@ impl<H: StoreHost> Store<H> {
                 Refusal::TooLarge(_) | Refusal::Corrupt(_) => true,
                 Refusal::Unreachable(_) | Refusal::Contention => false,
             };
-            if self.now() >= self.until {
-                return Err(refusal);
-            }
             unasked |= self.host.cache().unreachable_lenders(self.now());
             let is_servers_fault = !matches!(refusal, Refusal::Contention | Refusal::OverLimit);
+            let is_partial = is_full && is_servers_fault && self.home.is_none();
+            let silent = unasked.and(self.host.cache().may_have_room(began));
+            let may_have_room = !silent.is_empty() || self.host.cache().has_room_elsewhere();
+            if is_partial && !has_other {
+                verdict = match may_have_room {
+                    true if silent.is_empty() => Refusal::Contention,
+                    true => Refusal::Unreachable(silent),
+                    false => refusal,
+                };
+            }
+            if self.now() >= self.until {
+                let is_partial = is_partial && !planted!("one-server-speaks-for-the-pool");
+                return Err(if is_partial { verdict } else { refusal });
+            }
             let left = server.filter(|_| may_move && is_servers_fault);
             // A call that has no pages to let others have does all its waiting in grabs. The policy
             // may give back what it has gathered for a grab that is not there to take it.
@@ -277,18 +304,14 @@ impl<H: StoreHost> Store<H> {
                 self.give_notice(|_| true)?;
             }
             if is_full {
-                let silent =
-                    std::mem::take(&mut unasked).and(self.host.cache().may_have_room(began));
+                unasked = ServerSet::default();
                 if planted!("full-wait-ignored") {
                     self.pause(Duration::MAX).await;
                 } else if self.now() < full_at {
                     if pauses {
                         self.pause(full_at - self.now()).await;
                     }
-                } else if (!silent.is_empty() || self.host.cache().has_room_elsewhere())
-                    && self.home.is_none()
-                    && is_servers_fault
-                    && !planted!("pausing-server-counts-as-full")
+                } else if may_have_room && is_partial && !planted!("pausing-server-counts-as-full")
                 {
                     // The pool is not full while a server that had room may be about to answer.
                     self.pause(Duration::MAX).await;

@@ -131,3 +131,22 @@ play!(
 play!("groups/narrow-bystander", "1 server, [64|2] seats, 128 pages, 16384 slots, steady: [let N 2000 K 1000 T 200s|let N 300 K 125 T 600s];
     b join 4s; b seal 0; a each $N 1 join 4s; a each $N 30 seal 0; b kbits 8000; wait 3s; b kbits 2000; wait 3s; b kbits $K; wait 12s;
     a each $N 1 leave; wait $T; living 1; b tidy; b unevicted");
+
+// A short deadline takes no seal past its team's limit.
+play!(
+    "groups/team-in-a-hurry",
+    "1 server, 96 slots, checked, steady: team 8; wait 1s; a join 1h; a seal 0; 20 times a may within 100ms seal 0*2; at-most 8"
+);
+
+// A team has freed what it had when its last leader went.
+play!(
+    "groups/team-without-a-leader",
+    "1 server, checked, steady: a join 1h; a seal 0*8; team 8; wait 3s; leader killed 60s; a free; a within 20s seal 0"
+);
+
+// A client has pages on a silent server. They count while it runs, and no longer.
+play!(
+    "groups/team-beside-a-silent-server",
+    "2 servers, steady: a join 1h; a grab 0*8; team 8; wait 5s; down 0 30s;
+    [wait 0s|wait 10s; used 8]; a exit; wait 9s; used 0"
+);

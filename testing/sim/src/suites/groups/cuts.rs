@@ -110,7 +110,7 @@ play!(
 play!(
     "groups/death-after-a-repair",
     "3 servers, steady: a:other join 1h; a:other pair 0,1; down 0 1h; whole 20s; wait 5s;
-    b start; b join 4s; b pair 1,2; b crash; wait 30s; living 3; [abandon 0|b evict]; lapsing; wait 9s; living 2; at-most 3"
+    b start; b join 4s; b pair 1,2; b crash; wait 30s; living 3; [abandon 0|b evict once]; lapsing; wait 9s; living 2; at-most 3"
 );
 
 // A member that has lost its seats comes back and seals, at any moment, or while a tick is on its way.

@@ -219,19 +219,34 @@ play!(
 );
 
 // The repeated free of a pair needs a silent server. The other parcels of that call are freed all the same.
-scene!("pairs/free-beside-a-freed-pair", 0..2, |seed, traced| {
+scene!("pairs/free-beside-a-freed-pair", 0..4, |seed, traced| {
     let fault = ["down 0 30s", "a cut 0 30s"][seed as usize % 2];
     let text = format!(
         "3 servers, steady: a join 1h; a pair 0,1; a free; a pair 1,2; a seal 2,1; {fault}; wait 9s"
     );
-    perform(text, seed, traced, false, async |stage| {
+    perform(text, seed, traced, false, async move |stage| {
         let all = Vec::from_iter(stage.oracle().parcels.iter().filter_map(|it| it.reference));
         let (freer, now) = (stage.runner("a"), stage.world().now());
         stage.oracle().parcels.iter_mut().for_each(|it| it.freed.begin(now));
-        let until = freer.client().process.now() + ms(10_000);
+        let until = freer.client().process.now() + ms(if seed % 4 < 2 { 10_000 } else { 500 });
         if freer.client().parcels.free(&all, until).await.is_ok() {
             stage.world().fail("guessed", "a free succeeds without a copy's server".into());
         }
         stage.play("sealed 0").await;
+    })
+});
+
+// A server of two dies under the commit of a root. Its sealer can still list the pairs, although that doubt stays.
+scene!("pairs/list-after-a-failed-seal", 0..2, |seed, traced| {
+    let text = "2 servers, steady: a join 1h; a pair 0,1; & at verb a 0 [#2] cut_both 1s seal.commit then down 0 60s; a cannot pair 0,1; wait 5s";
+    perform(super::script::variant(text, seed), seed, traced, false, async |stage| {
+        let sealer = stage.runner("a");
+        let (client, member) = (sealer.client(), sealer.member().expect("it has joined"));
+        if let Err(why) =
+            client.parcels.await_failed_seals(&member, client.process.now() + ms(3_000)).await
+        {
+            stage.world().fail("hung", format!("a list of pairs gives {why:?}"));
+        }
+        stage.play("a within 3s list").await;
     })
 });

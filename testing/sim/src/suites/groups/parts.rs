@@ -252,3 +252,14 @@ play!(
     "1 server, steady: a join 1h; a seal 0*3; & at verb leader 0 [1|2] crash 0s free.commit;
     & a may close; wait 100ms; counted 3; leader killed 0s; back 9s"
 );
+
+// A client dies at each verb of a seal or a free. The group's count of pages must come right.
+play!("groups/recount-after-a-crash", "1 server, steady: a join 1h; b join 1h; b seal 0*2; a seal 0*3;
+    let N [#2]; [& at verb a 0 $N crash 0s free.commit; a may free 1; wait 9s; b free 1; wait 9s; counted 2
+    |& at verb a 0 $N crash 0s seal.finish; a may seal 0*4; wait 15s; counted 9]");
+
+// The pages of a part that a repair has discarded count no longer.
+play!(
+    "groups/recount-after-a-repair",
+    "1 server, steady: a join 1h; a seal 0; a seal 0; a exit; wait 1s; damage 0 root; repair 0; counted 1"
+);

@@ -43,3 +43,7 @@ scene!("groups/open-stray-without-an-index", 0..4, |seed, traced| {
         }
     })
 });
+
+// A free marks one root, and the other's server falls silent. A repair then copies the marked root.
+play!("groups/failed-free-beside-a-stray", "3 servers, steady: a join 1h; a pair [0,1|1,0]; b read 0;
+    & at verb a 0 0 cut_both 1s root.mark then down 0 60s; a may within 3s free; wait 30s; b cannot read 0; wait 40s; a insists free 0; sealed 0");

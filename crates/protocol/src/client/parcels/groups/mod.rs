@@ -24,8 +24,9 @@ use crate::base::timing::{RECONNECT, TICK};
 use crate::base::turns::Turns;
 use crate::client::cache::Refusal;
 use crate::council::{Unanswered, Wardens, decode, encode, within};
-use crate::layout::ClientId;
+use crate::layout::{ClientId, GroupId};
 use crate::map::Request;
+use crate::map::groups::Records;
 use clerk::Clerk;
 pub use listing::{ListedParcel, Listing};
 pub use member::Member;
@@ -53,6 +54,11 @@ impl Groups {
 
     fn now(&self) -> Instant {
         self.sessions.runtime.now()
+    }
+
+    /// Whether a leader answers by then.
+    pub async fn has_leader(&self, until: Instant) -> bool {
+        self.ask::<Records>(&Request::Describe(Some(GroupId(0))), until).await.is_ok()
     }
 
     /// Gets the leader's reply, or else says in `why` what stands in the way.

@@ -117,7 +117,11 @@ impl Stage {
             "evict" => {
                 let id = client.process.id();
                 world.orders.evictions.borrow_mut().insert(id, None);
-                insist(&self.pool, async move |it: &Operator| it.evict(id).await).await;
+                let evict = async move |it: &Operator| it.evict(id).await;
+                match rest.has("once") {
+                    true => until_done(&self.pool, evict).await,
+                    false => insist(&self.pool, evict).await,
+                }
             }
             "unevicted" if client.cache.counters().leases_lost.get() > 0 => {
                 world.fail("evicted", format!("{} has lost a lease", runner.letter));

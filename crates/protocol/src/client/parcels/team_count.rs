@@ -1,0 +1,114 @@
+//! Counting a team's pages, for a client that cannot wait for the leader's next count, or whose wardens have no leader.
+
+use std::convert::Infallible;
+use std::rc::Rc;
+
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::sessions::SILENCE_MAX;
+use super::shares::{read_labels, read_places};
+use super::team::LAG;
+use super::{Failure, Parcels};
+use crate::client::cache::Refusal;
+use crate::connection::steps;
+use crate::council::within;
+use crate::layout::{ClientInfo, GroupState, LeaseWord};
+use crate::map::Team;
+use crate::{Connection, Fault, Instant, planted};
+
+/// On how many servers a client counts at once. It may have to open a session with each.
+const COUNTED_AT_ONCE: usize = 4;
+
+/// Some pages, and the name of the client that holds them or has made their group.
+type Holding = (String, u64);
+
+fn pages_of(pattern: &str, holdings: &[Holding]) -> u64 {
+    Team::sum(pattern, holdings.iter().map(|(name, pages)| (&**name, *pages)))
+}
+
+/// What the clients in these seats hold.
+pub(crate) async fn read_holdings(
+    conn: &Connection,
+    seats: &[LeaseWord],
+) -> Result<Vec<ClientInfo>, Fault> {
+    let is_holder = |word: &LeaseWord| word.state.is_clients() && word.log_tail != 0;
+    let count = seats.iter().rposition(is_holder).map_or(0, |last| last + 1) * ClientInfo::LEN / 8;
+    let infos = conn.read_words(steps::PRESENCE, conn.layout.client_info(0), count as u32).await?;
+    let held = infos.chunks(ClientInfo::LEN / 8).zip(seats).filter(|(_, word)| is_holder(word));
+    let held = held.filter_map(|(info, _)| {
+        ClientInfo::decode(&Vec::from_iter(info.iter().flat_map(|word| word.to_le_bytes())))
+    });
+    Ok(held.collect())
+}
+
+async fn read_sealed(conn: &Connection) -> Result<Vec<Holding>, Fault> {
+    let mut places = read_places(conn).await?;
+    places.retain(|at| at.word.state == GroupState::Live && at.pages() > 0);
+    let labels = read_labels(conn, &places).await?.into_iter().zip(places);
+    Ok(labels.filter_map(|(label, at)| Some((label?.owner, at.pages()))).collect())
+}
+
+impl Parcels {
+    /// Fails if the servers with which we have sessions prove that a team has no room for so many more sealed pages.
+    pub(super) async fn check_teams(&self, pages: u64, until: Instant) -> Result<(), Failure> {
+        let patience = (until - self.runtime.now()) / 2;
+        let read = async |conn: Rc<Connection>| {
+            within(&*self.runtime, patience, read_sealed(&conn)).await?.ok()
+        };
+        let sealed = join_all(self.sessions.known.sessions().map(read)).await;
+        let sealed = Vec::from_iter(sealed.into_iter().flatten().flatten());
+        let teams = self.team.teams(&self.sessions.settings());
+        match teams
+            .iter()
+            .any(|(pattern, team)| pages_of(pattern, &sealed).saturating_add(pages) > team.limit)
+        {
+            true => Err(Failure::Refused(Refusal::OverLimit)),
+            false => Ok(()),
+        }
+    }
+
+    /// Only a leader changes the count in the map. Without one, a client that its limit refuses counts for itself, and goes on
+    /// until a leader is back. A client that is in no team sets no timer.
+    pub(super) async fn count_without_a_leader(&self) -> Infallible {
+        let (team, refusals) = (&self.team, &self.refiller.cache().counters().refused_over_limit);
+        loop {
+            while team.teams(&self.sessions.settings()).is_empty()
+                || planted!("only-a-leader-counts")
+            {
+                team.is_bound.notified().await;
+            }
+            let before = refusals.get();
+            // Each of a fleet's clients reads every seat, so a large pool is counted seldom.
+            let rounds = self.sessions.pool().count().div_ceil(4 * COUNTED_AT_ONCE).max(1);
+            self.runtime.sleep_until(self.runtime.now() + LAG * rounds as u32).await;
+            let is_held_back =
+                refusals.get() != before || self.refiller.cache().waits_beyond_limit();
+            if !is_held_back && team.own_counts.borrow().is_empty() {
+                continue;
+            } else if self.groups.has_leader(self.runtime.now() + LAG).await {
+                team.own_counts.take();
+            } else if let Ok(all) = self.read_all_holdings().await {
+                let teams = team.teams(&self.sessions.settings()).into_iter();
+                let counts =
+                    teams.map(|(pattern, team)| (pattern.clone(), team, pages_of(&pattern, &all)));
+                team.own_counts.replace(counts.collect());
+            }
+            team.impose(&self.sessions.settings(), &self.refiller);
+        }
+    }
+
+    async fn read_all_holdings(&self) -> Result<Vec<Holding>, Failure> {
+        let read = async |conn: &Rc<Connection>| {
+            let seats = conn.read_lease_words(steps::PRESENCE).await?;
+            let held = read_holdings(conn, &seats).await?.into_iter().map(|it| (it.name, it.held));
+            Ok(Vec::from_iter(held.chain(read_sealed(conn).await?)))
+        };
+        let servers = stream::iter(Vec::from_iter(self.sessions.pool()));
+        servers
+            .map(|at| self.sessions.on_server(at, SILENCE_MAX, read))
+            .buffered(COUNTED_AT_ONCE)
+            .try_concat()
+            .await
+    }
+}
