@@ -1,4 +1,4 @@
-//! A joiner whose seat still has the name of a dead member.
+//! Seats that still have the name of a dead member.
 
 use keelring_protocol::layout::SeatState;
 
@@ -15,5 +15,17 @@ scene!("groups/joiner-in-a-dead-seat", 0..4, |seed, traced| {
         }
         let pause = if seed < 2 { "0s" } else { "1s" };
         stage.play(&format!("b pause {pause}; wait 3s; b exit; expires")).await;
+    })
+});
+
+// A server was down at the eviction of a member that has chosen a long lease.
+scene!("groups/eviction-beside-a-silent-server", 0..2, |seed, traced| {
+    let text =
+        "3 servers, 3600 s to a term, steady: a join 4s; a seal 0; a grab 1; wait 1s; a crash;
+        down 1 10s; a evict once; wait 10s; lapsing; back 9s";
+    perform(text.into(), seed, traced, false, async move |stage| {
+        if count_seats(&stage.pool[1], SeatState::Live) > 0 {
+            stage.world().fail("late_reclaim", "an evicted client still has a seat".into());
+        }
     })
 });

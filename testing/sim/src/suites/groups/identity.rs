@@ -118,10 +118,3 @@ play!("groups/ended-by-name", "2 servers:
 
 play!("groups/evicted", "2 servers:
     a join 1h; a seal 0; a evict; wait 3s; a evicted join 1h; a evicted list; b join 1h; b list; a evicted close");
-
-// A server was down at the eviction of a member that has chosen a long lease.
-play!(
-    "groups/eviction-beside-a-silent-server",
-    "3 servers, 3600 s to a term, steady: a join 4s; a seal 0; a grab 1; a crash;
-    down 1 10s; a evict once; wait 10s; lapsing; back 14s"
-);
