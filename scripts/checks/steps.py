@@ -16,6 +16,8 @@ COMMAND_AND_LIBRARY = '"$TARGET/ci/keelring" "$TARGET/ci/deps/libkeelring_ffi.so
 DATAFUSION = "--manifest-path=integrations/datafusion/Cargo.toml"
 RELEASED = 'KEELRING_BIN="$TARGET/release/keelring"'
 SPARK = f"{RELEASED} scripts/spark --no-build check"
+CASES = ("build/python", "build/cases")
+HISTORY = f'{RELEASED} KEELRING_PREFIX="$TARGET/cases" testing/history/run'
 PYTEST = ". target/python/venv/bin/activate; cd integrations/python; pytest --quiet -rfEs -p no:cacheprovider"
 
 BUILDS = [
@@ -94,10 +96,11 @@ SLOW = [
         "known-issues/cases",
         f'{RELEASED} KEELRING_PREFIX="$TARGET/cases" testing/known-issues/case "$PART"',
         40,
-        ("build/python", "build/cases"),
+        CASES,
         2,
         parts="testing/known-issues/case",
     ),
+    Job("history", f"{HISTORY} --forge --seconds 20 calm; {HISTORY} --seconds 20 faults", 130, CASES, 4),
     Job("sanitize", "scripts/sanitize", 150, ("build/sanitize",), 4),
     # The same tests as on Soft-RoCE, under each way of addressing, and those that need a NIC's manners.
     Job(
