@@ -20,6 +20,7 @@ from cluster import Record
 
 pool, folder, name, seed, cfg = *sys.argv[1:5], json.loads(sys.argv[5])
 now, serials = time.monotonic, itertools.count()
+CHUNK = 512 << 10
 BLOB = random.Random(1).randbytes(12 << 20)
 TIMEOUT = 30 if cfg.get("c") else cfg.get("timeout", 4)  # The C clients keep the default deadline.
 log = os.open(f"{folder}/{name}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
@@ -140,7 +141,8 @@ def streams(rng: random.Random) -> None:
             call("s_close", s.close, h=h)
         elif kind < 0.4 and it["n"] < 2 << 20:
             n = rng.choice([10, 5000, 100000, 700000])
-            e, _ = call("append", lambda: s.write(data(key, it["n"], n)), h=h)
+            limit = TIMEOUT * -(-n // CHUNK)  # Each chunk of a long append has the whole time.
+            e, _ = call("append", lambda: s.write(data(key, it["n"], n)), h=h, limit=limit)
             it["n"] += 0 if e else n
             if e:
                 call(
