@@ -6,7 +6,7 @@ An earlier check had found that a read could say `Gone` in the same way.
 **Cause.** A free marks both roots before it takes either, so a client took one missing root as proof that the other was marked. But a group ends server by server, and marks nothing.
 
 **Fix.** The inference is deleted, and so is its exception for roots that a repair had discarded. `Gone` and a free need an answer about both copies (`client/parcels/lookup.rs`). A copy that is whole still counts at once.
-A repeated free may now need a server that never returns. So a free of many parcels leaves out those with a silent root, frees the others, and then fails.
+A repeated free may now need a server that never returns. So a free of many parcels leaves out those with a silent root, frees the others, and then fails. At first it waited 2 s for that server beforehand, so a short deadline freed nothing. It now waits last.
 
 **An option that lost.** A missing root could prove a free while its group's share on that server lives. But a pair's reference names no share, and the share's place can pass to another group.
 

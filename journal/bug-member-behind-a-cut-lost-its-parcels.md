@@ -22,7 +22,7 @@ Ghosts are still read, because a pool may be upgraded in the middle of a lapse.
 **Cost.** A job that crashes keeps its pages on all servers while one that it used is silent. `keelring doctor` says so once the keep time has passed. A job that leaves its groups waits for no server.
 [Decision 632](632-a-dead-jobs-pairs-wait-for-an-operator.md) shows that nobody can tell the two cases apart.
 
-**What is left.** A member counts as dead if it is cut off onto a server that has long been silent, and on which the leader knows of no seat of it and no share. That takes two cuts.
+**What was left,** until [every silent server hid a member](bug-long-silent-server-hid-no-member.md). A member counts as dead if it is cut off onto a server that has long been silent, and on which the leader knows of no seat of it and no share. That takes two cuts.
 
 **Tests.** The plays are in `groups/cuts.rs`. `split`, `long-split`, `split-with-moves` and the two returns excused a loss, and now demand every parcel.
 Those that demanded a dead job's pages beside a silent server now demand that they stay, and are back in time after that server's return or removal. So do four `rejoin` plays.

@@ -15,6 +15,6 @@ Failing the seal at the second look would have left a whole parcel in one rack, 
 
 **Cost.** One more READ for each seal of a pair, beside a commit. We did not time it.
 
-**What is left.** A writer no longer has its bytes, so its seal fails with `Busy` if a rack was declared meanwhile.
+**Writers.** A writer no longer has its bytes, so its seal failed if a rack was declared meanwhile. It now asks a server first, at one round trip, and moves both copies if they share a rack (`a_writer_moves_its_copies_out_of_a_rack_that_is_declared_before_its_seal`). A declaration during the seal itself can still give `Busy`.
 
 **Tests.** `pairs/rack-before-a-seal`, `pairs/rack-in-a-seal`, and `puts_just_after_a_declaration_keep_their_copies_in_two_racks`.

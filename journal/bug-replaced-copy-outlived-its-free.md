@@ -14,7 +14,7 @@ The freer marks and frees those roots like the others. While their server is sil
 
 **The cost.** A pair that had a root on a dead server keeps its pages until that server returns, is formatted or is removed, or until its group ends.
 
-**What is left.** If that server falls silent in mid-free, the free fails, and readers on the two sides of a cut can disagree until it is repeated.
+**A free that fails midway.** If that server fell silent in mid-free, a repair copied the one marked root. Readers then said `Gone`, while one beside the stray read the parcel. Marked roots now prove a free only with their strays, and give `Busy` until then (`groups/failed-free-beside-a-stray`).
 
 **Tests.** `groups/free-needs-the-stray` catches two planted bugs, and `commands/moves.rs` checks real processes. Older tests that demanded such a free now wait for the server.
 Two planted bugs were dropped, since their scenes no longer come to harm: `hold-ends-before-the-sources-go` and `list-trusts-its-own-shelves`. Both are back with new scenes.

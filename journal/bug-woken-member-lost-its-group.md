@@ -18,7 +18,7 @@ The leader reads the same words there as in this bug, so no system can pass both
 
 **Cost.** A server that falls silent while a crashed job's keep time runs holds that time up, even if it has no share. After a change of leader, so does one that was silent before. `doctor` says so. A scan has one more READ.
 
-**What is left.** A count is lost with its server's memory. That begins an absence anew only if it is under five minutes old, since one reboot a week would otherwise keep a group of seven days for ever.
+**What was left,** until [a later fix](bug-long-silent-server-hid-no-member.md). A count is lost with its server's memory. That begins an absence anew only if it is under five minutes old, since one reboot a week would otherwise keep a group of seven days for ever.
 So a member gets no new keep time if it comes back later than that, unseen, and stops again, and its server then loses its memory before a leader has read it.
 
 **Tests.** `groups/return-beside-no-share`, `groups/late-unseen-return` and `groups/busy-silences`.

@@ -105,9 +105,3 @@ def slow_home_pauses_the_knocks() -> None:
 def last_server_is_tried_late() -> None:
     """The same for a near client, if that server is back after under 0.7 s."""
     require_seed("homes/comeback", 2000000002)
-
-@expected_to_fail(r"1 shares and 1 pages are left")
-def joiner_passes_for_a_dead_member() -> None:
-    """The leader reads the seats between a join's two steps, while the holder word still names a dead member.
-    That member's group must still end 5 s after its keep time."""
-    require_seed("groups/joiner-in-a-dead-seat", 2000000000)

@@ -158,6 +158,12 @@ pub struct KeepAliveToken(pub u64);
 #[error("the connection broke: {0}")]
 pub struct InDoubt(pub String);
 
+impl InDoubt {
+    /// What the reason says if the node had no memory for a page that a work list would change.
+    pub const NO_SPACE: &str =
+        "a write that the server's file system has no room for; enlarge that file system";
+}
+
 /// Why no session began.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConnectError {

@@ -166,3 +166,18 @@ fn appends_and_repairs_go_to_the_servers_that_have_memory() {
     stream.reader().read_to_end(&mut read).unwrap();
     assert!(read == bytes);
 }
+
+/// A table grows by pages, which have no memory yet.
+#[test]
+fn a_seal_whose_table_cannot_grow_is_refused_and_does_not_time_out() {
+    let Some(mut server) = Cramped::start() else { return };
+    succeeds(&server.file, "format --seats 16 --parcel-slots 64");
+    let _warden = keelring_harness::Warden::start(&server.pool);
+    let mut holder = Holder::new(&server.pool, "holder", 100);
+    let group = holder.client.join_group("job", TIMEOUT).unwrap();
+    holder.pages.iter_mut().for_each(|page| page.write(0, &[1; 4096]).unwrap());
+    server.fill();
+    let mut seals = holder.pages.drain(..).map(|page| group.seal(b"", &mut vec![page], 4096));
+    let error = seals.find_map(Result::err).unwrap();
+    assert!(error.is_full() && error.to_string().contains("file system"), "{error}");
+}

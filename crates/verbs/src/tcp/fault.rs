@@ -20,7 +20,7 @@ pub enum WireFault {
     #[error("a session that had expired or was replaced")]
     Dead = 5,
     /// The file system under the region has no room for a page that the work list would change.
-    #[error("a write that the server's file system has no room for; enlarge that file system")]
+    #[error("{}", crate::InDoubt::NO_SPACE)]
     NoSpace = 6,
     /// The connection is not direct, and the request lacks the client's signature.
     #[error("a request that its client has not signed")]

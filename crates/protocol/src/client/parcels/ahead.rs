@@ -55,11 +55,16 @@ impl Announcements {
     }
 
     /// Claims the slots that have been announced for one share. A refusal is left for the seal to find.
-    pub async fn claim_ahead(&self, conn: &Connection, seat: &mut Seat) -> Result<(), Fault> {
+    pub async fn claim_ahead(
+        &self,
+        conn: &Connection,
+        seat: &mut Seat,
+        reach: Reach,
+    ) -> Result<(), Fault> {
         let unheard = self.0.borrow().iter().find(|it| !it.is_heard).map(|it| it.share);
         if let Some(share) = unheard
             && let count @ 1.. = self.hear(conn, seat, share)
-            && claim_for_parts(seat, conn, share, count, Reach::Annexes).await?.is_ok()
+            && claim_for_parts(seat, conn, share, count, reach).await?.is_ok()
         {
             seat.add_to_stock(share);
         }

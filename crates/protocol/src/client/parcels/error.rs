@@ -33,8 +33,11 @@ pub enum ParcelError {
         /// The server's place in the pool file.
         server: usize,
     },
-    /// Every slot of a server's parcel table is in use.
-    #[error("server {server} has no room for another parcel; free some, or make larger ones")]
+    /// Every slot of a server's parcel table is in use, and the table cannot grow.
+    #[error(
+        "server {server} has no room for another parcel; free some, make larger ones, or see whether its \
+         file system is full"
+    )]
     TableFull {
         /// The server's place in the pool file.
         server: usize,

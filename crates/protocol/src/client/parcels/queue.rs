@@ -1,28 +1,30 @@
 //! The seals and frees that wait for one server's driver. A seat does one thing at a time, so the
 //! driver carries them out between its other transactions, many with one commit.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Weak;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
+use keelring_verbs::InDoubt;
 
 use super::Failure;
 use super::ahead::Announcements;
 use super::moves::{self, parts_per_commit};
 use super::request::{PartMove, PartRequest, Placed};
 use super::sessions::Sessions;
+use super::vacancies::Reach;
 use crate::base::notify::Notify;
-use crate::base::timing::TICK;
+use crate::base::timing::{QUARANTINE, TICK};
 use crate::client::cache::{Refiller, Refusal};
 use crate::client::servers::Need;
 use crate::connection::Recounts;
 use crate::layout::GroupId;
 use crate::lease::Seat;
 use crate::ring::SlotRef;
-use crate::{Branch, Connection, Fault, Instant, ServerId};
+use crate::{Branch, Connection, Fault, Instant, ServerId, planted};
 
 /// The first pause before a move is tried again. It doubles up to a tick.
 const RETRY: Duration = Duration::from_millis(1);
@@ -38,6 +40,8 @@ pub(crate) struct PartQueue {
     /// Each seal whose root is yet to go to this server has a clone.
     awaited_roots: Rc<()>,
     pub(super) recounts: Recounts,
+    /// Until when the server's file system counts as full, so that only direct slots will do.
+    cramped_until: Cell<Instant>,
 }
 
 /// The calls of the callers' tasks.
@@ -137,13 +141,24 @@ impl PartQueue {
         seat: &mut Seat,
         refiller: &Refiller,
     ) -> Result<(), Fault> {
+        let is_cramped =
+            conn.now() < self.cramped_until.get() && !planted!("seal-insists-on-an-annex");
+        if is_cramped {
+            self.waiting.borrow().iter().for_each(|request| request.forgo_annexes());
+        }
         self.begin(conn, refiller);
         let begun = self.begun.borrow().clone();
-        match begun.first().map(|first| first.share()) {
-            None => self.announced.claim_ahead(conn, seat).await?,
-            Some(Some(share)) => self.seal((conn, seat, refiller), share, &begun).await?,
-            Some(None) => free(conn, seat, &begun).await?,
+        let reach = if is_cramped { Reach::Direct } else { Reach::Annexes };
+        let outcome = match begun.first().map(|first| first.share()) {
+            None => self.announced.claim_ahead(conn, seat, reach).await,
+            Some(Some(share)) => self.seal((conn, seat, refiller), share, &begun).await,
+            Some(None) => free(conn, seat, &begun).await,
+        };
+        // The page for a body had no memory. Each such try breaks the session, and leaves slots in quarantine.
+        if matches!(&outcome, Err(Fault::Unreachable(why)) if why.contains(InDoubt::NO_SPACE)) {
+            self.cramped_until.set(conn.now() + QUARANTINE / 3);
         }
+        outcome?;
         self.settle(seat, refiller);
         self.announced.trim(conn, seat).await?;
         if !self.is_idle() {

@@ -85,6 +85,10 @@ impl PartRequest {
         if self.supply.get() == Supply::Refused { Reach::Direct } else { Reach::Annexes }
     }
 
+    pub fn forgo_annexes(&self) {
+        self.supply.set(Supply::Refused);
+    }
+
     pub fn end(&self, outcome: Option<Result<Placed, Failure>>) {
         self.outcome.set(outcome);
         self.done.notify();
