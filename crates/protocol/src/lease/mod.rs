@@ -41,7 +41,7 @@ mod thrift;
 mod transaction;
 mod word;
 
-pub(crate) use detector::FailureDetector;
+pub(crate) use detector::{FailureDetector, Horizon};
 pub use reclaim::free_stray_claims;
 pub(crate) use seat::Seat;
 pub(crate) use serials::WriteSerials;

@@ -12,6 +12,7 @@ use super::proxy::Proxy;
 use super::{HUNGRY_ASK, LOOK, Posting, SMALL_POOL};
 use crate::base::timing::{RENEWAL, TICK};
 use crate::layout::{Layout, ServerState};
+use crate::lease::Horizon;
 use crate::ring::{Finding, Sweeper};
 use crate::{Connection, Fault, Instant, planted};
 
@@ -23,7 +24,26 @@ const FLOW_MEMORY: Duration = Duration::from_millis(500);
 
 /// What one warden has last seen of each server. All its threads share one survey, and one clock.
 #[derive(Debug, Default)]
-pub struct Survey(Mutex<BTreeMap<usize, Entry>>);
+pub struct Survey {
+    entries: Mutex<BTreeMap<usize, Entry>>,
+    /// Whether each server answers, once it has been tried.
+    answers: Mutex<BTreeMap<usize, bool>>,
+}
+
+/// Makes one server count for a warden's horizon, until this is dropped.
+pub(crate) struct Contact<'a>(&'a Survey, usize);
+
+impl Contact<'_> {
+    pub fn note(&self, answers: bool) {
+        self.0.answers().insert(self.1, answers);
+    }
+}
+
+impl Drop for Contact<'_> {
+    fn drop(&mut self) {
+        self.0.answers().remove(&self.1);
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Entry {
@@ -46,7 +66,19 @@ struct Looks {
 
 impl Survey {
     fn entries(&self) -> MutexGuard<'_, BTreeMap<usize, Entry>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.entries.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn answers(&self) -> MutexGuard<'_, BTreeMap<usize, bool>> {
+        self.answers.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(crate) fn contact(&self, server: usize) -> Contact<'_> {
+        Contact(self, server)
+    }
+
+    pub(crate) fn horizon(&self) -> Horizon {
+        Horizon::of(self.answers().values().copied())
     }
 
     /// Notes that the warden watches a server, and knows nothing of it for now.

@@ -18,7 +18,9 @@ pub(super) struct Watch {
 impl Watch {
     /// Watches until the session fails.
     pub async fn run(&mut self, conn: &Connection, role: Role<'_>) -> Result<Infallible, Fault> {
-        try_join(self.seats.run(conn), self.parts.run(conn, role)).await.map(|(never, _)| never)
+        try_join(self.seats.run(conn, || role.horizon()), self.parts.run(conn, role))
+            .await
+            .map(|(never, _)| never)
     }
 
     /// Leaves what we have counted to later watchers, as the last act of a client that closes.

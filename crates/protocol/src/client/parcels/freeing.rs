@@ -13,7 +13,7 @@ use crate::base::timing::PAUSE;
 use crate::client::servers::{Need, Use};
 use crate::connection::{BORROWED_SEATS_MAX, steps};
 use crate::layout::{ClientId, SeatState};
-use crate::lease::Seat;
+use crate::lease::{Horizon, Seat};
 use crate::ring::{SlotRef, closed_claims};
 use crate::{Connection, Fault, Server, Unusable, planted};
 
@@ -25,8 +25,22 @@ const COMMITS_PER_SEAT_MIN: usize = 16;
 pub(crate) enum Role<'a> {
     /// A client.
     Client(&'a Parcels),
-    /// A warden, with its way to another server.
-    Warden(&'a dyn Fn(usize) -> Option<Server>),
+    /// A warden, with its way to another server, and what it has seen of all.
+    Warden(&'a dyn Fn(usize) -> Option<Server>, &'a dyn Fn() -> Horizon),
+}
+
+impl Role<'_> {
+    /// How many servers answer this process.
+    pub fn horizon(self) -> Horizon {
+        let records = match self {
+            Role::Warden(_, horizon) => return horizon(),
+            Role::Client(parcels) => parcels.sessions.known.servers.values(),
+        };
+        Horizon::of(records.filter_map(|record| match *record.session.borrow() {
+            Some(_) => Some(true),
+            None => record.has_failed.get().then_some(false),
+        }))
+    }
 }
 
 /// A session with another server, until this is dropped.
@@ -58,7 +72,7 @@ impl Role<'_> {
                 Some(Visit { conn: sessions.conn(server)?, kept })
             }
             Role::Client(_) => None,
-            Role::Warden(dial) => {
+            Role::Warden(dial, _) => {
                 Some(Visit { conn: dial(server)?.open().await.ok()?.into(), kept: None })
             }
         }
@@ -68,7 +82,7 @@ impl Role<'_> {
     pub(super) fn knows(self, server: usize) -> bool {
         match self {
             Role::Client(parcels) => parcels.sessions.known.has(server),
-            Role::Warden(dial) => dial(server).is_some(),
+            Role::Warden(dial, _) => dial(server).is_some(),
         }
     }
 }

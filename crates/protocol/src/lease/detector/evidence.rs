@@ -12,6 +12,7 @@
 //! |---|---|
 //! | The server answers promptly. | In full. |
 //! | The detector has no session. | Not at all, so an outage of any length costs nobody a lease. |
+//! | The detector may be [cut off with the server](super::horizon). | Only against the clients that have renewed meanwhile. |
 //! | The detector was itself paused. | For less than a second. |
 //! | The server is slow. | A lease lasts for at least 24 of the detector's round trips. |
 //! | Sessions last under 1 s, the node says that it is overloaded, or clients are still coming back from an outage. | Not at all against a client. Against a reclaimer, which has no pages to lose, 16 s count as 1 s or more. |
@@ -21,6 +22,7 @@
 
 use std::time::Duration;
 
+use super::horizon::Isolation;
 use crate::base::timing::{
     ADMISSION_GAP_MAX, ADMISSION_SLOWDOWN, BRIEF_SESSION, LEASE_ROUND_TRIPS, SCAN_WAIT_MAX, TICK,
 };
@@ -69,9 +71,15 @@ pub(crate) struct Evidence {
     pub is_admitting: bool,
     /// Whether the node said that it was keeping some of its clients waiting.
     is_node_behind: bool,
+    pub(super) isolation: Isolation,
 }
 
 impl Evidence {
+    /// The same, for a detector that is so isolated.
+    pub(super) fn within(self, isolation: Isolation) -> Evidence {
+        Evidence { isolation, ..self }
+    }
+
     /// Whether this scan has met an outage.
     pub fn has_stalled(&self) -> bool {
         self.since_stall == Some(Duration::ZERO)
@@ -223,6 +231,7 @@ impl ServiceHistory {
             round_trip,
             is_admitting: now < self.admitting_until,
             is_node_behind,
+            isolation: Isolation::default(),
         };
         self.scanned_at = now;
         self.in_this_session += evidence.silence(SeatState::Live, lease);

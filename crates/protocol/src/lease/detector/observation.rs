@@ -31,6 +31,8 @@ pub(super) struct Observation {
     tallies: Option<(TallyWord, TallyWord)>,
     /// Whether we have ever seen the holder renew.
     has_renewed: bool,
+    /// Whether we have seen that during our present [isolation](super::horizon).
+    pub is_on_our_side: bool,
     /// From when we rely on the holder to watch the seats after its own.
     pub trusted_from: Instant,
 }
@@ -48,6 +50,7 @@ impl Observation {
             unproven,
             tallies: None,
             has_renewed: false,
+            is_on_our_side: false,
             trusted_from,
         }
     }
@@ -58,9 +61,14 @@ impl Observation {
         if evidence.has_stalled() {
             self.unproven = Duration::ZERO;
         }
+        self.is_on_our_side &= evidence.isolation.has_lasted();
+        let may_be_cut_off = evidence.isolation.may_hide_clients()
+            && !self.is_on_our_side
+            && matches!(self.word.state, SeatState::Live | SeatState::Resuming);
         let silence = match self.allowed(geometry) {
             // A quarantine only waits for time to pass, whoever was running.
             _ if self.word.state == SeatState::Quarantined => self.silence + evidence.elapsed,
+            Some(_) if evidence.elapsed < OBSERVATION_AGE_MAX && may_be_cut_off => self.silence,
             Some(lease) if evidence.elapsed < OBSERVATION_AGE_MAX => {
                 self.silence + self.unproven + evidence.silence(self.word.state, lease)
             }
@@ -87,6 +95,7 @@ impl Observation {
             holder: None,
             unproven: Duration::ZERO,
             has_renewed: true,
+            is_on_our_side: evidence.isolation.has_lasted(),
             ..self
         }
     }

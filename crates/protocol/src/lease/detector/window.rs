@@ -114,6 +114,7 @@ impl SeatWindow {
             // the clients of a fleet that starts together would all read every seat.
             let was_scanned = self.scanned.iter().any(|range| range.contains(&seat));
             if was_scanned && !before.is_some_and(|before| before.word.state.is_clients()) {
+                observation.is_on_our_side = evidence.isolation.has_lasted();
                 observation.trusted_from = if planted!("newcomers-trusted") {
                     now
                 } else {

@@ -15,6 +15,7 @@ use crate::world::World;
 use crate::world::injection::{Injection, Kind};
 
 scene!("homes/partition", 0..48, run);
+scene!("homes/island", 0..16, island);
 
 const PAGES: usize = 64;
 
@@ -66,6 +67,39 @@ fn run(seed: u64, traced: bool) -> Outcome {
             let what =
                 format!("fault {fault}, {wardens} wardens, {lost} of {servers} lost: {took:.2?}");
             world.fail("late_return", what);
+        }
+    })
+}
+
+/// A server is cut off together with a watcher. The clients outside keep their pages, and one that dies inside does not.
+fn island(seed: u64, traced: bool) -> Outcome {
+    let scenario = Scenario { checked: false, ..Scenario::calm(seed, PAGES as u32, 2, 1, 8) };
+    let (servers, has_insiders) = [(2, false), (3, false), (3, true), (4, true)][seed as usize % 4];
+    World::run_pool(vec![scenario; servers], traced, async move |pool: &[Rc<World>]| {
+        let (world, warden) = (&pool[0], start_pool_warden(pool));
+        let outsider = Tenant::start(None, pool);
+        let insiders =
+            Vec::from_iter((0..2 * usize::from(has_insiders)).map(|_| Tenant::start(None, pool)));
+        world.sleep(ms(2_000)).await;
+        let holder = Tenant::start(None, &pool[..1]);
+        holder.fill(PAGES / 2).await;
+
+        let cut = Injection { kind: Kind::CutBoth, span: ms(30_000) };
+        warden[1..].iter().for_each(|facet| world.inject(cut, facet));
+        let inside = insiders.iter().flat_map(|it| &it.facets[1..]);
+        inside
+            .chain([&outsider.facets[0], &holder.facets[0]])
+            .for_each(|it| world.inject(cut, &it.process));
+        world.sleep(ms(10_000)).await;
+        if let [doomed, heir] = &insiders[..] {
+            doomed.fill(PAGES / 3).await;
+            world.inject(Injection { kind: Kind::Crash, ..cut }, &doomed.facets[0].process);
+            world.sleep(ms(9_000)).await;
+            heir.fill(PAGES / 3).await;
+        }
+        world.sleep(cut.span).await;
+        if holder.facets[0].lease() != holder.held.borrow()[0].lease() {
+            world.fail("evicted", "a server's outage has cost a lease".into());
         }
     })
 }
