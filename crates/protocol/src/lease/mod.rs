@@ -22,6 +22,7 @@
 //! | `detector`    | deciding that a client is dead |
 
 mod commit;
+mod defacing;
 mod detector;
 mod direct_moves;
 mod flight;

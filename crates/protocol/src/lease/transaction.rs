@@ -10,6 +10,8 @@
 //! A transaction outlives a broken session, so that a resume can complete or withdraw it. A take whose
 //! pages were handed over is never withdrawn, and stays claimed until some commit covers it.
 
+use std::collections::BTreeMap;
+
 use super::quarantine::Quarantine;
 use super::room::Room;
 use crate::connection::CasOp;
@@ -34,6 +36,8 @@ pub(super) struct Transaction {
     staged: Option<(Staged, Vec<HeldPage>, usize)>,
     /// The CASes that finish the newest record's moves, whether or not they have run.
     finishes: Vec<CasOp>,
+    /// By slot, the CASes that come before the finish of a free, if the next commit covers that.
+    pub defacing: BTreeMap<u32, Vec<CasOp>>,
     /// The CASes that remove owner tags which are no longer needed.
     pub due: Vec<CasOp>,
 }
@@ -151,6 +155,9 @@ impl Transaction {
         let (record, taken, given) =
             self.staged.take().expect("only a staged record can be committed");
         let claims = std::mem::take(&mut self.claims);
+        let mut defacing = std::mem::take(&mut self.defacing);
+        self.due
+            .extend(claims.taking.iter().filter_map(|(at, _)| defacing.remove(&at.slot)).flatten());
         self.finishes = claims.moves().map(|slot_ref| slot_ref.finish(layout)).collect();
         self.due.extend(&self.finishes);
         arrived.extend(taken);

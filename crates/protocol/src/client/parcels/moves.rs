@@ -171,11 +171,11 @@ pub(crate) async fn free(
     let pages_of = |index: usize| {
         let annexed = annexed[index].zip(bodies.as_ref());
         let body = annexed.map_or(replies.bytes(reads[index]), |((_, read), it)| it.bytes(read));
-        let mut pages = layout.decode_part(parts[index].slot, parts[index].word.stamp, body)?.pages;
+        let part = layout.decode_part(parts[index].slot, parts[index].word.stamp, body)?;
+        let mut pages = part.pages.clone();
         pages.extend(annexed.filter(|_| !planted!("free-forgets-the-body")).map(|it| it.0.0));
-        Some(pages)
+        Some((pages, annexed.map(|((page, _), _)| (page, part))))
     };
-    let ours = seat.claims();
 
     // The groups' counts fall along with the commit. If that loses, whoever undoes our claims counts anew.
     let mut work = WorkList::labelled("free.commit");
@@ -187,12 +187,15 @@ pub(crate) async fn free(
         } else if found.state != SlotState::Full {
             contenders.push(SlotRef { word: found, ..claim });
             Some(Ok(false))
-        } else if let Some(pages) = pages_of(index) {
+        } else if let Some((pages, in_page)) = pages_of(index) {
+            if let Some((page, part)) = in_page {
+                seat.deface_after_commit(layout, claim, page, &part);
+            }
             work.faa(layout.group_pages(stamp.group()), (pages.len() as u64).wrapping_neg());
-            ours.taking.push((claim, pages));
+            seat.claims().taking.push((claim, pages));
             None
         } else {
-            ours.unreadable.push(claim);
+            seat.claims().unreadable.push(claim);
             Some(Err(ParcelError::Corrupt { server: conn.server }))
         });
     }
