@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use keelring_protocol::Policy;
-use keelring_protocol::admin::{Format, Operator};
+use keelring_protocol::admin::{ChangeError, Format, Operator};
 use keelring_protocol::map::{Command, EVICTIONS_MAX, Limit, Map};
 
 use crate::Outcome;
@@ -44,6 +44,11 @@ scene!(
     |seed, traced| play(SCRIPTED.start + seed % 20, traced, Kind::CutBoth),
     reaches["add_repeated"]
 );
+
+scene!("operators/missed-evictions", 0..4, |seed, traced| {
+    let pool = vec![Scenario { checked: false, ..Scenario::calm(seed, 24, 2, 1, 8) }; 3];
+    World::run_pool(pool, traced, miss_evictions)
+});
 
 scene!("operators/overtaken-addition", 0..8, |seed, traced| {
     let pool = vec![Scenario::calm(seed, 24, 2, 1, 8); 3];
@@ -412,12 +417,6 @@ async fn evict_a_sleeper_among_many(pool: &[Rc<World>]) {
     world.orders.evictions.borrow_mut().insert(id, None);
     operator::until_done(pool, async move |it: &Operator| it.evict(id).await).await;
 
-    let evict_many = async |it: &Operator| {
-        for stranger in 0..=EVICTIONS_MAX as u64 {
-            it.commit(Command::Evict { client: 1 << 32 | stranger }).await?;
-        }
-        it.request_key_reload().await.map(|now| now.map)
-    };
     let map = operator::start(pool, evict_many).outcome().await;
     assert_eq!(map.map(|map| map.is_evicted(id)), Ok(false));
     world.count_fault("eviction_forgotten");
@@ -427,4 +426,30 @@ async fn evict_a_sleeper_among_many(pool: &[Rc<World>]) {
         world.fail("evicted", "an evicted client has come back".into());
     }
     expect_seats(world, &[awake]).await;
+}
+
+/// A client loses two leases of three, and misses more evictions than the map remembers. None is its own.
+async fn miss_evictions(pool: &[Rc<World>]) {
+    let (world, span) = (&pool[0], ms(60_000));
+    let facets = Client::start_on(pool, Policy::default());
+    world.sleep(ms(2_000)).await;
+    let kept = facets[2].lease();
+    facets[..2]
+        .iter()
+        .for_each(|it| world.inject(Injection { kind: Kind::CutBoth, span }, &it.process));
+    pool[2].node.away.begin(world.now(), span + NOTICE);
+    pool[..2].iter().for_each(|world| drop(fleet::start_warden(world)));
+    operator::start(pool, evict_many).outcome().await.unwrap();
+
+    world.sleep(span + 2 * NOTICE + PATIENCE).await;
+    if facets[2].lease() != kept || !facets.iter().all(|it| it.is_served.get()) {
+        world.fail("evicted", "a client has taken others' evictions for its own".into());
+    }
+}
+
+async fn evict_many(operator: &Operator<'_>) -> Result<Map, ChangeError> {
+    for stranger in 0..=EVICTIONS_MAX as u64 {
+        operator.commit(Command::Evict { client: 1 << 32 | stranger }).await?;
+    }
+    operator.request_key_reload().await.map(|now| now.map)
 }

@@ -95,7 +95,11 @@ impl Driver {
         catch_up: &CatchUp,
     ) -> Result<Option<Seat>, Fault> {
         let is_needed = self.record().need.get() == Some(Need::Seat);
-        if !is_needed || self.refiller.cache().is_closing() || !catch_up.is_member() {
+        if !is_needed
+            || self.refiller.cache().is_closing()
+            || !catch_up.is_member()
+            || !self.membership.may_join()
+        {
             return Ok(None);
         }
         // Reading and freeing parcels needs a seat, even on a server that lends nothing.
