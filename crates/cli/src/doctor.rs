@@ -252,7 +252,12 @@ impl Report {
     }
 
     fn judge_storage(&mut self, region_len: u64, node: &NodeReport) {
-        if node.is_deleted {
+        if node.is_stranded {
+            let advice = NodeReport::STRANDED_ADVICE;
+            self.fail(format!(
+                "its region's file was deleted, and any stop loses its pages: {advice}"
+            ));
+        } else if node.is_deleted {
             let advice =
                 "stop the node with SIGTERM, which writes the file back, and start it again";
             self.fail(format!(

@@ -338,3 +338,22 @@ fn a_receipt_that_its_block_device_brings_back_is_doubted() {
         || run("umount volume; cat snapshot > $(cat device); mount $(cat device) volume"),
     );
 }
+
+#[test]
+fn doctor_advises_no_stop_that_would_lose_the_region() {
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let (file, region) = (site.pool_file(), folder.path().join("region"));
+    let line = format!("memnode --server 0 --size 8MiB --region {}", region.display());
+    let node = start(command(&file, &line)).0;
+    succeeds(&file, "format --seats 16");
+    let copy = region.with_added_extension("copy");
+    fs::copy(&region, &copy).unwrap();
+    fs::rename(&copy, &region).unwrap();
+    fails(&file, "doctor", "any stop loses its pages");
+    fs::rename(&region, &copy).unwrap();
+    fails(&file, "doctor", "stop the node with SIGTERM");
+    stop(node);
+    let _node = start(command(&file, &line));
+    admin::geometry(&site.pool, 0).unwrap();
+}

@@ -198,6 +198,7 @@ impl Listener {
             old_key_users: old_key_peers.len() as u64,
             old_key_peers,
             is_deleted: region.is_deleted(),
+            is_stranded: region.is_stranded(),
             restore_guard: region.restores.guard,
         }
     }

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
+use keelring_verbs::{NodeReport, planted};
 use memmap2::MmapRaw;
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
@@ -47,6 +48,12 @@ impl Rescue {
         Some(Self { path: real_path.into(), remakes_directory, successor: Mutex::default() })
     }
 
+    fn hold_place(&self) -> io::Result<()> {
+        let mut successor = self.successor.lock().unwrap_or_else(PoisonError::into_inner);
+        *successor = Some(self.claim(successor.take())?);
+        Ok(())
+    }
+
     /// Locks an empty file at the region's path.
     fn claim(&self, earlier: Option<File>) -> io::Result<File> {
         if let Some(file) = earlier.filter(|file| !is_deleted(file)) {
@@ -72,21 +79,33 @@ impl Region {
         self.rescue.is_some() && is_deleted(self.space.file())
     }
 
+    /// Whether it would not outlive an orderly stop either, since its place cannot be held.
+    pub(crate) fn is_stranded(&self) -> bool {
+        self.is_deleted()
+            && self.rescue.as_ref().is_some_and(|it| it.hold_place().is_err())
+            && !planted!("doctor-stops-a-stranded-node")
+    }
+
     /// Holds the region's place, and puts back an identity file that was deleted alone.
     pub(crate) async fn watch_files(&self) {
         let Some(rescue) = &self.rescue else { return };
-        let mut has_told = false;
+        let mut told = String::new();
         loop {
             tokio::time::sleep(PERIOD).await;
             if !self.is_deleted() {
                 _ = self.mend_identity_file(rescue);
                 continue;
             }
-            let mut successor = rescue.successor.lock().unwrap_or_else(PoisonError::into_inner);
-            *successor = rescue.claim(successor.take()).ok();
-            if !std::mem::replace(&mut has_told, true) {
-                let path = rescue.path.display();
-                log::error!("{path} was deleted; stop the node with SIGTERM to write it back");
+            let advice = match rescue.hold_place() {
+                Ok(()) => "stop the node with SIGTERM to write it back".into(),
+                Err(why) => format!(
+                    "a stop would lose its pages ({why}), so {}",
+                    NodeReport::STRANDED_ADVICE
+                ),
+            };
+            if advice != told {
+                log::error!("{} was deleted; {advice}", rescue.path.display());
+                told = advice;
             }
         }
     }

@@ -23,7 +23,7 @@ const PERIOD_NS: u64 = 100_000_000;
 /// A thread that is later than this is behind. With less lag, a client has time for a handshake.
 const LAG_NS_MAX: u64 = 150_000_000;
 
-/// The node still counts as behind for this long after a late check-in, so that every failure
+/// The node still counts as behind for up to this long after a late check-in, so that every failure
 /// detector gets a reply that says so.
 const REMEMBERED_NS: u64 = 500_000_000;
 
@@ -53,7 +53,8 @@ impl LagMonitor {
     pub(crate) fn check_in(&self, thread: usize, now: u64) -> u64 {
         let lag = now.saturating_sub(self.due[thread].load(Relaxed));
         if lag > LAG_NS_MAX {
-            self.fall_behind(now);
+            // Short stalls must leave some time that counts, or a dead client would keep its pages for ever.
+            self.behind_until.fetch_max(now + lag.min(REMEMBERED_NS), Relaxed);
             log::info!(
                 "thread {} was {} ms late, so dead clients' pages wait; see \"Sizing\" in the operations guide",
                 std::thread::current().name().unwrap_or_default(),
@@ -93,6 +94,17 @@ impl LagMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_stutters_is_not_always_behind() {
+        let monitor = LagMonitor::new(1, 0);
+        let is_behind_at = |period: &u64| {
+            monitor.check_in(0, period * PERIOD_NS);
+            monitor.is_behind(period * PERIOD_NS)
+        };
+        let running = (0..14).filter(|period| period % 7 > 2);
+        assert_eq!(Vec::from_iter(running.filter(is_behind_at)), [3, 4, 5, 10, 11, 12]);
+    }
 
     #[test]
     fn one_late_thread_puts_the_node_behind_until_shortly_after_it_catches_up() {

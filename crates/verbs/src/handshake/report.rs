@@ -18,6 +18,8 @@ pub struct NodeReport {
     pub transferred: [u64; 2],
     /// Whether the region's file was deleted, so that a crash of the node would lose its pages.
     pub is_deleted: bool,
+    /// Whether an orderly stop would lose them too, since the file cannot be written back.
+    pub is_stranded: bool,
     /// Whether the node accepts an old key beside its newest.
     pub has_old_key: bool,
     /// Whether the asker has the node's newest key.
@@ -65,6 +67,9 @@ impl NodeReport {
     /// The most addresses in a report, which must fit a socket's send buffer.
     pub const PEERS_MAX: usize = 64;
 
+    /// What both ends advise for a region that [is stranded](Self::is_stranded).
+    pub const STRANDED_ADVICE: &str = "keep the node running, and make the file's directory again or move the file in its place away";
+
     /// The report's bytes on the wire.
     #[doc(hidden)]
     pub fn encode(&self) -> Vec<u8> {
@@ -72,7 +77,7 @@ impl NodeReport {
         let mut bytes =
             [self.allocated, self.available, self.old_key_users].map(u64::to_le_bytes).concat();
         bytes.extend(self.transferred.map(u64::to_le_bytes).concat());
-        bytes.extend([self.restore_guard as u8, self.is_deleted.into()]);
+        bytes.extend([self.restore_guard as u8, self.is_deleted.into(), self.is_stranded.into()]);
         bytes.extend([self.has_old_key.into(), self.shares_newest_key.into(), peers.len() as u8]);
         for peer in peers {
             bytes.extend(match peer {
@@ -94,6 +99,7 @@ impl NodeReport {
             transferred: [stream.read_u64_le().await?, stream.read_u64_le().await?],
             restore_guard: RestoreGuard::decode(stream.read_u8().await?)?,
             is_deleted: stream.read_u8().await? != 0,
+            is_stranded: stream.read_u8().await? != 0,
             has_old_key: stream.read_u8().await? != 0,
             shares_newest_key: stream.read_u8().await? != 0,
             old_key_peers: Vec::new(),
