@@ -93,6 +93,10 @@ impl<'a> BlockingStore<'a> {
         finish(self.shared, self.inner.recover(error))
     }
 
+    pub fn turn_from(&mut self, server: usize, copies: u8) -> bool {
+        self.inner.turn_from(server, copies)
+    }
+
     pub fn persist<T>(&mut self, attempt: impl AsyncFnMut(Duration) -> Attempt<T>) -> Result<T> {
         finish(self.shared, self.inner.persist(attempt))
     }

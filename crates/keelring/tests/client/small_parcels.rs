@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use keelring::{Error, PAGE_SIZE, ParcelError};
-use keelring_harness::fixture::{Fixture, drain};
+use keelring::{Error, PAGE_SIZE, ParcelError, StoreOptions};
+use keelring_harness::fixture::{Fixture, drain, eventually};
+use keelring_protocol::layout::Geometry;
 
 use crate::small;
 
@@ -55,4 +56,19 @@ fn small_parcels_fill_half_of_a_server_and_leave_no_page_behind() {
     group.close().unwrap();
     drop((writer, reader));
     fixture.assert_all_free();
+}
+
+#[test]
+fn no_put_fails_at_a_full_table_while_another_has_room() {
+    const SLOTS: u32 = 8;
+    let geometry = Geometry { parcel_slots: SLOTS, annexes: 0, ..small(4096) };
+    let fixture = Fixture::new(3, geometry).governed();
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    // Each put tries the first server first.
+    let options = StoreOptions::default().with_one_server(true).with_turn(0);
+    eventually(|| client.stats().servers.iter().all(|it| it.reachable).then_some(()));
+    for _ in 0..2 * SLOTS {
+        group.put_with(b"", b"rows", options).unwrap();
+    }
 }

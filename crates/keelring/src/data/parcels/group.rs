@@ -173,6 +173,8 @@ impl Group {
                 Err(crate::Error::Busy(crate::Busy::Contention)) => {
                     store.recover(Failure::MOVING.into())?
                 }
+                Err(crate::Error::Parcel(ParcelError::TableFull { server }))
+                    if store.turn_from(server, options.copies) => {}
                 outcome => return outcome,
             }
         }

@@ -26,14 +26,14 @@ pub(crate) enum Role<'a> {
     /// A client.
     Client(&'a Parcels),
     /// A warden, with its way to another server, and what it has seen of all.
-    Warden(&'a dyn Fn(usize) -> Option<Server>, &'a dyn Fn() -> Horizon),
+    Warden((&'a dyn Fn(usize) -> Option<Server>, &'a dyn Fn() -> Horizon)),
 }
 
 impl Role<'_> {
     /// How many servers answer this process.
     pub fn horizon(self) -> Horizon {
         let records = match self {
-            Role::Warden(_, horizon) => return horizon(),
+            Role::Warden((_, horizon)) => return horizon(),
             Role::Client(parcels) => parcels.sessions.known.servers.values(),
         };
         Horizon::of(records.filter_map(|record| match *record.session.borrow() {
@@ -72,7 +72,7 @@ impl Role<'_> {
                 Some(Visit { conn: sessions.conn(server)?, kept })
             }
             Role::Client(_) => None,
-            Role::Warden(dial, _) => {
+            Role::Warden((dial, _)) => {
                 Some(Visit { conn: dial(server)?.open().await.ok()?.into(), kept: None })
             }
         }
@@ -82,7 +82,7 @@ impl Role<'_> {
     pub(super) fn knows(self, server: usize) -> bool {
         match self {
             Role::Client(parcels) => parcels.sessions.known.has(server),
-            Role::Warden(dial, _) => dial(server).is_some(),
+            Role::Warden((dial, _)) => dial(server).is_some(),
         }
     }
 }

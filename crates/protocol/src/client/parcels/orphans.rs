@@ -96,7 +96,7 @@ async fn is_searcher(
     is_candidate: &mut bool,
 ) -> Result<bool, Fault> {
     let (Role::Client(_), Some(own)) = (role, conn.own.seat.get()) else {
-        return Ok(matches!(role, Role::Warden(..)));
+        return Ok(matches!(role, Role::Warden(_)));
     };
     let is_high = u32::from(own) + 1 + conn.peers.watched_seats.get() >= conn.layout.geometry.seats;
     let is_picked = || {

@@ -195,6 +195,16 @@ impl<H: StoreHost> Store<H> {
         if self.now() >= self.until { Err(error) } else { Ok(()) }
     }
 
+    /// Hears that a server has no room for a put's parts, so that the put begins again.
+    /// Says whether others are left for so many copies.
+    pub fn turn_from(&mut self, server: usize, copies: u8) -> bool {
+        let is_news = !self.cramped.contains(server);
+        self.cramped |= ServerId::new(server);
+        self.avoided |= self.cramped;
+        self.home = None;
+        is_news && self.candidates().count() >= copies.into() && !planted!("full-table-ends-a-put")
+    }
+
     /// Grabs the pages for a chunk that the caller writes itself.
     ///
     /// # Errors

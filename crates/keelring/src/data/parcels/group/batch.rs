@@ -125,7 +125,10 @@ impl Group {
         let outcomes = outcomes.map_err(|why| explain(shared, why))?;
         // These have met a new rack or a move, and need other pages.
         let outcomes = Vec::from_iter(outcomes.into_iter().zip(batch).map(|it| match it {
-            (Err(Failure::MOVING), (key, bytes)) => self.put_with(key, bytes, options),
+            (
+                Err(Failure::MOVING | Failure::Parcel(crate::ParcelError::TableFull { .. })),
+                (key, bytes),
+            ) => self.put_with(key, bytes, options),
             (outcome, _) => outcome.map_err(|why| explain(shared, why)),
         }));
         made.extend(outcomes.iter().map(|it| it.as_ref().ok().copied()));

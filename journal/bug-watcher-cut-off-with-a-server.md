@@ -1,0 +1,23 @@
+# A watcher that was cut off with a server took every page there
+
+**Found by** an independent check of recorded histories.
+
+**How it showed.** Three machines each ran a node and a warden. One machine's network was out for 7 s. Every client lost its pages on that server.
+
+**Cause.** A failure detector judged only by how its own server treated it. That warden was served promptly, and saw nobody renew.
+
+**Fix.** A detector also asks [how many servers answer its process](../crates/protocol/src/lease/detector/horizon.rs). While most are silent, it counts time only against the clients that it has seen renewing meanwhile.
+
+| Option | Why it lost |
+|---|---|
+| Count nothing without most servers | One dead server of two would keep every later dead client's pages. |
+| Count nothing without most wardens | A lone warden is its own majority, and clients watch too. |
+| Count nothing when all seats stop at once | A whole job often dies at once. |
+
+**Cost.** A client that dies just as half of the servers fall silent keeps its pages until they return or are removed, or it is evicted. So does one that died before its watcher started, while they are silent.
+If exactly half are silent, any running client on the watcher's side ends that wait.
+
+**What is left.** A watcher on a side with most of the servers cannot tell the cut from the clients' death. That includes the only server of a pool, and half of the servers with a client among them.
+The same holds for a client whose pool file or homes have only servers on its side.
+
+**Test.** The scene `homes/island`. The first case, on real processes, now loses nothing, also when all three machines are cut off.
