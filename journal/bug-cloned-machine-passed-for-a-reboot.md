@@ -8,10 +8,12 @@
 
 **Fix.** The host name always counts. The leader records the new place of a region that it already knows, so an upgrade needs no step.
 
-The firmware's UUID would be better, but only root can read it. The addresses of the network cards change when one is plugged in, and a pod sees none of them.
+The firmware's UUID would be better, but only root can read it.
 
-**What is left.** Two machines that have the same machine id, host name and path still pass for one.
+**Second fix.** Clones can share the host name too, but no network lets them share a card's address. So the permanent address of the first Ethernet card on the bus counts as well. The set of all addresses would change whenever a card is plugged in. USB cards, virtual functions and random addresses are left out.
 
-**Cost.** A server whose host name changes across a reboot waits for `keelring format --server N`.
+**What is left.** Two machines pass for one if their nodes also see the same card or none, as in a container with its own network. All that such a node can read is then what it would read after a reboot, which must be formatted without an operator.
 
-**Test.** `a_machine_with_the_same_machine_id_is_another_place`, with the planted bug `machine-id-names-a-machine`.
+**Cost.** A server whose host name or first card changes across a reboot waits for `keelring format --server N`.
+
+**Test.** `a_machine_with_the_same_machine_id_is_another_place`, with the planted bug `machine-id-names-a-machine`. `a_clone_with_every_name_in_common_is_another_place` uses a made-up `/sys`. No real clone was tried.

@@ -21,6 +21,9 @@ pub struct Args {
     /// Destroy a pool that is in use, or whatever else a region holds
     #[arg(long)]
     force: bool,
+    /// Found the pool, which lives on no server that the pool file lacks. The very file that `init` wrote needs no flag
+    #[arg(long)]
+    new: bool,
     #[command(flatten)]
     shape: Shape,
     // A benchmark then sees an aged pool. It is off by default, because it doubles the format's time.
@@ -42,7 +45,8 @@ pub fn run(args: Args) -> Result<()> {
         !(args.force && now.awaits_upgrade()) || servers.len() == now.pool.numbers().count(),
         "the pool awaits its upgrade; run `keelring upgrade`, or destroy all of it without --server"
     );
-    let pool = now.pool;
+    let mut pool = now.pool;
+    pool.is_new |= args.new;
     let reference = reference_geometry(&pool, &servers);
     let size = pool.numbers().count();
     let plans =

@@ -34,6 +34,7 @@ impl LocalPool {
             log: Scratch::new(u64::MAX).ok(),
         };
         local.pool.name_machines();
+        local.pool.is_new = false;
         local.pool.save(local.pool_file())?;
         for server in 0..servers {
             local.start_node(server, geometry.region_len())?;

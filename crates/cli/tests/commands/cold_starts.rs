@@ -241,3 +241,49 @@ fn a_warden_goes_back_to_the_directory_of_one_that_was_slow_to_stop() {
     old.resume();
     assert!(!machines.is_partly_lost("job"));
 }
+
+/// Adds a server after a backup of the log and of the pool file, and puts a parcel there. The first server then
+/// reboots, and the log is restored. Gives the added node, its address, and the older file.
+fn forget_an_addition(machines: &mut Machines) -> (Process, String, PathBuf) {
+    let mut warden = machines.lone_warden();
+    machines.until("limit 1000");
+    let (older, address) = (machines.file.with_extension("older"), free_address(None).unwrap());
+    warden.pause();
+    let backup = fs::copy(&machines.file, &older).and_then(|_| fs::read(machines.log())).unwrap();
+    warden.resume();
+    let mut node = command(&machines.file, &format!("memnode --listen {address} --size 8MiB"));
+    node.arg("--region").arg(machines.site.region(1));
+    let added = start(node).0;
+    succeeds(&machines.file, &format!("server add {address}"));
+    succeeds(&machines.file, "server drain 0");
+    machines.put("job");
+    drop(warden);
+    machines.reboot(0);
+    replace(&machines.log(), backup);
+    (added, address, older)
+}
+
+#[test]
+fn an_old_log_waits_for_the_servers_that_the_pool_file_has_gained() {
+    let mut machines = Machines::new(1);
+    let (mut added, ..) = forget_an_addition(&mut machines);
+    added.pause();
+    let _warden = machines.lone_warden();
+    let wait = eventually(|| admin::troubles(&machines.site.pool).ok()).wait.unwrap();
+    assert!(wait.contains("[1] may have a newer map") && wait.contains("pool file"), "{wait}");
+    added.resume();
+    let client = machines.client();
+    let group = eventually(|| client.join_group("job", KEEP).ok());
+    assert_eq!(admin::decided_settings(&machines.site.pool).unwrap().members().count(), 2);
+    assert!(group.list().map_or(true, |parcels| parcels.len() == 1));
+}
+
+#[test]
+fn adding_a_server_that_the_wardens_have_forgotten_destroys_no_parcel() {
+    let mut machines = Machines::new(1);
+    let (_added, address, older) = forget_an_addition(&mut machines);
+    machines.file = older;
+    let _warden = machines.lone_warden();
+    machines.until("limit 1000");
+    fails(&machines.file, &format!("server add {address}"), "--force");
+}

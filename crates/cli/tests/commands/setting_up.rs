@@ -110,7 +110,8 @@ fn a_pool_set_up_by_hand_survives_a_restart() {
 #[test]
 fn only_a_new_pool_file_founds_a_pool_without_force() {
     let directory = TempDir::new().unwrap();
-    let [file, copy] = ["pool.toml", "copy.toml"].map(|name| directory.path().join(name));
+    let [file, copy, by_hand] =
+        ["pool.toml", "copy.toml", "by-hand.toml"].map(|name| directory.path().join(name));
     let address = TcpListener::bind("127.7.4.0:0").unwrap().local_addr().unwrap();
     let serve = |region: &str| {
         let mut node = command(&file, "memnode --server 0 --size 8MiB --region");
@@ -118,19 +119,19 @@ fn only_a_new_pool_file_founds_a_pool_without_force() {
         start(node).0
     };
     succeeds(&file, &format!("init {address}"));
-    let mut of_yesterday = Pool::load(&file).unwrap();
-    of_yesterday.new_until = of_yesterday.new_until.map(|until| until - 24 * 3600);
-    of_yesterday.save(&copy).unwrap();
+    let note = |file: &std::path::Path| file.with_added_extension("unformatted");
+    std::fs::copy(&file, &copy).and_then(|_| std::fs::copy(note(&file), note(&copy))).unwrap();
+    std::fs::write(&by_hand, std::fs::read_to_string(&file).unwrap().replace("id =", "#")).unwrap();
     let node = serve("first");
     succeeds(&file, "format --seats 16");
     drop(node);
 
     let _blank = serve("second");
-    for outdated in [&copy, &file] {
+    for outdated in [&copy, &by_hand, &file] {
         fails(outdated, "format --seats 16", "the file is not new");
         fails(outdated, "format --server 0 --seats 16", "the file is not new");
     }
-    succeeds(&file, "format --seats 16 --force");
+    succeeds(&file, "format --seats 16 --new");
     succeeds(&copy, "format --seats 16");
 }
 

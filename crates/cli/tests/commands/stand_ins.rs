@@ -108,7 +108,7 @@ fn an_older_founding_under_a_late_volume_costs_no_page_and_no_parcel() {
     let (pool, file) = (&volumes.0.pool, volumes.0.pool_file());
     volumes.serve("hidden", || succeeds(&file, "format --seats 16"));
     let (_warden, holder, parcel) = volumes.serve("real", || {
-        succeeds(&file, "format --seats 16");
+        succeeds(&file, "format --new --seats 16");
         let (warden, holder) = (Warden::start(pool), Holder::new(pool, "holder", 1));
         let group = holder.client.join_group("job", Duration::from_secs(600)).unwrap();
         let parcel = group.put(b"", b"precious").unwrap();

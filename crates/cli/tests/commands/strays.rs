@@ -472,3 +472,26 @@ fn an_old_address_does_not_name_the_machine_that_has_its_number() {
     let server = &json(&file, "status")["servers"][1];
     assert!(server["address"] == **new && server["draining"] == false, "{server}");
 }
+
+#[test]
+fn a_pool_file_changes_the_route_to_an_added_server() {
+    let machines = Machines::new();
+    let (file, [_, first, moved]) = (machines.init("pool.toml", 1), &machines.addresses);
+    let (_founder, added) = (machines.node(&file, 0, "founder"), machines.node(&file, 1, "added"));
+    succeeds(&file, FORMAT);
+    let leader = warden(&file, "warden");
+    succeeds(&file, &format!("server add {first} --pages 1024"));
+    succeeds(&file, "server drain 0");
+    let (client, job) = member_of_the_job(&file);
+    job.put(b"", b"kept").unwrap();
+    drop((job, client, leader, added));
+
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(first, moved)).unwrap();
+    let _running = (machines.node(&file, 2, "added"), warden(&file, "warden"));
+    let (_client, job) = member_of_the_job(&file);
+    assert_eq!(eventually(|| job.list().ok()).len(), 1);
+    succeeds(&file, "server rack 1 east");
+    succeeds(&file, &format!("server add {moved}"));
+    assert_eq!(Pool::load(&file).unwrap().address(1), Some(&**moved));
+    succeeds(&file, "doctor");
+}

@@ -396,3 +396,28 @@ fn a_large_pool_is_formatted_with_fewer_files_than_it_has_pairs_of_servers() {
         .unwrap();
     assert!(output.status.success(), "{output:?}");
 }
+
+#[test]
+fn clients_displace_no_other_warden_from_one_that_has_few_files() {
+    use keelring_protocol::council::{Request, encode};
+    use keelring_verbs::rpc::Line;
+    let cluster = cluster(&spec(1));
+    let (file, address) = (cluster.pool_file(), free_address(None).unwrap());
+    let mut warden = std::process::Command::new("sh");
+    let line = "ulimit -n 80; exec $0 warden --listen $1 --pool $2 --dir $3";
+    warden.args(["-c", line, crate::KEELRING, &address]).arg(&file).arg(state(&file));
+    let _warden = start(warden);
+    let relay = keelring_harness::Relay::start(&address);
+    let line = |address: &str| Line::new(address.into(), cluster.pool().keyring());
+    let talking = async {
+        let (peer, clients) = (line(relay.address()), [(); 100].map(|()| line(&address)));
+        let message = encode(&Request::Peer(&[]));
+        peer.send(&message).await.unwrap();
+        for client in &clients {
+            client.send(&encode(&Request::Report)).await.unwrap();
+        }
+        peer.send(&message).await.unwrap();
+    };
+    keelring::parts::run_event_loop(talking).unwrap();
+    assert_eq!(relay.connections(), 1);
+}

@@ -1,5 +1,6 @@
 //! Reading and changing the settings of a running pool.
 
+use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use keelring_protocol::admin::{Census, ChangeError, Format, Operator, Surroundings};
@@ -105,7 +106,7 @@ pub fn decided_settings(pool: &Pool) -> Result<Settings> {
 ///
 /// The server starts with the pool's [`Settings`]. If no server has any, as after a power cycle,
 /// the pool is founded with the servers and the [limits](Pool::limits) of `pool`. That needs force
-/// unless the pool is [new](Pool::new_until) or has no id. All of those
+/// unless the pool is [new](Pool::is_new). All of those
 /// servers must then answer, even if the format is forced. Otherwise it needs the wardens, if the pool
 /// has ever had one.
 ///
@@ -121,8 +122,7 @@ pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
         check_founding(operator, pool, format).await?;
         operator.format_with_teams(server, format, &pool.limits, &pool.teams).await.map(drop)
     })?;
-    // A file that cannot be written expires, as its copies do.
-    _ = pool.note_founding();
+    pool.note_founding();
     Ok(())
 }
 
@@ -132,7 +132,7 @@ async fn check_founding(
     pool: &Pool,
     format: &Format,
 ) -> Result<(), ChangeError> {
-    if format.force || pool.may_be_new() { Ok(()) } else { operator.expect_no_founding().await }
+    if format.force || pool.is_new { Ok(()) } else { operator.expect_no_founding().await }
 }
 
 /// A format computes for seconds. On full cores, at a worker's priority, its session would lapse.
@@ -271,7 +271,8 @@ pub fn remove_stopped_server(pool: &Pool, server: usize) -> Result<Configuration
 /// What the wardens' leader needs from its process. This must be called inside an event loop.
 #[doc(hidden)]
 pub fn surroundings(pool: &Pool) -> Surroundings {
-    let (file, added, pool) = (pool.servers.clone(), pool.added.clone(), pool.clone());
+    let (file, added, pool) =
+        (pool.servers.clone(), BTreeMap::from_iter(pool.added_machines()), pool.clone());
     Surroundings {
         file,
         added,
@@ -325,6 +326,9 @@ fn operate(
 
 fn describe(pool: &Pool, now: Census) -> Configuration {
     let Census { map: settings, addresses, copies, is_founded, .. } = now;
+    if is_founded {
+        pool.note_founding();
+    }
     let (pool, mut missed, mut behind) = (pool.with_servers(addresses), Vec::new(), Vec::new());
     for (server, copy) in copies {
         match copy {

@@ -118,9 +118,9 @@ impl Operator<'_> {
         }
         known.expect_no_old_pool(false)?;
         Err(ChangeError::Refused(
-            "no server of this pool file has the pool, and the file is not new, so the pool may live \
-             on servers that were added since. Use the latest pool file, or start the wardens. If \
-             this file lists every server, add --force"
+            "no server of this pool file has the pool, and the file is not new, or is a copy, so the pool \
+             may live on servers that were added since. Use the latest pool file, or start the \
+             wardens. If the pool is new, or this file lists every server, add --new"
                 .into(),
         ))
     }

@@ -1,10 +1,12 @@
 //! What the map says about one server number.
 
+use std::collections::BTreeMap;
+
 use keelring_verbs::ServerHello;
 use serde::{Deserialize, Serialize};
 
-use crate::Connection;
 use crate::layout::{Header, ServerState};
+use crate::{Connection, planted};
 
 /// The longest `host:port` of a server, in bytes.
 pub const ADDRESS_LEN_MAX: usize = 255;
@@ -21,8 +23,22 @@ pub(crate) fn check_rack(rack: &str) -> Result<(), String> {
 /// of the others. A read of a parcel from before that asks the other servers before it says that it is gone.
 pub(super) const SERVERS_WITH_HISTORY: usize = 32;
 
-/// How many of a server number's earlier machines the map remembers.
-pub(super) const EARLIER_MACHINES_MAX: usize = 16;
+/// How many earlier machines the map remembers for all numbers together.
+pub(super) const EARLIER_MACHINES_MAX: usize = 4096;
+
+/// Each number keeps so many, whatever the others have.
+const EARLIER_MACHINES_KEPT: usize = 16;
+
+/// Forgets the oldest machine of the number that has had most, if the pool has had too many.
+pub(super) fn forget_a_machine(servers: &mut BTreeMap<usize, Entry>) {
+    let count: usize = servers.values().map(|it| it.earlier_machines.len()).sum();
+    let longest = servers.values_mut().map(|it| &mut it.earlier_machines).max_by_key(|it| it.len());
+    if let Some(machines) = longest.filter(|it| it.len() > EARLIER_MACHINES_KEPT)
+        && (count > EARLIER_MACHINES_MAX || planted!("number-forgets-its-17th-machine"))
+    {
+        machines.pop();
+    }
+}
 
 /// Orders the versions of the map, or the formats of one server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,7 +90,7 @@ impl Entry {
     pub fn succeed(&mut self, address: &str, format: Option<FormatRecord>, at: Revision) {
         let others = self.machines().filter(|&machine| machine != machine_at(address));
         *self = Entry {
-            earlier_machines: others.take(EARLIER_MACHINES_MAX).collect(),
+            earlier_machines: others.collect(),
             address: address.into(),
             rack: String::new(),
             added: at,

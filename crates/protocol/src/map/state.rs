@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::command::{Command, Order};
 use super::groups::Groups;
-use super::servers::{Entry, Revision, check_rack};
+use super::servers::{Entry, Revision, check_rack, forget_a_machine};
 use super::view::Map;
 use crate::base::timing::LEASE;
 use crate::connection::NodeStart;
@@ -247,6 +247,7 @@ impl Map {
                 let entry = self.servers.entry(server).or_default();
                 entry.succeed(address, Some(format.clone()), now);
                 entry.rack.clone_from(rack);
+                forget_a_machine(&mut self.servers);
             }
             Command::Drain { server, added, is_draining } => {
                 let entry = self.machine(server, added)?;

@@ -36,6 +36,9 @@ const HANDSHAKE_AGE_MAX: Duration = Duration::from_secs(60);
 /// How long a dial waits for a name lookup if it knows an earlier answer.
 const LOOKUP_WAIT: Duration = Duration::from_millis(50);
 
+/// The same if it knows none. A resolver takes 5 s to give up on its first name server.
+const FIRST_LOOKUP_WAIT: Duration = Duration::from_secs(6);
+
 type Lookup = oneshot::Receiver<io::Result<Vec<SocketAddr>>>;
 
 /// The part of a fabric that every transport shares: the fabric's identity, and the means of
@@ -210,6 +213,7 @@ impl Dialer {
     ) -> Result<Handshake, ConnectError> {
         let (mut newer, mut lacks_socket) = (None, false);
         let attempt = async {
+            self.await_first_lookup().await?;
             let began = Instant::now();
             let connected = patiently(self.connect_any_socket()).await?;
             lacks_socket = connected.as_ref().is_err_and(is_out_of_files);
@@ -256,6 +260,7 @@ impl Dialer {
     }
 
     async fn ask_for_report(&self) -> Result<NodeReport, ConnectError> {
+        self.await_first_lookup().await?;
         let mut first_doubt = None;
         loop {
             let began = Instant::now();
@@ -275,7 +280,25 @@ impl Dialer {
     }
 
     pub(crate) async fn connect(&self) -> Result<KeptSocket, ConnectError> {
+        self.await_first_lookup().await?;
         Ok(patiently(self.connect_any_socket()).await??)
+    }
+
+    /// The resolver's time does not count against the node.
+    async fn await_first_lookup(&self) -> Result<(), ConnectError> {
+        if self.address.parse::<SocketAddr>().is_ok() || !self.found.borrow().is_empty() {
+            return Ok(());
+        }
+        let why = match with_tokio(async { timeout(FIRST_LOOKUP_WAIT, self.look_up()).await }).await
+        {
+            Ok(Ok(found)) => {
+                self.found.replace(found);
+                return Ok(());
+            }
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => format!("the lookup of its name took over {FIRST_LOOKUP_WAIT:?}"),
+        };
+        Err(ConnectError::Unreachable(why))
     }
 
     async fn connect_any_socket(&self) -> io::Result<KeptSocket> {
@@ -306,9 +329,7 @@ impl Dialer {
         if let Ok(literal) = self.address.parse() {
             return reach(&[literal]).await;
         }
-        if self.found.borrow().is_empty() {
-            self.found.replace(self.look_up().await?);
-        } else if let Ok(Ok(found)) = timeout(LOOKUP_WAIT, self.look_up()).await {
+        if let Ok(Ok(found)) = timeout(LOOKUP_WAIT, self.look_up()).await {
             self.found.replace(found);
         }
         let known = self.found.borrow().clone();

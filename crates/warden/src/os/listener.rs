@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use keelring_node::{HandshakeTable, Lobby, Network};
+use keelring_protocol::council::{Request, decode};
+use keelring_protocol::planted;
 use keelring_verbs::Keyring;
 use keelring_verbs::rpc::Served;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -24,6 +26,9 @@ const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// A connection is closed after so long without a request, or with a reply that it does not take.
 const IDLE_MAX: Duration = Duration::from_secs(30);
+
+/// About so many files are open in a small pool's warden that nobody has dialled.
+const OWN_FILES: usize = 32;
 
 const BACKLOG: i32 = 4096;
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
@@ -48,6 +53,8 @@ pub struct Listener {
     replica: Rc<Replica>,
     lobby: RefCell<Lobby<Place>>,
     proven: RefCell<HandshakeTable<Place>>,
+    /// The other wardens' connections. They are the oldest, so clients would displace them first.
+    peers: RefCell<HandshakeTable<Place>>,
 }
 
 impl Listener {
@@ -67,7 +74,8 @@ impl Listener {
             keyring,
             replica,
             lobby: Lobby::new(HANDSHAKES_MAX.min(files / 8)).into(),
-            proven: HandshakeTable::new(files / 2).into(),
+            proven: HandshakeTable::new(files.saturating_sub(OWN_FILES) / 2).into(),
+            peers: HandshakeTable::new(files / 8).into(),
         }))
     }
 
@@ -99,19 +107,42 @@ impl Listener {
             in_a_place(|place| self.lobby.borrow_mut().enter(source, serial, place), handshake)
                 .await;
         self.lobby.borrow_mut().leave(source, serial);
-        let served =
+        let mut served =
             served?.ok()?.inspect_err(|why| log::debug!("refused {source:?}: {why}")).ok()?;
         self.lobby.borrow_mut().trust(source);
         let take = |place| self.proven.borrow_mut().insert(source, true, serial, place);
-        in_a_place(take, self.converse(served)).await;
-        self.proven.borrow_mut().remove(source, serial).map(drop)
+        let request = in_a_place(take, self.serve_client(&mut served)).await;
+        self.proven.borrow_mut().remove(source, serial);
+        let take = |place| self.peers.borrow_mut().insert(source, true, serial, place);
+        in_a_place(take, self.serve_peer(&mut served, request?.ok()?)).await;
+        self.peers.borrow_mut().remove(source, serial).map(drop)
     }
 
-    async fn converse(&self, mut served: Served) -> io::Result<Infallible> {
-        loop {
-            let request = timeout(IDLE_MAX, served.request()).await??;
-            let reply = self.replica.serve(&request).await;
-            timeout(IDLE_MAX, served.reply(&reply)).await??;
+    /// Ends with the first request that only a warden makes.
+    async fn serve_client(&self, served: &mut Served) -> io::Result<Vec<u8>> {
+        let mut request = timeout(IDLE_MAX, served.request()).await??;
+        while !matches!(decode(&request), Some(Request::Peer(_)))
+            || planted!("clients-displace-wardens")
+        {
+            request = self.answer(served, &request).await?;
         }
+        Ok(request)
+    }
+
+    async fn serve_peer(
+        &self,
+        served: &mut Served,
+        mut request: Vec<u8>,
+    ) -> io::Result<Infallible> {
+        loop {
+            request = self.answer(served, &request).await?;
+        }
+    }
+
+    /// Gives the next request.
+    async fn answer(&self, served: &mut Served, request: &[u8]) -> io::Result<Vec<u8>> {
+        let reply = self.replica.serve(request).await;
+        timeout(IDLE_MAX, served.reply(&reply)).await??;
+        timeout(IDLE_MAX, served.request()).await?
     }
 }

@@ -201,8 +201,7 @@ impl World {
     /// The pool file has only the first server, so that one must lead to the others at every point.
     fn operate<T>(self: &Rc<World>, changes: usize, task: impl AsyncFnOnce(&Operator) -> T) -> T {
         self.changes_left.set(changes);
-        let (file, added, dial) =
-            (&["first:1".into()], &BTreeSet::new(), &|at, _: &str| self.server(at));
+        let (file, added, dial) = (&["first:1".into()], &[].into(), &|at, _: &str| self.server(at));
         let operator = Operator { file, added, dial, wardens: &**self, runtime: &**self, clock: 0 };
         let outcome = run(task(&operator));
         self.is_cut.set(false);

@@ -10,12 +10,12 @@
 use futures_util::future::join_all;
 
 use super::Leader;
-use crate::admin::census::Census;
+use crate::admin::census::{Census, is_silence, members};
 use crate::base::timing::{PAUSE, RENEWAL};
 use crate::council::Deposed;
 use crate::layout::{Layout, ServerState};
 use crate::map::groups::Groups;
-use crate::map::{Command, Order, Troubles};
+use crate::map::{Command, Map, Order, Troubles, load, machine_at};
 use crate::{Connection, Fault, Unusable, planted};
 
 /// What the servers say of the wardens' log.
@@ -51,8 +51,8 @@ impl Leader {
     }
 
     async fn adopt(&self) {
-        let mut found = self.operator().read_beside((*self.map()).clone()).await;
-        let Weight { mut mark, mut awaited, is_proven } = self.weigh(&found).await;
+        let (mut found, strangers) = self.read_all().await;
+        let Weight { mut mark, mut awaited, is_proven } = self.weigh(&found, strangers).await;
         let mut is_provisional = !awaited.is_empty() && found.map.adoptions() > 0;
         // Only wardens make a map that is not fixed. If every server has left our founding for such a
         // map, our disks are those of an earlier pool.
@@ -81,6 +81,33 @@ impl Leader {
         }
     }
 
+    /// Reads our map's servers, and those of the pool file, which may be newer than our disks. Also gives the
+    /// silent ones whose addition only the file knows of.
+    async fn read_all(&self) -> (Census, Vec<usize>) {
+        let (operator, file) = (self.operator(), &self.around.file);
+        let found = operator.read_beside((*self.map()).clone()).await;
+        if members(file).all(|(server, address)| found.addresses.get(server) == Some(&address))
+            || planted!("old-disk-hides-added-servers")
+        {
+            return (found, Vec::new());
+        }
+        let of_file = operator.read_beside(Map::of_founding(found.map.founding)).await;
+        let mut map = found.map.clone();
+        let found = if map.advance(&of_file.map) { operator.read_beside(map).await } else { found };
+        let is_silent_stranger = async |(server, address): (usize, String)| {
+            let machines = [*self.around.added.get(&server)?, machine_at(&address)];
+            machines.iter().all(|&it| found.map.is_stranger(server, Some(it))).then_some(())?;
+            // One that answers now may have been silent a moment ago.
+            let is_unread = match (self.around.dial)(server, &address).open().await {
+                Ok(conn) => load(&conn).await.map_or(true, |it| found.map.clone().advance(&it.map)),
+                Err(fault) => is_silence(&fault),
+            };
+            (is_unread && !planted!("silent-added-server-is-forgotten")).then_some(server)
+        };
+        let strangers = join_all(members(file).map(is_silent_stranger)).await;
+        (found, strangers.into_iter().flatten().collect())
+    }
+
     /// Adopts the pool again if it was founded anew behind our back, and other wardens have adopted it meanwhile.
     /// Those have since joined us, or are gone, so no cold start would ever come.
     pub(super) async fn follow_foundings(&self) -> Deposed {
@@ -103,10 +130,18 @@ impl Leader {
             self.around.file.get(server).is_some_and(String::is_empty)
                 && (!found.map.was_added(server) || planted!("old-gap-gives-a-later-server-up"))
         };
-        found.unheard().map(|it| it.0).filter(|&it| !is_given_up(it)).collect()
+        let counts = |fault: &Fault| {
+            !fault.is_unconfirmed() || !planted!("unconfirmed-region-passes-for-blank")
+        };
+        found
+            .unheard()
+            .filter(|it| counts(it.1))
+            .map(|it| it.0)
+            .filter(|&it| !is_given_up(it))
+            .collect()
     }
 
-    async fn weigh(&self, found: &Census) -> Weight {
+    async fn weigh(&self, found: &Census, strangers: Vec<usize>) -> Weight {
         let (map, mut silent) = (&found.map, self.silent(found));
         // No server that answers has had wardens, and the first need half of the servers.
         if map.adoptions() == 0 {
@@ -141,6 +176,7 @@ impl Leader {
             marked += stand_ins.clone().count();
         }
         silent.extend(stand_ins.filter(|&it| !self.has_lost_its_mark(it)));
+        silent.extend(strangers);
         let is_behind =
             map.rank() > self.map().rank() || self.read_groups(|it| it.is_behind(highest));
         let is_behind = is_behind && !planted!("forgetful-wardens-skip-a-server");
@@ -178,11 +214,13 @@ impl Leader {
 
     /// Why the pool is not adopted yet, and the way out.
     fn wait_for_maps(&self) -> Option<String> {
-        let advice = match self.has_a_map() || !self.map().is_fixed() {
+        let (map, awaited) = (self.map(), self.awaited.borrow());
+        let are_members = awaited.iter().all(|&it| map.lists(it));
+        let advice = match (self.has_a_map() || !map.is_fixed()) && are_members {
             true => WAY_OUT,
             false => "start their nodes, or put \"\" for them in this warden's pool file",
         };
-        wait_for(&self.awaited.borrow(), "may have a newer map than the restarted wardens", advice)
+        wait_for(&awaited, "may have a newer map than the restarted wardens", advice)
     }
 
     /// What keeps the wardens from deciding, or from vouching for new groups. Fails until the servers have been read.

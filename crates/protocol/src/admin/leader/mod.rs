@@ -15,7 +15,7 @@ mod teams;
 mod tending;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 
@@ -43,8 +43,8 @@ const FORMATS_AT_ONCE: usize = 4;
 pub struct Surroundings {
     /// The addresses in the warden's pool file, which may be out of date.
     pub file: Vec<String>,
-    /// The numbers of those servers that the file calls added.
-    pub added: BTreeSet<usize>,
+    /// The servers that the file calls added, with their machines.
+    pub added: BTreeMap<usize, u32>,
     /// Makes the way to the server with this number and address.
     pub dial: Box<dyn Fn(usize, &str) -> Server>,
     /// The clock and the randomness of the warden's machine.

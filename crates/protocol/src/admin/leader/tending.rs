@@ -42,7 +42,9 @@ impl Leader {
                 outcome
             };
             let Err(fault) = attending.await;
-            if fault.is_unconfirmed() {
+            if fault.is_unconfirmed()
+                && (self.has_adopted() || !planted!("adoption-confirms-no-stop"))
+            {
                 _ = self.confirm_stop(&node).await;
             }
             if is_silence(&fault) {

@@ -88,3 +88,19 @@ fn a_dialer_with_one_socket_waits_for_its_handshake_and_then_dials_again() {
         assert_eq!(last.await.unwrap().session.attempt, 3);
     });
 }
+
+#[test]
+fn a_slow_first_lookup_is_not_the_nodes_fault() {
+    run(async {
+        let node = TcpListener::bind("127.0.0.1:0").unwrap();
+        let dialer = Dialer::new("no name".into(), Key::generate());
+        let answer = plant_lookup(&dialer).await;
+        let error = dialer.connect().await.err().unwrap().to_string();
+        assert!(error.contains("the lookup of its name"), "{error}");
+        let answering = async {
+            sleep(2 * SILENCE_MAX).await;
+            answer.send(Ok(vec![node.local_addr().unwrap()])).unwrap();
+        };
+        assert!(futures_util::future::join(dialer.connect(), answering).await.0.is_ok());
+    });
+}

@@ -1,0 +1,29 @@
+# An orderly stop or a quick restart left a warden's log behind
+
+**Found by** an independent test of the operator's tools.
+
+## Replacing a lone warden
+
+**How it showed.** Under load, an operator started a second warden, awaited its health check, stopped the first and removed it. Every group became `PartlyLost`.
+
+**Cause.** No commit waits for a standby, and SIGTERM ended the voter at once. The servers' marks were then ahead of the standby's log.
+
+**Fix.** A leader that is stopped closes its office, and waits up to 3 s until every warden that is up has its whole log. Making each answer wait for the standby would not have been enough, since marks and shares are written from the leader's own state.
+
+After SIGKILL the standby can still be behind. Confirmed decisions are then really lost, and `PartlyLost` is right.
+
+**Test.** `a_lone_voter_that_is_stopped_leaves_its_standby_every_decision`, with a planted bug.
+
+## Restarting at once
+
+**How it showed.** After `kill $pid; keelring warden &`, the new process took the machine's second directory, which was empty, and waited for its predecessor for good.
+
+**Cause.** `Home::take` tried each lock once. A warden that is stopping looks like one that runs beside us.
+
+**Fix.** A warden waits 2 s for a locked directory. No wait is long enough for every stop. So a warden that has never had a leader also starts afresh when a directory that it passed over becomes free.
+
+If the stop takes over 2 s and other wardens lead, the new one joins them in its second directory, and replaces its predecessor like any standby.
+
+**Cost.** A machine's second warden enrols 2 s later, unless it has `--dir`.
+
+**Tests.** `a_warden_waits_for_the_directory_of_one_that_is_stopping` and `a_warden_goes_back_to_the_directory_of_one_that_was_slow_to_stop`, each with a planted bug.
