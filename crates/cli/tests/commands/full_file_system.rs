@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelring::admin::{self, Format, Geometry};
 use keelring::stream::{CHUNK_LEN, Stream};
 use keelring::{Client, Error, Page, Pool, StoreOptions};
 use keelring_conformance::channels::{complete, open, put};
@@ -171,7 +172,8 @@ fn appends_and_repairs_go_to_the_servers_that_have_memory() {
 #[test]
 fn a_seal_whose_table_cannot_grow_is_refused_and_does_not_time_out() {
     let Some(mut server) = Cramped::start() else { return };
-    succeeds(&server.file, "format --seats 16 --parcel-slots 64");
+    let geometry = Geometry::new(8_192).with_seats(16).with_parcel_slots(64).with_usual_annexes();
+    admin::format(&server.pool, 0, &Format { geometry, shuffle: None, force: false }).unwrap();
     let _warden = keelring_harness::Warden::start(&server.pool);
     let mut holder = Holder::new(&server.pool, "holder", 100);
     let group = holder.client.join_group("job", TIMEOUT).unwrap();

@@ -28,16 +28,20 @@ pub enum Trouble {
     Crawl(Duration),
     /// The commits of seals wait while this is set.
     HeldSeals(&'static AtomicBool),
+    /// The session with server 0 waits while this is set, but its channels work.
+    HeldSession(&'static AtomicBool),
 }
 
 struct BadLink {
+    server: usize,
     trouble: Trouble,
     has_broken: Cell<bool>,
 }
 
 pub fn options(trouble: Trouble) -> Options {
-    let intercept =
-        move |_, inner| intercepted(inner, BadLink { trouble, has_broken: Cell::default() });
+    let intercept = move |server, inner| {
+        intercepted(inner, BadLink { server, trouble, has_broken: Cell::default() })
+    };
     Options::default().with_intercept(Some(Arc::new(intercept)))
 }
 
@@ -89,13 +93,24 @@ impl Interceptor for BadLink {
                 sleep(delay).await;
                 inner.post(work).await
             }),
-            Trouble::HeldSeals(is_held) if is_at("seal.commit") => Box::pin(async move {
-                while is_held.load(Relaxed) {
-                    sleep(Duration::from_millis(5)).await;
-                }
-                inner.post(work).await
-            }),
+            Trouble::HeldSeals(is_held) if is_at("seal.commit") => {
+                Box::pin(hold(is_held, inner, work))
+            }
+            Trouble::HeldSession(is_held) if self.server == 0 => {
+                Box::pin(hold(is_held, inner, work))
+            }
             _ => inner.post(work),
         }
     }
+}
+
+async fn hold(
+    is_held: &AtomicBool,
+    inner: &dyn Session,
+    work: WorkList,
+) -> Result<Replies, InDoubt> {
+    while is_held.load(Relaxed) {
+        sleep(Duration::from_millis(5)).await;
+    }
+    inner.post(work).await
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
-use keelring::{Busy, Client, Error, Options, Result};
+use keelring::{Busy, Client, Error, Options, ParcelRead, Result, StoreOptions};
 use keelring_harness::Relay;
 use keelring_harness::fixture::{Fixture, eventually};
 
@@ -147,4 +147,22 @@ fn a_seal_outlasts_its_deadline_while_a_slow_link_delivers_its_pages() {
         keelring::with_deadline(Duration::from_secs(4), seal).unwrap()
     });
     assert_eq!(parcel.len(), 40 << 20);
+}
+
+#[test]
+fn a_server_that_stalls_over_a_freed_pair_fails_no_other_read_of_the_batch() {
+    static IS_HELD: AtomicBool = AtomicBool::new(false);
+    let fixture = Fixture::new(2, small(1_024)).governed();
+    let options = bad_link::options(Trouble::HeldSession(&IS_HELD)).with_lease(HOUR);
+    let client = Client::connect(&fixture.pool, options).unwrap();
+    let group = client.join_group("job", HOUR).unwrap();
+    let twice = StoreOptions::default().with_copies(2);
+    let [living, freed] = [(); 2].map(|()| group.put_with(b"", b"rows", twice).unwrap());
+    client.free_parcels(&[freed]).unwrap();
+    let [mut rows, mut none] = [[0; 4]; 2];
+    let reads = [ParcelRead::new(living, 0, &mut rows), ParcelRead::new(freed, 0, &mut none)];
+    IS_HELD.store(true, Relaxed);
+    let outcomes = keelring::with_deadline(Duration::from_secs(2), || client.read_parcels(reads));
+    IS_HELD.store(false, Relaxed);
+    assert!(matches!(outcomes[..], [Ok(()), Err(_)]) && rows == *b"rows", "{outcomes:?}");
 }

@@ -23,6 +23,8 @@ pub(super) struct ChannelReader<'a> {
     pub shared: &'a Shared,
     began: Instant,
     pub until: Instant,
+    /// Whether other parcels wait while a server is asked about one.
+    is_batch: bool,
 }
 
 /// Repeats work on stored parcels until their servers answer, or the client's deadline has passed.
@@ -32,7 +34,8 @@ pub(super) fn patiently<T>(
     mut work: impl AsyncFnMut(&ChannelReader<'_>) -> Attempt<T>,
 ) -> Result<T> {
     let mut store = BlockingStore::new(shared, StoreOptions::default(), None);
-    let channels = ChannelReader { shared, began: clock::now(), until: store.until() };
+    let channels =
+        ChannelReader { shared, began: clock::now(), until: store.until(), is_batch: false };
     store.persist(async |_| work(&channels).await)
 }
 
@@ -41,6 +44,18 @@ impl ChannelReader<'_> {
     pub fn is_usable(&self, server: usize) -> bool {
         let is_member = self.shared.pool.load().address(server).is_some();
         is_member && self.shared.cache.is_valid(ServerId::new(server), clock::now())
+    }
+
+    /// The reader for an attempt on so many parcels.
+    pub fn for_items(self, count: usize) -> Self {
+        ChannelReader { is_batch: count > 1, ..self }
+    }
+
+    /// Until when a server may take to answer a question. One that stalls must leave time for the parcels that do not need it.
+    fn answer_by(&self) -> Instant {
+        let now = clock::now();
+        let is_shared = self.is_batch && !planted!("denial-takes-the-whole-deadline");
+        if is_shared { now + (self.until - now) / 2 } else { self.until }
     }
 
     /// The client's lease on a server, and that server's layout.
@@ -80,7 +95,7 @@ impl Remote for ChannelReader<'_> {
         let answer = self
             .shared
             .calls
-            .run_until(self.until, async move |at| at.parcels.is_absent(server).await);
+            .run_until(self.answer_by(), async move |at| at.parcels.is_absent(server).await);
         // Without an answer, all that we know is that this server cannot be used.
         let answer = answer.map_err(|why| match why {
             Failure::Refused(Refusal::Closed) => why,
@@ -101,7 +116,7 @@ impl Remote for ChannelReader<'_> {
         let answer = self
             .shared
             .calls
-            .run_until(self.until, async move |at| at.parcels.expect_current(&denial).await);
+            .run_until(self.answer_by(), async move |at| at.parcels.expect_current(&denial).await);
         let answer = answer.map_err(|why| match why {
             Failure::Refused(Refusal::Closed) => why,
             _ => Failure::Refused(Refusal::Unreachable(ServerSet::only(server))),

@@ -127,6 +127,7 @@ fn for_each<I, T>(
             let left = items.iter_mut().zip(&mut results).filter(|(_, it)| it.is_none());
             let (items, results): (Vec<_>, Vec<_>) = left.unzip();
             let items = items.into_iter().flatten().collect();
+            let channels = &channels.for_items(results.len());
             let outcomes = match work(channels, items, silent).await {
                 Err(StoreError::Refused(Refusal::Unreachable(more)))
                     if more.iter().any(|at| !silent.contains(at)) =>
