@@ -183,3 +183,16 @@ fn parcels_move_while_clients_have_every_seat() {
     eventually(|| (servers()[0]["parcel_slots_used"] == 0).then_some(()));
     assert!(stored.iter().all(|it| read(&client, it).unwrap() == bytes(1)));
 }
+
+#[test]
+fn a_server_holds_a_group_for_every_four_slots_that_status_shows() {
+    let cluster = fixture::cluster(&PoolSpec { pages_per_server: 4096, ..spec(1) });
+    let (file, _warden) = (cluster.pool_file(), start_warden(&cluster));
+    fixture::await_adoption(cluster.pool());
+    succeeds(&file, "format --server 0 --force --seats 16");
+    let slots = json(&file, "status")["servers"][0]["parcel_slots"].as_u64().unwrap();
+    let client = Client::connect(cluster.pool(), Options::default()).unwrap();
+    for number in 0..slots / 4 {
+        client.join_group(&format!("job-{number}"), KEEP).unwrap().put(b"", b"rows").unwrap();
+    }
+}

@@ -38,6 +38,8 @@ pub(crate) struct Pass {
     pub failed: ServerSet,
     /// The servers of each chunk whose read has stalled.
     pub stalled: Vec<ServerSet>,
+    /// The servers for which a batch of copies has failed.
+    pub unbatched: ServerSet,
     /// The writes that have failed, with their lengths.
     refusals: Vec<(Wish, usize, Error)>,
     delays: Delays,
@@ -50,6 +52,7 @@ impl Pass {
             goal,
             failed,
             stalled: Vec::new(),
+            unbatched: ServerSet::default(),
             refusals: Vec::new(),
             delays: Delays::default(),
             first_move: None,

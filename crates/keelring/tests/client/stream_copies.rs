@@ -339,6 +339,25 @@ fn a_slow_server_gets_few_of_a_repairs_copies() {
 }
 
 #[test]
+fn a_repair_from_a_distant_server_takes_no_round_trip_for_each_chunk() {
+    let mut fixture = Fixture::new(3, small(16_384)).governed();
+    let (relay, client) = fixture.relayed_client(None);
+    let client = Arc::new(client);
+    let taken = leave_free(&client, [u64::MAX, u64::MAX, 0]);
+    let (stream, bytes) = (Stream::new(client.clone(), twice()), noise(400 * PAGE_SIZE));
+    bytes.chunks(PAGE_SIZE).for_each(|it| stream.append(it).and_then(|()| stream.trim()).unwrap());
+    drop(taken);
+    client.flush(TIMEOUT).unwrap();
+    let written = client.stats().writes.completed + 400;
+    relay.delay(Duration::from_millis(100));
+    fixture.stop(1);
+    eventually(|| (client.stats().writes.completed >= written).then_some(()));
+    await_held(&client, 1..2, 0);
+    fixture.stop(0);
+    assert!(contents(&stream).unwrap() == bytes);
+}
+
+#[test]
 fn a_draining_server_keeps_its_copy_while_the_other_is_repaired() {
     let (mut fixture, client) = pool(&[""; 3]);
     // Otherwise server 2 may get a copy of every chunk, and nothing is left to repair there.

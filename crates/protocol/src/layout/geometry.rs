@@ -30,6 +30,9 @@ pub struct Geometry {
     /// Whether the last seat is kept for the wardens, so that they can always move parcels and restore copies.
     #[serde(default)]
     pub has_wardens_seat: bool,
+    /// Whether a server holds one group for every four slots of its grown table. An upgraded one counts the ungrown table.
+    #[serde(default)]
+    pub has_grown_groups: bool,
     /// The size in bytes of a segment, which is the unit in which ledger space is claimed.
     pub segment_len: u32,
     /// Slots in the parcel table. A parcel takes one for each 512 KiB or part of that, on each server.
@@ -59,6 +62,7 @@ impl Geometry {
             lanes: 8,
             seats: 4096,
             has_wardens_seat: false,
+            has_grown_groups: false,
             segment_len: 8192,
             // A slot for each MiB, and many for small parcels. Annexes supply the rest.
             parcel_slots: pages / 256 + (pages / 16).clamp(16, 1 << 15),

@@ -97,7 +97,7 @@ impl PoolSpec {
     /// How each server is laid out.
     pub fn geometry(&self) -> Geometry {
         let base = if self.plain { Geometry::plain } else { Geometry::new };
-        let geometry = base(self.pages_per_server);
+        let geometry = Geometry { has_grown_groups: true, ..base(self.pages_per_server) };
         let geometry = self.batch.into_iter().fold(geometry, Geometry::with_batch);
         let geometry = self.lanes.into_iter().fold(geometry, Geometry::with_lanes);
         self.seats.into_iter().fold(geometry, Geometry::with_seats).with_wardens_seat()

@@ -64,6 +64,7 @@ impl Scenario {
                 parcel_slots: 0,
                 annexes: 0,
                 has_wardens_seat: false,
+                has_grown_groups: false,
                 lease,
                 quarantine,
             },

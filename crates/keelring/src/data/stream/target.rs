@@ -139,6 +139,16 @@ impl Target {
             }
             _ => return Err(Invalid::OneRack.into()),
         }
+        Ok(self.write(store, bytes, fresh))
+    }
+
+    /// Starts to write a chunk's bytes to new copies.
+    pub fn write(
+        &self,
+        store: &BlockingStore<'_>,
+        bytes: &Arc<Vec<u8>>,
+        fresh: Replicas,
+    ) -> Writes {
         let lay_out = |(replica, bytes): &mut (Arc<Replica>, Arc<Vec<u8>>)| {
             let bytes = std::ptr::from_ref(bytes.as_slice()).cast_mut();
             // A chunk that has nowhere else to go keeps what it has written so far.
@@ -148,7 +158,7 @@ impl Target {
         };
         // SAFETY: the plan's memory is borrowed from what the transfer owns, and is only read.
         let write = |it| unsafe { Transfer::start_on(&self.shared, (it, bytes.clone()), lay_out) };
-        Ok(fresh.into_iter().map(write).collect())
+        fresh.into_iter().map(write).collect()
     }
 
     /// Waits for the writes, and repeats those that fail on other pages, until the chunk has all its copies.

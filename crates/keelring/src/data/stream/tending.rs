@@ -1,5 +1,7 @@
 //! How the keeper moves a stream's chunks off servers that drain, or that have failed.
 
+mod batches;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,7 +88,7 @@ impl Body {
 
     /// Says whether the chunk is now where it should be.
     /// The old copies stay until the new ones are written, so a failure at any step loses nothing.
-    fn mend(&self, chunk: &Arc<Chunk>, pass: &mut Pass) -> bool {
+    fn mend(self: &Arc<Self>, chunk: &Arc<Chunk>, pass: &mut Pass) -> bool {
         let (target, shared) = (&self.target, &self.target.shared);
         let Place::Pool(mut replicas) = chunk.place() else { return true };
         replicas.retain(|replica| replica.is_held(shared));
@@ -101,8 +103,9 @@ impl Body {
             None => target.has_racks_for(&kept) && !self.store().may_grab_apart(apart_from),
         };
         if !is_refused {
+            let began = clock::now();
             let Some(bytes) = self.read(chunk, &replicas, pass) else { return false };
-            let is_repair = pass.goal == Goal::Repair;
+            let (is_repair, reading) = (pass.goal == Goal::Repair, clock::now() - began);
             let finish =
                 |store: &mut BlockingStore<'_>| target.finish(store, &bytes, (kept, Writes::new()));
             let write = |delays: &mut _| match is_repair {
@@ -116,6 +119,9 @@ impl Body {
             if let Ok(place) = place {
                 chunk.move_to(place);
                 pass.note_move();
+                if is_repair && !apart_from.is_empty() {
+                    self.repair_more(chunk, (reading, clock::now() - began), pass);
+                }
                 return true;
             }
         }

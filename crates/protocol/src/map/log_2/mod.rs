@@ -33,9 +33,10 @@ pub(super) fn fold(saved: Option<&[u8]>, commands: &[Vec<u8>]) -> Option<Vec<u8>
 fn convert(state: &State) -> Vec<u8> {
     let State { map, groups, geometries, runs, era, done } = state;
     let lifetimes = BTreeMap::<usize, keelring_verbs::Lifetime>::new();
-    let has_wardens_seat = false;
-    let geometries =
-        geometries.iter().map(|(at, it)| (at, (it.counts, has_wardens_seat, it.areas, it.periods)));
+    let (has_wardens_seat, has_grown_groups) = (false, false);
+    let geometries = geometries.iter().map(|(at, it)| {
+        (at, (it.counts, has_wardens_seat, has_grown_groups, it.areas, it.periods))
+    });
     let geometries = BTreeMap::from_iter(geometries);
     let (base, superseded) = (None::<super::Revision>, Vec::<super::RegionRun>::new());
     let map = (map, base, superseded, super::toll::Toll::default());

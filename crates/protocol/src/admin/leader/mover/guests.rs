@@ -48,8 +48,10 @@ struct Filled {
 type Shares = BTreeMap<(GroupId, Copies), (GroupId, u16)>;
 
 /// A server that may get guests in this round.
-struct Host {
+struct Host<'a> {
     server: usize,
+    /// The servers from which it takes nothing.
+    shunned: &'a [usize],
     /// The groups of which it takes no more.
     refused: BTreeSet<GroupId>,
     /// The jobs that it has in hand.
@@ -83,16 +85,23 @@ impl Mover<'_> {
         let all = Copying { jobs: jobs.into(), guests, reserve, began, next_at, has_offered };
         let mut hosts = self.sight.hosts();
         hosts.retain(|at| room(&self.sight.conns[at]) > reserve);
+        let sources =
+            self.sight.conns.keys().copied().filter(|_| !planted!("slow-source-holds-a-round-up"));
+        let slow_sources = Vec::from_iter(sources.filter(|&at| self.sight.is_slow(at)));
         let mut untried = hosts.clone();
         loop {
             let chosen = all.jobs.borrow_mut().keep_together(&self.sight, &self.indexes, &untried);
-            let (slow, prompt) = hosts.iter().partition(|&&at| self.sight.is_slow(at));
-            self.copy_among(prompt, &all).await;
-            // No guest counts until the round ends. So the slow hosts get only the urgent work that no other takes.
-            let has_repairs = all.jobs.borrow().has_repairs();
-            if all.guests.borrow().iter().all(|it| has_repairs && it.kind.replaces_source) {
-                all.began.set(None);
-                self.copy_among(slow, &all).await;
+            let (slow, prompt): (Vec<_>, _) = hosts.iter().partition(|&&at| self.sight.is_slow(at));
+            // No guest counts until the round ends. So slow servers take part only if the others have no work that is as urgent.
+            for (hosts, shunned) in [(&prompt, &slow_sources[..]), (&prompt, &[]), (&slow, &[])]
+                .into_iter()
+                .skip(slow_sources.is_empty().into())
+            {
+                let has_repairs = all.jobs.borrow().has_repairs();
+                if all.guests.borrow().iter().all(|it| has_repairs && it.kind.replaces_source) {
+                    all.began.set(None);
+                    self.copy_among(hosts, shunned, &all).await;
+                }
             }
             if chosen.is_empty() || !all.guests.borrow().is_empty() {
                 return all.guests.into_inner();
@@ -101,10 +110,15 @@ impl Mover<'_> {
         }
     }
 
-    async fn copy_among(&mut self, servers: Vec<usize>, all: &Copying<'_>) {
-        let host =
-            |server| Host { server, refused: BTreeSet::new(), load: Load::new(), time_left: ROUND };
-        let mut hosts = Vec::from_iter(servers.into_iter().map(host));
+    async fn copy_among(&mut self, servers: &[usize], shunned: &[usize], all: &Copying<'_>) {
+        let host = |server| Host {
+            server,
+            shunned,
+            refused: BTreeSet::new(),
+            load: Load::new(),
+            time_left: ROUND,
+        };
+        let mut hosts = Vec::from_iter(servers.iter().copied().map(host));
         // A host may put jobs back after the others have found none, so those look again.
         loop {
             let porters = stream::iter(std::mem::take(&mut hosts))
@@ -126,17 +140,19 @@ impl Mover<'_> {
     }
 
     /// Gives a host its next load, if there is one, `until` its own time ends or the round's does.
-    fn offer(&self, host: &mut Host, until: Instant, all: &Copying<'_>) {
+    fn offer(&self, host: &mut Host<'_>, until: Instant, all: &Copying<'_>) {
         let now = self.leader.now();
         let has_time = now < until && all.began.get().is_none_or(|began| now < began + ROUND);
-        let take = || all.jobs.borrow_mut().take(&self.sight.map, host.server, &host.refused);
+        let wants =
+            |it: &Kind| !host.refused.contains(&it.group) && !host.shunned.contains(&it.from);
+        let take = || all.jobs.borrow_mut().take(&self.sight.map, host.server, wants);
         host.load = has_time.then(take).unwrap_or_default();
         host.time_left = until.max(now) - now;
         all.has_offered.update(|has| has || !host.load.is_empty());
     }
 
     /// A fault leaves the host with its load, which other hosts can still take.
-    async fn copy_to(&self, host: &mut Host, all: &Copying<'_>) -> Result<(), Fault> {
+    async fn copy_to(&self, host: &mut Host<'_>, all: &Copying<'_>) -> Result<(), Fault> {
         let (leader, server) = (self.leader, host.server);
         let until = leader.now() + host.time_left;
         self.offer(host, until, all);

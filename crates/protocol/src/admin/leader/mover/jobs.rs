@@ -86,9 +86,9 @@ impl Jobs {
         other.0.into_iter().for_each(|(kind, jobs)| self.0.entry(kind).or_default().extend(jobs));
     }
 
-    /// Takes some jobs whose guests may lie on this server, and whose groups it has not `refused`.
-    pub fn take(&mut self, map: &Map, host: usize, refused: &BTreeSet<GroupId>) -> Load {
-        let suits = |kind: &Kind| kind.suits(map, host) && !refused.contains(&kind.group);
+    /// Takes some jobs whose guests may lie on this server, and that it `wants`.
+    pub fn take(&mut self, map: &Map, host: usize, wants: impl Fn(&Kind) -> bool) -> Load {
+        let suits = |kind: &Kind| kind.suits(map, host) && wants(kind);
         let (first, mut load) = (self.0.keys().copied().find(suits), Load::new());
         let source = |kind: Kind| (kind.replaces_source, kind.from);
         let alike = self

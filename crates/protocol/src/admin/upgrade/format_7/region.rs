@@ -29,6 +29,7 @@ pub(crate) fn decode_header(bytes: &[u8]) -> Option<Header> {
             parcel_slots: reader.u32()?,
             annexes: 0,
             has_wardens_seat: false,
+            has_grown_groups: false,
             lease: Duration::from_millis(reader.u32()?.into()),
             quarantine: Duration::from_millis(reader.u32()?.into()),
         },
