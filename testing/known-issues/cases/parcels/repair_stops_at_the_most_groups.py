@@ -3,7 +3,7 @@
 Three servers have as many groups as they can hold, each with one small pair. `status` shows their pages and parcel tables
 mostly free. One server dies, and its copies are never replaced.
 
-Cause: layout/mod.rs gives a server one place for every four slots that its table has before it grows.
+Cause: no place for a share is kept for repairs, and `status` does not show the places.
 Control: 90 groups.
 """
 
