@@ -12,7 +12,9 @@ use keelring::Pool;
 use keelring::admin::{self, Limit};
 use keelring_harness::{Launcher, Process};
 use keelring_node::Node;
-use keelring_protocol::layout::{HEADER_LEN, Header, Layout, Part, Slot, SlotState};
+use keelring_protocol::layout::{
+    HEADER_LEN, Header, HolderWord, Layout, Part, Slot, SlotState, Term,
+};
 
 use super::old_pool::{INDEXES, MINUTE, connect, nodes_on, pages, parcels, regions};
 use crate::fixture::{command, eventually, fails, start, succeeds, tamper};
@@ -149,6 +151,24 @@ fn an_upgrade_that_can_read_no_index_keeps_the_moved_parts() {
     for (_, server, page) in indexes {
         let file = File::options().write(true).open(nodes.region(server)).unwrap();
         file.write_all_at(&[7; 8], (64 << 10) + page.unwrap()).unwrap();
+    }
+    succeeds(&nodes.pool_file(), "upgrade");
+    check_and_empty(&mut nodes);
+}
+
+#[test]
+fn an_upgrade_frees_the_pages_of_a_killed_client_with_a_long_lease() {
+    let layout = {
+        let (_turn, nodes) = nodes();
+        succeeds(&nodes.pool_file(), "upgrade");
+        Layout::new(admin::geometry(&nodes.pool, 0).unwrap(), 0)
+    };
+    let (_turn, mut nodes) = nodes();
+    let file = File::options().write(true).open(nodes.region(0)).unwrap();
+    for address in (0..layout.geometry.seats).map(|seat| layout.holder(seat as u16)) {
+        let old = HolderWord(u64::from_le_bytes(REGIONS[0].as_chunks().0[address as usize / 8]));
+        let new = old.with_term(Term::at_least(60 * MINUTE).unwrap());
+        file.write_all_at(&new.0.to_le_bytes(), (64 << 10) + address).unwrap();
     }
     succeeds(&nodes.pool_file(), "upgrade");
     check_and_empty(&mut nodes);

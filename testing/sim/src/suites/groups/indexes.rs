@@ -69,3 +69,7 @@ play!("moves/lost-index-in-a-full-pool", "3 servers, steady: a join 1h; a pair 0
 // The same where a guest has outlived its index. That must not pass for gone.
 play!("moves/guest-outlives-its-index-in-a-full-pool", "5 servers, steady: a join 1h; a seal 0; drain 2,3,4,0; wait 9s; a seal 1*30; add 2,3,4; wait 20s; a exit;
     b grab 1*33; abandon 2; abandon 3; abandon 4; safe; wait 30s; c start; c may within 2s read 0; b exit; wait 20s; c read 0");
+
+// One pair's last copy is on a slow server. The other pair does not wait for that.
+play!("moves/slow-source", "4 servers, 512 pages, steady: rack 1,2 east; wait 1s; a join 1h; a pair 0*200,1*200; a pair 0,2; a exit; slow 1 450ms 1h; wait 5s;
+    down 0 200s; moved; holds 3 1; whole 60s; wait 200s");

@@ -2,7 +2,7 @@
 //! the parts and the map stay as they are, and the wardens reclaim what the stopped clients held.
 //!
 //! 1. Claim every server. A crash leaves regions that everybody but the next run refuses.
-//! 2. Mark the moved parts. After a crash it is simply done again.
+//! 2. Mark the moved parts, and shorten the clients' leases. After a crash it is simply done again.
 //! 3. Give each server today's header. A crash leaves a mix of both headers, which the next run reads.
 //! 4. Publish each server under its old format id.
 
@@ -11,8 +11,10 @@ mod guests;
 use super::survey::Member;
 use super::{ChangeError, on_each};
 use crate::admin::claim::FormatClaim;
+use crate::connection::steps;
+use crate::layout::Term;
 use crate::map::Map;
-use crate::{Connection, Fault};
+use crate::{Connection, Fault, planted};
 
 /// Converts the servers that are `due`, while those that are `done` may be in use. The `map` is the newest that any server has.
 pub(super) async fn convert(
@@ -22,6 +24,7 @@ pub(super) async fn convert(
 ) -> Result<(), ChangeError> {
     on_each(due, usize::MAX, Member::claim).await?;
     guests::mark(due, done, map).await?;
+    on_each(due, usize::MAX, Member::shorten_leases).await?;
     on_each(due, usize::MAX, Member::write_header).await?;
     on_each(due, usize::MAX, Member::release).await.map(drop)
 }
@@ -42,6 +45,19 @@ impl Member {
             claim.write(*address, bytes).await?;
         }
         claim.suspend().await.map(|word| self.word = word)
+    }
+
+    /// No old client can renew again, so none keeps its pages for the longer lease that it has chosen.
+    async fn shorten_leases(&mut self) -> Result<(), Fault> {
+        let conn = self.reader().await?;
+        let holders =
+            conn.read_holders(steps::ORPHANS, conn.layout.geometry.seats as usize).await?;
+        let changes = (0..).zip(holders).filter_map(|(seat, old)| {
+            let new = old.with_term(Term::default());
+            (new != old && !planted!("upgrade-keeps-long-leases"))
+                .then(|| (conn.layout.holder(seat), new.0.to_le_bytes().to_vec()))
+        });
+        self.write(&Vec::from_iter(changes)).await
     }
 
     async fn write_header(&mut self) -> Result<(), Fault> {
