@@ -10,6 +10,8 @@ Giving the surplus jobs back early was rejected, since the round would still wai
 
 **The cost.** A far rack gets guests only when the near ones can take none.
 
-**What is left.** A slow source, or a slow server that is the only second rack, still sets the pace.
+**A slow source** held up the other sources' repairs in the same way. Its parts now come last, under the same rule, which `moves/slow-source` checks.
+
+**What is left.** The parts that only a slow server has, or can take, still move at 1 MiB a round trip for each host.
 
 **Test.** The simulator's `moves/slow-host` catches the planted bug `slow-host-holds-a-round-up`.

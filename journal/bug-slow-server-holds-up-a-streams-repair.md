@@ -8,6 +8,9 @@
 
 **Cost.** A repair can spread its copies unevenly. A client whose turns all take over 300 ms also tries servers that it must first open.
 
-**Still open.** Chunks are still repaired one at a time. So a repair is slow if the slow server has the only copies, or the only room, or if the client is distant.
+**A distant source or client** still cost two round trips for each chunk. After a chunk whose read took 2 ms or more, the keeper now [goes on in batches](../crates/keelring/src/data/stream/tending/batches.rs) between the same two servers, unless the write was the slow part.
+That takes up to 32 MiB of local memory. `a_repair_from_a_distant_server_takes_no_round_trip_for_each_chunk` catches `chunks-are-repaired-one-by-one`.
+
+**Still open.** Chunks go one at a time if a slow server has the only room, or if each stream has only one.
 
 **Test.** `a_slow_server_gets_few_of_a_repairs_copies`, with the planted bug `repair-returns-to-a-slow-server`.
