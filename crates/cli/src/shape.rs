@@ -66,7 +66,7 @@ impl Shape {
             ByteSize(self.with_pages(1, reference).region_len())
         );
         let mut geometry = self.with_pages(pages, reference);
-        geometry.has_grown_groups = geometry.region_len() <= offered;
+        geometry.has_grown_groups &= geometry.region_len() <= offered;
         let tight =
             Geometry { has_wardens_seat: false, ..geometry }.with_seats(geometry.client_seats());
         if (tight.region_len()..geometry.region_len()).contains(&offered) {
@@ -120,7 +120,7 @@ impl Shape {
             seats: self.seats.unwrap_or(shared.client_seats()),
             parcel_slots: self.parcel_slots.unwrap_or(base.parcel_slots),
             annexes: if self.parcel_slots.is_some() { 0 } else { base.annexes },
-            has_grown_groups: true,
+            has_grown_groups: self.parcel_slots.is_none(),
             lease: self.lease_s.map_or(shared.lease, Duration::from_secs),
             quarantine: self.quarantine_s.map_or(shared.quarantine, Duration::from_secs),
             ..base
