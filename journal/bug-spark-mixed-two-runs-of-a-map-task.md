@@ -10,6 +10,6 @@
 
 **Cost.** A hash of each row, and one message to the driver for each map task and each reader. An RDD's object of an unknown class is serialized once more. This was not timed. Some jobs now fail that Spark would have rolled back, and so do some whose rows differ harmlessly, such as sums of floats in another order.
 
-**Not covered.** A value that cannot be serialized, and is combined before it is written, counts only by its key. A cached partition that is evicted after its job has read the whole shuffle may come back from a later run.
+**Later.** The exception for finished jobs [was wrong](bug-spark-broadcast-mixed-two-runs.md), and so was [serializing live objects](bug-spark-digest-ran-the-jobs-serializer.md). [The cache](bug-spark-mixed-cached-rows-with-a-later-run.md) needed a rule too.
 
 **Tests.** `scripts/spark check reruns`. `differential` compares other queries around a lost server with plain Spark.

@@ -10,7 +10,11 @@ private class CheckedWriter[K, V](writer: ShuffleWriter[K, V], digest: RowDigest
     extends ShuffleWriter[K, V] {
   override def write(rows: Iterator[Product2[K, V]]): Unit = {
     val summed = rows.map { row => digest.add(row._1, row._2); row }
-    writer.write(CompletionIterator[Product2[K, V], Iterator[Product2[K, V]]](summed, check()))
+    writer.write(CompletionIterator[Product2[K, V], Iterator[Product2[K, V]]](summed, if (!digest.hasObjects) check()))
+    if (digest.hasObjects) {
+      digest.readBack(getPartitionLengths())
+      check()
+    }
   }
 
   override def getPartitionLengths(): Array[Long] = writer.getPartitionLengths()
@@ -19,7 +23,7 @@ private class CheckedWriter[K, V](writer: ShuffleWriter[K, V], digest: RowDigest
 
   private def check(): Unit = if (!isAdmitted(digest.sum)) {
     throw new SparkException(
-      "This map task ran again, and gave other rows or placed them differently than in its output that is partly read. " +
+      "This map task ran again, and gave other rows or placed them differently than in an output that has been read. " +
         "Rows would be lost or repeated. Discard what the job has written, and build its query anew.")
   }
 }

@@ -153,16 +153,12 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
       case (Driver.InFile, shuffle: Int, task: Long, executor: BlockManagerId) =>
         if (!dropped.get(shuffle).exists(task < _)) localFiles.foreach(_.written(shuffle, executor))
         context.reply(true)
-      case (Driver.Summed, shuffle: Int, map: Int, partitions: Int, sum: Long) =>
+      case (Driver.Summed, shuffle: Int, map: Int, sum: Long) =>
         val record = rerunsOf(shuffle)
         if (record.admitsAsSame(map, sum)) context.reply(true)
-        else tasks.betweenEvents {
-          context.reply(!tasks.isCached(shuffle) && record.admitsAsOther(map, partitions, tracker.getEpoch, tasks.isInJob))
-        }
-      case (Driver.Reads, shuffle: Int, task: Long, stage: Int, maps: Range, partitions: Range) =>
-        context.reply(tasks.origin(task).exists { case (epoch, endsJob) =>
-          rerunsOf(shuffle).grants(task, epoch, Claim(stage, endsJob, maps, partitions))
-        })
+        else tasks.betweenEvents(context.reply(!tasks.isCached(shuffle) && record.admitsAsOther(map, tracker.getEpoch)))
+      case (Driver.Reads, shuffle: Int, task: Long, maps: Range) =>
+        context.reply(tasks.epochOf(task).exists(rerunsOf(shuffle).grants(task, _, maps)))
       case (Driver.Withdraws, shuffle: Int, task: Long) =>
         reruns.get(shuffle).foreach(_.withdraw(task))
         context.reply(true)

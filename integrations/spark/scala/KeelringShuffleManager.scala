@@ -66,9 +66,9 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
       context: TaskContext,
       metrics: ShuffleWriteMetricsReporter): ShuffleWriter[K, V] = {
     if (isPushed(handle)) return super.getWriter(handle, map, context, metrics)
-    val partitions = dependency(handle).partitioner.numPartitions
-    def isAdmitted(sum: Long) = driver.askSync[Boolean]((Driver.Summed, handle.shuffleId, context.partitionId(), partitions, sum))
-    new CheckedWriter(chooseWriter[K, V](handle, map, context, metrics), new RowDigest(dependency(handle)), isAdmitted)
+    def isAdmitted(sum: Long) = driver.askSync[Boolean]((Driver.Summed, handle.shuffleId, context.partitionId(), sum))
+    val digest = new RowDigest(dependency(handle), map, shuffleBlockResolver)
+    new CheckedWriter(chooseWriter[K, V](handle, map, context, metrics), digest, isAdmitted)
   }
 
   private def chooseWriter[K, V](
@@ -136,7 +136,7 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
         getReader[K, C](handle, first, end, firstPartition, endPartition, context, metrics).read()
       }
     }
-    claim(handle.shuffleId, firstMap until endMap, firstPartition until endPartition, context)
+    claim(handle.shuffleId, firstMap until endMap, context)
     // Unless they are staggered, rows come in the order of the map tasks, as they do from the files of a single executor.
     val maps = inPool.map { case (at, blocks) => new MapOutput(at, blocks) }
     java.util.Arrays.sort(maps, (one: MapOutput, other: MapOutput) => Integer.compare(one.index, other.index))
@@ -169,11 +169,11 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
   }
 
   /** Until this task fails, the driver admits no run of these map tasks that has other rows. */
-  private def claim(shuffle: Int, maps: Range, partitions: Range, context: TaskContext): Unit = {
+  private def claim(shuffle: Int, maps: Range, context: TaskContext): Unit = {
     val task = context.taskAttemptId()
     context.addTaskFailureListener((_, _) => driver.ask[Boolean]((Driver.Withdraws, shuffle, task)): Unit)
-    if (!driver.askSync[Boolean]((Driver.Reads, shuffle, task, context.stageId(), maps, partitions))) {
-      throw new MetadataFetchFailedException(shuffle, partitions.start, "an output has been replaced since this task was made")
+    if (!driver.askSync[Boolean]((Driver.Reads, shuffle, task, maps))) {
+      throw new MetadataFetchFailedException(shuffle, context.partitionId(), "an output has been replaced since this task was made")
     }
   }
 

@@ -2,9 +2,6 @@ package org.apache.spark.shuffle.keelring
 
 import scala.collection.mutable
 
-/** What a task reads of a shuffle. `endsJob` says that its stage makes a job's result, and not another shuffle. */
-private case class Claim(stage: Int, endsJob: Boolean, maps: Range, partitions: Range)
-
 /**
  * The driver's record of one shuffle, by which no answer has rows of two unlike runs of a map task.
  *
@@ -14,7 +11,9 @@ private case class Claim(stage: Int, endsJob: Boolean, maps: Range, partitions: 
 private class Reruns {
   /** For each map task, the sum of all its admitted runs, or None if they differ. Spark may have kept any of them. */
   private val sums = mutable.LongMap.empty[Option[Long]]
-  private val claims = mutable.LongMap.empty[List[Claim]]
+
+  /** For each reading task, the map tasks that it reads. A claim outlasts its job, as a broadcast or a subquery does. */
+  private val claims = mutable.LongMap.empty[List[Range]]
 
   /** Spark's epoch when a run with another sum was last admitted. A task of an earlier one may know the old output. */
   private var changedAt = Long.MinValue
@@ -22,11 +21,8 @@ private class Reruns {
   /** Admits a first run, or one like all before it. */
   def admitsAsSame(map: Int, sum: Long): Boolean = synchronized(sums.getOrElseUpdate(map, Some(sum)).contains(sum))
 
-  /** A job that has ended with all of an output needs no more of it. One with a part may have a sequel, as in `toLocalIterator`. */
-  def admitsAsOther(map: Int, partitions: Int, epoch: Long, isInJob: Int => Boolean): Boolean = synchronized {
-    val isFree = claims.values.flatten.filter(_.maps.contains(map)).groupBy(_.stage).forall { case (stage, own) =>
-      own.head.endsJob && !isInJob(stage) && own.iterator.flatMap(_.partitions).toSet.size == partitions
-    }
+  def admitsAsOther(map: Int, epoch: Long): Boolean = synchronized {
+    val isFree = !claims.values.flatten.exists(_.contains(map))
     if (isFree) {
       sums(map) = None
       changedAt = epoch
@@ -34,7 +30,7 @@ private class Reruns {
     isFree
   }
 
-  def grants(task: Long, epoch: Long, claim: Claim): Boolean = synchronized {
+  def grants(task: Long, epoch: Long, claim: Range): Boolean = synchronized {
     if (epoch >= changedAt) claims(task) = claim :: claims.getOrElse(task, Nil)
     epoch >= changedAt
   }

@@ -1,25 +1,25 @@
 package org.apache.spark.shuffle.keelring
 
-import java.nio.ByteBuffer
-
-import scala.collection.mutable
-import scala.util.control.NonFatal
+import java.io.OutputStream
 
 import net.jpountz.xxhash.XXHashFactory
 
 import org.apache.spark.{Partitioner, ShuffleDependency, SparkEnv}
+import org.apache.spark.shuffle.ShuffleBlockResolver
 import org.apache.spark.sql.catalyst.expressions.{UnsafeRow, XXH64}
+import org.apache.spark.storage.ShuffleBlockId
 import org.apache.spark.util.Utils
 
-/** A sum over a map task's rows. Their order does not count, and each one's reduce partition does. */
-private class RowDigest(shuffle: ShuffleDependency[_, _, _]) {
+/**
+ * A sum over a map task's rows. Their order does not count, and each one's reduce partition does.
+ *
+ * Only a serializer can tell what a job's own object holds, and it may use the object up. So if the rows have such
+ * objects, the sum is made of copies, which are read back from the task's file.
+ */
+private class RowDigest(shuffle: ShuffleDependency[_, _, _], map: Long, files: ShuffleBlockResolver) {
   import RowDigest._
 
   private val isSql = RowShuffle.isSql(shuffle)
-  private lazy val serializer = shuffle.serializer.newInstance()
-
-  /** What is combined before it is written need not be serializable, and then does not count. */
-  private val opaque = mutable.Set.empty[Class[_]]
 
   /** Spark's partitioners go by the key alone. Another may draw lots or count its calls, so a copy of it is asked. */
   private val partitioner = Some(shuffle.partitioner).filterNot(_.getClass.getName.startsWith("org.apache.spark."))
@@ -27,9 +27,35 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _]) {
 
   var sum = 0L
 
-  def add(key: Any, value: Any): Unit = {
-    val place = mix(hash(key, 0), if (partitioner.isEmpty) 0 else partitioner.get.getPartition(key))
-    sum += mix(place, if (isSql) hashOfRow(value) else hash(value, 0))
+  /** Whether the sum needs [[readBack]]. */
+  var hasObjects = false
+  private val giveUp = (_: Any) => { hasObjects = true; 0L }
+
+  /** Rows that are combined before they are written may all refer to one large table. */
+  private val lengthMax = if (shuffle.mapSideCombine) CombinedLengthMax else Int.MaxValue
+
+  def add(key: Any, value: Any): Unit = if (!hasObjects) {
+    val place = mix(hash(key, 0, giveUp), if (partitioner.isEmpty) 0 else partitioner.get.getPartition(key))
+    sum += mix(place, if (isSql) hashOfRow(value) else hash(value, 0, giveUp))
+  }
+
+  def readBack(lengths: Array[Long]): Unit = {
+    val (env, reader, writer) = (SparkEnv.get, shuffle.serializer.newInstance(), shuffle.serializer.newInstance())
+    val serialized = (copy: Any) => {
+      val out = new Hashing
+      writer.serializeStream(out).writeObject(copy).close()
+      out.state.getValue
+    }
+    sum = 0
+    for (partition <- lengths.indices if lengths(partition) > 0) {
+      val block = ShuffleBlockId(shuffle.shuffleId, map, partition)
+      val bytes = files.getBlockData(block, None).createInputStream()
+      Utils.tryWithResource(reader.deserializeStream(env.serializerManager.wrapStream(block, bytes))) { rows =>
+        for ((key, value) <- rows.asKeyValueIterator) {
+          sum += mix(mix(hash(key, 0, serialized), partition), hash(value, 0, serialized))
+        }
+      }
+    }
   }
 
   private def hashOfRow(value: Any): Long = {
@@ -38,28 +64,34 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _]) {
   }
 
   /** An object's own `hashCode` may be its address. */
-  private def hash(value: Any, depth: Int): Long = value match {
+  private def hash(value: Any, depth: Int, other: Any => Long): Long = value match {
     case null => Long.MinValue
     case number: Int => number
     case number: Long => number
     case number: Double => java.lang.Double.doubleToLongBits(number)
-    case text: String => hashOfBytes(ByteBuffer.wrap(text.getBytes("UTF-8")))
-    case bytes: Array[Byte] => hashOfBytes(ByteBuffer.wrap(bytes))
+    case _: Boolean | _: Byte | _: Short | _: Char | _: Float | () => value.hashCode
+    case text: String if text.length <= lengthMax => hashOfBytes(text.getBytes("UTF-8"))
+    case bytes: Array[Byte] if bytes.length <= lengthMax => hashOfBytes(bytes)
     case fields: Product if depth < DepthMax =>
-      fields.productIterator.foldLeft(fields.productPrefix.hashCode.toLong)((all, one) => mix(all, hash(one, depth + 1)))
-    case _ if opaque(value.getClass) => 0
-    case _ =>
-      try hashOfBytes(serializer.serialize(value))
-      catch { case NonFatal(_) | _: StackOverflowError => opaque += value.getClass; 0 }
+      fields.productIterator.foldLeft(fields.productPrefix.hashCode.toLong)((all, one) => mix(all, hash(one, depth + 1, other)))
+    case _ => other(value)
   }
 }
 
 private object RowDigest {
   /** A list is a product too, and may be too long for the stack. */
   private val DepthMax = 4
+  private val CombinedLengthMax = 4096
   private val xxHash = XXHashFactory.fastestJavaInstance().hash64()
 
-  private def hashOfBytes(bytes: ByteBuffer): Long = xxHash.hash(bytes, 0)
+  private def hashOfBytes(bytes: Array[Byte]): Long = xxHash.hash(bytes, 0, bytes.length, 0)
+
+  private class Hashing extends OutputStream {
+    val state = XXHashFactory.fastestJavaInstance().newStreamingHash64(0)
+
+    override def write(byte: Int): Unit = write(Array(byte.toByte))
+    override def write(bytes: Array[Byte], offset: Int, length: Int): Unit = state.update(bytes, offset, length)
+  }
 
   /** SplitMix64's step. */
   private def mix(first: Long, second: Long): Long = {

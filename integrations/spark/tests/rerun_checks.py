@@ -1,5 +1,6 @@
 """Map tasks that run again. The answer must be one that Spark could give with no fault, or an error."""
 
+import contextlib
 import random
 import tempfile
 import threading
@@ -50,6 +51,21 @@ def placements(app: Application) -> dict[str, RDD]:
     }
 
 
+def fail_to_read(rows: RDD) -> None:
+    """Makes the shuffle's outputs, of which nothing is then used."""
+    with contextlib.suppress(Exception):
+        rows.foreach(lambda _: 1 / 0)
+
+
+def expect_refusal(name: str, rows: RDD) -> None:
+    try:
+        found = rows.collect()
+    except Exception as error:
+        assert REFUSAL in str(error), (name, error)
+    else:
+        raise AssertionError(f"{name}: {len(set(found))} ids in {len(found)} rows")
+
+
 def reruns() -> None:
     def read(rows: RDD, *partitions: int) -> list[int]:
         return app.sc.runJob(rows, list, partitions)
@@ -58,9 +74,14 @@ def reruns() -> None:
     with Pool(64, servers=1) as pool, sql_on(pool, "local[1]", settings) as app:
         pool.start()
         wait_until_used(app)
-        partly, wholly = placements(app), placements(app)
+        partly, unread, wholly = placements(app), placements(app), placements(app)["random keys"]
         firsts = {name: read(rows, 0) for name, rows in partly.items()}
-        assert all(sorted(rows.collect()) == ALL for rows in wholly.values())
+        assert sorted(wholly.collect()) == ALL
+        for rows in unread.values():
+            fail_to_read(rows)
+        fixed, lots = (app.sc._jvm.Objects.shuffle(app.sc._jsc, it) for it in (False, True))
+        first = len(app.sc._jvm.Objects.read(fixed, 0))
+        app.sc._jvm.Objects.read(lots, 0)
         wipe(app, pool)
         for name, rows in partly.items():
             try:
@@ -72,11 +93,19 @@ def reruns() -> None:
                 assert "random" not in name, f"{name} was placed as before"
         say("a partly read output may come again in another order, and not placed anew")
 
-        for name, rows in wholly.items():
+        assert first + len(app.sc._jvm.Objects.read(fixed, 1)) == 100
+        expect_refusal("objects", lots)
+        say("the same holds for a job's own objects")
+
+        # A broadcast or a subquery is such a job, and its result lives on in its query.
+        expect_refusal("wholly read", wholly)
+        say("an output that a finished job has read is not placed anew either")
+
+        for name, rows in unread.items():
             app.task_ends()
             assert sorted(rows.collect()) == ALL, name
             assert set(finished_maps(app.task_ends())) == {0, 1}, name
-        say("a job that has read nothing yet starts afresh")
+        say("an output that nobody has used is made afresh")
 
         noise = "transform(sequence(1, if(id < 10000, 1, 1000)), n -> xxhash64(id, n)) as noise"
         rows = app.spark.range(0, 20_000, 1, 2).selectExpr("id", noise).orderBy("id").offset(100)
@@ -88,14 +117,6 @@ def reruns() -> None:
 
         assert app.sc._jvm.Deep.sumOfLengths(app.sc._jsc, 50_000) == 100_000
         say("values that are combined first may be too deep to serialize")
-
-
-def evict_first(app: Application, rows: RDD) -> None:
-    """Py4J cannot call `SparkEnv`, whose methods name classes that PySpark lacks."""
-    spark = app.sc._jvm.org.apache.spark
-    field = spark.SparkEnv._java_lang_class.getDeclaredField("blockManager")
-    field.setAccessible(True)
-    field.get(app.sc._jsc.sc().env()).removeBlock(spark.storage.RDDBlockId(rows.id(), 0), True)
 
 
 def caches() -> None:
@@ -116,21 +137,13 @@ def caches() -> None:
         patience.cancel()
         say("in local mode, a job on partly cached rows ends")
 
-        retried, evicted, unread = (placements(app)["random pairs"] for _ in range(3))
-        unread.count()
+        retried, unread = (placements(app)["random pairs"] for _ in range(2))
+        fail_to_read(unread)
         fixed = placements(app)["fixed pairs"]
         for rows in retried, fixed:
             app.sc.runJob(rows.cache(), fails_once, [0])
-        evicted.cache().count()
-        evict_first(app, evicted)
         wipe(app, pool)
-        for name, rows in {"retried": retried, "evicted": evicted}.items():
-            try:
-                found = rows.collect()
-            except Exception as error:
-                assert REFUSAL in str(error), (name, error)
-            else:
-                raise AssertionError(f"{name}: {len(set(found))} ids in {len(found)} rows")
+        expect_refusal("retried", retried)
         say("cached partitions are never mixed with those of an unlike run")
         assert sorted(fixed.collect()) == sorted(unread.cache().collect()) == ALL
         say("a like run fills a cache up, and so does any run if the cache is empty")

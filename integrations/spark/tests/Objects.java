@@ -1,0 +1,40 @@
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.apache.spark.HashPartitioner;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import scala.Tuple2;
+
+/** A job's own class. As with one that drains a buffer, each object can be serialized only once. */
+public class Objects implements Serializable {
+  private double value;
+  private transient boolean isUsedUp;
+
+  private void writeObject(ObjectOutputStream out) throws IOException {
+    if (isUsedUp) throw new IOException("an object was serialized twice");
+    isUsedUp = true;
+    out.defaultWriteObject();
+  }
+
+  /** Each run gives a hundred keys in another order, and perhaps with other values. */
+  public static JavaRDD<Integer> shuffle(JavaSparkContext spark, boolean drawsLots) {
+    return spark.parallelize(List.of(0), 1).flatMapToPair(unused -> {
+      List<Tuple2<Integer, Objects>> rows = new ArrayList<>();
+      for (int key = 0; key < 100; key++) {
+        Objects object = new Objects();
+        object.value = drawsLots ? Math.random() : key;
+        rows.add(new Tuple2<>(key, object));
+      }
+      Collections.shuffle(rows);
+      return rows.iterator();
+    }).partitionBy(new HashPartitioner(2)).keys();
+  }
+
+  public static List<Integer> read(JavaRDD<Integer> keys, int partition) {
+    return keys.collectPartitions(new int[] {partition})[0];
+  }
+}

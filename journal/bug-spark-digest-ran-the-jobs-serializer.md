@@ -1,0 +1,17 @@
+# Spark's digest ran the job's serializer once too often
+
+**Found by** an independent test of the connectors. [The digests of map tasks](bug-spark-mixed-two-runs-of-a-map-task.md) had caused three failures, with no fault:
+
+- A `writeObject` that drains a buffer shipped 0 of 100,000 bytes, and the job succeeded.
+- Four values of 140 MB ran the JVM out of memory.
+- An `aggregateByKey` whose values refer to one table of 8 MB did 2% of its rows in 45 s.
+
+**Cause.** The digest serialized each live object before Spark did, and before any combine. [An earlier fix](bug-spark-digest-overflowed-the-stack.md) had only caught one more exception there.
+
+**Fix.** No live object is serialized. If the rows have an object of an unknown class, the task reads its finished file back, and sums those copies through a streaming hash.
+
+**Rejected.** A checksum of the file is far cheaper, but depends on the rows' order. It would have refused every repeated task that reads an earlier shuffle.
+
+**Cost.** Such a task also deserializes its output once. That was not timed. SQL, PySpark and rows of plain values are as before.
+
+**Test.** `scripts/spark check reruns`, whose objects refuse a second serialization.
