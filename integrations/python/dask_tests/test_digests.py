@@ -1,6 +1,7 @@
 """Altered bytes count as lost and are never decoded, and an input's digest goes by its rows."""
 
 import decimal
+import tracemalloc
 from typing import Any
 
 import dask.array as da
@@ -43,6 +44,22 @@ def test_a_digest_ignores_only_the_order_of_rows(column: Any) -> None:
     assert digest([0, 1, 2, 3], [0, 1, 2, 3]) == digest([3, 1, 0, 2], [3, 1, 0, 2])
     picks = [0, 1], [1, 0], [0, 2], [3, 1], [3, 3], [1, 1]
     assert len({digest([0, 1], each) for each in picks}) == len(picks)
+
+
+@pytest.mark.parametrize("kind", ["labels", "lists", "records"])
+def test_a_digest_takes_little_memory(kind: str) -> None:
+    numbers = pa.array(np.arange(1 << 20, dtype=np.float32))
+    column = {
+        "labels": pa.DictionaryArray.from_arrays(np.zeros(50_000, np.int8), ["x" * 2000]),
+        "lists": pa.FixedSizeListArray.from_arrays(numbers, 256),
+        "records": pa.StructArray.from_arrays([pa.array(["x" * 2000] * 20_000)], ["text"]),
+    }[kind]
+    tracemalloc.start()
+    try:
+        digests.of_rows(pa.table({kind: column}))
+        assert tracemalloc.get_traced_memory()[1] < 20 << 20
+    finally:
+        tracemalloc.stop()
 
 
 def test_a_digest_goes_by_the_values_of_categories() -> None:

@@ -83,7 +83,13 @@ pub fn apart<T: Send + 'static>(
     if !is_main_thread() {
         return detach(py, call);
     }
-    let thread = std::thread::Builder::new().name("keelring-call".into()).spawn(call)?;
+    let (sender, receiver) = std::sync::mpsc::channel::<Box<dyn FnOnce() -> Result<T> + Send>>();
+    let builder = std::thread::Builder::new().name("keelring-call".into());
+    // A process that is out of threads must still be able to close.
+    let Ok(thread) = builder.spawn(move || receiver.recv().expect("the call follows")()) else {
+        return Ok(py.detach(call)?);
+    };
+    sender.send(Box::new(call)).expect("the thread waits");
     detach(py, || {
         poll(|| thread.is_finished().then_some(()))?;
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))

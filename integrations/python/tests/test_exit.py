@@ -49,3 +49,25 @@ def test_a_daemon_thread_in_a_call_does_not_abort_the_exit(call: str) -> None:
     with keelring.LocalPool(2**25) as pool:
         command = [sys.executable, "-c", PROGRAM, str(pool.pool_file), call]
         assert subprocess.run(command, timeout=90).returncode == 0
+
+
+# With so little address space, no thread gets its stack. The first ones use up the cached stacks.
+OUT_OF_THREADS = """
+import keelring, resource, sys, threading
+client = keelring.Client(sys.argv[1])
+pages, done = client.grab(100), threading.Event()
+size = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+resource.setrlimit(resource.RLIMIT_AS, (size + (1 << 20), -1))
+threading.stack_size(2 << 20)
+try:
+    while True:
+        threading.Thread(target=done.wait, daemon=True).start()
+except RuntimeError:
+    client.close()
+"""
+
+
+def test_a_client_closes_in_a_process_that_is_out_of_threads() -> None:
+    with keelring.LocalPool(2**25) as pool:
+        command = [sys.executable, "-c", OUT_OF_THREADS, str(pool.pool_file)]
+        assert subprocess.run(command, timeout=90).returncode == 0

@@ -7,11 +7,15 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from pandas.util import hash_array
+from pyarrow.types import is_map
 
 import keelring
 
 DIGEST_BYTES = 16
+# A column is hashed in slices, since its values take far more room as Python's objects.
+_SLICE_BYTES = 1 << 20
 # The long double of x86 has so many bytes of value. The rest is padding.
 _X87_BYTES = 10
 _HAS_X87 = np.finfo(np.longdouble).nmant == 63
@@ -61,12 +65,18 @@ def of_rows(table: pa.Table) -> bytes:
 
 def _of_values(column: pa.ChunkedArray) -> np.ndarray:
     kind = column.type
+    if not len(column):
+        return np.zeros(0, np.uint64)
     if pa.types.is_dictionary(kind):
-        return _of_values(pa.chunked_array(each.dictionary_decode() for each in column.chunks))
+        return _joined(map(_of_labels, column.chunks))
     if isinstance(kind, pa.BaseExtensionType):
         return _of_values(pa.chunked_array(each.storage for each in column.chunks))
+    if (halves := _halves(column)) is not None:
+        return _joined(map(_of_values, halves))
     present = column.drop_null()
-    if kind in (pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), pa.bool_()):
+    if isinstance(kind, pa.ListType | pa.LargeListType | pa.FixedSizeListType) and not is_map(kind):
+        values = _of_lists(present)
+    elif kind in (pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), pa.bool_()):
         values = present.to_numpy()
     elif pa.types.is_primitive(kind) and len(present) and kind.bit_width <= 64:
         bits = f"uint{kind.bit_width}"
@@ -76,4 +86,38 @@ def _of_values(column: pa.ChunkedArray) -> np.ndarray:
     hashes: np.ndarray = np.zeros(len(column), np.uint64)
     # The hash of zero is zero, which here stands for a missing value.
     hashes[column.is_valid().to_numpy()] = ~hash_array(values, categorize=False)
+    return hashes
+
+
+def _joined(pieces: Iterator[np.ndarray]) -> np.ndarray:
+    whole: np.ndarray = np.concatenate([*pieces])
+    return whole
+
+
+def _halves(column: pa.ChunkedArray) -> list[pa.ChunkedArray] | None:
+    """Splits a large column, unless its bytes are labels that both halves would have."""
+    if len(column) < 2 or (size := column.nbytes) <= _SLICE_BYTES:
+        return None
+    halves = [column[: len(column) // 2], column[len(column) // 2 :]]
+    return halves if size - min(half.nbytes for half in halves) > _SLICE_BYTES // 4 else None
+
+
+def _of_labels(chunk: pa.DictionaryArray) -> np.ndarray:
+    """Each label is hashed once, however many rows have it."""
+    used = chunk.indices.dictionary_encode(null_encoding="encode")
+    labels = _of_values(pa.chunked_array([chunk.dictionary.take(used.dictionary)]))
+    hashes: np.ndarray = labels[used.indices.to_numpy()]
+    return hashes
+
+
+def _of_lists(lists: pa.ChunkedArray) -> np.ndarray:
+    """For each list, a sum over its items and their places."""
+    lengths = pc.list_value_length(lists).to_numpy().astype(np.int64)
+    ends = np.cumsum(lengths)
+    items = _of_values(pc.list_flatten(lists))
+    places = np.arange(len(items)) - np.repeat(ends, lengths)
+    sums: np.ndarray = np.append(
+        np.uint64(0), np.cumsum(hash_array(items + places.astype(np.uint64)))
+    )
+    hashes: np.ndarray = sums[ends] - sums[ends - lengths]
     return hashes
