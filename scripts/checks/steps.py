@@ -67,18 +67,19 @@ QUICK = [
     Job("outsider/copies", '"$TARGET/ci/keelring-outsider" changes --copies', 160, TIMED, 2),
     Job("outsider/upgraded", '"$TARGET/ci/keelring-outsider" changes --upgraded', 80, TIMED, 2),
     Job(
-        "confirmed-returns",
+        "trials",
         """
-        prefix=$TARGET/trials
+        prefix=$TARGET/trials/$PART
         mkdir -p "$prefix/lib"
         ln -sfn "$PWD/crates/ffi/include" "$prefix/include"
         ln -sf "$TARGET/ci/deps/libkeelring_ffi.so" "$prefix/lib/libkeelring.so"
         ln -sf libkeelring.so "$prefix/lib/libkeelring.so.0"
-        testing/outsider/trials/run "$TARGET/ci/keelring" "$prefix" returns
+        testing/outsider/trials/run "$TARGET/ci/keelring" "$prefix" "$PART"
         """,
-        110,
+        130,
         TIMED,
         4,
+        parts="echo returns servers",
     ),
 ]
 
