@@ -7,7 +7,7 @@ use keelring::Page;
 use keelring::parts::prefetch;
 
 use crate::handle::{Handle, held_before_others, table_for};
-use crate::status::{Result, Status, call};
+use crate::status::{Result, Status, call, call_briefly};
 use crate::{Client, args};
 
 /// About one grab in so many brings the client's hint up to date.
@@ -20,7 +20,7 @@ const HINT_PERIOD: u32 = 64;
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn keelring_grab(client: *const Client, page: *mut Handle) -> Status {
     // SAFETY: the header's rules for pointers.
-    call(|| unsafe { grab_one(client, None, page) })
+    call_briefly(|| unsafe { grab_one(client, None, page) })
 }
 
 /// Grabs a page, within `deadline_us`.
@@ -31,7 +31,7 @@ pub unsafe extern "C" fn keelring_grab_within(
     page: *mut Handle,
 ) -> Status {
     // SAFETY: the header's rules for pointers.
-    call(|| unsafe { grab_one(client, Some(deadline_us), page) })
+    call_briefly(|| unsafe { grab_one(client, Some(deadline_us), page) })
 }
 
 /// Grabs `count` pages, or none. The array is the call's working space, so a grab that is refused

@@ -3,20 +3,20 @@
 use std::time::Duration;
 
 use crate::handle::{self, Handle};
-use crate::status::{Status, call};
+use crate::status::{Status, call, call_briefly};
 use crate::{Client, args};
 
 /// The deferred return. It costs no round trip, and the page is in the ring within a second.
 #[unsafe(no_mangle)]
 pub extern "C" fn keelring_return(page: Handle) -> Status {
-    call(|| page.give_back())
+    call_briefly(|| page.give_back())
 }
 
 /// The deferred return for a destructor, which fails only with KEELRING_IN_USE. It ignores a page that
 /// has gone, and leaves the notice of a lost lease to another call.
 #[unsafe(no_mangle)]
 pub extern "C" fn keelring_drop(page: Handle) -> Status {
-    call(|| page.drop_quietly())
+    call_briefly(|| page.drop_quietly())
 }
 
 /// The deferred return of `count` pages: all of them, or none if any handle is bad or repeated.

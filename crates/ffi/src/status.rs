@@ -1,6 +1,7 @@
 //! How a call ends: a code, a message, and never a panic.
 
 use std::any::Any;
+use std::ffi::c_int;
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -120,9 +121,24 @@ impl From<Error> for Failure {
     }
 }
 
-/// Runs the body of an exported function.
+/// Runs the body of an exported function. A `pthread_cancel` waits until it has ended, since Rust's frames
+/// cannot be cancelled.
 #[inline(always)]
 pub(crate) fn call(body: impl FnOnce() -> Result) -> Status {
+    const PTHREAD_CANCEL_DISABLE: c_int = 1;
+    unsafe extern "C" {
+        safe fn pthread_setcancelstate(state: c_int, before: &mut c_int) -> c_int;
+    }
+    let mut before = 0;
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &mut before);
+    let status = call_briefly(body);
+    pthread_setcancelstate(before, &mut 0);
+    status
+}
+
+/// The same for one page's grab or return, which has no cancellation point.
+#[inline(always)]
+pub(crate) fn call_briefly(body: impl FnOnce() -> Result) -> Status {
     match catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|panic| Err(bug(panic))) {
         Ok(()) => Status::KEELRING_OK,
         Err(Failure(status)) => status,

@@ -82,7 +82,15 @@ impl Client {
         if options.channels.is_some_and(|count| !(1..=CHANNELS_MAX).contains(&count)) {
             return Err(Invalid::Channels { limit: CHANNELS_MAX }.into());
         }
-        let shared = Shared::register(pool, &options)?;
+        // The tables of all servers pass through the stack, and the caller's may be small.
+        let shared = std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new()
+                .spawn_scoped(scope, || Shared::register(pool, &options));
+            thread
+                .map_err(Error::io("start the background thread"))?
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })?;
         let (number, cache, deadline) = (shared.number(), shared.cache.clone(), options.deadline);
         let mut client = Client {
             number,

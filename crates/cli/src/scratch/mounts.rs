@@ -7,6 +7,7 @@ use std::ffi::{CStr, OsStr};
 use std::fs::{self, File, Metadata};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -209,9 +210,14 @@ fn mounts_on(path: &Path) -> Result<Vec<Mount>> {
 fn call(line: &str, paths: &[impl AsRef<OsStr>]) -> Result<()> {
     let mut words = line.split(' ');
     let program = words.next().unwrap_or_default();
-    let output = Command::new(program).args(words).args(paths).output();
+    // In our own process group, a second Ctrl-C would end the unmount.
+    let output = Command::new(program).args(words).args(paths).process_group(0).output();
     let output = output
         .with_context(|| format!("cannot run {program}; install e2fsprogs and util-linux"))?;
+    // It was struck before it had left our group, and so before it began.
+    if output.status.signal() == Some(libc::SIGINT) {
+        return call(line, paths);
+    }
     let said = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{program} failed: {}", said.trim());
     Ok(())

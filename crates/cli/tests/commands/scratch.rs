@@ -13,7 +13,7 @@ use std::time::Duration;
 use keelring_harness::Process;
 use keelring_lab::Cluster;
 use rustix::fs::{Advice, FallocateFlags, XattrFlags, fadvise, fallocate, getxattr, setxattr};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 use crate::fixture::{
     KEELRING, PAGES, command, eventually, fails, governed, json, spec, start, succeeds,
@@ -501,5 +501,19 @@ fn a_directory_beneath_one_that_is_bound_onto_itself_is_mounted_and_cleared() {
         let scratch = site.start();
         site.store("run", &rows(0, MIB));
         assert_eq!(site.stop(scratch), Some(0));
+    });
+}
+
+#[test]
+fn ctrl_c_may_be_held_down() {
+    with_mounts(|site| {
+        let mut line = command(&site.cluster.pool_file(), &site.line());
+        line.process_group(0);
+        let mut scratch = start(line).0;
+        while scratch.exited().is_none() {
+            _ = kill_process_group(Pid::from_child(scratch.child()), Signal::INT);
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        assert_eq!(site.mounts(), 0);
     });
 }

@@ -9,5 +9,6 @@ mod handles;
 mod parcels;
 mod races;
 mod streams;
+mod threads;
 mod transfers;
 mod zeros;

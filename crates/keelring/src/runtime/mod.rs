@@ -44,11 +44,22 @@ pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<
     let body = move || {
         let _stopped = Stopped(&shared);
         outrank_workers();
+        ignore_float_traps();
         let _headroom = Headroom::reserve();
         OsRuntime::new()?.block_on(run(shared.clone(), options))
     };
     let builder = std::thread::Builder::new().name("keelring-client".into());
     builder.spawn(body).map_err(Error::io("start the background thread"))
+}
+
+/// A thread inherits its starter's traps, and ours counts on a division by zero to give infinity.
+fn ignore_float_traps() {
+    const FE_DFL_ENV: isize = -1;
+    unsafe extern "C" {
+        fn fesetenv(environment: isize) -> std::ffi::c_int;
+    }
+    // SAFETY: this is the environment that Rust assumes.
+    unsafe { fesetenv(FE_DFL_ENV) };
 }
 
 async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
