@@ -32,18 +32,6 @@ def burst_on_another_server_is_missed() -> None:
     is 30 ms away, and has no seat on that server, must get one within a second."""
     require_seed("homes/distant-burst", 2000000000)
 
-@expected_to_fail(r"late_return: 1 of the pages stayed away")
-def page_is_kept_for_a_caller_that_has_gone():
-    """A client that was idle for 3 s is refused, and asks no more. Then the whole pool is returned, and another client
-    must get all of it within a second. This seed runs the script `flood_after_refusals`."""
-    require_seed("turns", 2000000003)
-
-@expected_to_fail(r"starved: a caller that asks every 3s gets no page")
-def seldom_caller_is_forgotten_after_work():
-    """Beside busy clients, a caller gets two pages, and then asks for one every 3 s. It must get one within 5 s.
-    This seed runs the script `seldom_caller_after_work`."""
-    require_seed("turns", 2000000004)
-
 @expected_to_fail(r"waited 9s in vain until every seat is reclaimed")
 def restarts_put_a_reclaim_off():
     """A client dies, and its server's node then lives for 0.8 s at a time. The pages must be back 5 s after
@@ -71,8 +59,8 @@ def dead_givers_block_the_ring():
 @expected_to_fail(r"late_return: a return took")
 def return_waits_for_a_paused_servers_turn():
     """A client has 250 kbit/s to each server, and one server is paused. A return to another must take under a
-    second. This seed runs the script `run_return_beside_a_paused_server`."""
-    require_seed("leases", 2000000005)
+    second."""
+    require_seed("leases/return-beside-a-paused-server", 2000000000)
 
 @expected_to_fail(r"starved: client \d+ got no page in 5s")
 def far_caller_that_gives_first():
@@ -80,28 +68,7 @@ def far_caller_that_gives_first():
     get each page within 5 s. This seed runs the script `far_caller_that_gives_first`."""
     require_seed("turns", 2000000002)
 
-@expected_to_fail(r"large grabs have starved")
-def small_grab_is_not_counted_as_waiting() -> None:
-    """Two clients each want more pages than the pool has. One of them leaves the wait list before it sees that a third
-    has skipped it, so the list is one short. That third client wants one page, and must get it within 2 s."""
-    require_seed("grabs", 600001489)
-
-@expected_to_fail(r"it has taken \d+ seats")
-def client_joins_every_server_after_a_short_cut() -> None:
-    """A hungry client reaches none of 32 servers for 5 s, and then all of them. It must take seats on at most half."""
-    require_seed("homes/early-return", 16)
-
 @expected_to_fail(r"late_return: a page took .*: Distant")
-def distant_server_misses_the_knocks() -> None:
-    """A client that is 40 ms away loses most of 20 servers. It must use one within a second of its return."""
+def distant_client_comes_back_late() -> None:
+    """A client that is 45 ms away loses some of 20 servers. It must use one within a second of its return."""
     require_seed("homes/comeback", 2000000000)
-
-@expected_to_fail(r"late_return: a page took .*: SlowHome")
-def slow_home_pauses_the_knocks() -> None:
-    """The same for a near client, just after a home has come back with a round trip of 0.8 s."""
-    require_seed("homes/comeback", 2000000001)
-
-@expected_to_fail(r"late_return: a page took .*: Brief")
-def last_server_is_tried_late() -> None:
-    """The same for a near client, if that server is back after under 0.7 s."""
-    require_seed("homes/comeback", 2000000002)

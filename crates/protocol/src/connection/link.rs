@@ -127,6 +127,8 @@ pub(crate) struct SharedLink {
     uncrossed: Cell<usize>,
     /// When any session's bytes were last known to have crossed.
     crossed_at: Cell<Instant>,
+    /// When a list last passed other sessions' bytes, more quickly than a link that crawls could have carried it.
+    passed_at: Cell<Instant>,
     /// The window of the transfers to all servers.
     pub transfers: Arc<ByteWindow>,
 }
@@ -138,6 +140,7 @@ impl Default for SharedLink {
             quickest: Cell::new(Duration::MAX),
             uncrossed: Cell::new(0),
             crossed_at: Cell::default(),
+            passed_at: Cell::default(),
             transfers: Arc::default(),
         }
     }
@@ -233,7 +236,8 @@ impl Connection {
     /// Waits for this session's turn, if it must take one.
     ///
     /// The wait ends without a turn when all that is on the link has had time to cross, and nothing has
-    /// been answered. The turn is then with a server that has fallen silent, and the link is idle.
+    /// been answered, or when another list has passed it at once. The turn is then with a server that has
+    /// fallen silent, and the link is idle.
     pub(crate) async fn turn_on_link(&self) -> Option<Turn> {
         let (link, mut turn) = (&self.link, pin!(self.link.turns()?.take()));
         let (shared, began) = (link.shared.get()?, self.now());
@@ -244,9 +248,15 @@ impl Connection {
             if self.now() >= idle_at && !planted!("silent-server-keeps-the-turn") {
                 return None;
             }
-            let look = self.runtime.sleep_until(idle_at.max(self.now() + TURN_SLACK));
-            if let Either::Left((turn, _)) = select(&mut turn, look).await {
-                return Some(turn);
+            let look_at = idle_at.max(self.now() + TURN_SLACK);
+            while self.now() < look_at {
+                if shared.passed_at.get() > began && !planted!("idle-link-passes-for-a-full-one") {
+                    return None;
+                }
+                let nap = self.runtime.sleep_until(look_at.min(self.now() + TURN_SLACK));
+                if let Either::Left((turn, _)) = select(&mut turn, nap).await {
+                    return Some(turn);
+                }
             }
         }
     }
@@ -306,6 +316,9 @@ impl Drop for Crossing<'_> {
             }
             link.cross(self.end);
             link.shared.get().inspect(|it| it.crossed_at.set(self.conn.now()));
+            if self.is_behind_others && link.is_shared_now() && 4 * took < at_a_crawl {
+                link.shared.get().inspect(|it| it.passed_at.set(self.conn.now()));
+            }
             link.allowance.update(|old| Allowance { tried: old.tried.max(self.bytes), ..old });
         }
         if self.bytes < EMPTY && self.is_answered {

@@ -45,6 +45,7 @@ impl Seat {
         conn: &Connection,
         mut wanted: WantedSlots<'_>,
     ) -> Result<Visit, Fault> {
+        let has_waited = conn.link.turns().is_some() && !planted!("visit-waits-for-two-turns");
         let (turn, mut has_moved) = (self.turn_on_link(conn).await?, false);
         self.pace.begin_visit(conn.now(), self.leaving.len());
         // Short batches in deep lanes would fill the ring.
@@ -66,7 +67,8 @@ impl Seat {
             && !planted!("waiting-grab-waits-for-a-commit");
         has_moved |= self.round(conn, wanted, true).await?;
         // A new client learns only from its first claims that its link crawls.
-        let turn = if turn.is_some() { turn } else { self.turn_on_link(conn).await? };
+        let turn =
+            if turn.is_some() || has_waited { turn } else { self.turn_on_link(conn).await? };
         Ok(Visit { has_moved, _turn: turn })
     }
 
@@ -90,6 +92,13 @@ impl Seat {
     /// Whether no slot is claimed.
     pub(super) fn is_settled(&self) -> bool {
         !self.has_open_takes() && self.transaction.room.is_empty() && self.is_finished()
+    }
+
+    /// Whether slots are claimed ahead in a ring that one visit of another client could empty up to them.
+    pub fn may_block_the_ring(&self, conn: &Connection) -> bool {
+        !self.transaction.room.is_empty()
+            && conn.depth() <= MOVES_MAX as u64
+            && !planted!("idle-giver-blocks-a-small-ring")
     }
 
     /// When the open claims need a visit of their own. The next renewal is their commit at the latest.

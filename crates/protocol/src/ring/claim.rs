@@ -103,6 +103,10 @@ impl Attempt {
         owner_tag: OwnerTag,
         at_hand: &mut Tickets,
     ) -> Option<Attempt> {
+        // A giver has had a distant taker's whole round trip to claim the slot, and each further try costs another.
+        let is_hole = found.state == SlotState::Empty
+            && distance(conn).is_some()
+            && !crate::planted!("distant-taker-waits-at-a-hole");
         match found.state {
             SlotState::Full if self.is_take() => {
                 conn.took(Branch::TakerMetOtherLap);
@@ -117,7 +121,7 @@ impl Attempt {
             SlotState::Filling(_) if crate::planted!("wait-on-hole") && self.is_take() => {
                 Some(self)
             }
-            _ if self.extra_tries > 0 && self.is_ahead_of_giver(found) => {
+            _ if self.extra_tries > 0 && self.is_ahead_of_giver(found) && !is_hole => {
                 Some(Attempt { extra_tries: self.extra_tries - 1, ..self })
             }
             _ => {

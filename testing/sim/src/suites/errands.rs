@@ -8,10 +8,10 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use keelring_protocol::base::timing::RENEWAL;
+use keelring_protocol::base::timing::{RENEWAL, TICK};
 use keelring_protocol::client::cache::{Errand, Flush, Platform};
 use keelring_protocol::layout::{FORMAT_WORD, FormatWord, Geometry, Slot, SlotState};
-use keelring_protocol::{Instant, Policy};
+use keelring_protocol::{Instant, Policy, Runtime};
 
 use super::{operations, storms};
 use crate::Outcome;
@@ -73,6 +73,11 @@ async fn cold_client(world: &Rc<World>) -> Rc<Client> {
     for _ in 0..3 {
         grab_from_the_driver(&client).await;
         world.sleep(ms(160) + world.rng.up_to(ms(100))).await;
+    }
+    // The driver takes its offer back for a moment at each tick.
+    let process = &client.process;
+    if !(ms(1)..TICK - ms(1)).contains(&(process.next_tick(process.now(), TICK) - process.now())) {
+        world.sleep(ms(2)).await;
     }
     client
 }

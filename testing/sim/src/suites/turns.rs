@@ -42,7 +42,7 @@ const LATECOMERS: std::ops::Range<u64> = PASSERS_BY.end..PASSERS_BY.end + 4;
 pub(super) const SHORTAGES: std::ops::Range<u64> =
     LATECOMERS.end..LATECOMERS.end + shortages::COUNT;
 
-/// This seed and the next four are expected to fail.
+/// This seed and the next two are expected to fail.
 const KNOWN_ISSUE: u64 = 2_000_000_000;
 
 /// A new client takes no batch for overdue within this time. So a script with this limit tries the
@@ -59,6 +59,14 @@ numbered_scenes! {
     "turns/shortages" => SHORTAGES,
 }
 
+scene!("turns/skipped-as-it-leaves", 0..12, |seed, traced| {
+    ordeal(
+        Scenario { clients: 0, ..Scenario::calm(seed, 64, 8, 1, 16) },
+        traced,
+        skipped_as_it_leaves,
+    )
+});
+
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let rng = Rng::new(seed);
     let pool = |pages, batch| Scenario {
@@ -70,8 +78,6 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         _ if seed == KNOWN_ISSUE => shortages::crowd_at_a_tiny_ring(seed, traced),
         _ if seed == KNOWN_ISSUE + 1 => shortages::farther_caller_beside_one_rival(traced),
         _ if seed == KNOWN_ISSUE + 2 => shortages::far_caller_that_gives_first(traced),
-        _ if seed == KNOWN_ISSUE + 3 => shortages::flood_after_refusals(ms(3_000), seed, traced),
-        _ if seed == KNOWN_ISSUE + 4 => shortages::seldom_caller_after_work(seed, traced),
         _ if SHORTAGES.contains(&seed) => shortages::run(seed - SHORTAGES.start, seed, traced),
         _ if LATECOMERS.contains(&seed) => ordeal(pool(64, 8), traced, behind_running_waiters),
         _ if PASSERS_BY.contains(&seed) => ordeal(pool(64, 8), traced, behind_stopped_waiters),
@@ -122,6 +128,26 @@ async fn newcomer(world: &Rc<World>, change: fn([u64; 2]) -> [u64; 2]) {
         }
     };
     join(ask(&newcomer, ms(2_000)), recycle).await;
+}
+
+/// A waiter gives up, and a later one skips it while its departure is on its way. The list must still count that one.
+async fn skipped_as_it_leaves(world: &Rc<World>) {
+    grab_all(&Client::start(world, Policy::PLAIN)).await;
+    let (client, node) = (Client::start(world, Policy::PLAIN), &world.node);
+    let [joined, left] = [0, 8].map(|offset| node.layout.wait_list() + offset);
+    for _ in 0..100 {
+        client.grab_at_once(1);
+        world.sleep(ms(10)).await;
+    }
+    // The client leaves about 230 ms after its last refusal. Some seeds skip it between its last look and then.
+    world.sleep(ms(180 + 10 * (world.scenario.seed % 12))).await;
+    let number = node.word(joined);
+    node.set_word(joined, number + 1);
+    node.set_word(left, number << 32 | number);
+    world.sleep(ms(1_500)).await;
+    if node.word(left) as u32 != number as u32 {
+        world.fail("starved", "the list has forgotten a waiter".into());
+    }
 }
 
 /// Near clients grab every page as it is returned. A distant client must get its turn among them,

@@ -42,6 +42,11 @@ const SLOW_FOR: f64 = 0.15;
 /// It then waits this long before it opens other servers, which leaves time to keep promise 4.
 const CALM_FOR: Duration = Duration::from_millis(600);
 
+/// When no server has answered for this long, so many others get a knock. That is as late as promise 5 allows, and
+/// takes about as many SYNs as the homes and their stand-ins get.
+const ALL_SILENT: Duration = Duration::from_millis(700);
+const KNOCKS_MAX: usize = 32;
+
 pub(super) struct Choice {
     own_key: u64,
     job_key: Option<u64>,
@@ -55,6 +60,8 @@ pub(super) struct Choice {
     /// It is none for a new client, which does not know yet how long a seat takes.
     was_alarmed: bool,
     calm_until: Instant,
+    /// Since when a client that is not idle has had no server that answers.
+    silent_since: Option<Instant>,
 }
 
 impl Choice {
@@ -73,6 +80,7 @@ impl Choice {
             busy_since: None,
             was_alarmed,
             calm_until,
+            silent_since: None,
         }
     }
 
@@ -91,6 +99,11 @@ impl Choice {
         CALM_FOR * u32::from(now < self.calm_until && !planted!("false-alarms-are-forgotten"))
     }
 
+    /// From when the client knocks at further servers.
+    pub fn knocks_from(&self) -> Option<Instant> {
+        Some(self.silent_since? + ALL_SILENT).filter(|_| !planted!("further-servers-get-no-knock"))
+    }
+
     /// Marks the homes and their lenders.
     pub fn choose(&mut self, hosts: &mut Hosts, appetite: Appetite, is_crowded: bool) {
         hosts.0.values_mut().for_each(|host| measure(host, appetite.now));
@@ -99,7 +112,10 @@ impl Choice {
         let trips = hosts.homes().filter_map(|host| Some(host.seen?.round_trip));
         let slow = trips.min().map_or(Duration::MAX, |fastest| 2 * fastest + SLOW);
         let now = appetite.now;
+        let is_silent = !appetite.is_idle && hosts.0.values().all(|it| it.seen.is_none());
+        self.silent_since = is_silent.then(|| self.silent_since.unwrap_or(now));
         for host in hosts.0.values_mut() {
+            host.is_knocked_at = false;
             if let Some(seen) = host.seen {
                 host.slow_since = (seen.round_trip > slow).then(|| host.slow_since.unwrap_or(now));
             }
@@ -151,7 +167,7 @@ impl Choice {
     /// Notices when all homes have been silent together, and then answer.
     fn note_false_alarm(&mut self, hosts: &Hosts, now: Instant) {
         let are_all_silent = hosts.homes().all(|it| it.seen.is_none());
-        let has_failure = hosts.homes().filter(|it| it.is_down).count() >= HOMES;
+        let has_failure = have_homes_failed(hosts);
         if self.calm_until == Instant::NEVER {
             if let Some(seen) = hosts.homes().find_map(|it| it.seen) {
                 self.calm_until = now + FALSE_ALARM_MEMORY * u32::from(seen.round_trip > SLOW);
@@ -197,9 +213,13 @@ impl Choice {
             .any(|it| !it.is_down && it.troubled_since.is_some_and(|since| now < since + calm));
         let is_joining =
             hosts.homes().any(|it| it.is_joining) && !planted!("joining-home-is-replaced");
-        if are_all_late && !is_calm && !is_joining {
+        // A client that suspects its own machine knocks only once its sessions have failed.
+        let is_sure = calm.is_zero() || have_homes_failed(hosts);
+        let is_due = is_sure && self.knocks_from().is_some_and(|at| now >= at);
+        if (are_all_late && !is_calm || is_due) && !is_joining {
             let mut lacking = HOMES;
-            for &server in &self.order {
+            let mut order = self.order.iter().copied();
+            for server in order.by_ref() {
                 let host = hosts.entry(server);
                 // One that is down is kept. Its failure would end with its driver, and it would be dialled again at once.
                 if host.is_home || host.is_down && planted!("failed-stand-in-is-forgotten") {
@@ -214,6 +234,7 @@ impl Choice {
                     break;
                 }
             }
+            knock(hosts, order, if is_due { KNOCKS_MAX } else { 0 });
         }
     }
 
@@ -248,6 +269,28 @@ impl Choice {
             || is_busy && !planted!("busy-homes-are-kept")
         {
             (self.width, self.busy_since) = ((self.width + PAIR).min(SEATS_MAX), None);
+        }
+    }
+}
+
+fn have_homes_failed(hosts: &Hosts) -> bool {
+    hosts.homes().filter(|it| it.is_down).count() >= HOMES
+}
+
+/// Lets the first few of these servers that have answered stand in. Up to `count` before those get a knock.
+fn knock(hosts: &mut Hosts, servers: impl Iterator<Item = ServerId>, mut count: usize) {
+    let has_answered = |host: &Host| host.seen.is_some() || host.is_joining;
+    let mut lacking = HOMES;
+    for server in servers {
+        let host = match hosts.0.get_mut(&server) {
+            Some(host) => host,
+            None if count > 0 => hosts.entry(server),
+            None => continue,
+        };
+        if has_answered(host) && lacking > 0 {
+            (host.stands_in, lacking, count) = (true, lacking - 1, 0);
+        } else if count > 0 && !host.is_home {
+            (host.stands_in, host.is_knocked_at, count) = (true, true, count - 1);
         }
     }
 }

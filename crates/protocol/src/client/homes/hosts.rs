@@ -39,6 +39,8 @@ pub(super) struct Traffic {
 pub(super) struct Host {
     /// `None` unless we have a seat there, and the server lends and answers in time.
     pub seen: Option<Seen>,
+    /// Whether that has ever been so.
+    pub was_seen: bool,
     /// Since when that has not been so.
     pub troubled_since: Option<Instant>,
     /// When it was last not so.
@@ -62,6 +64,8 @@ pub(super) struct Host {
     pub is_lender: bool,
     /// Whether it lends to us only for as long as all those are late.
     pub stands_in: bool,
+    /// Whether it is one of many that get a knock, since no server answers at all.
+    pub is_knocked_at: bool,
     /// Until when it lends to us for any other reason.
     pub stopgap_until: Instant,
     /// Until when a session is kept, and a seat, although nothing needs them.

@@ -30,7 +30,7 @@ use self::search::{Findings, Scope, Search};
 use super::board::{LOOK, Level, Reader, SMALL_POOL};
 use super::cache::Refiller;
 use super::servers::{KnownPool, Need};
-use crate::base::timing::{LEASE, RENEWAL, TICK};
+use crate::base::timing::{RENEWAL, TICK};
 use crate::layout::{ClientId, ServerState};
 use crate::{Connection, Instant, Runtime, ServerId, planted};
 
@@ -69,8 +69,6 @@ struct State {
     unserved_since: Option<Instant>,
     /// Until when the other servers count as dry.
     dry_until: Instant,
-    /// When a home first answered, since the client was cut off.
-    heard_at: Option<Instant>,
 }
 
 impl Homes {
@@ -94,7 +92,6 @@ impl Homes {
             asked,
             unserved_since,
             dry_until,
-            heard_at: None,
         });
         let ((reader, crowd), temper) = (Default::default(), fastrand::Rng::with_seed(id.0).f64());
         Homes { pool, refiller, runtime, reader, crowd, temper, is_large: Cell::new(false), state }
@@ -193,6 +190,11 @@ impl Homes {
         self.enact(state, appetite, &findings);
 
         let mut review_at = self.runtime.next_tick(now, RENEWAL);
+        review_at = state
+            .choice
+            .knocks_from()
+            .filter(|&at| at > now)
+            .map_or(review_at, |at| at.min(review_at));
         if let Some(gap) = findings.board_gap {
             let answering = state.hosts.0.iter().filter(|(_, it)| it.is_home && it.seen.is_some());
             let answering = answering.chain(state.hosts.0.iter().filter(|it| it.1.seen.is_some()));
@@ -230,6 +232,7 @@ impl Homes {
                 taken: conn.taken(),
                 turnover: self.refiller.turnover(server),
             });
+            host.was_seen |= host.seen.is_some();
             record.has_failed.update(|has| has && !answers);
             host.is_down = record.has_failed.get() || !lends;
             host.is_returning = lends && record.has_failed.get() && record.has_reopened.get();
@@ -280,11 +283,6 @@ impl Homes {
         let is_pressed = appetite.unserved_for.is_some()
             || !state.hosts.0.values().any(|host| host.seen.is_some() && host.lends(now));
         let (mut lenders, is_cut_off) = (0, state.hosts.is_cut_off());
-        // A home that needs over a lease to come back is too slow to lend.
-        let is_returning = state.hosts.homes().any(|it| it.is_returning);
-        state.heard_at = state.heard_at.or(is_returning.then_some(now)).filter(|_| is_cut_off);
-        let is_early = |at| now < at + LEASE || planted!("slow-home-stops-the-knocks");
-        self.pool.is_coming_back.set(is_returning && state.heard_at.is_some_and(is_early));
         let favourites = &state.choice.order[..state.choice.order.len().min(HOMES)];
         state.hosts.0.retain(|&server, host| {
             let (record, is_listed) = (&self.pool.servers[server], self.pool.has(server.get()));
@@ -303,8 +301,7 @@ impl Homes {
             let has_answered = host.is_returning && !planted!("fenced-client-only-knocks");
             let is_special = is_called || has_answered || favourites.contains(&server);
             record.is_long_shot.set(
-                is_cut_off
-                    && host.is_down
+                (is_cut_off && host.is_down || host.is_knocked_at)
                     && !is_special
                     && !planted!("cut-off-client-dials-everywhere"),
             );

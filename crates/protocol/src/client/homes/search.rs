@@ -60,6 +60,8 @@ pub(super) struct Search {
     scout_at: Instant,
     scout_gap: Duration,
     doubled_at: Instant,
+    /// Since when some lender has answered.
+    lent_since: Option<Instant>,
     /// When the client last found all its rings dry.
     starved_at: Option<Instant>,
     /// Since when the board has left some server's state open: it was unknown, or its proof too old.
@@ -100,8 +102,12 @@ impl Scope<'_> {
         stopgaps.filter(|(at, host)| is_of_use(**at, host)).for_each(|(_, host)| host.invite(now));
     }
 
+    /// Whether a lender is still waited for. Those that fall silent one after another get one wait together.
     fn is_pending(&self) -> bool {
-        self.hosts.lenders(self.appetite.now).any(|host| host.is_pending(self.appetite.now))
+        let Appetite { now, unserved_for, .. } = self.appetite;
+        let is_patient =
+            unserved_for < Some(FRUITLESS) || planted!("each-failure-halts-the-search");
+        self.hosts.lenders(now).any(|host| host.is_pending(now) && (is_patient || !host.was_seen))
     }
 }
 
@@ -115,15 +121,25 @@ impl Search {
         let is_rich = spare_share(scope.hosts.lenders(now)) >= Some(LOW);
         let fruitless = FRUITLESS.max(scope.calm * u32::from(is_rich))
             + TAKE_TRIPS * trips.min().unwrap_or_default();
-        let is_starved = |&span: &Duration| !levels.is_empty() && (are_dry || span >= fruitless);
+        // The first lender after an outage gets its time too, however long the workers have gone without.
+        self.lent_since = (!levels.is_empty()).then(|| self.lent_since.unwrap_or(now));
+        let is_tried = |since| now >= since + fruitless || planted!("outage-passes-for-a-shortage");
+        let is_starved = |&span: &Duration| {
+            self.lent_since.is_some_and(|since| are_dry || span >= fruitless && is_tried(since))
+        };
         let starved_for = unserved_for.filter(is_starved);
 
-        // A stopgap is of use while it is richer than low homes, or has pages that a grab is gathering.
+        // A stopgap is of use while it is richer than low homes, has pages that a grab is gathering,
+        // or has the only reserve that is refilled promptly.
         let at_home = spare_share(scope.hosts.homes().filter(|it| it.is_lender)).unwrap_or(0.0);
         let is_richer = |host: &Host| spare_share([host].into_iter()) > Some(at_home);
+        let is_stocked = |it: &Host| it.is_lender && it.has_reserve && it.slow_since.is_none();
+        let is_home_stocked =
+            scope.hosts.homes().any(is_stocked) || planted!("last-reserve-is-given-back");
         scope.keep(|_, host| match unserved_for {
             _ if planted!("stopgaps-stay-for-ever") => true,
             Some(_) if host.has_reserve => true,
+            None if host.has_reserve && !is_idle && !is_home_stocked => true,
             _ => at_home < 1.5 * LOW && !is_idle && (is_richer(host) || host.has_reserve),
         });
 

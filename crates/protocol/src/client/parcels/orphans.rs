@@ -33,7 +33,7 @@ pub(super) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<In
     let (mut seats, mut seen, mut suspects) = (Seats::default(), BTreeMap::new(), Vec::new());
     let (mut rest, mut known, mut copy_read) = (PERIOD, Map::default(), None);
     let (mut roots, mut is_unfinished) = (Vec::<Root>::new(), false);
-    let mut is_candidate = false;
+    let mut is_candidate = planted!("searcher-waits-to-be-picked").then_some(false);
     loop {
         conn.runtime.sleep_until(conn.runtime.next_tick(conn.now() + rest, PERIOD)).await;
         if !is_searcher(conn, role, &mut is_candidate).await? {
@@ -90,23 +90,33 @@ pub(super) async fn free_orphans(conn: &Connection, role: Role<'_>) -> Result<In
 
 /// Whether we search now. Only a few clients read the seats to know that: those whose failure detectors
 /// watch the last seat, those that last found few ahead of them, and some others that are picked at random.
+/// At first, each other client reads the seats that it watches, in case it is nearer than most of those.
 async fn is_searcher(
     conn: &Connection,
     role: Role<'_>,
-    is_candidate: &mut bool,
+    is_candidate: &mut Option<bool>,
 ) -> Result<bool, Fault> {
     let (Role::Client(_), Some(own)) = (role, conn.own.seat.get()) else {
         return Ok(matches!(role, Role::Warden(_)));
     };
     let is_high = u32::from(own) + 1 + conn.peers.watched_seats.get() >= conn.layout.geometry.seats;
-    let is_picked = || {
-        !conn.link.allowance.get().is_narrow()
-            && conn.pick(conn.peers.clients.get().max(1)) < PICKED
-    };
-    if !is_high && !*is_candidate && !is_picked() {
-        return Ok(false);
+    let is_wide = !conn.link.allowance.get().is_narrow();
+    let is_picked = || is_wide && conn.pick(conn.peers.clients.get().max(1)) < PICKED;
+    let above = conn.layout.geometry.seats - u32::from(own);
+    if is_high || *is_candidate == Some(true) || is_picked() {
+        let ahead = count_ahead(conn, own, above).await?;
+        *is_candidate = Some(ahead < PICKED);
+        return Ok(ahead == 0);
+    } else if is_candidate.is_none() && is_wide {
+        let watched = above.min(1 + conn.peers.watched_seats.get());
+        *is_candidate = Some(count_ahead(conn, own, watched).await? < PICKED / 4);
     }
-    let (layout, count) = (&conn.layout, conn.layout.geometry.seats - u32::from(own));
+    Ok(false)
+}
+
+/// How many clients that are no farther than we are sit above us, among so many seats from our `own`.
+async fn count_ahead(conn: &Connection, own: u16, count: u32) -> Result<usize, Fault> {
+    let layout = &conn.layout;
     let read = |address| conn.read_words(steps::ORPHANS, address, count);
     let (words, sequences) =
         try_join(read(layout.lease_word(own)), read(layout.sequence(own))).await?;
@@ -114,10 +124,8 @@ async fn is_searcher(
         LeaseWord::from_word(word).state.is_clients().then(|| SequenceWord(sequence).distance())
     });
     let distances = Vec::from_iter(distances);
-    let Some(own) = distances[0] else { return Ok(false) };
-    let ahead = distances[1..].iter().flatten().filter(|&&other| other <= own).count();
-    *is_candidate = ahead < PICKED;
-    Ok(ahead == 0)
+    let Some(own) = distances[0] else { return Ok(usize::MAX) };
+    Ok(distances[1..].iter().flatten().filter(|&&other| other <= own).count())
 }
 
 /// The revision of each member's latest format.

@@ -19,7 +19,8 @@ use crate::run::faults;
 use crate::world::World;
 use crate::world::injection::{Injection, Kind};
 
-scene!("fleets/cut-off", 0..80, run);
+scene!("fleets/cut-off", 0..80, |seed, traced| run(seed, traced, ms(400)));
+scene!("fleets/cut-off-after-long-delays", 0..100, |seed, traced| run(seed, traced, ms(800)));
 scene!("fleets/silent-turn", 0..8, silent_turn);
 
 /// The pages of each server. The client's part of Tidewell's pool is an eighth of all four.
@@ -38,7 +39,7 @@ const SILENCE: Duration = ms(2_500);
 /// When each grab began, and whether it was served at once.
 type Calls = Rc<RefCell<Vec<(Time, bool)>>>;
 
-fn run(seed: u64, traced: bool) -> Outcome {
+fn run(seed: u64, traced: bool, longest: Duration) -> Outcome {
     let geometry = Geometry { seats: 256, lanes: 2, ..Geometry::new(PAGES) };
     let calm = Scenario::calm(seed, PAGES, 1, 1, 1);
     let scenario = Scenario { geometry, checked: false, clients: 0, ..calm };
@@ -61,7 +62,7 @@ fn run(seed: u64, traced: bool) -> Outcome {
         let began = world.now() + ms(3_000);
         let is_overloaded = !seed.is_multiple_of(4);
         if is_overloaded {
-            client.iter().for_each(|facet| world.spawn(overload(facet.clone(), began)));
+            client.iter().for_each(|facet| world.spawn(overload(facet.clone(), began, longest)));
         }
         world.executor.sleep_until(began).await;
         for facet in &client[..2] {
@@ -70,8 +71,8 @@ fn run(seed: u64, traced: bool) -> Outcome {
         }
         world.sleep(SILENCE + ms(3_000)).await;
 
-        // The overload has emptied the reserves, and the client gets half a second to fill them.
-        let from = began + ms(if is_overloaded { 500 } else { 0 });
+        // The overload has emptied the reserves, and the client gets 100 ms after its last reply to fill them.
+        let from = began + (longest + ms(100)) * u32::from(is_overloaded);
         for start in (0..9).map(|step| from + step * ms(500)) {
             let calls = calls.borrow();
             let second = calls.iter().filter(|(at, _)| (start..start + ms(1_000)).contains(at));
@@ -86,10 +87,10 @@ fn run(seed: u64, traced: bool) -> Outcome {
 }
 
 /// Until then, each round trip waits for a processor. Most waits are short, and a few are long.
-async fn overload(client: Rc<Client>, until: Time) {
+async fn overload(client: Rc<Client>, until: Time, longest: Duration) {
     let world = client.world();
     while world.now() < until {
-        let delay = ms(400) / (1 << world.rng.below(7));
+        let delay = longest / (1 << world.rng.below(7));
         faults::slow_link(&client.process, delay, ms(3));
         world.sleep(ms(3)).await;
     }

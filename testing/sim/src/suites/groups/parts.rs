@@ -92,7 +92,7 @@ play!(
 play!("groups/far-searcher", "1 server, 4096 pages, 16 to a batch, 64 seats, 512 slots, steady: wardens idle; b visit 1h; c visit 1h;
     [b|c] far 400ms; a start; a join 1h; & at verb a 0 3 crash 0s seal.finish; a may seal 0*3000; wait 9s; sealed 0");
 
-scene!("groups/far-searchers-in-a-crowd", 0..8, |seed, traced| {
+scene!("groups/far-searchers-in-a-crowd", 0..50, |seed, traced| {
     let text = "1 server, 4096 pages, 16 to a batch, 128 seats, 512 slots: wardens idle; b visit 1h; c far 400ms;
         40 times d start now then d far 400ms; wait 60s; b visit 1h; wait 20s;
         a start; a join 1h; & at verb a 0 3 crash 0s seal.finish; a may seal 0*3000";

@@ -172,7 +172,12 @@ async fn troubled_warden(it: &Exhausted<'_>, world: &Rc<World>) {
     keep_asking(&asker, Err(Refusal::Empty), ms(150)).await;
     match world.scenario.seed % 5 {
         0 => strike(Kind::Crash, ms(0), &warden[0]),
-        1 => strike(Kind::CutBoth, ms(5_000), &warden[server]),
+        1 => {
+            // Servers that the asker opened before there was a board say nothing of the cut.
+            let is_at_home = || asker.open().len() == 4;
+            lifecycle::expect(world, "the asker is at home", ms(3_000), is_at_home).await;
+            strike(Kind::CutBoth, ms(5_000), &warden[server]);
+        }
         2 => {
             // The warden's last boards land long after the page has come back, and while the client reads.
             warden.iter().for_each(|facet| strike(Kind::Stall, ms(1_700), facet));
@@ -211,6 +216,8 @@ async fn hidden_pages(it: &Exhausted<'_>, world: &Rc<World>) {
     }
     it.give_back(PAGES, server);
     let host = &it.pool[server];
+    // A newcomer may rightly be told `Empty` while that return is on its way.
+    it.hogs[server % it.hogs.len()].facets[server].flush().await;
     match world.scenario.seed / 4 % 4 {
         0 => {
             let loner = Tenant::start(None, std::slice::from_ref(host));

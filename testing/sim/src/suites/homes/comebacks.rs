@@ -21,16 +21,28 @@ use crate::world::World;
 use crate::world::injection::{Injection, Kind};
 
 scene!("homes/comeback", 0..5 * CASES, |seed, traced| {
-    use Twist::{Brief, Distant, FalseAlarm, Idle, RestartedHome, SlowHome};
-    // Each seed from this one on searches the cases for a known issue.
-    let Some(issue) = seed.checked_sub(2_000_000_000) else {
-        let twists = [Twist::None, FalseAlarm, Idle, RestartedHome, SlowHome(ms(10_000))];
-        return run_comeback(seed, traced, twists[(seed / CASES % 5) as usize]);
-    };
-    let twist = [Distant, SlowHome(ms(4_000)), Brief][issue as usize % 3];
-    let fails = |&seed: &u64| run_comeback(seed, false, twist).violation.is_some();
-    run_comeback((0..4 * CASES).find(fails).unwrap_or(0), traced, twist)
+    use Twist::{FalseAlarm, Idle, RestartedHome, SlowHome};
+    let twists = [Twist::None, FalseAlarm, Idle, RestartedHome, SlowHome(ms(10_000))];
+    run_comeback(seed, traced, twists[(seed / CASES % 5) as usize])
 });
+scene!("homes/distant-comeback", 0..4 * CASES, |seed, traced| {
+    // From 40 ms away a rare run is late, which is a known issue. This seed and later ones search for that.
+    const OPEN: u64 = 2_000_000_000;
+    let run = |seed, traced| run_comeback(seed, traced, Twist::Distant(ms(45)));
+    match seed {
+        ..OPEN => run_comeback(seed, traced, Twist::Distant(ms(33))),
+        _ => {
+            run((0..4 * CASES).find(|&it| run(it, false).violation.is_some()).unwrap_or(0), traced)
+        }
+    }
+});
+scene!("homes/comeback-beside-a-slow-home", 0..4 * CASES, |seed, traced| {
+    run_comeback(seed, traced, Twist::SlowHome(ms(4_000)))
+});
+scene!("homes/early-comeback", 0..4 * CASES, |seed, traced| {
+    run_comeback(seed, traced, Twist::Brief)
+});
+scene!("homes/failures-in-a-row", 0..16, run_failures_in_a_row);
 scene!("homes/wandering-page", 0..48, run_wandering_page);
 
 const CASES: u64 = 48;
@@ -49,8 +61,8 @@ enum Twist {
     RestartedHome,
     /// A home is back so much earlier, and is too slow to lend.
     SlowHome(Duration),
-    /// The client is 40 ms away.
-    Distant,
+    /// The client is so far away.
+    Distant(Duration),
     /// The outage is over before the client has tried every server.
     Brief,
 }
@@ -102,8 +114,8 @@ fn run_comeback(seed: u64, traced: bool, twist: Twist) -> Outcome {
         }
         let (hogs, asker) = (exhaust(pool).await, Tenant::start(None, pool));
         let link = |at: usize| &asker.facets[at].process;
-        if twist == Twist::Distant {
-            (0..pool.len()).for_each(|at| slow_link(link(at), ms(40), FOR_GOOD));
+        if let Twist::Distant(trip) = twist {
+            (0..pool.len()).for_each(|at| slow_link(link(at), trip, FOR_GOOD));
         }
         world.sleep(ms(3_000)).await;
         let (homes, mut order) = (asker.open(), Vec::from_iter(0..pool.len()));
@@ -145,6 +157,28 @@ fn run_comeback(seed: u64, traced: bool, twist: Twist) -> Outcome {
         ask_until(&asker, back_at - ms(20)).await;
         let case = format!("{twist:?}, fault {fault}, {lost} lost for {outage:.1?}");
         expect_page(&asker, back_at, back_at.max(world.now()) + RETURN, &case).await;
+    })
+}
+
+/// Three of a hungry client's dry homes fall silent, one after another. That must not keep it from another server.
+fn run_failures_in_a_row(seed: u64, traced: bool) -> Outcome {
+    World::run_pool(scenarios(seed, 8), traced, async move |pool| {
+        start_pool_warden(pool);
+        let (world, hogs, asker) = (&pool[0], exhaust(pool).await, Tenant::start(None, pool));
+        world.sleep(ms(3_000)).await;
+        let homes = asker.open();
+        let other = (0..pool.len()).find(|at| !homes.contains(at)).expect("it has four");
+        let begin_at = world.now() + ms(3_000) + world.rng.up_to(ms(450));
+        for (earlier, &home) in (0..3).zip(homes.iter().rev()) {
+            let host = pool[home].clone();
+            world.spawn(async move {
+                host.executor.sleep_until(begin_at + earlier * ms(90)).await;
+                host.node.away.begin(host.now(), FOR_GOOD);
+            });
+        }
+        ask_until(&asker, begin_at + ms(80)).await;
+        hogs[other].give_back(PAGES, |_| true);
+        expect_page(&asker, world.now(), world.now() + ms(130), "homes fail in a row").await;
     })
 }
 

@@ -16,7 +16,12 @@ use crate::suites::links::require;
 use crate::world::World;
 use crate::world::injection::{Injection, Kind};
 
-scene!("homes/cut-off", 0..24, run_cut_off);
+scene!("homes/cut-off", 0..24, |seed, traced| {
+    run_cut_off(seed, traced, seed.is_multiple_of(8).then_some((ms(100), 3)))
+});
+scene!("homes/cut-off-from-a-far-server", 0..2, |seed, traced| {
+    run_cut_off(seed, traced, Some((ms(210), 300)))
+});
 scene!("homes/stalls", 0..8, run_stalls);
 scene!("homes/uneven-stalls", 0..8, run_uneven_stalls);
 scene!("homes/slow-start", 0..4, run_slow_start);
@@ -46,8 +51,8 @@ fn dials(pool: &[Rc<World>]) -> u64 {
 }
 
 /// A hungry client reaches no server. It sends few SYNs, and yet is served within a second by whichever server
-/// comes back. A distant one takes longer.
-fn run_cut_off(seed: u64, traced: bool) -> Outcome {
+/// comes back. If that one has become `distant`, it gets so many seconds.
+fn run_cut_off(seed: u64, traced: bool, distant: Option<(Duration, u32)>) -> Outcome {
     World::run_pool(scenarios(seed), traced, async move |pool| {
         let (world, tenant) = (&pool[0], Tenant::start(None, pool));
         wardens::adopt(pool).await;
@@ -65,11 +70,10 @@ fn run_cut_off(seed: u64, traced: bool) -> Outcome {
         let rate = (syns() - before) / 8;
         require(world, rate < 60, format!("it sends {rate} SYNs a second"));
         ask(&tenant, back_at - world.now()).await;
-        let is_distant = seed.is_multiple_of(8);
-        if is_distant {
-            slow_link(&tenant.facets[first].process, ms(100), ms(300_000));
+        if let Some((trip, _)) = distant {
+            slow_link(&tenant.facets[first].process, trip, ms(300_000));
         }
-        for _ in 0..if is_distant { 300 } else { 1 } {
+        for _ in 0..distant.map_or(1, |(_, seconds)| seconds) {
             if ask(&tenant, RETURN - ms(20)).await.is_some() {
                 return;
             }

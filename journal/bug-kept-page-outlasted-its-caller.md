@@ -1,0 +1,28 @@
+# An idle client kept a page for 5 s, and a small grab went uncounted
+
+**Who found it.** [The review of an earlier fix](bug-single-return-kept-for-seconds.md#what-is-still-open), and [a campaign of seeds](690-a-million-seeds.md).
+
+## The kept page
+
+**How it showed.** An idle client was refused one page. The pool came back, and another client got all of it but one page, for 5 s. A caller that asked seldom also waited for 6 s if its client had just been busy.
+
+**The cause.** The client fetched a page for its caller, and kept it against all waiters once 128 pages had been returned. The earlier fix guessed from recent work whether the caller would come back.
+
+**The fix.** That guess is deleted. The client still waits in its caller's stead for 5 s. But it keeps the page only while nobody else waits, or while at least 64 pages in each 0.55 s reach those who do. Otherwise it gives the page up, and fetches none until that changes. While it keeps a page, it looks at the ring at every tick.
+
+**Why a page is kept at all.** A grab that does not wait can only get a page that is at hand. Keeping only a place would starve such a caller beside busy clients.
+
+**The cost.** Take a caller that does not wait, is refused, and stays away for over a second. One burst of pages comes back, and another client wants them all. If the caller never returns, the last page is due to the other client within a second. If it returns, promise 4 owes it that page. Until then the two runs are the same, so no client can be right in both.
+The return now comes first. Such a caller is served only if pages keep coming back, or if it waits.
+
+**The tests.** `turns/flood-after-a-long-rest`, `turns/seldom-caller-after-work` and `turns/kept-page`, with the planted bug `kept-page-outlasts-the-flow`. The last scene used to demand that the page be kept for 4.5 s against three askers. It now demands that an asker gets it within 1 s, that the caller finds it if nobody asks, and as before that nobody is told `Empty` meanwhile.
+
+## The uncounted waiter
+
+**How it showed.** Beside two large grabs that the pool could not satisfy, a grab of one page waited for over 2 s.
+
+**The cause.** A waiter left the list before it had seen that it was skipped, and so was counted as gone twice. The large grabs then saw nobody waiting, and kept what they had gathered.
+
+**The fix.** The reply to the departure's FAA shows the skip, and the client then takes its FAA back. That costs a round trip in this case only.
+
+**The test.** `turns/skipped-as-it-leaves`, with the planted bug `skipped-waiter-leaves-twice`.
