@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keelring::stream::Stream;
 use keelring::{Client, Options, PAGE_SIZE, StoreOptions, admin};
-use keelring_harness::fixture::{Fixture, drain, eventually};
+use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 use keelring_harness::intercept::{
     ChannelInterceptor, Interceptor, intercepted, intercepted_channels,
 };
@@ -39,6 +39,21 @@ fn a_removed_servers_pages_count_against_no_group() {
     eventually(|| (reachable(&client) == [1, 2].into()).then_some(()));
     sleep(Duration::from_secs(1));
     eventually(|| group.put(b"", &[1; 50 * PAGE_SIZE]).ok());
+}
+
+#[test]
+fn idle_clients_leave_most_of_their_teams_room() {
+    let fixture = Fixture::new(1, small(262_144)).governed();
+    admin::set_team_limit(&fixture.pool, "red-*", Some(2_000)).unwrap();
+    let options = Options::default().with_name("red-1").with_deadline(TIMEOUT);
+    let clients = [(); 8].map(|()| Client::connect(&fixture.pool, options.clone()).unwrap());
+    clients.iter().for_each(|client| drop(client.grab().unwrap()));
+    let is_modest = |_| {
+        sleep(Duration::from_millis(100));
+        clients.iter().map(|it| it.stats().servers[0].reserved).sum::<u64>() < 500
+    };
+    eventually(|| (0..30).all(is_modest).then_some(()));
+    clients[0].grab_exact(1_500, TIMEOUT, &mut Vec::new()).unwrap();
 }
 
 #[test]

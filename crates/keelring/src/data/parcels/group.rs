@@ -287,7 +287,7 @@ impl Group {
     /// Lists the group's parcels in the order of their keys, so that a process which has restarted
     /// finds them again. It reads the whole parcel table of each of the group's servers, so do not call it for each parcel.
     ///
-    /// A parcel that has lost a part, with a server or to an unfinished free, may still be listed.
+    /// A parcel that has lost a part with a server may still be listed.
     ///
     /// # Errors
     ///

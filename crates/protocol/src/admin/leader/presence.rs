@@ -8,6 +8,9 @@
 //! An absent member may wake up where we cannot see that, so it can be hidden too. Its absence then stands still.
 //! It may also stop again unseen. So it adds to a server's count of *comebacks* before it uses its first new seat, and
 //! the log has each count. All absences begin anew if a count has changed while we did not watch its server.
+//!
+//! A cold start may have forgotten members, which then have a short grace to say who they are. A client with a long lease
+//! may sleep through that. So the grace begins only once each such client has been awake, or has lost its seat.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,6 +32,9 @@ const CALL_AGE_MAX: Duration = Duration::from_millis(2_500);
 
 /// A member's last renewal may be so much older than its end.
 const RENEWAL_AGE_MAX: Duration = RENEWAL.saturating_mul(2);
+
+/// A client that so many scans have found renewing has had the time to call the wardens.
+const SCANS_AWAKE: u8 = 4;
 
 /// While any keep time runs, the leader commits the time so often. A change of leader loses the rest.
 const COMMIT_PERIOD: Duration = PERIOD.saturating_mul(2);
@@ -53,6 +59,30 @@ struct Scan {
     at: Instant,
     comebacks: Comebacks,
     words: Vec<(LeaseWord, HolderWord)>,
+    /// The seats that had long leases at our first scan, until they have been awake. Each has its renewals so far.
+    sleepers: BTreeMap<usize, u8>,
+}
+
+fn beat(word: &LeaseWord) -> (u16, u16) {
+    (word.generation, word.heartbeat)
+}
+
+impl Scan {
+    fn find_sleepers(&mut self, before: Option<&Scan>, pools_lease: Duration) {
+        let Some(before) = before else {
+            let is_long = |&(word, holder): &(LeaseWord, HolderWord)| {
+                word.state.is_clients() && holder.term(word).lease().max(pools_lease) > LEASE
+            };
+            let seats = self.words.iter().enumerate().filter(|(_, it)| is_long(it));
+            return self.sleepers.extend(seats.map(|(seat, _)| (seat, 0)));
+        };
+        self.sleepers.extend(before.sleepers.iter().filter_map(|(&seat, &renewals)| {
+            let ((word, holder), (was, sleeper)) = (self.words.get(seat)?, before.words[seat]);
+            let renewals = renewals + u8::from(beat(word) != beat(&was));
+            let stays = word.state.is_clients() && holder.client() == sleeper.client();
+            (stays && renewals < SCANS_AWAKE).then_some((seat, renewals))
+        }));
+    }
 }
 
 /// What is known of one client.
@@ -101,8 +131,10 @@ impl Presence {
                 *holder = HolderWord(0);
             }
         }
-        let scan = Scan { at: now, comebacks, words };
-        let before = self.scans.remove(&server).map(|it| it.words).unwrap_or_default();
+        let mut scan = Scan { at: now, comebacks, words, sleepers: BTreeMap::new() };
+        let before = self.scans.remove(&server);
+        scan.find_sleepers(before.as_ref(), conn.layout.geometry.lease);
+        let before = before.map(|it| it.words).unwrap_or_default();
         let here = ServerSet::only(server);
         for (_, holder) in before.iter().filter(|(word, _)| word.state.is_clients()) {
             self.sightings
@@ -117,7 +149,6 @@ impl Presence {
             }
             let sighting = self.sightings.entry(holder.client()).or_default();
             let earlier = before.get(seat).filter(|(_, was)| was == holder).map(|(word, _)| word);
-            let beat = |word: &LeaseWord| (word.generation, word.heartbeat);
             if word.state.is_clients() {
                 sighting.seats |= here;
                 if earlier.map(beat) != Some(beat(word)) {
@@ -210,7 +241,10 @@ impl Presence {
         if !counts {
             return None;
         }
-        self.counted.1 += (now - last).min(2 * PERIOD) / 101 * 100;
+        let has_sleepers = answering.iter().any(|at| !self.scans[&at].sleepers.is_empty());
+        if !(groups.has_grace() && has_sleepers) || planted!("sleeper-misses-the-grace") {
+            self.counted.1 += (now - last).min(2 * PERIOD) / 101 * 100;
+        }
         let is_due = groups
             .next_due()
             .is_some_and(|left| self.counted.1 >= left.min(COMMIT_PERIOD - PERIOD / 2));

@@ -120,6 +120,11 @@ impl Refiller {
         }
     }
 
+    /// Sets how many pages the client's team has left, if it is in one.
+    pub(crate) fn share_room(&self, pages: Option<u64>) {
+        self.planner.borrow_mut().team_room = pages;
+    }
+
     /// Reviews the levels whenever a timer calls for that, until the client is closing.
     pub async fn run(&self, runtime: &dyn Runtime) {
         while !self.cache.is_closing() {

@@ -58,6 +58,8 @@ impl Allowance {
             0 => 0,
             room => had.saturating_add(room).min(team.limit),
         });
+        let room = team.map(Team::room).filter(|_| !planted!("reserves-fill-a-team"));
+        refiller.share_room(room);
         refiller.set_limit(map.limit_of(&self.name).into_iter().chain(by_team).min());
     }
 

@@ -39,6 +39,8 @@ pub(super) struct Load {
     pub largest: usize,
     /// How many more pages the client's limit lets workers have.
     pub allowance: usize,
+    /// How many pages the client's team has left, if it is in one.
+    pub team_room: Option<u64>,
     /// Whether workers have asked for nothing for as long as a page may lie unused.
     pub is_idle: bool,
     /// Whether workers have asked for nothing since the aftermath of the last shortage.
@@ -77,7 +79,7 @@ pub(super) struct Window {
 impl Window {
     pub fn new<'a>(
         policy: &Policy,
-        load: Load,
+        mut load: Load,
         sources: impl Iterator<Item = &'a Source>,
     ) -> Window {
         let (mut pool, mut spare, mut fleet_per_s) = (0.0, 0, load.pages_per_s);
@@ -119,6 +121,14 @@ impl Window {
         let is_stocked = has_batch_for_all && !load.is_after_shortage;
         if policy.reserve.is_zero() || load.is_idle && !is_stocked {
             return window;
+        }
+        // Reserves count against a team, so idle clients get only as small a share of its room as of the pool.
+        if let Some(room) = load.team_room {
+            let share = if load.is_idle { EQUAL_SHARE_OF_POOL } else { SHARE_OF_SPARE / 2.0 };
+            load.allowance = load.allowance.min((room as f64 * share) as usize / clients);
+            if load.is_idle && load.allowance < batch {
+                return window;
+            }
         }
         let budget = |share: f64| (pool * share).min(spare as f64 * SHARE_OF_SPARE);
         let (equal_budget, busy_budget) = (budget(EQUAL_SHARE_OF_POOL), budget(BUSY_SHARE_OF_POOL));

@@ -99,6 +99,11 @@ impl Groups {
         millis.map(Duration::from_millis).or(client.absent_for)
     }
 
+    /// Whether keep times still stand after a cold start or an upgrade.
+    pub(crate) fn has_grace(&self) -> bool {
+        self.grace > 0
+    }
+
     fn is_long_absent(&self, client: &Client) -> bool {
         client.absent_since.is_some_and(|at| at < self.clock - millis(FORGET_AFTER))
     }

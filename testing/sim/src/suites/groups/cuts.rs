@@ -185,3 +185,7 @@ play!(
     "3 servers, steady: a join 40s; a seal 1; b:other join 1h; a crash; b pause 25s; wait 23s;
     b cut 1,2 6s; leader cut 0 6s; wait 10s; b:other close; expires after 7s"
 );
+
+// The wardens' disks go back to before a join, while that member sleeps under a long lease. It wakes up, or never does.
+play!("groups/forgotten-sleeper", "1 server, 120 s to a term, steady: a join 4s; a seal 0; wardens saved; b join 4s; b seal 0; a exit; wait 1s;
+    b pause 60s; wardens restored 1s; wait 20s; [wait 0s|leader killed 1s]; wait 35s; sealed 2; [wait 20s; b list; b leave; expires|b crash; expires after 80s]");

@@ -263,3 +263,19 @@ play!(
     "groups/recount-after-a-repair",
     "1 server, steady: a join 1h; a seal 0; a seal 0; a exit; wait 1s; damage 0 root; repair 0; counted 1"
 );
+
+// A freer stops after it has marked a root. No list shows the parcel that a read has called gone.
+scene!("groups/list-beside-a-marked-root", 0..2, |seed, traced| {
+    let text = "2 servers, steady: a join 1h; b join 1h; a seal 0,1;
+        & at verb a 1 0 pause 2s free.claim; & a may free; wait 500ms; b read 0";
+    super::stage::perform(text.into(), seed, traced, false, async |stage| {
+        let lister = stage.runner("b");
+        let listed = lister.list(&lister.member().expect("it has joined")).await;
+        if (lister.read(0).await, listed) != (Ok(false), Ok(0)) {
+            stage.world().fail(
+                "parcel_risen",
+                format!("a list has {listed:?} pages of a parcel that is gone"),
+            );
+        }
+    })
+});

@@ -246,9 +246,10 @@ async fn list_roots(
             unreadable.extend(part.is_none().then_some(*at));
             let link = Link { server: server as u16, slot: at.slot, stamp: at.word.stamp.0 };
             let here = Spot::new(conn.layout.format_id, link);
-            // The free of a pair may have succeeded without this root.
-            if let Some(part) = part.filter(|it| !it.is_abandoned || it.pair.is_none())
-                && let Some(reference) = ParcelRef::of_root(&part, here)
+            // Readers may have been told that a marked root's parcel is gone.
+            if let Some(part) = part.filter(|it| {
+                !it.is_abandoned || it.pair.is_none() && planted!("gone-parcel-is-listed")
+            }) && let Some(reference) = ParcelRef::of_root(&part, here)
             {
                 let (shelf, guest) = (part.head().name(here).shelf, part.birth.map(|_| link));
                 parcels.push((

@@ -106,6 +106,8 @@ struct Remembered {
 #[derive(Debug)]
 pub(crate) struct Planner {
     policy: Policy,
+    /// How many pages the client's team has left, if it is in one.
+    pub team_room: Option<u64>,
     /// Sets this client's ticks apart from those of other clients.
     phase: u64,
     random: fastrand::Rng,
@@ -148,6 +150,7 @@ impl Planner {
     pub fn new(policy: Policy, phase: u64, seed: u64) -> Planner {
         Planner {
             policy,
+            team_room: None,
             phase,
             random: fastrand::Rng::with_seed(seed),
             sources: Vec::new(),
@@ -283,8 +286,15 @@ impl Planner {
         // A slow server's reserve is beside the window, so the window must stay small.
         let has_slow = self.sources().any(|source| source.is_slow);
         let turnover_per_s = if has_slow { 0.0 } else { self.turnover.per_second() };
-        let load =
-            Load { pages_per_s, turnover_per_s, largest, allowance, is_idle, is_after_shortage };
+        let load = Load {
+            pages_per_s,
+            turnover_per_s,
+            largest,
+            allowance,
+            team_room: self.team_room,
+            is_idle,
+            is_after_shortage,
+        };
         Window::new(&self.policy, load, self.sources())
     }
 
