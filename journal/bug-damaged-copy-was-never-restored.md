@@ -12,6 +12,8 @@ A part with a damaged body is replaced from its twin, as a lost one is. A drain 
 | Readers report damage | They see only the copy that they choose, and most parcels are read once, at their end. |
 | WRITE the sound page in place | A late WRITE could hit the page's next holder. |
 
+An independent test of this fix found that such a pair turned from `Gone` to `Corrupt` after its free, once the index had dropped its entry. The entry now stays while the damaged body does (`freed-pair-turns-corrupt`).
+
 **Cost.** While a pool has pairs, its leader reads up to 18 MB/s, for at most a twentieth of its time, and pauses for 10 s between passes. A pass over 1 TiB takes at least 17 hours.
 
 **What is left.** Damage to a body's nonce, flags or twin's place hides the part's name, so that part is not replaced. Nor is one that `audit --repair` discards first. A damaged body still makes lists `PartlyLost`.

@@ -137,11 +137,15 @@ fn a_drain_takes_a_damaged_parcel_along_and_its_reads_still_fail() {
     assert!([0, 2].into_iter().all(|at| is_sound(&client, &made[at], &all[at], 0, 9000)));
 }
 
-/// Loses server 1 once a part has moved, and expects these bytes of server 0.
-fn expect_a_new_copy(mut cluster: Cluster, pair: &ParcelRef, bytes: &[u8]) {
+fn await_a_move(cluster: &Cluster) {
     let has_moved = |shelf: &Shelf| !shelf.index.is_empty() && !shelf.is_moving;
     let map = || admin::decided_settings(cluster.pool()).unwrap();
     eventually(|| map().shelves().values().any(has_moved).then_some(()));
+}
+
+/// Loses server 1 once a part has moved, and expects these bytes of server 0.
+fn expect_a_new_copy(mut cluster: Cluster, pair: &ParcelRef, bytes: &[u8]) {
+    await_a_move(&cluster);
     cluster.kill(1);
     let client = Client::connect(cluster.pool(), Options::default()).unwrap();
     assert!(is_sound(&client, pair, bytes, 0, bytes.len()));
@@ -155,13 +159,34 @@ fn a_copy_with_a_damaged_page_is_replaced_although_nobody_reads_it() {
     expect_a_new_copy(cluster, &pair, &bytes);
 }
 
-#[test]
-fn a_copy_with_a_damaged_body_is_replaced() {
-    let ((cluster, _warden, _client, job), bytes) = (start(2), bytes(0, 9000));
+fn pair_with_a_damaged_root(cluster: &Cluster, job: &Group, bytes: &[u8]) -> ParcelRef {
     let key = b"the key of a damaged root";
-    let pair = job.put_with(key, &bytes, StoreOptions::default().with_copies(2)).unwrap();
+    let pair = job.put_with(key, bytes, StoreOptions::default().with_copies(2)).unwrap();
     let at = std::fs::read(cluster.region(0)).unwrap().windows(key.len()).position(|it| it == key);
     let file = std::fs::File::options().write(true).open(cluster.region(0)).unwrap();
     file.write_all_at(b"T", at.unwrap() as u64).unwrap();
+    pair
+}
+
+#[test]
+fn a_copy_with_a_damaged_body_is_replaced() {
+    let ((cluster, _warden, _client, job), bytes) = (start(2), bytes(0, 9000));
+    let pair = pair_with_a_damaged_root(&cluster, &job, &bytes);
     expect_a_new_copy(cluster, &pair, &bytes);
+}
+
+#[test]
+fn a_pair_whose_damaged_root_was_replaced_stays_freed() {
+    let (cluster, mut warden, client, job) = start(2);
+    let pair = pair_with_a_damaged_root(&cluster, &job, b"rows");
+    await_a_move(&cluster);
+    client.free_parcels(&[pair]).unwrap();
+    for _ in 0..2 {
+        // Each leader has the time to forget the freed guest.
+        std::thread::sleep(Duration::from_secs(5));
+        let outcome = client.read_parcel(&pair, 0, &mut [0]);
+        assert!(matches!(outcome, Err(Error::Parcel(ParcelError::Gone))), "{outcome:?}");
+        warden.stop();
+        warden.restart(cluster.pool());
+    }
 }

@@ -203,7 +203,7 @@ impl Mover<'_> {
         let drains = |at: &usize| self.sight.map.server_state(*at) == ServerState::Draining;
         let without_pairs = surveys.iter().filter(|(at, it)| drains(at) && !it.has_a_pair);
         self.sight.without_pairs = without_pairs.map(|(&at, _)| at).collect();
-        let Findings { mut jobs, garbage, mut unsettled, outdated, .. } =
+        let Findings { mut jobs, mut garbage, mut unsettled, outdated, .. } =
             surveys.into_values().sum();
         if !outdated.is_empty() {
             // What those indexes call garbage may not be, and what they lack is not gone.
@@ -215,12 +215,7 @@ impl Mover<'_> {
             return Ok(());
         }
 
-        // Whoever has left them may have died between a commit and its count.
-        for at in garbage.iter().filter(|_| !planted!("dead-porter-spoils-the-count")) {
-            leader
-                .post(at.link.server.into())
-                .inspect(|it| it.recounts.add(at.link.sealed().stamp.group()));
-        }
+        garbage.retain(|at| !self.indexes.wrecks.contains_key(at));
         self.discard(garbage).await;
         // An earlier leader may have died in a round.
         if !planted!("dead-leader-holds-for-ever") {

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{select, try_join, try_join4};
+use futures_util::future::{select, try_join, try_join3};
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::Leader;
@@ -16,7 +16,7 @@ use crate::admin::evict::fence;
 use crate::base::notify::Notify;
 use crate::base::timing::{RECONNECT, TICK};
 use crate::client::parcels::{Ender, Place, Progress, read_labels, read_places, write_label};
-use crate::connection::{Recounts, steps};
+use crate::connection::steps;
 use crate::council::Deposed;
 use crate::layout::{GroupId, GroupState, Layout};
 use crate::map::groups::{Change, Found, Groups, Survey};
@@ -35,7 +35,6 @@ pub(super) struct Post {
     pub emptied: RefCell<BTreeSet<GroupId>>,
     /// The places, as last read. They are read only while a limit is set.
     pub places: RefCell<Vec<Place>>,
-    pub recounts: Recounts,
     /// Is notified when a decision waits for its mark here.
     pub unmarked: Notify,
 }
@@ -62,18 +61,13 @@ impl Leader {
         while self.expect_current(conn).is_err() || !conn.has_caught_up() || !self.has_adopted() {
             conn.sleep(RECONNECT).await;
         }
-        let (work, emptied, places, recounts, unmarked) = Default::default();
-        let post = Rc::new(Post { conn: conn.clone(), work, emptied, places, recounts, unmarked });
+        let (work, emptied, places, unmarked) = Default::default();
+        let post = Rc::new(Post { conn: conn.clone(), work, emptied, places, unmarked });
         self.posts.borrow_mut().insert(conn.server, post.clone());
         let _posted = Posted(self, &post);
-        try_join4(
-            self.scan(&post),
-            self.collect(&post),
-            self.keep_mark(&post),
-            post.recounts.run(conn),
-        )
-        .await
-        .map(|(never, ..)| never)
+        try_join3(self.scan(&post), self.collect(&post), self.keep_mark(&post))
+            .await
+            .map(|(never, ..)| never)
     }
 
     /// Fails unless the places that the wardens have on record are those of this very region.

@@ -46,6 +46,8 @@ pub(super) struct Indexes {
     pub lost: BTreeSet<usize>,
     /// The guests in these indexes that may lack their marks.
     pub unnamed: BTreeSet<Spot>,
+    /// The parts with damaged bodies. Nobody can free them, so only the entries of their names hide them.
+    pub wrecks: BTreeMap<Spot, Name>,
 }
 
 /// A shelf's index has only silent copies, or is yet to be rebuilt.
@@ -158,6 +160,11 @@ impl Indexes {
 
     /// Forgets the guests that have gone. While a stray may bear its name, a freed guest's entry must stay.
     pub async fn prune(&mut self, sight: &Sight, keeps_lost: bool) {
+        let gone = freed(sight, self.wrecks.keys().copied()).await;
+        self.wrecks.retain(|at, _| {
+            !gone.contains(at) && !sight.lacks(*at) && !planted!("freed-pair-turns-corrupt")
+        });
+        let wrecks = BTreeSet::from_iter(self.wrecks.values());
         for (number, Loaded { places, strays, .. }) in &mut self.loaded {
             let gone = freed(sight, strays.values().flatten().copied()).await;
             strays.retain(|_, all| {
@@ -172,6 +179,7 @@ impl Indexes {
             let gone = freed(sight, places.values().copied()).await;
             places.retain(|name, spot| {
                 strays.contains_key(name)
+                    || wrecks.contains(name)
                     || !gone.contains(spot) && (keeps_lost || !sight.lacks(*spot))
             });
         }

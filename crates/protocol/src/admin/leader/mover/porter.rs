@@ -9,11 +9,11 @@ use keelring_verbs::WorkList;
 use super::sight::{room, slot_of, spot_of};
 use crate::admin::leader::Leader;
 use crate::base::timing::{PAUSE, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX, with_drift};
-use crate::client::parcels::Reach;
 use crate::client::parcels::moves::{self, parts_per_commit};
+use crate::client::parcels::{Reach, heads};
 use crate::connection::steps;
 use crate::layout::{
-    ClientId, GroupId, IndexCopy, MOVES_MAX, PAGE_SIZE, Part, SeatState, ServerState, Spot,
+    ClientId, GroupId, IndexCopy, MOVES_MAX, Name, PAGE_SIZE, Part, SeatState, ServerState, Spot,
 };
 use crate::lease::Seat;
 use crate::ring::WantedSlots;
@@ -255,14 +255,20 @@ impl Porter {
         }
     }
 
-    /// Frees parts, and says whether none is left that anybody but a repair could free.
-    pub async fn free(&mut self, parts: &[Spot]) -> Result<bool, Fault> {
-        let (Porter { conn, seat, .. }, mut are_gone) = (self, true);
+    /// Frees parts, and says whether none is left but the damaged, which only a repair can free. Gives those too.
+    pub async fn free(&mut self, parts: &[Spot]) -> Result<(bool, Vec<(Spot, Name)>), Fault> {
+        let (Porter { conn, seat, .. }, mut are_gone, mut damaged) = (self, true, Vec::new());
         for parts in parts.chunks(parts_per_commit(conn)) {
             let slots = Vec::from_iter(parts.iter().copied().map(slot_of));
-            are_gone &= !moves::free(seat, conn, &slots).await?.contains(&Ok(false));
+            for (&spot, outcome) in parts.iter().zip(moves::free(seat, conn, &slots).await?) {
+                are_gone &= outcome != Ok(false);
+                if outcome.is_err() {
+                    let head = seat.keep_during(conn, heads(conn, &[slot_of(spot)])).await?[0];
+                    damaged.push((spot, head.name(spot)));
+                }
+            }
             seat.arrived.clear();
         }
-        Ok(are_gone)
+        Ok((are_gone, damaged))
     }
 }

@@ -271,14 +271,14 @@ impl Mover<'_> {
             async |parts| {
                 let conn = &self.sight.conns[&parts[0].link.server.into()];
                 let free = Porter::on(self.leader, conn, async |it| it.free(parts).await);
-                (
-                    conn.server,
-                    map::publish(conn, &self.sight.map).await.is_ok() && free.await == Ok(true),
-                )
+                let is_told = map::publish(conn, &self.sight.map).await.is_ok();
+                (conn.server, if is_told { free.await.ok() } else { None })
             },
         );
-        for (server, are_gone) in join_all(frees).await {
+        for (server, outcome) in join_all(frees).await {
+            let (are_gone, damaged) = outcome.unwrap_or_default();
             self.swept.retain(|&at| at != server || are_gone);
+            self.indexes.wrecks.extend(damaged);
         }
     }
 

@@ -87,6 +87,7 @@ impl Mover<'_> {
         for (spot, part) in spots.into_iter().zip(conn.read_parts(steps::ORPHANS, &slots).await?) {
             let Some(part) = part else {
                 let name = damaged_head(conn, spot).await?.and_then(|it| self.name_at(spot, it));
+                self.indexes.wrecks.extend(Some(spot).zip(name));
                 self.damaged.extend(name.zip(Some(Damage::Body)));
                 continue;
             };
