@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use keelring::admin::{self, Configuration, NodeReport, Speed};
+use keelring::parts::run_event_loop;
 use keelring::{Error, Options, Pool, Transport, Unusable};
 use keelring_node::RestoreGuard;
 use rustix::process::{Resource, getrlimit};
@@ -32,6 +33,9 @@ const ATOMICS_PER_S_MIN: f64 = 300_000.0;
 
 /// In a pool of more servers, only their warnings and failures are shown.
 const SERVERS_IN_FULL: usize = 8;
+
+const KEEPS_WAITING: &str = "keeps clients waiting, so dead clients' pages stay away; give its node more \
+    files or cores, or evict those clients";
 
 #[derive(clap::Args)]
 #[command(after_help = "It fails if a check says FAIL. Run it on a client's machine, as its user.")]
@@ -68,6 +72,11 @@ pub fn run(args: Args) -> Result<()> {
                 error,
                 keelring::Error::Unusable { reason: keelring::Unusable::Blank, .. }
             );
+            let is_silent = matches!(error, Error::NoAnswer { .. });
+            if is_silent && run_event_loop(pool.is_keeping_out(view.server)).unwrap_or(false) {
+                report.fail(format!("its machine answers, but its node is out of files or queue pairs, or is paused. It {KEEPS_WAITING}"));
+                return report;
+            }
             report.fail(view.problem.clone().filter(|_| is_blank).unwrap_or(problem(&error)));
         }
         report
@@ -224,7 +233,7 @@ impl Report {
         self.judge_restores(node.restore_guard, &pool.servers[server]);
         self.judge_storage(server_hello.region_len, &node);
         if !admin::is_steady(pool, server)? {
-            self.fail("keeps clients waiting, so dead clients' pages stay away; give its node more files or cores, or evict those clients".into());
+            self.fail(KEEPS_WAITING.into());
         }
         self.check_speed(admin::measure(pool, server)?);
         usage.iter().for_each(|usage| self.check_usage(usage));
@@ -321,7 +330,7 @@ impl Report {
         self.check(
             stopped == 0,
             format!("{stopped} of {} clients have stopped renewing", usage.clients.len()),
-            "if that lasts for 10 s, nobody is taking their pages back; start `keelring warden`",
+            "if that lasts for 10 s, nobody is taking their pages back; start `keelring warden`, or evict them if they stopped with half of the servers",
         );
         if let corrupt @ 1.. = count(LeaseHealth::Corrupt) {
             self.fail(format!("{corrupt} ledgers are damaged; run `keelring audit --repair`"));

@@ -58,14 +58,21 @@ struct Seated {
 
 pub fn run(args: Args) -> Result<()> {
     let pool = args.pool.current()?;
-    let Seated { processes: mut victims, longest_lease, mut problems } = Seated::read(&pool);
+    let is_meant = |id: &ClientId, name: &String| {
+        args.name.as_ref().is_none_or(|wanted| wanted == name)
+            && args.id.as_ref().is_none_or(|wanted| *wanted == id.to_string())
+    };
+    // An eviction waits for a turn at a full node only if no other server knows the client.
+    let mut seated = Seated::read(&pool);
+    if !seated.problems.is_empty() && !seated.processes.iter().any(|(id, it)| is_meant(id, &it.0)) {
+        Pool::queue_at_full_nodes();
+        seated = Seated::read(&pool);
+    }
+    let Seated { processes: mut victims, longest_lease, mut problems } = seated;
     if problems.len() == pool.numbers().count() {
         bail!(problems.remove(0));
     }
-    victims.retain(|id, (name, _)| {
-        args.name.as_ref().is_none_or(|wanted| wanted == name)
-            && args.id.as_ref().is_none_or(|wanted| *wanted == id.to_string())
-    });
+    victims.retain(|id, (name, _)| is_meant(id, name));
     ensure!(
         !victims.is_empty(),
         "no such client has a seat; see `keelring status`, or end a group with `keelring group end NAME`"
@@ -91,6 +98,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     say(format!("Evicted. The pages come back after a lease of {longest_lease:?}."));
     if !args.no_wait {
+        Pool::queue_at_full_nodes();
         reclaim(&pool, &Vec::from_iter(victims.into_keys()), longest_lease)?;
     }
     Ok(())

@@ -1,5 +1,7 @@
 //! Chooses the transport that leads to a pool's servers.
 
+mod queueing;
+
 use keelring_verbs::Fabric;
 #[cfg(feature = "rdma")]
 use keelring_verbs::ibverbs::RdmaFabric;
@@ -13,6 +15,10 @@ impl Pool {
     /// The transport to one server. It must be used inside an event loop of `keelring_verbs`.
     #[doc(hidden)]
     pub fn fabric(&self, server: usize) -> Box<dyn Fabric> {
+        queueing::if_wanted(self.transport_to(server))
+    }
+
+    fn transport_to(&self, server: usize) -> Box<dyn Fabric> {
         let (address, key) = (self.servers[server].clone(), self.keyring());
         match &self.transport {
             Transport::Tcp => Box::new(
