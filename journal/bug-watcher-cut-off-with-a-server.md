@@ -10,14 +10,14 @@
 
 | Option | Why it lost |
 |---|---|
-| Count nothing without most servers | One dead server of two would keep every later dead client's pages. |
+| Count nothing without most servers | Two dead servers of three would keep every later dead client's pages. |
+| Wait when just half are silent, too | We built that first. In pools of two, `preemptions` 58, `operations` 141, `stores` 446 and `parcels` 791 then missed the 5 s. |
 | Count nothing without most wardens | A lone warden is its own majority, and clients watch too. |
 | Count nothing when all seats stop at once | A whole job often dies at once. |
 
-**Cost.** A client that dies just as half of the servers fall silent keeps its pages until they return or are removed, or it is evicted. So does one that died before its watcher started, while they are silent.
-If exactly half are silent, any running client on the watcher's side ends that wait.
+**Cost.** A client that dies just as most of the servers fall silent keeps its pages until they return or are removed, or it is evicted. So does one that died before its watcher started, while they are silent.
 
-**What is left.** A watcher on a side with most of the servers cannot tell the cut from the clients' death. That includes the only server of a pool, and half of the servers with a client among them.
+**What is left.** A watcher on a side with half of the servers or more cannot tell the cut from the clients' death. That includes every pool of one or two servers.
 The same holds for a client whose pool file or homes have only servers on its side.
 
 **Test.** The scene `homes/island`. The first case, on real processes, now loses nothing, also when all three machines are cut off.

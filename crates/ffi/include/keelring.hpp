@@ -138,7 +138,10 @@ class Page {
     explicit operator bool() const noexcept { return handle_.serial != 0; }
     uint32_t server() const noexcept { return handle_.server; }
     uint32_t index() const noexcept { return handle_.index; }
-    bool is_held() const noexcept { return keelring_check(handle_) == KEELRING_OK; }
+    bool is_held() const noexcept {
+        const keelring_status status = keelring_check(handle_);
+        return status == KEELRING_OK || status == KEELRING_UNREACHABLE;
+    }
     keelring_page get() const noexcept { return handle_; }
     [[nodiscard]] keelring_page release() noexcept { return std::exchange(handle_, {}); }
 

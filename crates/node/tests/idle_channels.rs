@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use keelring_conformance::{KEY, REGION_LEN, run};
 use keelring_node::{Config, Node};
-use keelring_verbs::Fabric;
 use keelring_verbs::channel::Class;
 use keelring_verbs::tcp::TcpFabric;
+use keelring_verbs::{Fabric, KEEP_ALIVE};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const FILES: u64 = 160;
@@ -36,7 +36,7 @@ fn idle_channels_keep_no_new_one_out() {
         };
         let _idle = Vec::from_iter((0..FILES as usize / 4).map(|at| open(at % 4, Class::Small)));
         let _first_of_its_class = open(0, Class::Bulk);
-        std::thread::sleep(Duration::from_millis(1_300));
+        std::thread::sleep(KEEP_ALIVE + Duration::from_millis(300));
         let _one_more = open(0, Class::Small);
     });
 }

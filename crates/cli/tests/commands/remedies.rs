@@ -1,10 +1,12 @@
 //! A remedy that is printed for one server costs no other server anything.
 
 use std::path::Path;
+use std::time::Duration;
 
 use keelring::Page;
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
-use crate::fixture::{Holder, PAGES, cluster, command, fails, spec, succeeds, tamper};
+use crate::fixture::{Holder, PAGES, cluster, command, fails, governed, spec, succeeds, tamper};
 
 /// The format that `line` advises for server 1.
 fn advised_format(file: &Path, line: &str) -> String {
@@ -33,4 +35,20 @@ fn a_refused_format_of_all_servers_says_what_force_would_cost() {
     let holder = Holder::new(cluster.pool(), "holder", PAGES as usize + 1);
     fails(&cluster.pool_file(), "format --seats 16", "--force alone destroys the whole pool");
     assert!(holder.pages.iter().all(Page::is_held));
+}
+
+#[test]
+fn doctor_names_a_lack_of_files_and_evict_waits_for_its_turn() {
+    let mut cluster = governed(&spec(1));
+    let (file, holder) = (cluster.pool_file(), Holder::new(cluster.pool(), "dead", 100));
+    let node = Some(Pid::from_child(cluster.node(0).unwrap().child()));
+    let none = Rlimit { current: Some(3), ..getrlimit(Resource::Nofile) };
+    let limit = prlimit(node, Resource::Nofile, none).unwrap();
+    fails(&file, "doctor", "out of files");
+    holder.freeze();
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert!(succeeds(&file, "evict dead --yes").contains("The pages are back")));
+        std::thread::sleep(Duration::from_secs(5));
+        prlimit(node, Resource::Nofile, limit).unwrap();
+    });
 }

@@ -138,14 +138,16 @@ fn no_region_is_made_where_a_logout_would_delete_it() {
 
 #[test]
 fn deleted_regions_of_killed_nodes_do_not_use_up_the_segments() {
-    // The kernel may detach a killed node's segment a little later.
+    // The last region can start again only if it has got a segment.
     let script = "segments() { tail -n +2 /proc/sysvipc/shm | wc -l; }
+        echo 257 > /proc/sys/kernel/shmmni
         node --region kept
         for n in $(seq 270); do mkdir $n; node --region $n/r > /dev/null; rm -r $n; done
-        for n in $(seq 100); do [ $(segments) -le 257 ] && break; sleep 0.2; node --region kept > /dev/null; done
+        node --region last > /dev/null; node --region last
         node --region kept; segments";
     let Some(said) = in_new_namespace(&TempDir::new().unwrap(), script) else { return };
-    let [_, again, segments] = Vec::from_iter(said.lines())[..] else { panic!("{said}") };
+    let [_, last, again, segments] = Vec::from_iter(said.lines())[..] else { panic!("{said}") };
+    assert!(last.starts_with("listening on"), "{said}");
     assert!(again.starts_with("listening on") && segments.parse::<u32>().unwrap() <= 257, "{said}");
 }
 

@@ -10,13 +10,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use keelring_verbs::handshake::{Hello, Purpose, SessionId};
-use keelring_verbs::planted;
+use keelring_verbs::{KEEP_ALIVE, planted};
 
 /// A session's channels of one class that may lie beyond the quarter.
 const BASIC_CHANNELS: usize = 2;
 
-/// A channel is idle after so many nanoseconds without traffic. A refused client keeps trying for longer.
-const IDLE_NS: u64 = 200_000_000;
+/// A channel is idle after so many nanoseconds without traffic.
+const IDLE_NS: u64 = KEEP_ALIVE.as_nanos() as u64;
 
 /// A channel's claim on a file. Its worker owns this.
 pub(crate) struct Place {
@@ -57,11 +57,10 @@ impl ChannelRoom {
         true
     }
 
-    /// Enters a new channel. It is not idle before a distant client has had time for a first request.
+    /// Enters a new channel.
     pub(crate) fn enter(&mut self, hello: &Hello, socket: &Arc<TcpStream>, now: u64) -> Arc<Place> {
         let (user, socket) = ((hello.session, hello.purpose), Arc::downgrade(socket));
-        let used_at = (now + keelring_verbs::SILENCE_MAX.as_nanos() as u64).into();
-        let place = Arc::new(Place { user, socket, used_at });
+        let place = Arc::new(Place { user, socket, used_at: now.into() });
         self.0.push(Arc::downgrade(&place));
         place
     }

@@ -74,7 +74,7 @@ fn run(seed: u64, traced: bool) -> Outcome {
 /// A server is cut off together with a watcher. The clients outside keep their pages, and one that dies inside does not.
 fn island(seed: u64, traced: bool) -> Outcome {
     let scenario = Scenario { checked: false, ..Scenario::calm(seed, PAGES as u32, 2, 1, 8) };
-    let (servers, has_insiders) = [(2, false), (3, false), (3, true), (4, true)][seed as usize % 4];
+    let (servers, has_insiders) = [(4, false), (3, false), (3, true), (4, true)][seed as usize % 4];
     World::run_pool(vec![scenario; servers], traced, async move |pool: &[Rc<World>]| {
         let (world, warden) = (&pool[0], start_pool_warden(pool));
         let outsider = Tenant::start(None, pool);
