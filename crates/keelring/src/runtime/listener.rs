@@ -74,9 +74,8 @@ impl ServerListener {
     }
 
     /// Whether the server answers, even if its pages cannot be used yet.
-    pub fn is_answering(&self) -> bool {
+    pub fn is_resumed(&self) -> bool {
         self.is_resumed.get() && !keelring_protocol::planted!("close-misses-a-comeback")
-            || self.shared.servers[self.server].problem.load().is_none()
     }
 
     /// Lets [`Client::connect`](crate::Client::connect) go on.

@@ -163,7 +163,9 @@ async fn patience(counters: &ServerCounters, listener: &ServerListener) -> Endin
     loop {
         sleep(CLOSE_SILENCE / 10).await;
         let (now, releasing) = (clock::now(), counters.releasing.get());
-        if listener.is_answering() {
+        // A node that keeps crashing never becomes usable, so its answers count only for a while.
+        let is_back = listener.is_resumed() && now < began + 2 * CLOSE_SILENCE;
+        if is_back || counters.problem.load().is_none() {
             answered = now;
         }
         if std::mem::replace(&mut seen, releasing) != releasing {

@@ -1,8 +1,8 @@
 //! Shares the node's files among channels.
 //!
 //! Channels get at most half of the files, so that sessions always fit. Beyond a quarter, a session gets only two
-//! of each class, so that every client can still transfer. Any further channel takes the place of an idle one,
-//! whose client opens another when it next needs it.
+//! of each class, and beyond three eighths only two in all, so that every client can still transfer. Any further
+//! channel takes the place of an idle one, whose client opens another when it next needs it.
 
 use std::net::{Shutdown, TcpStream};
 use std::sync::atomic::AtomicU64;
@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 use keelring_verbs::handshake::{Hello, Purpose, SessionId};
 use keelring_verbs::{KEEP_ALIVE, planted};
 
-/// A session's channels of one class that may lie beyond the quarter.
+/// A session's channels, in all or of one class, that may lie beyond the quarter.
 const BASIC_CHANNELS: usize = 2;
 
 /// A channel is idle after so many nanoseconds without traffic.
@@ -43,8 +43,15 @@ impl ChannelRoom {
         }
         self.prune();
         let places = || self.0.iter().filter_map(Weak::upgrade);
-        let own = places().filter(|it| it.user == (hello.session, hello.purpose)).count();
-        if (self.0.len() as u64) < files / if own < BASIC_CHANNELS { 2 } else { 4 } {
+        let own = || places().filter(|it| it.user.0 == hello.session);
+        let share = if own().count() < BASIC_CHANNELS {
+            files / 2
+        } else if own().filter(|it| it.user.1 == hello.purpose).count() < BASIC_CHANNELS {
+            files / 8 * 3
+        } else {
+            files / 4
+        };
+        if (self.0.len() as u64) < share {
             return true;
         }
         let stalest = places().min_by_key(|it| it.used_at.load(Relaxed));

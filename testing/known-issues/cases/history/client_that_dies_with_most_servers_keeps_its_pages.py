@@ -1,0 +1,28 @@
+"""Promise 2: a dead client's pages are back within 5 s after its lease.
+
+A client dies together with two nodes of three. Its pages on the third stay away.
+See journal/bug-watcher-cut-off-with-a-server.md. --control kills only one node.
+"""
+
+import time
+
+import _pool
+from _job import Job
+
+
+def test(control: bool) -> tuple[bool, str]:
+    pool = _pool.Pool(3, 1, 0, "48MiB")
+    job = Job(pool, "c")
+    job("(c := keelring.Client(pool, timeout=5))")
+    job("len(run := c.grab(c.space()['pages'] * 3 // 4))")
+    time.sleep(1.5)
+    job.process.kill()
+    time.sleep(0.5)
+    for node in ["n1"] if control else ["n1", "n2"]:
+        pool.kill(node)
+    time.sleep(10)
+    held = pool.status()["servers"][0]["held"]
+    return held > 0, f"the dead client still holds {held} pages"
+
+
+_pool.main(test)

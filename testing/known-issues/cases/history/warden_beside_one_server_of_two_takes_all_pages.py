@@ -1,0 +1,26 @@
+"""Promise 2: a server's outage never costs a lease.
+
+One server of two is cut off for 7 s, together with the warden. A healthy client loses its pages there.
+See journal/bug-watcher-cut-off-with-a-server.md. --control leaves the warden outside.
+"""
+
+import time
+
+import _pool
+from _job import Job
+
+
+def test(control: bool) -> tuple[bool, str]:
+    pool = _pool.Pool(2, 1, 0, "48MiB")
+    job = Job(pool, "c")
+    job("(c := keelring.Client(pool, timeout=5))")
+    job("(run := c.grab(c.space()['pages'] * 3 // 4)).write(b'x' * run.nbytes)")
+    cut = pool.net.cut(["n0"] if control else ["n0", "w0"])
+    time.sleep(7)
+    pool.net.heal(cut)
+    time.sleep(3)
+    outcome = job.attempt("len(again(run.read))")[0]
+    return outcome != "ok", f"after the outage, the read gives {outcome}"
+
+
+_pool.main(test)
