@@ -16,8 +16,8 @@ use crate::client::policy::RingView;
 use crate::layout::Geometry;
 use crate::{Event, HeldPage, Instant, LeaseId, Policy, Runtime, ServerId};
 
-const SERVER: ServerId = ServerId::new(0);
-const NOW: Instant = Instant(1 << 40);
+pub(super) const SERVER: ServerId = ServerId::new(0);
+pub(super) const NOW: Instant = Instant(1 << 40);
 
 struct Still;
 
@@ -46,7 +46,7 @@ fn placed(indices: impl IntoIterator<Item = u32>) -> Vec<HeldPage> {
 }
 
 /// A client whose one server has just been found to have no free page.
-fn at_an_empty_ring() -> Refiller {
+pub(super) fn at_an_empty_ring() -> Refiller {
     let cache = Arc::new(Cache::new(Still, Arc::default()));
     let refiller = Refiller::new(cache, Rc::new(Still), Policy::default(), 0, 0);
     refiller.add_server(SERVER);
@@ -67,6 +67,20 @@ fn the_pool_is_not_empty_while_our_own_reserve_is_on_its_way_back() {
     refiller.trim(SERVER, 1, &mut leaving);
     assert_eq!(leaving, placed(7..8));
     assert_eq!(grab(&refiller), Step::Done(Err(Refusal::Contention)));
+}
+
+#[test]
+fn no_page_is_kept_for_a_store_that_lacks_several() {
+    for (only, is_kept) in [(None, true), (Some(SERVER), false)] {
+        let refiller = at_an_empty_ring();
+        refiller.cache().shortage.waiters.take_refused();
+        let refused =
+            Grab::new(refiller.cache(), 1, 8, Duration::ZERO).on(only).poll(&mut Vec::new());
+        assert!(matches!(refused, Step::Done(Err(_))));
+        refiller.refill(SERVER, &mut placed(7..8), &mut Vec::new());
+        let ring = RingView::new(Geometry::new(1 << 20), 0);
+        assert_eq!(refiller.plan(SERVER, ring, &mut Vec::new()).0.keeps_page, is_kept);
+    }
 }
 
 #[test]

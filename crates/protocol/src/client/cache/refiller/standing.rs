@@ -137,3 +137,23 @@ impl Refiller {
         self.review();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RingView;
+    use crate::base::timing::RENEWAL;
+    use crate::client::cache::tests::{NOW, SERVER, at_an_empty_ring};
+    use crate::layout::Geometry;
+
+    #[test]
+    fn a_driver_with_takes_is_missed_in_time_if_it_hangs_on_a_detour() {
+        let refiller = at_an_empty_ring();
+        refiller.expect_reply(SERVER, NOW + RENEWAL);
+        let ring = RingView::new(Geometry::new(1 << 20), 1);
+        assert_eq!(refiller.plan(SERVER, ring, &mut Vec::new()).0.takes, 1);
+        refiller.expect_reply(SERVER, NOW);
+        refiller.expect_detour(SERVER);
+        assert!(refiller.review_at.get() <= refiller.servers[SERVER].answers_until.get());
+    }
+}
