@@ -104,8 +104,10 @@ impl Attempt {
         at_hand: &mut Tickets,
     ) -> Option<Attempt> {
         // A giver has had a distant taker's whole round trip to claim the slot, and each further try costs another.
+        // But a far taker draws blindly, and stays for the giver that is yet to come.
         let is_hole = found.state == SlotState::Empty
             && distance(conn).is_some()
+            && !is_far_away(conn)
             && !crate::planted!("distant-taker-waits-at-a-hole");
         match found.state {
             SlotState::Full if self.is_take() => {

@@ -140,7 +140,6 @@ impl Refiller {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
     use crate::RingView;
     use crate::base::timing::RENEWAL;
     use crate::client::cache::tests::{NOW, SERVER, at_an_empty_ring};
