@@ -12,6 +12,8 @@ Giving the surplus jobs back early was rejected, since the round would still wai
 
 **A slow source** held up the other sources' repairs in the same way. Its parts now come last, under the same rule, which `moves/slow-source` checks.
 
+**A narrow link** with short round trips did the same, as a later test found: 1.7 GiB took over 113 s beside one host at 20 Mbit/s. A host whose WRITEs of one load have waited for a second now counts as slow for two minutes (`moves/narrow-host`). One round still waits for that load.
+
 **What is left.** The parts that only a slow server has, or can take, still move at 1 MiB a round trip for each host.
 
 **Test.** The simulator's `moves/slow-host` catches the planted bug `slow-host-holds-a-round-up`.

@@ -11,4 +11,4 @@
 **What is left.** An upgraded server keeps the old number until it is formatted. So does one whose `--pages` leave no room, or that a program formats without `Geometry::has_grown_groups`.
 No place is kept for repairs, so one still stops when every other server is at its limit. `repair_stops_at_the_most_groups` shows that.
 
-**Test.** `a_server_holds_a_group_for_every_four_slots_that_status_shows`.
+**Test.** `a_server_holds_a_group_for_every_four_slots_that_status_shows`. All tests on real clusters have the new layout, and the simulator has only the old.

@@ -73,3 +73,7 @@ play!("moves/guest-outlives-its-index-in-a-full-pool", "5 servers, steady: a joi
 // One pair's last copy is on a slow server. The other pair does not wait for that.
 play!("moves/slow-source", "4 servers, 512 pages, steady: rack 1,2 east; wait 1s; a join 1h; a pair 0*200,1*200; a pair 0,2; a exit; slow 1 450ms 1h; wait 5s;
     down 0 200s; moved; holds 3 1; whole 60s; wait 200s");
+
+// The host with the most room has a narrow link, and short round trips. It gets only one load.
+play!("moves/narrow-host", "4 servers, 16384 pages, 256 slots, steady: a join 1h; 8 times a pair 0*1000,1*1000; a exit; b grab 2*6000; leader kbits 8000 to 3; wait 5s;
+    down 0 60s; whole 40s; wait 60s");

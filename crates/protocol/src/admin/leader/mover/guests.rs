@@ -168,6 +168,7 @@ impl Mover<'_> {
                 let (mut load, taken_at) = (host.load.clone(), leader.now());
                 let shares = porter.during(self.shares(&load, server)).await??;
                 let refused = self.carry(porter, &shares, &mut load, all).await?;
+                self.sight.note_backlog(server, std::mem::take(&mut porter.backlog));
                 if !all.guests.borrow().is_empty() || planted!("refusals-use-up-the-round") {
                     all.began.update(|began| began.or(Some(taken_at)));
                 }

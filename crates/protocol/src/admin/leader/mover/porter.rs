@@ -42,6 +42,8 @@ pub(super) struct Porter {
     seat: Seat,
     /// How many pages the next step of a copy has.
     stride: usize,
+    /// For how long its WRITEs have waited beyond their round trips.
+    pub backlog: Duration,
     /// Whether it stores an index. A removal that misses those pages loses only one copy of several.
     may_take_from_a_drain: bool,
 }
@@ -82,7 +84,8 @@ impl Porter {
         // All that we have found was found while we led, so no later leader's guest passes for garbage.
         let leads =
             seat.keep_during(&conn, async { Ok(leader.leadership.confirm().await) }).await?;
-        let mut porter = Porter { conn, seat, stride: 4, may_take_from_a_drain: false };
+        let mut porter =
+            Porter { conn, seat, stride: 4, backlog: Duration::ZERO, may_take_from_a_drain: false };
         let outcome = match leads {
             Err(deposed) if !planted!("deposed-leader-sweeps") => Err(deposed.into()),
             _ => Ok(work(&mut porter).await?),
@@ -144,7 +147,7 @@ impl Porter {
         count: usize,
         source: impl AsyncFn(Range<usize>) -> Option<Vec<u8>>,
     ) -> Result<Option<Vec<HeldPage>>, Fault> {
-        let (Porter { conn, seat, stride, .. }, mut done) = (self, 0);
+        let (Porter { conn, seat, stride, backlog, .. }, mut done) = (self, 0);
         while done < count {
             let range = done..count.min(done + *stride);
             // Without the keep-alive, only renewals keep the WRITEs of a leader that has slept from other holders' pages.
@@ -166,6 +169,7 @@ impl Porter {
                 work.write(conn.layout.page(page.index()), bytes);
             }
             seat.keep_during(conn, conn.post(work)).await?;
+            *backlog += (conn.now() - began).saturating_sub(2 * conn.round_trips.get().least);
             let is_prompt = conn.now() - began < STEP_TIME + conn.round_trips.get().least;
             *stride = if is_prompt { (*stride).max(2 * range.len()) } else { *stride / 2 }
                 .clamp(1, Part::PAGES_MAX);

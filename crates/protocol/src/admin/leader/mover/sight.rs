@@ -1,5 +1,6 @@
 //! The map and the servers, as a mover last saw them.
 
+use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -20,6 +21,10 @@ const SILENCE: Duration = Duration::from_secs(12);
 /// A server is slow if its round trips take so much more than twice those of the nearest host.
 const SLOWNESS: Duration = Duration::from_millis(20);
 
+/// It is also slow, for the second of these times, if a load's WRITEs have waited for the first. That is under 16 MB/s.
+const BACKLOG: Duration = Duration::from_secs(1);
+const NARROWNESS: Duration = Duration::from_secs(120);
+
 /// The most stored indexes of one shelf.
 pub(super) const INDEX_COPIES_MAX: usize = 3;
 
@@ -34,6 +39,8 @@ pub(super) struct Sight {
     pub silent: BTreeSet<usize>,
     /// The draining servers on which the last survey found no copy of a pair.
     pub without_pairs: BTreeSet<usize>,
+    /// Until when each host with a narrow link counts as slow.
+    narrow: RefCell<BTreeMap<usize, Instant>>,
     /// Whether the map's servers have changed since the last look at them.
     is_stale: bool,
 }
@@ -66,7 +73,9 @@ impl Sight {
             && silent == self.silent
             && conns.keys().eq(self.conns.keys());
         let without_pairs = std::mem::take(&mut self.without_pairs);
-        *self = Sight { map, conns, silent_at, silent, without_pairs, is_stale: false };
+        let mut narrow = std::mem::take(&mut self.narrow);
+        narrow.get_mut().retain(|_, until| now < *until);
+        *self = Sight { map, conns, silent_at, silent, without_pairs, narrow, is_stale: false };
         !is_same
     }
 
@@ -116,11 +125,19 @@ impl Sight {
         hosts
     }
 
+    /// Hears for how long the WRITEs of a load have waited for a host's link.
+    pub fn note_backlog(&self, host: usize, backlog: Duration) {
+        if backlog > BACKLOG && !planted!("narrow-host-holds-a-round-up") {
+            self.narrow.borrow_mut().insert(host, self.conns[&host].now() + NARROWNESS);
+        }
+    }
+
     /// Whether a round that waited for this server would hold up what the other hosts can do.
     pub fn is_slow(&self, server: usize) -> bool {
         let round_trip = |at| self.conns[&at].round_trips.get().shortest();
         let nearest = self.hosts().into_iter().map(round_trip).min();
-        nearest.is_some_and(|nearest| round_trip(server) > 2 * nearest + SLOWNESS)
+        let is_far = nearest.is_some_and(|nearest| round_trip(server) > 2 * nearest + SLOWNESS);
+        (is_far || self.narrow.borrow().contains_key(&server))
             && !planted!("slow-host-holds-a-round-up")
     }
 

@@ -57,7 +57,9 @@ fn strike(world: &World, facets: &[Rc<Process>], verb: &str, words: &mut Words) 
         }
         "kbits" => {
             let rate = Some(125 * words.number() as u64);
-            facets.iter().for_each(|it| it.own_link.bytes_per_s.set(rate));
+            let servers =
+                if words.has("to") { words.servers() } else { (0..facets.len()).collect() };
+            servers.into_iter().for_each(|at| facets[at].own_link.bytes_per_s.set(rate));
         }
         _ => return false,
     }
