@@ -26,3 +26,7 @@ These are single runs on a busy machine, with real processes, the dev profile, o
 | 50 ms | 4 GiB | 9.5 s |
 
 So 4 GiB from 50 ms away are still just beyond the limit. One ledger has one commit point, and its commits follow each other, so every distance has such a volume. To claim the next slots along with each commit would nearly double it, and was not built.
+
+## A whole server
+
+A client that held 255.5 GiB of a server's 256 GiB was killed, with a release build of bb7b146d on five cores and loopback. By `keelring status`, its pages were free after 5.8 and 5.3 s with a warden, and after 6.0 s with only an idle client. The gives took under a second of that.

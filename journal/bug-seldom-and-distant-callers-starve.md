@@ -108,3 +108,14 @@ Workers now have a batch at its claim, one round trip sooner, and three of the t
 | Seldom returns, with real processes | Every 1.7 s: 0 of 3 at 200 ms, and 1 of 3 at 300 ms. Every 2 s: 3 of 7 at 200 ms, all on full cores, and 6 of 9 at 300 ms. Every 2.4 s: 3 of 8 at 300 ms. | The fault remains. Its test now has 2 s and 300 ms, and still misses it now and then. The simulator's `far_caller_that_gives_first` shows it every time. |
 
 The crowd then starved in its first run of CI, on full cores. It is [an expected failure again](runs/second-reading-of-the-final-changes.md#a-crowd-of-distant-callers-starves).
+
+## A far giver now says that it is hungry
+
+A far client's give takes up to two seconds, and nobody left it a batch meanwhile. It now announces itself as a far waiter beside that give, at the cost of one FAA in each round trip while its workers lack pages.
+The scene `turns/far-caller-that-gives-first` failed in 34 of 120 runs before, and in none of 40 since. Its planted bug is `far-giver-hungers-in-silence`. The crowd and the caller beside one rival still starve.
+
+| Also tried | Outcome |
+|---|---|
+| Announcing during takes too | From 250 ms away, five of eight runs beside one rival missed their second. |
+| Giving up at once on a slot that no giver has claimed | 80 of 120 runs failed. So only clients that are distant but not far do that. |
+| Not waiting at a slot that the client is filling itself | It made no difference to the scene. |

@@ -62,13 +62,7 @@ def return_waits_for_a_paused_servers_turn():
     second."""
     require_seed("leases/return-beside-a-paused-server", 2000000000)
 
-@expected_to_fail(r"starved: client \d+ got no page in 5s")
-def far_caller_that_gives_first():
-    """A thousand pages come back every 2 s, and a near client wants them all. A caller that is 300 ms away must
-    get each page within 5 s. This seed runs the script `far_caller_that_gives_first`."""
-    require_seed("turns", 2000000002)
-
 @expected_to_fail(r"late_return: a page took .*: Distant")
 def distant_client_comes_back_late() -> None:
-    """A client that is 45 ms away loses some of 20 servers. It must use one within a second of its return."""
-    require_seed("homes/comeback", 2000000000)
+    """A client that is 40 or 45 ms away loses some of 20 servers. It must use one within a second of its return."""
+    require_seed("homes/distant-comeback", 2000000000)

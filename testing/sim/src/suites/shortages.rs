@@ -213,18 +213,14 @@ pub(super) fn far_caller_beside_one_rival(distance: Duration, seed: u64, traced:
     })
 }
 
-/// A known issue: a caller that is 300 ms away misses a return while its client gives pages back. Only some
-/// runs show that, so this gives the first of many that fails.
-pub(super) fn far_caller_that_gives_first(traced: bool) -> Outcome {
-    let run = |seed, traced| {
-        let mut scenario = Scenario::calm(seed, 1 << 18, 1_024, 1, 4_096);
-        (scenario.checked, scenario.clients, scenario.geometry.segment_len) = (false, 0, 8_192);
-        World::run(scenario, traced, async |world| {
-            far_caller_beside_a_hoarder(world, [300, 0].map(ms), ms(2_000)).await;
-        })
-    };
-    run((0..40).find(|&seed| run(seed, false).violation.is_some()).unwrap_or(0), traced)
-}
+// A caller that is 300 ms away becomes hungry while its client gives pages back. Returns are seldom.
+scene!("turns/far-caller-that-gives-first", 0..16, |seed, traced| {
+    let mut scenario = Scenario::calm(seed, 1 << 18, 1_024, 1, 4_096);
+    (scenario.checked, scenario.clients, scenario.geometry.segment_len) = (false, 0, 8_192);
+    World::run(scenario, traced, async |world| {
+        far_caller_beside_a_hoarder(world, [300, 0].map(ms), ms(2_000)).await;
+    })
+});
 
 /// Fails unless a flush ends within a second.
 async fn flush_in_time(client: &Client) {

@@ -17,7 +17,7 @@ use crate::client::parcels::PartQueue;
 use crate::client::policy::Backoff;
 use crate::client::transfer::DataPath;
 use crate::lease::Seat;
-use crate::ring::{WantedSlots, is_outrun};
+use crate::ring::{WaitList, WantedSlots, is_far_away, is_outrun};
 use crate::{Branch, Connection, Fault, Instant, RingView, ServerId};
 
 /// A seat at work under one session.
@@ -233,7 +233,8 @@ impl<'a> Service<'a> {
         };
         if takes.len() > 0 || now >= give_at {
             // A commit also renews the lease.
-            self.visit(takes).await?;
+            let herald = herald(conn, self.refiller, takes.len() == 0);
+            select(pin!(self.visit(takes)), pin!(herald)).await.factor_first().0?;
             self.seat.renew_or_yield(conn).await
         } else if now >= renew_at || !self.seat.is_finished() {
             // A renewal also finishes the slots.
@@ -404,6 +405,19 @@ impl<'a> Service<'a> {
             self.refiller.delivered(self.server, if is_finished { 0 } else { self.collected });
         }
         self.refiller.refill(self.server, &mut seat.arrived, &mut seat.leaving);
+    }
+}
+
+/// A far client's give can take seconds. If its workers are hungry meanwhile, this tells the other clients.
+async fn herald(conn: &Connection, refiller: &Refiller, only_gives: bool) -> Result<(), Fault> {
+    if !only_gives || !is_far_away(conn) || crate::planted!("far-giver-hungers-in-silence") {
+        return std::future::pending().await;
+    }
+    loop {
+        conn.sleep(TICK).await;
+        if refiller.appetite().2 {
+            WaitList::announce_hunger(conn).await?;
+        }
     }
 }
 

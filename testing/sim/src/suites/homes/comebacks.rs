@@ -28,12 +28,12 @@ scene!("homes/comeback", 0..5 * CASES, |seed, traced| {
 scene!("homes/distant-comeback", 0..4 * CASES, |seed, traced| {
     // From 40 ms away a rare run is late, which is a known issue. This seed and later ones search for that.
     const OPEN: u64 = 2_000_000_000;
-    let run = |seed, traced| run_comeback(seed, traced, Twist::Distant(ms(45)));
+    let run = |(millis, seed), traced| run_comeback(seed, traced, Twist::Distant(ms(millis)));
+    let mut cases =
+        [40, 45].into_iter().flat_map(|millis| (0..4 * CASES).map(move |it| (millis, it)));
     match seed {
-        ..OPEN => run_comeback(seed, traced, Twist::Distant(ms(33))),
-        _ => {
-            run((0..4 * CASES).find(|&it| run(it, false).violation.is_some()).unwrap_or(0), traced)
-        }
+        ..OPEN => run((33, seed), traced),
+        _ => run(cases.find(|&it| run(it, false).violation.is_some()).unwrap_or((40, 0)), traced),
     }
 });
 scene!("homes/comeback-beside-a-slow-home", 0..4 * CASES, |seed, traced| {

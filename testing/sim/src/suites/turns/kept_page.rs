@@ -12,7 +12,7 @@ use crate::base::scenario::Scenario;
 use crate::checker::client_view::Refusal;
 use crate::world::World;
 
-scene!("turns/kept-page", 0..16, run);
+scene!("turns/kept-page", 0..48, run);
 
 fn run(seed: u64, traced: bool) -> Outcome {
     let bit = move |number: u32| (seed >> number & 1) as usize;
@@ -57,7 +57,7 @@ async fn refusals_beside_a_kept_page(pool: &[Rc<World>], patience: Duration, is_
             return world.fail("starved", "no page was kept for the caller".into());
         }
     } else if let Err(refusal) =
-        first_answer(&others[world.scenario.seed as usize % 3..][..1], world.now() + ms(1_000))
+        first_answer(&others[world.scenario.seed as usize / 16 % 3..][..1], world.now() + ms(1_000))
             .await
     {
         let promise = if refusal == Refusal::Empty { "false_empty" } else { "late_return" };
