@@ -84,9 +84,13 @@ fn writes_go_beyond_the_homes_if_all_their_file_systems_are_full() {
     let options = Options::default().with_intercept(Some(Arc::new(intercept)));
     let client = Arc::new(Client::connect(&fixture.pool, options).unwrap());
     full.set(eventually(|| Some(reachable(&client)).filter(|homes| homes.len() == 4))).unwrap();
+    let hasty = Stream::new(client.clone(), StoreOptions::default().with_full_wait(Duration::ZERO));
+    assert!(hasty.append(&vec![7; 4 << 20]).and_then(|()| hasty.trim()).unwrap_err().is_full());
+    drop(hasty);
+    // No one server has room for all of this.
     for copies in [1, 2] {
         let stream = Stream::new(client.clone(), StoreOptions::default().with_copies(copies));
-        stream.append(&vec![7; 4 << 20]).and_then(|()| stream.trim()).unwrap();
+        stream.append(&vec![7; 20 << 20]).and_then(|()| stream.trim()).unwrap();
     }
 }
 

@@ -61,6 +61,7 @@ impl<H: StoreHost> Store<H> {
                 let is_apart = |server| others.ids().all(|other| sites.are_apart(server, other));
                 self.give_notice(is_apart).map_err(StoreError::Refused)?;
                 let apart = sites.lending().filter(|&server| is_apart(server)).collect();
+                turns.full |= self.given_up();
                 verdict = Some(self.judge(std::mem::take(&mut turns), apart));
                 let has_waited = !apart.is_empty() && self.now() >= full_at;
                 if verdict == Some(Refusal::TooFew) && has_waited || self.now() >= until {
@@ -94,6 +95,11 @@ impl<H: StoreHost> Store<H> {
         Err(StoreError::Refused(verdict.or(turns.doubt).unwrap_or(unasked)))
     }
 
+    /// The servers without memory that get no further turn.
+    fn given_up(&self) -> ServerSet {
+        self.afar_until.map_or_else(ServerSet::default, |_| self.cramped)
+    }
+
     /// Why none of the servers that are `apart` has given pages, now that each has had its turn.
     fn judge(&self, Turns { full, doubt }: Turns, apart: ServerSet) -> Refusal {
         let (cache, now, rest) = (self.host.cache(), self.now(), apart.without(full));
@@ -122,8 +128,10 @@ impl<H: StoreHost> Store<H> {
     fn best_apart(&self, others: ServerSet) -> Option<ServerId> {
         let (cache, now) = (self.host.cache(), self.now());
         let (sites, lenders) = (cache.sites(), ServerSet::from_iter(self.lenders()));
+        let given_up = self.given_up();
         let cost = |server: ServerId| match cache.is_valid(server, now) {
             _ if self.avoided.contains(server.get()) || self.shuns(server) => None,
+            _ if given_up.contains(server.get()) => None,
             _ if !others.ids().all(|other| sites.are_apart(server, other)) => None,
             true if cache.is_suspect(server) => Some(2),
             true => Some(u8::from(!lenders.contains(server.get()))),

@@ -47,6 +47,8 @@ pub struct Store<H> {
     avoided: ServerSet,
     /// The servers that have had no memory for a write of this call.
     cramped: ServerSet,
+    /// Until when the call looks beyond the client's lenders, once none of those has memory and room.
+    afar_until: Option<Instant>,
     /// What earlier repairs have learnt, if the call is one.
     repair: Option<Delays>,
     pause: Duration,
@@ -68,6 +70,7 @@ impl<H: StoreHost> Store<H> {
             home: None,
             avoided: ServerSet::default(),
             cramped: ServerSet::default(),
+            afar_until: None,
             repair: None,
             pause: STORE_PAUSE_MIN,
             notices: Notices::Given,
@@ -175,14 +178,11 @@ impl<H: StoreHost> Store<H> {
                 if planted!("chunk-returns-to-its-silent-server") => {}
             StoreError::Refused(Refusal::Unreachable(servers)) => self.avoided |= servers,
             StoreError::Refused(Refusal::Contention) | StoreError::TimedOut => {}
-            // The call returns to such a server only after every other has had its turn.
             StoreError::Final(ref why)
                 if let Some(server) = H::server_without_memory(why)
-                    && !self.cramped.contains(server.get())
                     && !planted!("full-file-system-ends-a-write") =>
             {
-                self.cramped |= server;
-                self.avoided |= server;
+                return if self.keep_off(server) { Ok(()) } else { Err(error) };
             }
             _ => return Err(error),
         }
@@ -205,22 +205,44 @@ impl<H: StoreHost> Store<H> {
         is_news && self.candidates().count() >= copies.into() && !planted!("full-table-ends-a-put")
     }
 
+    /// Hears that a server has had no memory for a write, and says whether another may have some.
+    fn keep_off(&mut self, server: ServerId) -> bool {
+        // The call returns to such a server only after every other lender has had its turn. The policy
+        // looks for more lenders only when all rings run dry, which full file systems prevent.
+        if self.cramped.contains(server.get()) {
+            let cache = self.host.cache();
+            let has_more = cache.sites().lending().count() > cache.lenders().count();
+            if !has_more || self.home.is_some() || planted!("full-homes-end-a-write") {
+                return false;
+            }
+            self.afar_until = self.afar_until.or(Some(self.now() + self.full_wait));
+        }
+        self.cramped |= server;
+        self.avoided |= server;
+        self.pause = STORE_PAUSE_MIN;
+        let is_any_left =
+            self.host.cache().sites().lending().any(|at| !self.cramped.contains(at.get()));
+        let has_time = |until| self.now() < until || planted!("search-for-memory-has-no-end");
+        self.afar_until.is_none_or(|until| is_any_left && has_time(until))
+    }
+
     /// Grabs the pages for a chunk that the caller writes itself.
     ///
     /// # Errors
     ///
     /// The same as for [`write`](Self::write).
     pub async fn grab(&mut self, count: usize) -> Outcome<Vec<Handle>, H> {
-        let is_cramped = |server: ServerId| self.cramped.contains(server.get());
-        // The policy looks for other lenders only when the rings run dry, which full file systems prevent.
-        let must_look_afar = self.home.is_none()
-            && !self.cramped.is_empty()
-            && self.host.cache().lenders().all(is_cramped)
-            && !self.host.cache().sites().lending().all(is_cramped);
-        match must_look_afar && !planted!("full-homes-end-a-write") {
-            true => self.grab_afar(count, ServerSet::default()).await,
-            false => self.grab_nearby(count).await,
+        if self.afar_until.is_none() || self.home.is_some() {
+            return self.grab_nearby(count).await;
         }
+        let (mut pages, step) =
+            (Vec::new(), if self.is_one_server { count } else { Part::PAGES_MAX });
+        while pages.len() < count {
+            let more = self.grab_afar(step.min(count - pages.len()), ServerSet::default()).await;
+            let more = more.inspect_err(|_| self.put_back(&mut pages))?;
+            pages.extend(more);
+        }
+        Ok(pages)
     }
 
     /// Grabs from the call's home, or else from the client's lenders.

@@ -219,16 +219,17 @@ play!(
 );
 
 // The repeated free of a pair needs a silent server. The other parcels of that call are freed all the same.
-scene!("pairs/free-beside-a-freed-pair", 0..4, |seed, traced| {
+scene!("pairs/free-beside-a-freed-pair", 0..6, |seed, traced| {
     let fault = ["down 0 30s", "a cut 0 30s"][seed as usize % 2];
+    let (wait, deadline) = [("9s", 10_000), ("9s", 500), ("0s", 10_000)][seed as usize / 2 % 3];
     let text = format!(
-        "3 servers, steady: a join 1h; a pair 0,1; a free; a pair 1,2; a seal 2,1; {fault}; wait 9s"
+        "3 servers, steady: a join 1h; a pair 0,1; a free; a pair 1,2; a seal 2,1; {fault}; wait {wait}"
     );
     perform(text, seed, traced, false, async move |stage| {
         let all = Vec::from_iter(stage.oracle().parcels.iter().filter_map(|it| it.reference));
         let (freer, now) = (stage.runner("a"), stage.world().now());
         stage.oracle().parcels.iter_mut().for_each(|it| it.freed.begin(now));
-        let until = freer.client().process.now() + ms(if seed % 4 < 2 { 10_000 } else { 500 });
+        let until = freer.client().process.now() + ms(deadline);
         if freer.client().parcels.free(&all, until).await.is_ok() {
             stage.world().fail("guessed", "a free succeeds without a copy's server".into());
         }
