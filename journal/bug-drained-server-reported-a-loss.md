@@ -11,6 +11,6 @@ Dropping the shares was rejected. Clients remember them, and would seal into the
 
 **The cost.** A few READs a second for each draining server, and one entry in the log.
 
-**What is left.** A server that goes down before the leader has looked, or while a client still has a seat there, counts as before.
+**What is left.** A server that goes down before the leader has looked, or while a client still has a seat there, counts as before. The wardens cannot do better there. A client with a seat can seal a page that it already holds, and tells nobody but that server. After the reboot, the run with that seal and the run without it have left the same bytes. The first must be flagged, so both are.
 
 **Tests.** The simulator's `moves/drained-server-reboots` and `moves/drained-server-lends-again` each catch a planted bug.

@@ -9,3 +9,5 @@
 **The test.** `a_key_is_not_retired_while_a_client_that_has_a_lease_is_away` in [`changing.rs`](../crates/cli/tests/commands/changing.rs).
 
 **The cost.** The check takes 0.6 s longer, or about 6 s if a client is away. A dead client holds a retirement up until its lease has been ended, which needs a warden or another client.
+
+**What no command can see.** A client with no session and no seat leaves the same traces whether it is paused or has exited. `key status` must pass after an exit, so it passes in both cases.

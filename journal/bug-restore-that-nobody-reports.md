@@ -23,4 +23,8 @@ Nothing reports the restore, so the machine has the same bytes in both runs, and
 
 The same holds for a block device that goes back to an orderly stop while no warden looks. On RDMA it holds for a copy from between two of the node's counts, since the node's processor sees no WRITE.
 
-The leader could narrow this by raising a counter on each server, and refusing a server whose counter has gone back. That was not built. It would end the wrong answers once the leader looks, but not prevent the first.
+## A counter that was built and not taken
+
+The leader raised a word on each server every 450 ms, and made everybody refuse a server whose word had gone back. [The patch](restore-counter.patch) has the code and its test, which passed on real processes.
+
+It ends the wrong answers once the leader looks, but cannot prevent the first. It misses a restore during a change of leader. A block device that is restored after a leader has seen a later run is refused without it. And it lets one word condemn a server: in seed 924 of `foundings` the word became zero, for a reason that we did not trace, and the server was refused for good. Its extra verb also shifted the simulator's timing, and `parcels` 1896 and `groups/rejoin-unseen` 10 then ended a group late. Those two were not traced either.

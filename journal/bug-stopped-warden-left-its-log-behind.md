@@ -20,7 +20,9 @@ After SIGKILL the standby can still be behind. Confirmed decisions are then real
 
 **Cause.** `Home::take` tried each lock once. A warden that is stopping looks like one that runs beside us.
 
-**Fix.** A warden waits 2 s for a locked directory. No wait is long enough for every stop. So a warden that has never had a leader also starts afresh when a directory that it passed over becomes free.
+**Fix.** A warden waits 2 s for a locked directory. No wait is long enough for every stop. So a warden that has neither a log nor a leader also starts afresh when a directory that it passed over becomes free.
+
+A second test found two more faults. At first a waiting warden with a log of its own moved too. And a machine's second warden took the first directory once its predecessor was retired. A warden with a fixed address now prefers the directory that last had that address. `a_machines_second_warden_keeps_its_directory_when_the_first_has_gone` covers both.
 
 If the stop takes over 2 s and other wardens lead, the new one joins them in its second directory, and replaces its predecessor like any standby.
 

@@ -11,13 +11,20 @@ use super::Report;
 const SETTLING_TIME: Duration = Duration::from_secs(4);
 
 pub(super) fn examine(pool: &Pool) -> keelring::Result<Report> {
-    let began = Instant::now();
+    let (began, first) = (Instant::now(), look(pool)?);
+    if first.failures == 0 {
+        return Ok(first);
+    }
     loop {
+        std::thread::sleep(SETTLING_TIME / 16);
         let report = look(pool)?;
-        if report.failures == 0 || began.elapsed() > SETTLING_TIME {
+        if report.failures == 0 {
+            // A new leader has yet to hear from the others.
+            std::thread::sleep(SETTLING_TIME / 2);
+            return look(pool);
+        } else if began.elapsed() > SETTLING_TIME {
             return Ok(report);
         }
-        std::thread::sleep(SETTLING_TIME / 16);
     }
 }
 

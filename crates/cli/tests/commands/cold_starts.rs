@@ -287,3 +287,30 @@ fn adding_a_server_that_the_wardens_have_forgotten_destroys_no_parcel() {
     machines.until("limit 1000");
     fails(&machines.file, &format!("server add {address}"), "--force");
 }
+
+#[test]
+fn a_machines_second_warden_keeps_its_directory_when_the_first_has_gone() {
+    let machines = Machines::new(1);
+    let [old, new] = [(); 2].map(|()| free_address(None).unwrap());
+    let warden = |at: &str| start(command(&machines.file, &format!("warden --listen {at}"))).0;
+    let mut first = warden(&old);
+    machines.put("job");
+    let second = warden(&new);
+    let is_well = format!("health --warden {new}");
+    machines.until(&is_well);
+
+    first.pause();
+    drop(second);
+    let second = warden(&new);
+    drop(first);
+    // A warden looks for a better directory each second.
+    std::thread::sleep(Duration::from_secs(3));
+    succeeds(&machines.file, &format!("warden remove {old}"));
+    machines.until(&is_well);
+
+    drop(second);
+    let _second = warden(&new);
+    machines.until(&is_well);
+    let parent = machines.site.dir().join("state").read_dir().unwrap().next().unwrap().unwrap();
+    fs::File::open(parent.path().join("warden-0")).unwrap().try_lock().unwrap();
+}

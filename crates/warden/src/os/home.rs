@@ -43,6 +43,14 @@ pub struct Place {
     pub advertise: Option<String>,
 }
 
+impl Place {
+    /// The address that the operator has fixed, if any.
+    fn address(&self) -> Option<String> {
+        let listen = self.listen.filter(|it| it.port() != 0);
+        self.advertise.clone().or(listen.map(|it| it.to_string()))
+    }
+}
+
 /// Why a warden cannot take part.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -96,14 +104,20 @@ fn default_name(ordinal: u16) -> String {
     format!("warden-{ordinal}")
 }
 
+/// The file with the fixed address of a default directory's last warden.
+fn address_note(dir: &Path) -> PathBuf {
+    dir.with_extension("address")
+}
+
 /// Whether no warden is using this directory.
 pub fn is_free(dir: &Path) -> bool {
     File::open(dir).is_ok_and(|it| it.try_lock().is_ok())
 }
 
 impl Home {
-    /// Locks `dir`, or else the first default directory that no warden is using.
-    pub fn take(pool: &Pool, dir: Option<&Path>) -> Result<Home, Error> {
+    /// Locks the given directory, or else the first default one that no warden is using. One that was last used
+    /// under the same given address comes first.
+    pub fn take(pool: &Pool, place: &Place) -> Result<Home, Error> {
         let name = format!("{:016x}", hash(&[&pool.id.to_le_bytes(), pool.name.as_bytes()]));
         let began = Instant::now();
         let lock = |dir: &Path, ordinal| loop {
@@ -113,7 +127,7 @@ impl Home {
                 outcome => break outcome,
             }
         };
-        if let Some(dir) = dir {
+        if let Some(dir) = &place.dir {
             return lock(dir, None);
         }
         let state = state_directory().ok_or(Error::NoDirectory)?;
@@ -127,14 +141,20 @@ impl Home {
         let parent = parents.filter(is_ours).min().unwrap_or_else(|| {
             state.join(format!("{:016x}", hash(&[name.as_bytes(), servers.as_bytes()])))
         });
-        let mut homes = (0..WARDENS_MAX as u16)
-            .map(|ordinal| lock(&parent.join(default_name(ordinal)), Some(ordinal)));
+        let mut ordinals = Vec::from_iter(0..WARDENS_MAX as u16);
+        if let Some(given) = place.address().filter(|_| !planted!("address-finds-no-directory")) {
+            let noted =
+                |&it: &u16| fs::read_to_string(address_note(&parent.join(default_name(it))));
+            ordinals.sort_by_cached_key(|it| !noted(it).is_ok_and(|noted| noted == given));
+        }
+        let mut homes =
+            ordinals.into_iter().map(|it| lock(&parent.join(default_name(it)), Some(it)));
         homes
             .find(|home| !matches!(home, Err(Error::InUse(_))))
             .unwrap_or(Err(Error::InUse(parent)))
     }
 
-    /// Where the pool's servers must be [noted](note_servers), if this directory is found by them.
+    /// Where the pool's servers must be [noted](note_addresses), if this directory is found by them.
     pub fn server_list(&self, pool: &Pool) -> Option<PathBuf> {
         self.ordinal.filter(|_| pool.id == 0)?;
         Some(self.dir.with_file_name(self.file.file_stem()?))
@@ -198,15 +218,18 @@ impl Home {
         let (host, _) = parts.ok_or_else(|| Error::Advertise(address.clone()))?;
         let lasting = if place.listen.is_some_and(|it| it.port() == 0) { host } else { &address };
         let id = hash(&[rustix::system::uname().nodename().to_bytes(), lasting.as_bytes(), path]);
+        if let (Some(_), Some(given)) = (self.ordinal, place.address()) {
+            note_addresses(&address_note(&self.dir), &[given]);
+        }
         Ok((listener, Card { address, id }))
     }
 }
 
-/// Replaces a list of servers, which the machine's other wardens may be replacing too.
-pub fn note_servers(list: &Path, servers: &[String]) {
+/// Replaces a list of addresses, which the machine's other wardens may be replacing too.
+pub fn note_addresses(list: &Path, addresses: &[String]) {
     let draft = list.with_extension(std::process::id().to_string());
     let written =
-        fs::write(&draft, servers.join("\n")).and_then(|()| File::open(&draft)?.sync_all());
+        fs::write(&draft, addresses.join("\n")).and_then(|()| File::open(&draft)?.sync_all());
     if let Err(error) = written.and_then(|()| fs::rename(&draft, list)) {
         log::warn!("cannot write {list:?}: {error}; give this warden --dir at its next start");
     }

@@ -4,7 +4,7 @@
 mod home;
 mod listener;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 use crate::host::{Host, hosted, sleep, spawn};
 use crate::replica::{Replica, Setup};
 pub use home::{Error, Place, is_address};
-use home::{Home, is_free, note_servers};
+use home::{Home, is_free, note_addresses};
 use listener::Listener;
 
 const SNAPSHOT_EVERY: u64 = 5000;
@@ -57,7 +57,7 @@ pub struct Running {
     pub address: String,
     /// The directory of its log.
     pub dir: PathBuf,
-    /// These are dropped once the warden has had a leader.
+    /// These are dropped once the warden has a log or a leader.
     passed_over: Weak<Vec<PathBuf>>,
     stop: Option<oneshot::Sender<()>>,
     threads: Vec<JoinHandle<()>>,
@@ -78,7 +78,7 @@ impl Running {
         open_office: impl Fn(Rc<dyn Leadership<S>>) -> Rc<dyn Office> + Send + 'static,
     ) -> Result<Running, Error> {
         let first = pool();
-        let home = Home::take(&first, place.dir.as_deref())?;
+        let home = Home::take(&first, place)?;
         let (socket, card) = home.listen(&first, place)?;
         let ((stop, stopped), (started, start)) = (oneshot::channel(), mpsc::channel());
         let (address, dir) = (card.address.clone(), home.dir.clone());
@@ -98,11 +98,18 @@ impl Running {
                     && noted.replace(now.servers.clone()) != now.servers
                 {
                     let servers = now.servers.clone();
-                    _ = writer.send(Box::new(move || note_servers(&list, &servers)));
+                    _ = writer.send(Box::new(move || note_addresses(&list, &servers)));
                 }
                 now
             };
-            let recall = move |state: &[u8]| _ = decode(state).map(&recall);
+            let other_dirs = Rc::new(Cell::new(Some(other_dirs)));
+            let unless_logged = other_dirs.clone();
+            let recall = move |state: &[u8]| {
+                if !planted!("warden-deserts-its-log") {
+                    unless_logged.take();
+                }
+                decode(state).map(&recall);
+            };
             let process = Rc::new(Process { reach: PoolReach::new(pool), disk, recall });
             let setup = Setup { card, medium: Box::new(home), snapshot_every: SNAPSHOT_EVERY };
             let outcome = run_event_loop(hosted(process, async {
@@ -114,7 +121,7 @@ impl Running {
                     while matches!(watched.report(), Report::Waits(_)) {
                         sleep(PATIENCE / 20).await;
                     }
-                    drop(other_dirs);
+                    other_dirs.take();
                 }));
                 _ = started.send(Ok(()));
                 _ = stopped.await;
@@ -127,7 +134,7 @@ impl Running {
         Ok(running)
     }
 
-    /// Whether this warden has never had a leader, and a default directory has become free that it would rather
+    /// Whether this warden has neither a log nor a leader, and a default directory has become free that it would rather
     /// have taken. It may then be waiting for its own predecessor.
     pub fn has_missed_its_directory(&self) -> bool {
         self.passed_over.upgrade().is_some_and(|dirs| dirs.iter().any(|dir| is_free(dir)))

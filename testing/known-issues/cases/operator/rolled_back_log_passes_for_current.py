@@ -1,0 +1,39 @@
+"""A list is complete, or comes with an error.
+
+Symptom: the warden's file system goes back to a snapshot, and the only server loses its memory. A job finds its group empty.
+
+Cause: nothing tells this from a power cut at the time of the snapshot. See journal/bug-restored-log-passed-for-current.md.
+
+--control keeps the log.
+"""
+import keelring
+from _pool import *
+
+
+def test() -> tuple[bool, str]:
+    pool = Pool(1, size="16MiB")
+    [log] = (pool.dir / "warden0").glob("*.redb")
+    pool.stop(pool.wardens[0])
+    snapshot = log.read_bytes()
+    pool.start_warden(0)
+    with keelring.Client(pool.file) as client:
+        client.join_group("job", keep=600).put(b"rows")
+    pool.stop(pool.wardens[0])
+    pool.stop(pool.nodes[0])
+    pool.wipe(0)
+    if not CONTROL:
+        log.write_bytes(snapshot)
+        for name in os.listxattr(log):
+            if name.startswith("user."):
+                os.removexattr(log, name)
+    pool.start_node(0)
+    pool.start_warden(0)
+    if not sleep_until(lambda: pool.run("status")[0] == 0, 60):
+        raise RuntimeError("the server was not formatted")
+    try:
+        return True, f"the job lists {len(keelring.Client(pool.file).join_group('job').parcels())} parcels"
+    except keelring.LostError as error:
+        return False, f"the job is told: {error}"
+
+
+main(test)
