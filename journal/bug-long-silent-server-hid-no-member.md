@@ -17,5 +17,5 @@ An evicted member is never hidden, so an operator has one more way to let a dead
 
 **Tests.** `groups/split-onto-a-long-silent-server` and `groups/unseen-return-on-a-lost-server`. The planted bug `silent-share-expires` went with its rule.
 
-**A test was wrong.** `groups/death-after-a-repair` demanded the end of a crashed job's group beside a long dead server. The leader reads the same words there as in this bug.
+**A promise is weaker.** The 5 s after a keep time no longer hold beside any silent server. `groups/death-after-a-repair` demanded the end of a crashed job's group beside a long dead server. The leader reads the same words there as in this bug.
 The play now demands that the group stays, and ends in time after that server's removal or the member's eviction.

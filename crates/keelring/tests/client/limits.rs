@@ -71,6 +71,23 @@ fn an_evicted_members_close_begins_no_keep_time() {
 }
 
 #[test]
+fn a_draining_server_does_not_call_a_silent_pool_empty() {
+    let mut fixture = Fixture::new(2, small(1_024)).governed();
+    let client = fixture.client();
+    let (group, _pages) = (client.join_group("job", HOUR).unwrap(), drain(&client));
+    admin::drain_server(&fixture.pool, 0).unwrap();
+    eventually(|| client.stats().servers[0].draining.then_some(()));
+    fixture.stop(1);
+    sleep(Duration::from_secs(4));
+    let options = StoreOptions::default().with_one_server(true).with_full_wait(Duration::ZERO);
+    for _ in 0..20 {
+        let outcome =
+            group.put_with(b"", b"rows", options.with_deadline(Duration::from_millis(150)));
+        assert!(!outcome.unwrap_err().is_full());
+    }
+}
+
+#[test]
 fn writes_go_beyond_the_homes_if_all_their_file_systems_are_full() {
     let fixture = Fixture::new(8, small(4_096));
     drop(drain(&fixture.client()));

@@ -409,7 +409,11 @@ impl<H: StoreHost> Store<H> {
         }
         let mut servers: Vec<ServerId> = self.candidates().collect();
         if servers.is_empty() && self.is_one_server {
-            servers.extend(self.host.cache().server_numbers());
+            // A server that does not lend would say at once that it is empty.
+            servers.extend(self.host.cache().lenders());
+            if servers.is_empty() || planted!("drained-server-speaks-for-the-pool") {
+                servers.extend(self.host.cache().server_numbers());
+            }
         }
         let turn = || self.turn.unwrap_or_else(|| self.host.random(servers.len()));
         (!servers.is_empty()).then(|| servers[turn() % servers.len()])
