@@ -1,0 +1,47 @@
+"""Promise: once `key status` passes, nobody trusts the retired key.
+
+A client sleeps until it has no seat and no session, and its file keeps both keys. `key status` passes.
+The client wakes, and writes to a node that has only the retired key.
+
+Cause: `key status` knows clients only by their sessions and seats (journal/bug-retired-key-was-still-trusted.md).
+Control: the client does not sleep.
+"""
+
+from _pool import *
+
+CLIENT = """
+import contextlib, keelring, sys, time
+client = keelring.Client(sys.argv[1])
+print(flush=True)
+input()
+while True:
+    with contextlib.suppress(keelring.KeelringError):
+        client.grab(1, timeout=1).write(b"confidential")
+    time.sleep(0.2)
+"""
+
+
+def test() -> tuple[bool, str]:
+    pool = Pool(1, size="32MiB")
+    retired = shutil.copy(pool.file, pool.dir / "retired.toml")
+    pool.must("key", "add")
+    line = [sys.executable, "-c", CLIENT, shutil.copy(pool.file, pool.dir / "both.toml")]
+    pool.children.append(client := subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0))
+    assert client.stdout.readline()
+    if not CONTROL:
+        client.send_signal(signal.SIGSTOP)
+    pool.stop(pool.nodes[0]), pool.start_node(0)
+    time.sleep(15)
+    pool.must("key", "retire")
+    if not sleep_until(lambda: pool.run("key", "status")[0] == 0, 10):
+        return False, "key status fails"
+    pool.stop(pool.nodes[0]), pool.stop(pool.wardens[0])
+    pool.start_node(0, "--pool", retired), pool.start_warden(0, "--pool", retired)
+    client.send_signal(signal.SIGCONT)
+    client.stdin.write(b"\n")
+    if sleep_until(lambda: b"confidential" in pool.region(0).read_bytes(), 15, 0.5):
+        return True, "key status passed, and a client then wrote to a node that has only the retired key"
+    return False, "the client refused that node"
+
+
+main(test)

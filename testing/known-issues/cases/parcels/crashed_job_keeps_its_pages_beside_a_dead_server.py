@@ -1,0 +1,23 @@
+"""Promise 6: a crashed job's pages are back within 5 s after its lease and its keep time.
+
+One server of three is dead before a job begins. The job crashes, and its group stays for as long as that server does.
+
+Cause: a member might be renewing on any silent server, behind a cut (admin/leader/presence.rs).
+Control: all servers run.
+"""
+
+from _crash import crash_a_job, has_ended
+from _pool import *
+
+
+def trial(control: bool) -> tuple[bool, str]:
+    pool = Pool(3, size="32MiB", flags=("--seats", 32))
+    if not control:
+        pool.kill(0)
+    crash_a_job(pool, keep=4)
+    if has_ended(pool, 20):
+        return False, "the group has ended"
+    return True, "the group is still there after 20 s"
+
+
+main(trial)
