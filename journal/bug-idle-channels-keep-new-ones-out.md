@@ -6,7 +6,7 @@
 
 **Cause.** Beyond a quarter of its files, a node gave no session a third channel, and nobody closed an idle one. Two small channels thus kept a client from every bulk transfer.
 
-**Fix.** The two channels [count for each class](../crates/node/src/tcp/channel_room.rs). Any further channel takes the place of the one that has been idle for longest, if that is 3 s or more. With 0.2 s, a greedy client on a slow machine displaced its own channels.
+**Fix.** The two channels [count for each class](../crates/node/src/tcp/channel_room.rs), up to three eighths of the files. With half, busy clients left a late one no first channel. Any further channel takes the place of the one that has been idle for longest, if that is 3 s or more. With 0.2 s, a greedy client on a slow machine displaced its own channels.
 A timer in the client lost, since it would cost every seldom reader a handshake at an empty node too, and a paused client would keep its files.
 
 **Cost.** At a crowded node, a transfer after a rest may need a handshake. If no channel is ever idle, a third of one class is still refused.

@@ -10,6 +10,6 @@ The node must see the confirmation as a change. On RDMA it counts changes withou
 So does a stop between the wardens' decision and their WRITE, and a change of namespace during an upgrade, when no warden runs.
 
 **A sweep without grace.** Above 256 segments whose files were missing, a start removed the oldest at once, although a file may come back within the minute.
-Now a segment loses its grace only when the machine has none left.
+Now a segment loses its grace only when the machine has none left. So thousands of regions that are deleted within a minute can take all segments from other programs, until a node next starts.
 
 **Tests.** `only_the_latest_stop_is_served_and_only_once_the_wardens_say_so` has the second stop. `any_number_of_missing_files_get_their_grace` has 300 segments.

@@ -41,7 +41,7 @@ pub trait Fabric {
     fn connect(&self) -> Pending<'_, Result<Rc<dyn Session>, ConnectError>>;
 
     /// Whether the node's machine has answered the latest [`connect`](Self::connect), which may still be
-    /// shaking hands. A transport that cannot tell says no.
+    /// shaking hands, or have been refused. A transport that cannot tell says no.
     fn is_answered(&self) -> bool {
         false
     }

@@ -217,8 +217,9 @@ impl Dialer {
             let began = Instant::now();
             let connected = patiently(self.connect_any_socket()).await?;
             lacks_socket = connected.as_ref().is_err_and(is_out_of_files);
+            let failure = connected.as_ref().err().map(io::Error::kind);
+            self.is_answered.set(failure.is_none_or(|it| it == io::ErrorKind::ConnectionRefused));
             let mut stream = connected?;
-            self.is_answered.set(true);
             let hello = Hello { purpose, session, server: self.server_name(&stream)? };
             let socket = ClientSocket::of(&*stream, stream.local_addr()?)?;
             let greeting = Some(Greeting::send(&mut *stream, &self.keyring, hello, socket).await?);

@@ -1,7 +1,7 @@
 """Promise 2: a dead client's pages are back within 5 s after its lease.
 
-A client dies together with two nodes of three. Its pages on the third stay away.
-See journal/bug-watcher-cut-off-with-a-server.md. --control kills only one node.
+A client dies together with the machines of two servers of three. Its pages on the third stay away.
+See journal/bug-watcher-cut-off-with-a-server.md. --control silences only one.
 """
 
 import time
@@ -19,7 +19,7 @@ def test(control: bool) -> tuple[bool, str]:
     job.process.kill()
     time.sleep(0.5)
     for node in ["n1"] if control else ["n1", "n2"]:
-        pool.kill(node)
+        pool.net.cut([node])
     time.sleep(10)
     held = pool.status()["servers"][0]["held"]
     return held > 0, f"the dead client still holds {held} pages"

@@ -38,7 +38,7 @@ impl Role<'_> {
         };
         Horizon::of(records.filter_map(|record| match *record.session.borrow() {
             Some(_) => Some(true),
-            None => record.has_failed.get().then_some(false),
+            None => record.has_failed.get().then_some(!record.was_silent.get()),
         }))
     }
 }

@@ -5,7 +5,8 @@
 //! time against a client, unless it has seen that client renew meanwhile. Half of them are not enough for
 //! that, since one dead server of two must not keep the pages of the clients that died with it.
 
-/// How many of the servers that a process has tried are answering it.
+/// How many of the servers that a process has tried are answering it. A machine that answers for a dead
+/// or paused node counts too, since that rules out a cut.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Horizon {
     /// At least half.
