@@ -38,7 +38,10 @@ fn a_small_stack_is_enough() {
 fn a_program_may_trap_divisions_by_zero() {
     const FE_DIVBYZERO: c_int = if cfg!(target_arch = "x86_64") { 4 } else { 2 };
     on_a_thread(2 << 20, |fixture| {
+        let roomy = pool_of(1, 1 << 14);
         unsafe { feenableexcept(FE_DIVBYZERO) };
+        // This client has a reserve, and no demand.
+        let _idle = C::connect(&roomy);
         use_pool(C::connect(fixture));
     });
 }
