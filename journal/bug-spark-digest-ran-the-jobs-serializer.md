@@ -8,7 +8,7 @@
 
 **Cause.** The digest serialized each live object before Spark did, and before any combine. [An earlier fix](bug-spark-digest-overflowed-the-stack.md) had only caught one more exception there.
 
-**Fix.** No live object is serialized. If the rows have an object of an unknown class, the task reads its finished file back, and sums those copies through a streaming hash.
+**Fix.** No live object is serialized. If the rows have an object of an unknown class, the task reads its finished file back, and sums those copies through a streaming hash. A review found that a copy may not be serializable. Such a run counts as unlike any other.
 
 **Rejected.** A checksum of the file is far cheaper, but depends on the rows' order. It would have refused every repeated task that reads an earlier shuffle.
 

@@ -1,6 +1,9 @@
 package org.apache.spark.shuffle.keelring
 
 import java.io.OutputStream
+import java.util.UUID
+
+import scala.util.control.NonFatal
 
 import net.jpountz.xxhash.XXHashFactory
 
@@ -39,7 +42,12 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _], map: Long, files: S
     sum += mix(place, if (isSql) hashOfRow(value) else hash(value, 0, giveUp))
   }
 
-  def readBack(lengths: Array[Long]): Unit = {
+  /** Spark never serializes a copy. If that fails, this run counts as unlike any other. */
+  def readBack(lengths: Array[Long]): Unit =
+    try sumCopies(lengths)
+    catch { case NonFatal(_) | _: StackOverflowError => sum = UUID.randomUUID.getLeastSignificantBits }
+
+  private def sumCopies(lengths: Array[Long]): Unit = {
     val (env, reader, writer) = (SparkEnv.get, shuffle.serializer.newInstance(), shuffle.serializer.newInstance())
     val serialized = (copy: Any) => {
       val out = new Hashing

@@ -34,6 +34,19 @@ public class Objects implements Serializable {
     }).partitionBy(new HashPartitioner(2)).keys();
   }
 
+  /** Only an original of this class can be serialized. */
+  private static class Original implements Serializable {
+    private final transient String source = "a file";
+
+    private void writeObject(ObjectOutputStream out) throws IOException {
+      out.writeInt(source.length());
+    }
+  }
+
+  public static long countOriginals(JavaSparkContext spark) {
+    return spark.parallelize(List.of(0, 1), 1).map(unused -> new Original()).repartition(2).count();
+  }
+
   public static List<Integer> read(JavaRDD<Integer> keys, int partition) {
     return keys.collectPartitions(new int[] {partition})[0];
   }

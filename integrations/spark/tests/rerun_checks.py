@@ -117,6 +117,8 @@ def reruns() -> None:
 
         assert app.sc._jvm.Deep.sumOfLengths(app.sc._jsc, 50_000) == 100_000
         say("values that are combined first may be too deep to serialize")
+        assert app.sc._jvm.Objects.countOriginals(app.sc._jsc) == 2
+        say("a value's copy need not be serializable")
 
 
 def caches() -> None:
