@@ -36,7 +36,7 @@ public class Objects implements Serializable {
 
   /** Only an original of this class can be serialized. */
   private static class Original implements Serializable {
-    private final transient String source = "a file";
+    private transient String source = "a file";
 
     private void writeObject(ObjectOutputStream out) throws IOException {
       out.writeInt(source.length());
