@@ -22,7 +22,7 @@ After SIGKILL the standby can still be behind. Confirmed decisions are then real
 
 **Fix.** A warden waits 2 s for a locked directory. No wait is long enough for every stop. So a warden that has neither a log nor a leader also starts afresh when a directory that it passed over becomes free.
 
-A second test found two more faults. At first a waiting warden with a log of its own moved too. And a machine's second warden took the first directory once its predecessor was retired. A warden with a fixed address now prefers the directory that last had that address. `a_machines_second_warden_keeps_its_directory_when_the_first_has_gone` covers both.
+A second test found two more faults. At first a waiting warden with a log of its own moved too. And a machine's second warden took the first directory once its predecessor was retired. A warden with a fixed address now prefers the directory that last had that address. `a_machines_second_warden_keeps_its_directory_when_the_first_has_gone` and `a_waiting_warden_leaves_its_own_log_for_no_other` cover them.
 
 If the stop takes over 2 s and other wardens lead, the new one joins them in its second directory, and replaces its predecessor like any standby.
 

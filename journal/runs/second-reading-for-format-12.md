@@ -10,7 +10,7 @@ The reader wrote none of these changes. The verdicts come from one brief reading
 ## Still weaker
 
 - The planted bugs `hold-ends-before-the-sources-go` and `list-trusts-its-own-shelves` are gone, although their rules stay. No test is known to guard those.
-- `doubtful-group-seals`, `adoption-confirms-no-stop` and `unconfirmed-region-passes-for-blank` are gone too. Their tests stay, but these mistakes are no longer shown to fail them. The last two have been planted again since.
+- `doubtful-group-seals`, `adoption-confirms-no-stop` and `unconfirmed-region-passes-for-blank` are gone too. Their tests stay, but these mistakes are no longer shown to fail them. The last two have been planted again since. The first has no rule of its own now. We turned off the waits of a join and of a share for the rebuilding, and a scene still confirmed no seal, probably because the provisional map stops it first. `forgetful-wardens-skip-a-server` and `join-beside-a-forgotten-group` cover those rules.
 - `moves/returning-server`, `moves/leader-fails-in-a-repair` and `groups/open-stray-without-an-index` rightly wait with their free until the server is back. So their readers hardly meet a stray any more. `groups/free-needs-the-stray` and `pairs/stray-copy` cover part of that.
 - `death_between_brief_lives` now evicts its holder. That follows from an accepted cost, and `endless_troubles` still has a death without an eviction.
 - `ask_for_a_reserved_number` makes its group before two servers of three fall silent. It no longer has a group that begins in that state.

@@ -293,24 +293,41 @@ fn a_machines_second_warden_keeps_its_directory_when_the_first_has_gone() {
     let machines = Machines::new(1);
     let [old, new] = [(); 2].map(|()| free_address(None).unwrap());
     let warden = |at: &str| start(command(&machines.file, &format!("warden --listen {at}"))).0;
-    let mut first = warden(&old);
+    let first = warden(&old);
     machines.put("job");
     let second = warden(&new);
     let is_well = format!("health --warden {new}");
     machines.until(&is_well);
 
-    first.pause();
-    drop(second);
-    let second = warden(&new);
     drop(first);
-    // A warden looks for a better directory each second.
-    std::thread::sleep(Duration::from_secs(3));
     succeeds(&machines.file, &format!("warden remove {old}"));
     machines.until(&is_well);
 
     drop(second);
     let _second = warden(&new);
     machines.until(&is_well);
+    assert!(is_first_directory_free(&machines));
+}
+
+#[test]
+fn a_waiting_warden_leaves_its_own_log_for_no_other() {
+    let machines = Machines::new(1);
+    let warden = || start(command(&machines.file, "warden")).0;
+    let mut first = warden();
+    machines.put("job");
+    let second = warden();
+    let follows = |it: &(_, _)| matches!(it.1, Ok(admin::WardenReport::Follows));
+    eventually(|| admin::wardens(&machines.site.pool).unwrap().into_iter().find(follows));
+    first.pause();
+    drop(second);
+    let _second = warden();
+    drop(first);
+    // A warden looks for a better directory each second.
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(is_first_directory_free(&machines));
+}
+
+fn is_first_directory_free(machines: &Machines) -> bool {
     let parent = machines.site.dir().join("state").read_dir().unwrap().next().unwrap().unwrap();
-    fs::File::open(parent.path().join("warden-0")).unwrap().try_lock().unwrap();
+    fs::File::open(parent.path().join("warden-0")).unwrap().try_lock().is_ok()
 }

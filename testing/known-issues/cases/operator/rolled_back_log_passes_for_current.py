@@ -28,12 +28,18 @@ def test() -> tuple[bool, str]:
                 os.removexattr(log, name)
     pool.start_node(0)
     pool.start_warden(0)
-    if not sleep_until(lambda: pool.run("status")[0] == 0, 60):
+
+    def verdict() -> tuple[bool, str] | None:
+        try:
+            return True, f"the job lists {len(keelring.Client(pool.file).join_group('job').parcels())} parcels"
+        except keelring.LostError as error:
+            return False, f"the job is told: {error}"
+        except keelring.KeelringError:
+            return None
+
+    if not (found := sleep_until(verdict, 60)):
         raise RuntimeError("the server was not formatted")
-    try:
-        return True, f"the job lists {len(keelring.Client(pool.file).join_group('job').parcels())} parcels"
-    except keelring.LostError as error:
-        return False, f"the job is told: {error}"
+    return found
 
 
 main(test)
