@@ -317,7 +317,7 @@ fn a_waiting_warden_leaves_its_own_log_for_no_other() {
     machines.put("job");
     let second = warden();
     let follows = |it: &(_, _)| matches!(it.1, Ok(admin::WardenReport::Follows));
-    eventually(|| admin::wardens(&machines.site.pool).unwrap().into_iter().find(follows));
+    eventually(|| admin::wardens(&machines.site.pool).unwrap().into_iter().find(follows).map(drop));
     first.pause();
     drop(second);
     let _second = warden();
