@@ -42,6 +42,9 @@ scene!("homes/comeback-beside-a-slow-home", 0..4 * CASES, |seed, traced| {
 scene!("homes/early-comeback", 0..4 * CASES, |seed, traced| {
     run_comeback(seed, traced, Twist::Brief)
 });
+scene!("homes/comeback-without-a-lease", 0..3 * CASES, |seed, traced| {
+    run_comeback(3 * seed, traced, Twist::Seated)
+});
 scene!("homes/failures-in-a-row", 0..16, run_failures_in_a_row);
 scene!("homes/wandering-page", 0..48, run_wandering_page);
 
@@ -63,6 +66,8 @@ enum Twist {
     SlowHome(Duration),
     /// The client is so far away.
     Distant(Duration),
+    /// The client holds a page of that server, and may lose its lease.
+    Seated,
     /// The outage is over before the client has tried every server.
     Brief,
 }
@@ -122,7 +127,10 @@ fn run_comeback(seed: u64, traced: bool, twist: Twist) -> Outcome {
         rng.shuffle(&mut order);
         order.sort_by_key(|at| seed % CASES < CASES / 2 && !homes.contains(at));
         ask_until(&asker, world.now() + ms(1_000)).await;
-        if twist == Twist::FalseAlarm {
+        if twist == Twist::Seated {
+            hogs[order[lost - 1]].give_back(1, |_| true);
+            ask_until(&asker, world.now() + ms(3_000)).await;
+        } else if twist == Twist::FalseAlarm {
             let stall = Injection { kind: Kind::Stall, span: ms(700) };
             (0..pool.len()).for_each(|at| world.inject(stall, link(at)));
             ask_until(&asker, world.now() + ms(2_000)).await;

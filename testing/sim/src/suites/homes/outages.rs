@@ -17,7 +17,7 @@ scene!("homes/silence", 0..16, run_silence);
 scene!("homes/slow-lenders", 96..128, |seed, traced| run_silence(1_100_000_002 + 4 * seed, traced));
 scene!("homes/jitter", 0..18, run_jitter);
 scene!("homes/blank-stand-ins", 0..4, run_blank_stand_ins);
-scene!("homes/return", 0..6, |seed, traced| run_return(seed, traced, 15_000));
+scene!("homes/return", 0..40, |seed, traced| run_return(seed, traced, 15_000));
 scene!("homes/early-return", 0..32, |seed, traced| run_return(
     seed,
     traced,

@@ -84,8 +84,12 @@ impl Planner {
         self.seldom.has_yielded
     }
 
-    /// Whether a page of this server is kept for such a caller. Its ring must then be watched for waiters.
-    pub fn keeps_page_of(&self, source: &Source) -> bool {
+    /// Whether a page is kept for such a caller. All rings must then be watched, for waiters and for the flow's end.
+    pub fn keeps_page(&self) -> bool {
+        self.seldom.refusal.is_some() && self.sources().any(|at| self.keeps_page_of(at))
+    }
+
+    fn keeps_page_of(&self, source: &Source) -> bool {
         self.seldom.refusal.is_some() && source.stock.reserved() > 0
     }
 }
