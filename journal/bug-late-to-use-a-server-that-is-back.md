@@ -15,7 +15,7 @@
 | A distant taker tried each unfilled slot four times, and a fenced client paused before its new session. | Neither waits any more. | `homes/distant-comeback` |
 | The outage counted as time in which the first lender had given nothing, so the client at once borrowed from as many again as it had been dialling. | That time counts from a lender's first answer. | `homes/early-return` |
 
-Each new rule has a planted bug in `testing/planted/delays.toml`.
+A server that had just reported a lost lease used to be exempt from the knocks. Without the pause, no run needs that, not even `homes/comeback-without-a-lease`, so the exemption is deleted too. Each new rule has a planted bug in `testing/planted/delays.toml`.
 
 **The cost.** A distant client that is cut off sends up to four SYNs a second to each server, as all did before the knocks. A first stall of over 0.7 s costs up to 32 further SYNs in each 0.8 s. The overloaded machine of entry 650 was not run again.
 

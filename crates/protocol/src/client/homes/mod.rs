@@ -298,8 +298,7 @@ impl Homes {
                 () => is_called.then_some(Need::Session),
             };
             let is_urgent = is_called || is_pressed && host.lends(now) || !self.is_large.get();
-            let has_answered = host.is_returning && !planted!("fenced-client-only-knocks");
-            let is_special = is_called || has_answered || favourites.contains(&server);
+            let is_special = is_called || favourites.contains(&server);
             record.is_long_shot.set(
                 (is_cut_off && host.is_down || host.is_knocked_at)
                     && !is_special
