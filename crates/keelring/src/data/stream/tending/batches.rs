@@ -37,7 +37,7 @@ impl Body {
         let (mut offset, mut width) = (first.end(), 4);
         while !pass.unbatched.contains(host.get()) && Arc::strong_count(self) > 1 {
             let mut batch = Vec::new();
-            while batch.len() < width
+            while batch.len() <= width
                 && let Some(chunk) = self.chunks.from(offset, 1).pop()
             {
                 let mut held = chunk.replicas();
@@ -49,6 +49,8 @@ impl Body {
                     batch.push((chunk, kept.clone()));
                 }
             }
+            // The last chunk goes alone, so that the count of held pages does not run ahead of the repair's end.
+            offset = batch.pop().map_or(offset, |(next, _)| next.start);
             let began = clock::now();
             if batch.is_empty() {
                 return;
