@@ -27,3 +27,8 @@ The likely cause is [the checksums](../bug-damaged-parcels-were-read.md), with t
 | Put of 64 MiB, two copies | 27.9, 29.8, 29.7 | 39.0, 38.4, 40.2 |
 | Read of 64 MiB | 17.6, 20.4, 19.3 | 27.7, 22.6, 24.7 |
 | Free of 64 MiB | 2.9, 2.9, 3.2 | 5.2, 4.4, 5.0 |
+
+## A move that was too quick to interrupt
+
+`keelring-outsider changes --copies` failed with "no move was interrupted" in two of four runs on a busy machine. It looks for a warden that has sent a MiB on its open connections.
+A trace showed 3 MiB passing between two looks, and a porter closes its connection when it is done. A longer window did not help. The run now repeats its drain, up to ten times, until it has killed a mover.

@@ -17,6 +17,7 @@ use crate::changes::record::{Call, Event, REPAIR, Record, SECOND, Time, What, no
 use crate::process::Process;
 
 const CLIENTS: usize = 4;
+const DRAINS_MAX: usize = 10;
 const RACKS: [&[usize]; 4] = [&[0, 1], &[2], &[3], &[4]];
 
 pub fn play(directory: &Path, seed: u64) -> Result<Record> {
@@ -129,17 +130,26 @@ impl Script<'_> {
     fn run(&mut self) -> Result<()> {
         self.world.start_clients()?;
         wait(3.0);
-        replace(self.world, &mut self.wardens, fastrand::usize(..4))?;
-        declare_racks(self.world)?;
+        // A move can begin and end between two looks at the wardens, so it may take several drains to interrupt one.
+        for _ in 0..DRAINS_MAX {
+            replace(self.world, &mut self.wardens, fastrand::usize(..4))?;
+            declare_racks(self.world)?;
+            if self.has_killed_a_mover() {
+                break;
+            }
+        }
         self.stop_wardens()?;
         self.lose_rack()?;
         self.silence(fastrand::usize(2..5))?;
         self.world.lose_memory(fastrand::usize(..5), true)?;
         self.await_repair(now() - 3 * SECOND, 6, &[])?;
         self.stop_wardens()?;
-        let notes = self.world.notes.lock().unwrap();
-        ensure!(notes.iter().any(|note| note.what == What::MoverKilled), "no move was interrupted");
+        ensure!(self.has_killed_a_mover(), "no move was interrupted");
         Ok(())
+    }
+
+    fn has_killed_a_mover(&self) -> bool {
+        self.world.notes.lock().unwrap().iter().any(|note| note.what == What::MoverKilled)
     }
 
     /// A new client, which knows nothing of any move, reads everything without the wardens.
