@@ -13,7 +13,7 @@
 **Why a page is kept at all.** A grab that does not wait can only get a page that is at hand. Keeping only a place would starve such a caller beside busy clients.
 
 **The cost.** Take a caller that does not wait, is refused, and stays away for over a second. One burst of pages comes back, and another client wants them all. If the caller never returns, the last page is due to the other client within a second. If it returns, promise 4 owes it that page. Until then the two runs are the same, so no client can be right in both.
-The return now comes first. Such a caller is served only if pages keep coming back, or if it waits.
+The return now comes first. Such a caller is served only if pages keep coming back. A long deadline is no remedy, since an empty pool refuses at once.
 The argument covers gaps of over a second, but the page goes after 0.55 s, since noticing and handing over take time too. So callers with gaps in between can also miss a single burst, which no proof excuses.
 
 **The tests.** `turns/flood-after-a-long-rest`, `turns/seldom-caller-after-work` and `turns/kept-page`, with the planted bug `kept-page-outlasts-the-flow`. The last scene used to demand that the page be kept for 4.5 s against three askers. It now demands that an asker gets it within 1 s, that the caller finds it if nobody asks, and as before that nobody is told `Empty` meanwhile.

@@ -214,7 +214,7 @@ pub(super) fn far_caller_beside_one_rival(distance: Duration, seed: u64, traced:
 }
 
 // A caller that is 300 ms away becomes hungry while its client gives pages back. Returns are seldom.
-scene!("turns/far-caller-that-gives-first", 0..16, |seed, traced| {
+scene!("turns/far-caller-that-gives-first", 0..40, |seed, traced| {
     let mut scenario = Scenario::calm(seed, 1 << 18, 1_024, 1, 4_096);
     (scenario.checked, scenario.clients, scenario.geometry.segment_len) = (false, 0, 8_192);
     World::run(scenario, traced, async |world| {
