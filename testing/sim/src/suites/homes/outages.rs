@@ -14,7 +14,7 @@ use crate::suites::links::require;
 use crate::world::World;
 
 scene!("homes/silence", 0..16, run_silence);
-scene!("homes/slow-lenders", 96..128, |seed, traced| run_silence(1_100_000_002 + 4 * seed, traced));
+scene!("homes/slow-lenders", 0..200, |seed, traced| run_silence(1_100_000_002 + 4 * seed, traced));
 scene!("homes/jitter", 0..18, run_jitter);
 scene!("homes/blank-stand-ins", 0..4, run_blank_stand_ins);
 scene!("homes/return", 0..40, |seed, traced| run_return(seed, traced, 15_000));
