@@ -8,6 +8,6 @@ An independent test of the operator's tools found it. A member with a lease of 6
 
 **Cost.** After a cold start, one such client that sleeps or has crashed holds up all keep times, until its lease ends or it is evicted.
 
-**What is left.** A forgotten member loses its group if it runs, and reaches no warden during the grace and the keep time.
+**What is left.** An independent test showed that this cost strikes intact disks too, which look the same, and groups that are made after the start, which need not wait. We kept the fix, since the loss was worse. A forgotten member loses its group if it runs, and reaches no warden during the grace and the keep time.
 
 **Test.** `groups/forgotten-sleeper`.

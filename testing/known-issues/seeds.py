@@ -76,3 +76,8 @@ def forgotten_member_without_a_warden_loses_its_group() -> None:
 def list_misses_another_clients_failed_put() -> None:
     """A put times out while its commit is held up. Another client's next list must be final."""
     require_seed("groups/list-beside-anothers-doubt", 2000000000)
+
+@expected_to_fail(r"1 shares and 1 pages are left")
+def crashed_long_lease_holds_up_a_new_group() -> None:
+    """A client with a long lease crashes, and the wardens restart. A later job's group must expire in time."""
+    require_seed("groups/new-group-beside-a-sleeper", 2000000000)

@@ -31,3 +31,12 @@ scene!("groups/list-beside-anothers-doubt", 0..1, |seed, traced| {
         }
     })
 });
+
+// A client with a long lease has crashed before a cold start. A group that is made afterwards cannot be its own.
+scene!("groups/new-group-beside-a-sleeper", 0..1, |seed, traced| {
+    let crash = trigger(seed, "b crash");
+    let text = format!(
+        "1 server, 120 s to a term, steady: {crash}; wardens restarted 1s; wait 10s; a join 4s; a seal 0; wait 10s; a leave; expires after 4s"
+    );
+    perform(text, seed, traced, false, async |_| {})
+});
