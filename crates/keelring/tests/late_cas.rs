@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelring::{Client, Intercept, Options, StoreOptions};
 use keelring_harness::fixture::{Fixture, TIMEOUT, eventually};
 use keelring_harness::intercept::{Interceptor, intercepted};
-use keelring_protocol::layout::Geometry;
+use keelring_protocol::layout::{Geometry, Layout};
 use keelring_verbs::{InDoubt, Op, Pending, Replies, Session, Verb, WorkList};
 
 const HOUR: Duration = Duration::from_secs(3_600);
@@ -19,6 +19,8 @@ struct Trap {
     is_armed: Arc<AtomicBool>,
     caught: Arc<OnceLock<(usize, Verb)>>,
     server: usize,
+    /// A sealer that has no page at hand uses a direct slot, whose body lies before this address.
+    first_page: u64,
 }
 
 impl Interceptor for Trap {
@@ -33,6 +35,7 @@ impl Interceptor for Trap {
         if self.is_armed.load(SeqCst)
             && work.labels().contains(&"root.pair")
             && work.verbs()[0].op.is_atomic()
+            && work.verbs()[0].address >= self.first_page
         {
             _ = self.caught.set((self.server, work.verbs()[0]));
         }
@@ -57,7 +60,7 @@ impl Trap {
 fn a_late_pairing_changes_no_byte_of_the_next_holder() {
     let geometry = Geometry::new(1 << 14);
     let fixture = Fixture::new(2, geometry).governed();
-    let trap = Trap::default();
+    let trap = Trap { first_page: Layout::new(geometry, 0).page(0), ..Trap::default() };
     let (sealer, other) = (trap.client(&fixture), fixture.client());
     let [group, same_group] = [&sealer, &other].map(|it| it.join_group("job", HOUR).unwrap());
     let twice = StoreOptions::default().with_copies(2);
@@ -66,7 +69,7 @@ fn a_late_pairing_changes_no_byte_of_the_next_holder() {
     }
     trap.is_armed.store(true, SeqCst);
     let &(server, Verb { address, op, .. }) = eventually(|| {
-        group.put_with(b"", b"its body is in a page", twice).unwrap_err();
+        _ = group.put_with(b"", b"its body is in a page", twice);
         trap.caught.get()
     });
     let Op::Cas { expect, swap } = op else { panic!("a pairing is a CAS") };

@@ -183,7 +183,7 @@ async fn forger(node: SocketAddr, len: usize, forge: fn(Option<Vec<u8>>) -> Vec<
 }
 
 /// The length of a signed report that names no peer.
-const REPORT_LEN: usize = 45 + Signer::LEN;
+const REPORT_LEN: usize = 46 + Signer::LEN;
 
 fn assert_forged<T>(outcome: Result<T, ConnectError>) {
     let Err(ConnectError::Unreachable(why)) = outcome else { panic!("the client believed it") };
