@@ -709,6 +709,59 @@ The adapter once planned joins and shuffles itself. [Decision 320](320-a-plug-in
 - [The latest Dask fixes broke three kinds of join](bug-dask-fixes-broke-three-joins.md)
 - [Three kinds of Dask join broke with the fix of a join's index](bug-dask-key-level-and-its-namesake-column.md)
 - [Three more ways in which Dask's inputs were mixed](bug-dask-three-more-mixes.md)
+- [Three kinds of C thread crashed in the library](bug-c-threads-crashed-in-the-library.md)
+- [`keelring_check` passed lost pages](bug-check-passes-lost-pages.md)
+- [Checks and refusals hid that the wardens wait](bug-checks-hid-the-wardens-wait.md)
+- [A close and a write gave up on a healthy node](bug-client-gives-up-on-a-node-that-is-back.md)
+- [Clients displaced the wardens' own connections](bug-clients-displaced-wardens.md)
+- [A damaged copy was never restored](bug-damaged-copy-was-never-restored.md)
+- [Dask's digest of rows killed its workers](bug-dask-digest-killed-its-workers.md)
+- [`doctor` advised a stop that lost the region](bug-doctor-advises-a-fatal-stop.md)
+- [A drain split a `one_server` parcel](bug-drain-split-a-parcel.md)
+- [A draining server stopped all joins after a restart of the wardens](bug-draining-server-stopped-all-joins.md)
+- [`evict` and `doctor` could not get into a full node](bug-evict-cannot-enter-a-full-node.md)
+- [An eviction missed a server, and the client's group ended late](bug-eviction-was-left-unfinished.md)
+- [A forgotten member slept through its grace](bug-forgotten-sleeper-lost-its-group.md)
+- [One freed parcel failed a whole batch of reads](bug-freed-entry-failed-a-batch.md)
+- [A full pool freed nothing after its index was lost](bug-full-pool-freed-nothing-without-its-index.md)
+- [A put got `TableFull` beside empty servers](bug-full-table-beside-empty-servers.md)
+- [A list showed a parcel that a read had called gone](bug-gone-parcel-was-listed.md)
+- [A group's count of pages stayed wrong](bug-groups-count-stayed-wrong.md)
+- [A held Ctrl-C left a dead mount](bug-held-ctrl-c-left-a-dead-mount.md)
+- [Idle channels kept new ones out](bug-idle-channels-keep-new-ones-out.md)
+- [Idle clients' reserves filled their team](bug-idle-reserves-filled-a-team.md)
+- [An idle client kept a page for 5 s, and a small grab went uncounted](bug-kept-page-outlasted-its-caller.md)
+- [A late CAS changed another holder's page](bug-late-cas-changes-a-page.md)
+- [A cut-off client was late to use a server that was back](bug-late-to-use-a-server-that-is-back.md)
+- [A member that was cut off with a long silent server lost its group](bug-long-silent-server-hid-no-member.md)
+- [Lost leases on one server cost the pages on the others](bug-lost-leases-cost-other-servers-pages.md)
+- [An old disk hid the servers that were added since](bug-old-disk-hid-added-servers.md)
+- [Pool files and added servers](bug-older-files-and-added-servers.md)
+- [A few full servers made the pool look full](bug-one-server-spoke-for-the-pool.md)
+- [Other clients began a dead job's keep time anew](bug-others-restarted-a-keep-time.md)
+- [Two open questions of the large pool, on one machine](bug-overloaded-machine-loses-leases.md)
+- [No large parcel moved to a plain ring](bug-plain-ring-took-no-moved-parcel.md)
+- [Python's `close` needed a new thread](bug-python-close-needed-a-thread.md)
+- [Grabs were refused beside free pages on healthy servers](bug-refused-beside-free-pages.md)
+- [A restored log passed for current after a power cut](bug-restored-log-passed-for-current.md)
+- [A scratch directory failed under a bind mount](bug-scratch-failed-under-a-bind-mount.md)
+- [Waiting starts of `scratch` failed a neighbour's stop](bug-scratch-starts-held-up-a-stop.md)
+- [A second signal skipped or repeated a Python file's bytes](bug-second-signal-skipped-bytes.md)
+- [Two ways in which a current region was shut out](bug-second-stop-keeps-a-node-out.md)
+- [Tests that could not be set up passed in silence](bug-skipped-tests-passed.md)
+- [A slow lookup was blamed on the node](bug-slow-lookup-blamed-the-node.md)
+- [One Spark query mixed two runs through a broadcast](bug-spark-broadcast-mixed-two-runs.md)
+- [Spark's digest ran the job's serializer once too often](bug-spark-digest-ran-the-jobs-serializer.md)
+- [Spark's local mode hung on partly cached rows](bug-spark-hung-on-partly-cached-rows.md)
+- [Spark mixed cached rows with those of a later run](bug-spark-mixed-cached-rows-with-a-later-run.md)
+- [An orderly stop or a quick restart left a warden's log behind](bug-stopped-warden-left-its-log-behind.md)
+- [A stream waited for a server that it had never used](bug-stream-waited-for-an-unused-home.md)
+- [A stuttering node kept a dead client's pages](bug-stuttering-node-keeps-dead-pages.md)
+- [Three smaller delays: a second turn, idle slots, and an unpicked searcher](bug-three-smaller-delays.md)
+- [A server held far fewer groups than the manual said](bug-too-few-groups.md)
+- [An upgrade without an index freed intact parcels](bug-upgrade-freed-parcels-without-an-index.md)
+- [An upgrade kept a killed client's pages](bug-upgrade-kept-long-leases.md)
+- [A watcher that was cut off with a server took every page there](bug-watcher-cut-off-with-a-server.md)
 
 ## Run logs
 
