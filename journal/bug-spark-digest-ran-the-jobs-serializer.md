@@ -10,6 +10,10 @@
 
 **Fix.** No live object is serialized. If the rows have an object of an unknown class, the task reads its finished file back, and sums those copies through a streaming hash. A review found that a copy may not be serializable. Such a run counts as unlike any other.
 
+**The fix's own bugs.** An independent test found two. A case class with a `var` in its body passed for unchanged, so counts of 120,000 rows summed to 120,099. Such a class now counts as unknown. And combined copies depend on the rows' order, so sums of vectors were refused. Short arrays, lists and sets are now hashed before the combine.
+
+**Still open.** A repeated task is refused if it combines long vectors or a job's own objects to another result, or if its copies cannot be serialized.
+
 **Rejected.** A checksum of the file is far cheaper, but depends on the rows' order. It would have refused every repeated task that reads an earlier shuffle.
 
 **Cost.** Such a task also deserializes its output once. That was not timed. SQL, PySpark and rows of plain values are as before.

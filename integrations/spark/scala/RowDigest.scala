@@ -1,6 +1,7 @@
 package org.apache.spark.shuffle.keelring
 
 import java.io.OutputStream
+import java.lang.reflect.Modifier
 import java.util.UUID
 
 import scala.util.control.NonFatal
@@ -35,9 +36,13 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _], map: Long, files: S
   private val giveUp = (_: Any) => { hasObjects = true; 0L }
 
   /** Rows that are combined before they are written may all refer to one large table. */
-  private val lengthMax = if (shuffle.mapSideCombine) CombinedLengthMax else Int.MaxValue
+  private val lengthMax = if (shuffle.mapSideCombine) CombinedLengthMax else Long.MaxValue
+  private var left = 0L
+
+  private def fits(length: Int): Boolean = { left -= length; left >= 0 }
 
   def add(key: Any, value: Any): Unit = if (!hasObjects) {
+    left = lengthMax
     val place = mix(hash(key, 0, giveUp), if (partitioner.isEmpty) 0 else partitioner.get.getPartition(key))
     sum += mix(place, if (isSql) hashOfRow(value) else hash(value, 0, giveUp))
   }
@@ -55,6 +60,7 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _], map: Long, files: S
       out.state.getValue
     }
     sum = 0
+    left = Long.MaxValue
     for (partition <- lengths.indices if lengths(partition) > 0) {
       val block = ShuffleBlockId(shuffle.shuffleId, map, partition)
       val bytes = files.getBlockData(block, None).createInputStream()
@@ -78,19 +84,36 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _], map: Long, files: S
     case number: Long => number
     case number: Double => java.lang.Double.doubleToLongBits(number)
     case _: Boolean | _: Byte | _: Short | _: Char | _: Float | () => value.hashCode
-    case text: String if text.length <= lengthMax => hashOfBytes(text.getBytes("UTF-8"))
-    case bytes: Array[Byte] if bytes.length <= lengthMax => hashOfBytes(bytes)
-    case fields: Product if depth < DepthMax =>
-      fields.productIterator.foldLeft(fields.productPrefix.hashCode.toLong)((all, one) => mix(all, hash(one, depth + 1, other)))
+    case text: String if fits(text.length) => hashOfBytes(text.getBytes("UTF-8"))
+    case bytes: Array[Byte] if fits(bytes.length) => hashOfBytes(bytes)
+    case _ if depth >= DepthMax => other(value)
+    case items: Array[_] if fits(items.length) => inOrder(0, items.iterator, depth, other)
+    case items: List[_] if fits(items.length) => inOrder(0, items.iterator, depth, other)
+    case items: java.util.List[_] if isJavas(items) && fits(items.size) => inOrder(0, items.toArray.iterator, depth, other)
+    case items: java.util.Set[_] if isJavas(items) && fits(items.size) => items.toArray.map(it => mix(0, hash(it, depth + 1, other))).sum
+    case fields: Product if FieldCounts.get(fields.getClass) <= fields.productArity =>
+      inOrder(fields.productPrefix.hashCode, fields.productIterator, depth, other)
     case _ => other(value)
   }
+
+  private def inOrder(first: Long, items: Iterator[Any], depth: Int, other: Any => Long): Long =
+    items.foldLeft(first)((all, one) => mix(all, hash(one, depth + 1, other)))
 }
 
 private object RowDigest {
-  /** A list is a product too, and may be too long for the stack. */
+  /** A chain may be too long for the stack. */
   private val DepthMax = 4
-  private val CombinedLengthMax = 4096
+  private val CombinedLengthMax = 4096L
   private val xxHash = XXHashFactory.fastestJavaInstance().hash64()
+
+  /** A case class may have more fields than it shows. Scala's own have none that count. */
+  private val FieldCounts: ClassValue[Int] = new ClassValue[Int] {
+    override def computeValue(kind: Class[_]): Int =
+      if (kind == classOf[Object] || kind.getName.startsWith("scala.")) 0
+      else kind.getDeclaredFields.count(field => !Modifier.isStatic(field.getModifiers)) + get(kind.getSuperclass)
+  }
+
+  private def isJavas(value: AnyRef): Boolean = value.getClass.getName.startsWith("java.util.")
 
   private def hashOfBytes(bytes: Array[Byte]): Long = xxHash.hash(bytes, 0, bytes.length, 0)
 

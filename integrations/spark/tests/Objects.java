@@ -7,6 +7,7 @@ import java.util.List;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import scala.Product;
 import scala.Tuple2;
 
 /** A job's own class. As with one that drains a buffer, each object can be serialized only once. */
@@ -45,6 +46,27 @@ public class Objects implements Serializable {
 
   public static long countOriginals(JavaSparkContext spark) {
     return spark.parallelize(List.of(0, 1), 1).map(unused -> new Original()).repartition(2).count();
+  }
+
+  /** As a case class does, this shows none of the fields of its body. */
+  private static class Count implements Product, Serializable {
+    private double sum = Math.random();
+
+    public int productArity() { return 0; }
+    public Object productElement(int place) { throw new IndexOutOfBoundsException(); }
+    public boolean canEqual(Object other) { return true; }
+  }
+
+  /** Each run has other counts. */
+  public static JavaRDD<Integer> counts(JavaSparkContext spark) {
+    return spark.parallelize(List.of(0, 1), 1).mapToPair(key -> new Tuple2<>(key, new Count()))
+        .partitionBy(new HashPartitioner(2)).keys();
+  }
+
+  /** Each run combines the same vectors, to another result, as sums in another order do. */
+  public static JavaRDD<Integer> vectors(JavaSparkContext spark) {
+    return spark.parallelize(List.of(0, 0, 1, 1), 1).mapToPair(key -> new Tuple2<>(key, new double[] {key}))
+        .reduceByKey((one, other) -> new double[] {Math.random()}, 2).keys();
   }
 
   public static List<Integer> read(JavaRDD<Integer> keys, int partition) {

@@ -81,7 +81,10 @@ def reruns() -> None:
             fail_to_read(rows)
         fixed, lots = (app.sc._jvm.Objects.shuffle(app.sc._jsc, it) for it in (False, True))
         first = len(app.sc._jvm.Objects.read(fixed, 0))
-        app.sc._jvm.Objects.read(lots, 0)
+        counts = app.sc._jvm.Objects.counts(app.sc._jsc)
+        vectors = app.sc._jvm.Objects.vectors(app.sc._jsc)
+        for keys in lots, counts, vectors:
+            app.sc._jvm.Objects.read(keys, 0)
         wipe(app, pool)
         for name, rows in partly.items():
             try:
@@ -95,6 +98,8 @@ def reruns() -> None:
 
         assert first + len(app.sc._jvm.Objects.read(fixed, 1)) == 100
         expect_refusal("objects", lots)
+        expect_refusal("counts", counts)
+        assert vectors.count() == 2
         say("the same holds for a job's own objects")
 
         # A broadcast or a subquery is such a job, and its result lives on in its query.
