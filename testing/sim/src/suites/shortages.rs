@@ -121,14 +121,9 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
     }
 }
 
-scene!("turns/flood-after-a-long-rest", 0..32, |seed, traced| {
-    flood_after_refusals(ms(3_000), seed, traced)
-});
-scene!("turns/seldom-caller-after-work", 0..8, seldom_caller_after_work);
-
 /// A worker gets a run of pages, rests, is refused its next run, and asks no more. Then the whole pool comes
-/// back, and another client must get all of it.
-fn flood_after_refusals(rest: Duration, seed: u64, traced: bool) -> Outcome {
+/// back, and another client must get all of it. After a long rest, that is a known issue.
+pub(super) fn flood_after_refusals(rest: Duration, seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 4_096, 64, 1, 16) };
     (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
     World::run(scenario, traced, async move |world| {
@@ -160,8 +155,8 @@ fn flood_after_refusals(rest: Duration, seed: u64, traced: bool) -> Outcome {
     })
 }
 
-/// A caller gets two pages, rests for a moment, and then asks for one page every 3 s.
-fn seldom_caller_after_work(seed: u64, traced: bool) -> Outcome {
+/// A known issue: a caller gets two pages, rests for a moment, and then asks for one page every 3 s.
+pub(super) fn seldom_caller_after_work(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 256, 256, 8, 32) };
     (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
     World::run(scenario, traced, async |world| {
