@@ -93,3 +93,9 @@ def seldom_caller_is_forgotten_after_work():
     """Beside busy clients, a caller gets two pages, and then asks for one every 3 s. It must get one within 5 s.
     This seed runs the script `seldom_caller_after_work`."""
     require_seed("turns", 2000000004)
+
+@expected_to_fail(r"starved: client \d+ got no page in 5s")
+def far_caller_that_gives_first() -> None:
+    """A thousand pages come back every 2 s, and a near client wants them all. A caller that is 300 ms away must
+    get each page within 5 s. This seed runs the script `starving_far_giver`."""
+    require_seed("turns", 2000000002)
