@@ -327,6 +327,29 @@ fn a_waiting_warden_leaves_its_own_log_for_no_other() {
     assert!(is_first_directory_free(&machines));
 }
 
+#[test]
+fn a_waiting_warden_restarts_for_no_directory_that_it_would_not_take() {
+    let machines = Machines::new(1);
+    let [old, new] = [(); 2].map(|()| free_address(None).unwrap());
+    let warden = |at: &str| command(&machines.file, &format!("warden --listen {at}"));
+    let first = start(warden(&old)).0;
+    machines.put("job");
+    let second = start(warden(&new)).0;
+    machines.until(&format!("health --warden {new}"));
+    drop((second, first));
+    let parent = machines.site.dir().join("state").read_dir().unwrap().next().unwrap().unwrap();
+    fs::remove_dir_all(parent.path().join("warden-1")).unwrap();
+
+    let (mut line, log) = (warden(&new), machines.site.dir().join("second.log"));
+    line.stdout(fs::File::create(&log).unwrap());
+    let _second = keelring_harness::Process::spawn(line).unwrap();
+    let starts = || fs::read_to_string(&log).unwrap().matches("watching pool").count();
+    eventually(|| (starts() > 0).then_some(()));
+    // A warden looks for a better directory each second.
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(starts(), 1);
+}
+
 fn is_first_directory_free(machines: &Machines) -> bool {
     let parent = machines.site.dir().join("state").read_dir().unwrap().next().unwrap().unwrap();
     fs::File::open(parent.path().join("warden-0")).unwrap().try_lock().is_ok()

@@ -85,6 +85,8 @@ pub struct Home {
     file: PathBuf,
     /// Which of the machine's default directories this is.
     ordinal: Option<u16>,
+    /// The default directories that were tried before this one, and were in use.
+    pub passed_over: Vec<PathBuf>,
     lock: File,
 }
 
@@ -147,22 +149,20 @@ impl Home {
                 |&it: &u16| fs::read_to_string(address_note(&parent.join(default_name(it))));
             ordinals.sort_by_cached_key(|it| !noted(it).is_ok_and(|noted| noted == given));
         }
-        let mut homes =
-            ordinals.into_iter().map(|it| lock(&parent.join(default_name(it)), Some(it)));
-        homes
-            .find(|home| !matches!(home, Err(Error::InUse(_))))
-            .unwrap_or(Err(Error::InUse(parent)))
+        let mut passed_over = Vec::new();
+        for ordinal in ordinals {
+            match lock(&parent.join(default_name(ordinal)), Some(ordinal)) {
+                Err(Error::InUse(dir)) => passed_over.push(dir),
+                home => return home.map(|home| Home { passed_over, ..home }),
+            }
+        }
+        Err(Error::InUse(parent))
     }
 
     /// Where the pool's servers must be [noted](note_addresses), if this directory is found by them.
     pub fn server_list(&self, pool: &Pool) -> Option<PathBuf> {
         self.ordinal.filter(|_| pool.id == 0)?;
         Some(self.dir.with_file_name(self.file.file_stem()?))
-    }
-
-    /// The default directories that were in use when this one was taken.
-    pub fn passed_over(&self) -> Vec<PathBuf> {
-        (0..self.ordinal.unwrap_or(0)).map(|it| self.dir.with_file_name(default_name(it))).collect()
     }
 
     /// The counts in the file's attributes. A crash can leave two, and some file systems keep none.
@@ -188,7 +188,13 @@ impl Home {
         for parent in dir.ancestors().skip(1).take(3) {
             _ = File::open(parent).and_then(|parent| parent.sync_all());
         }
-        Ok(Home { file: dir.join(format!("{name}.redb")), dir, ordinal, lock })
+        Ok(Home {
+            file: dir.join(format!("{name}.redb")),
+            dir,
+            ordinal,
+            passed_over: Vec::new(),
+            lock,
+        })
     }
 
     /// Listens, and gives the card of a warden that starts here with an empty directory. The same

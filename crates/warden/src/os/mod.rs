@@ -82,7 +82,7 @@ impl Running {
         let (socket, card) = home.listen(&first, place)?;
         let ((stop, stopped), (started, start)) = (oneshot::channel(), mpsc::channel());
         let (address, dir) = (card.address.clone(), home.dir.clone());
-        let other_dirs = Arc::new(home.passed_over());
+        let other_dirs = Arc::new(home.passed_over.clone());
         let passed_over = Arc::downgrade(&other_dirs);
         let mut running =
             Running { address, dir, passed_over, stop: Some(stop), threads: Vec::new() };
