@@ -762,6 +762,7 @@ The adapter once planned joins and shuffles itself. [Decision 320](320-a-plug-in
 - [An upgrade without an index freed intact parcels](bug-upgrade-freed-parcels-without-an-index.md)
 - [An upgrade kept a killed client's pages](bug-upgrade-kept-long-leases.md)
 - [A watcher that was cut off with a server took every page there](bug-watcher-cut-off-with-a-server.md)
+- [A machine's second warden restarted itself each second](bug-second-warden-kept-restarting.md)
 
 ## Run logs
 
@@ -876,3 +877,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [after-the-first-fixes.md](runs/after-the-first-fixes.md) | What the fixes since e47feb22 cost, and what a history check still found |
 | [second-reading-for-format-12.md](runs/second-reading-for-format-12.md) | A review of the fault tests that changed with format 12 |
 | [after-format-12.md](runs/after-format-12.md) | A history check after the change to format 12, and what its fixes cost |
+| [cost-of-the-fixes.md](runs/cost-of-the-fixes.md) | Grabs and parcels of 5c3a7689, in turn with e47feb22 |

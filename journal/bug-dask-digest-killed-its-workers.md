@@ -4,7 +4,7 @@
 
 **Cause.** The digest made a Python object of every label and item of a whole partition at once.
 
-**Fix.** Each label is hashed once, lists are hashed as their flat items, and every column is taken in slices of a MiB.
+**Fix.** Each label is hashed once, lists are hashed as their flat items, and every column is taken in slices of a MiB. At first a slice was at least one row, and an independent test killed workers with rows of 37 MB.
 
 **Cost.** None.
 

@@ -14,6 +14,8 @@ It slept for 12 s until a stopped server would count as failed, but the keeper c
 And chance decided how many chunks lacked a copy on the third server: as few as 2 of 24, in 30 runs.
 Now all chunks do. The planted bug is pinned to a second test, which removes the server and needs no sleep.
 
+`repair-returns-to-a-slow-server` also survived one full check, since its test depends on which server chance picks. That is our guess. The test stays, and the bug is now pinned to a unit test.
+
 ## Cost
 
 e47feb22 and d2bb3f7f ran `keelring-lab parcels --copies` in turn, three times each, on a virtual EPYC with 32 cores. These are medians in ms, for one copy unless stated.

@@ -46,12 +46,13 @@ def test_a_digest_ignores_only_the_order_of_rows(column: Any) -> None:
     assert len({digest([0, 1], each) for each in picks}) == len(picks)
 
 
-@pytest.mark.parametrize("kind", ["labels", "lists", "records"])
+@pytest.mark.parametrize("kind", ["labels", "lists", "one list", "records"])
 def test_a_digest_takes_little_memory(kind: str) -> None:
     numbers = pa.array(np.arange(1 << 20, dtype=np.float32))
     column = {
         "labels": pa.DictionaryArray.from_arrays(np.zeros(50_000, np.int8), ["x" * 2000]),
         "lists": pa.FixedSizeListArray.from_arrays(numbers, 256),
+        "one list": pa.FixedSizeListArray.from_arrays(numbers, len(numbers)),
         "records": pa.StructArray.from_arrays([pa.array(["x" * 2000] * 20_000)], ["text"]),
     }[kind]
     tracemalloc.start()

@@ -38,3 +38,20 @@ impl Delays {
         if is_open { left } else { left.max(REST_FACTOR * OPENING) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_rests_after_a_slow_turn() {
+        let mut servers = ServerId::all();
+        let ([slow, prompt], mut delays) = ([(); 2].map(|()| servers.next()), Delays::default());
+        let switched_at = Instant(0) + 4 * PROMPT;
+        delays.turn_to(slow, Instant(0));
+        delays.turn_to(prompt, switched_at);
+        delays.turn_to(None, switched_at + PROMPT);
+        let rest = |at: Option<_>| delays.rest_left(at.unwrap(), true, switched_at + PROMPT);
+        assert_eq!([slow, prompt].map(rest), [39 * PROMPT, Duration::ZERO]);
+    }
+}

@@ -16,6 +16,7 @@ import keelring
 DIGEST_BYTES = 16
 # A column is hashed in slices, since its values take far more room as Python's objects.
 _SLICE_BYTES = 1 << 20
+_SLICE_ITEMS = _SLICE_BYTES // 8
 # The long double of x86 has so many bytes of value. The rest is padding.
 _X87_BYTES = 10
 _HAS_X87 = np.finfo(np.longdouble).nmant == 63
@@ -114,10 +115,12 @@ def _of_lists(lists: pa.ChunkedArray) -> np.ndarray:
     """For each list, a sum over its items and their places."""
     lengths = pc.list_value_length(lists).to_numpy().astype(np.int64)
     ends = np.cumsum(lengths)
-    items = _of_values(pc.list_flatten(lists))
-    places = np.arange(len(items)) - np.repeat(ends, lengths)
-    sums: np.ndarray = np.append(
-        np.uint64(0), np.cumsum(hash_array(items + places.astype(np.uint64)))
-    )
-    hashes: np.ndarray = sums[ends] - sums[ends - lengths]
+    items = pc.list_flatten(lists)
+    hashes: np.ndarray = np.zeros(len(lists), np.uint64)
+    # Even one list can be too long to be taken whole.
+    for first in range(0, len(items), _SLICE_ITEMS):
+        values = _of_values(items[first : first + _SLICE_ITEMS])
+        places = np.arange(first, first + len(values))
+        owners = np.searchsorted(ends, places, "right")
+        np.add.at(hashes, owners, hash_array(values + (ends[owners] - places).astype(np.uint64)))
     return hashes
