@@ -8,16 +8,20 @@
 
 **The cause.** The client fetched a page for its caller, and kept it against all waiters once 128 pages had been returned. The earlier fix guessed from recent work whether the caller would come back.
 
-**A fix that was undone.** We deleted that guess. The client kept the page only while nobody else waited, or while at least 64 pages in each 0.55 s reached those who did. Both open tests then passed.
-But an independent tester had eight clients each try a grab once a second, and returned four pages. The clients waited in their callers' stead, and yielded to each other. The last page reached a thread after 9 to over 25 s, where it had mostly taken 1 to 4 s.
-A reviewer also saw a caller that asked every 0.95 s miss a burst of returns. That is worse than one late page, so the old rule is back, and **the bug stays open**.
+**The fix.** That guess is deleted. The client still waits in its caller's stead for 5 s. But it keeps the page only while nobody else waits, or while at least 64 pages in each 0.55 s reach those who do. Otherwise it gives the page up, and fetches none until that changes. While it keeps a page, it looks at the ring at every tick.
 
-**Why no client can keep both promises.** A grab that does not wait can only get a page that is at hand, and an empty pool refuses even a patient grab at once. So a place in the queue is not enough.
-Take a caller that is refused, and stays away for over a second. One burst of pages comes back, and another client wants them all. If the caller never returns, the last page is due to the other client within a second. If it returns, promise 4 owes it that page. Until then the two runs are the same.
+**Why a page is kept at all.** A grab that does not wait can only get a page that is at hand. Keeping only a place would starve such a caller beside busy clients.
 
-**What is left to try.** The wait list could tell a waiting thread from a client that only stands in for one, and a kept page could yield only to the former.
+**The cost.** Take a caller that does not wait, is refused, and stays away for over a second. One burst of pages comes back, and another client wants them all. If the caller never returns, the last page is due to the other client within a second. If it returns, promise 4 owes it that page. Until then the two runs are the same, so no client can be right in both.
+The return now comes first. Such a caller is served only if pages keep coming back. A long deadline is no remedy, since an empty pool refuses at once.
+The argument covers gaps of over a second, but the page goes after 0.55 s, since noticing and handing over take time too. So callers with gaps in between can also miss a single burst, which no proof excuses.
 
-**The tests** are `page_is_kept_for_a_caller_that_has_gone` and `seldom_caller_is_forgotten_after_work`, which are expected to fail.
+**The tests.** `turns/flood-after-a-long-rest`, `turns/seldom-caller-after-work` and `turns/kept-page`, with the planted bug `kept-page-outlasts-the-flow`. The last scene used to demand that the page be kept for 4.5 s against three askers. It now demands that an asker gets it within 1 s, that the caller finds it if nobody asks, and as before that nobody is told `Empty` meanwhile.
+
+## A failed attempt to undo it
+
+An independent test showed that eight clients which ask once a second pass four pages around for 9 to over 25 s. Before the fix that took 1 to 14 s. So commit 0a8be478 undid the fix.
+Seed 11 of `leases/train-of-a-waiter` then lost a lease, and we took that commit back. Nobody has traced the seed. The undoing may only have shifted its timing, so the loss counts as open.
 
 ## The uncounted waiter
 

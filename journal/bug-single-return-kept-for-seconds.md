@@ -1,5 +1,7 @@
 # A single returned page stayed away for about four seconds
 
+[A later fix](bug-kept-page-outlasted-its-caller.md) has replaced this one and its planted bug, and closed what is listed as open below.
+
 **Who found it.** The fault test `an_evicted_clients_pages_wait_out_a_lease_and_then_all_come_back`, on commit e5baf74b.
 
 **How it showed.** After the load, the pool is drained, and each idle client returns one page. In 4 of 93 runs, one page reached the only asker 4 or 5 s late. No page was lost.

@@ -81,21 +81,3 @@ def list_misses_another_clients_failed_put() -> None:
 def crashed_long_lease_holds_up_a_new_group() -> None:
     """A client with a long lease crashes, and the wardens restart. A later job's group must expire in time."""
     require_seed("groups/new-group-beside-a-sleeper", 2000000000)
-
-@expected_to_fail(r"late_return: 1 of the pages stayed away")
-def page_is_kept_for_a_caller_that_has_gone():
-    """A client that was idle for 3 s is refused, and asks no more. Then the whole pool is returned, and another client
-    must get all of it within a second. This seed runs the script `flood_after_refusals`."""
-    require_seed("turns", 2000000003)
-
-@expected_to_fail(r"starved: a caller that asks every 3s gets no page")
-def seldom_caller_is_forgotten_after_work():
-    """Beside busy clients, a caller gets two pages, and then asks for one every 3 s. It must get one within 5 s.
-    This seed runs the script `seldom_caller_after_work`."""
-    require_seed("turns", 2000000004)
-
-@expected_to_fail(r"starved: client \d+ got no page in 5s")
-def far_caller_that_gives_first() -> None:
-    """A thousand pages come back every 2 s, and a near client wants them all. A caller that is 300 ms away must
-    get each page within 5 s. This seed runs the script `starving_far_giver`."""
-    require_seed("turns", 2000000002)

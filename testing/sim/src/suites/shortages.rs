@@ -121,9 +121,14 @@ pub(super) fn run(number: u64, seed: u64, traced: bool) -> Outcome {
     }
 }
 
+scene!("turns/flood-after-a-long-rest", 0..32, |seed, traced| {
+    flood_after_refusals(ms(3_000), seed, traced)
+});
+scene!("turns/seldom-caller-after-work", 0..8, seldom_caller_after_work);
+
 /// A worker gets a run of pages, rests, is refused its next run, and asks no more. Then the whole pool comes
-/// back, and another client must get all of it. After a long rest, that is a known issue.
-pub(super) fn flood_after_refusals(rest: Duration, seed: u64, traced: bool) -> Outcome {
+/// back, and another client must get all of it.
+fn flood_after_refusals(rest: Duration, seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 4_096, 64, 1, 16) };
     (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
     World::run(scenario, traced, async move |world| {
@@ -155,8 +160,8 @@ pub(super) fn flood_after_refusals(rest: Duration, seed: u64, traced: bool) -> O
     })
 }
 
-/// A known issue: a caller gets two pages, rests for a moment, and then asks for one page every 3 s.
-pub(super) fn seldom_caller_after_work(seed: u64, traced: bool) -> Outcome {
+/// A caller gets two pages, rests for a moment, and then asks for one page every 3 s.
+fn seldom_caller_after_work(seed: u64, traced: bool) -> Outcome {
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 256, 256, 8, 32) };
     (scenario.clients, scenario.geometry.segment_len) = (0, 8_192);
     World::run(scenario, traced, async |world| {
@@ -208,23 +213,14 @@ pub(super) fn far_caller_beside_one_rival(distance: Duration, seed: u64, traced:
     })
 }
 
-// One of the first 40 seeds still starves, so those belong to the known issue.
-scene!("turns/far-caller-that-gives-first", 40..80, far_caller_that_gives_first);
-
-/// A known issue: a rare run misses a return in the second after the give. This gives the first that fails.
-pub(super) fn starving_far_giver(traced: bool) -> Outcome {
-    let fails = |&seed: &u64| far_caller_that_gives_first(seed, false).violation.is_some();
-    far_caller_that_gives_first((0..400).find(fails).unwrap_or(0), traced)
-}
-
-/// A caller that is 300 ms away becomes hungry while its client gives pages back. Returns are seldom.
-fn far_caller_that_gives_first(seed: u64, traced: bool) -> Outcome {
+// A caller that is 300 ms away becomes hungry while its client gives pages back. Returns are seldom.
+scene!("turns/far-caller-that-gives-first", 0..40, |seed, traced| {
     let mut scenario = Scenario::calm(seed, 1 << 18, 1_024, 1, 4_096);
     (scenario.checked, scenario.clients, scenario.geometry.segment_len) = (false, 0, 8_192);
     World::run(scenario, traced, async |world| {
         far_caller_beside_a_hoarder(world, [300, 0].map(ms), ms(2_000)).await;
     })
-}
+});
 
 /// Fails unless a flush ends within a second.
 async fn flush_in_time(client: &Client) {

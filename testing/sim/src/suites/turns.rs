@@ -42,7 +42,7 @@ const LATECOMERS: std::ops::Range<u64> = PASSERS_BY.end..PASSERS_BY.end + 4;
 pub(super) const SHORTAGES: std::ops::Range<u64> =
     LATECOMERS.end..LATECOMERS.end + shortages::COUNT;
 
-/// This seed and the next four are expected to fail.
+/// This seed and the next are expected to fail.
 const KNOWN_ISSUE: u64 = 2_000_000_000;
 
 /// A new client takes no batch for overdue within this time. So a script with this limit tries the
@@ -77,9 +77,6 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     match seed % COUNT {
         _ if seed == KNOWN_ISSUE => shortages::crowd_at_a_tiny_ring(seed, traced),
         _ if seed == KNOWN_ISSUE + 1 => shortages::farther_caller_beside_one_rival(traced),
-        _ if seed == KNOWN_ISSUE + 2 => shortages::starving_far_giver(traced),
-        _ if seed == KNOWN_ISSUE + 3 => shortages::flood_after_refusals(ms(3_000), seed, traced),
-        _ if seed == KNOWN_ISSUE + 4 => shortages::seldom_caller_after_work(seed, traced),
         _ if SHORTAGES.contains(&seed) => shortages::run(seed - SHORTAGES.start, seed, traced),
         _ if LATECOMERS.contains(&seed) => ordeal(pool(64, 8), traced, behind_running_waiters),
         _ if PASSERS_BY.contains(&seed) => ordeal(pool(64, 8), traced, behind_stopped_waiters),

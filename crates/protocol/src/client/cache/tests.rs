@@ -70,6 +70,20 @@ fn the_pool_is_not_empty_while_our_own_reserve_is_on_its_way_back() {
 }
 
 #[test]
+fn no_page_is_kept_for_a_store_that_lacks_several() {
+    for (only, is_kept) in [(None, true), (Some(SERVER), false)] {
+        let refiller = at_an_empty_ring();
+        refiller.cache().shortage.waiters.take_refused();
+        let refused =
+            Grab::new(refiller.cache(), 1, 8, Duration::ZERO).on(only).poll(&mut Vec::new());
+        assert!(matches!(refused, Step::Done(Err(_))));
+        refiller.refill(SERVER, &mut placed(7..8), &mut Vec::new());
+        let ring = RingView::new(Geometry::new(1 << 20), 0);
+        assert_eq!(refiller.plan(SERVER, ring, &mut Vec::new()).0.keeps_page, is_kept);
+    }
+}
+
+#[test]
 fn a_client_that_knows_of_no_lender_does_not_call_the_pool_empty() {
     let refiller = at_an_empty_ring();
     refiller.set_draining(SERVER, true);

@@ -223,8 +223,9 @@ impl<'a> Service<'a> {
         let visit_at = if self.seat.leaving.is_empty() { self.seat.settle_at(conn) } else { now };
         let give_at = visit_at.max(self.give_backoff.until());
         // Nobody can prove the pool empty while our lease word says that we have spare pages.
-        // And only a renewal shows that another client waits behind our slots.
+        // And only a renewal shows that another client waits for a page that we keep, or behind our slots.
         let is_in_the_way = self.seat.has_published_spare() && !plan.has_spare
+            || plan.keeps_page
             || self.seat.may_block_the_ring(conn);
         let renew_at = match is_in_the_way {
             true => conn.runtime.next_tick(self.seat.renewed_at(), TICK),

@@ -12,21 +12,22 @@ use crate::base::scenario::Scenario;
 use crate::checker::client_view::Refusal;
 use crate::world::World;
 
-scene!("turns/kept-page", 0..8, run);
+scene!("turns/kept-page", 0..48, run);
 
 fn run(seed: u64, traced: bool) -> Outcome {
-    let bit = |number: u32| (seed >> number & 1) as usize;
+    let bit = move |number: u32| (seed >> number & 1) as usize;
     let mut scenario = Scenario::calm(seed, 4_096, 64, [1, 8][bit(0)], 16);
     (scenario.checked, scenario.clients, scenario.geometry.segment_len) = (false, 0, 8_192);
     let patience = [ms(5), ms(200)][bit(1)];
     World::run_pool(vec![scenario; 1 + bit(2)], traced, async move |pool| {
-        refusals_beside_a_kept_page(pool, patience).await;
+        refusals_beside_a_kept_page(pool, patience, bit(3) == 0).await;
     })
 }
 
 /// An idle client is refused one page. Then the pool comes back, and another client takes all but the page that is
-/// kept for that caller. Nobody may be told `Empty` until the caller has come for its page.
-async fn refusals_beside_a_kept_page(pool: &[Rc<World>], patience: Duration) {
+/// kept for that caller. If another then asks, it must get that page within a second. Otherwise the caller must find it.
+/// Nobody may be told `Empty` until then.
+async fn refusals_beside_a_kept_page(pool: &[Rc<World>], patience: Duration, is_wanted: bool) {
     let (world, all) = (&pool[0], 4_096 * pool.len());
     let start = || Client::start_on(pool, Policy::default()).remove(0);
     let (holder, keeper, asker) = (start(), start(), start());
@@ -40,20 +41,29 @@ async fn refusals_beside_a_kept_page(pool: &[Rc<World>], patience: Duration) {
         return world.fail("late_return", format!("{refusal:?}, so more than one page is kept"));
     }
     let others = [asker, holder, start()];
-    let is_told_empty = async |until| {
-        for client in others.iter().cycle().take_while(|_| world.now() < until) {
-            if client.grab_anywhere(1..=1, patience).await == Err(Refusal::Empty) {
-                return true;
+    let first_answer = async |askers: &[Rc<Client>], until| {
+        for client in askers.iter().cycle().take_while(|_| world.now() < until) {
+            match client.grab_anywhere(1..=1, patience).await {
+                Ok(_) => return Ok(()),
+                Err(Refusal::Empty) => return Err(Refusal::Empty),
+                Err(_) => world.sleep(ms(1)).await,
             }
-            world.sleep(ms(1)).await;
         }
-        false
+        Err(Refusal::Busy)
     };
-    if is_told_empty(is_back_at).await {
-        world.fail("false_empty", format!("{} keeps a free page", keeper.process));
-    } else if keeper.grab_at_once(1).is_empty() {
-        world.fail("starved", "no page was kept for the caller".into());
-    } else if !is_told_empty(world.now() + ms(1_500)).await {
+    if !is_wanted {
+        world.executor.sleep_until(is_back_at).await;
+        if keeper.grab_at_once(1).is_empty() {
+            return world.fail("starved", "no page was kept for the caller".into());
+        }
+    } else if let Err(refusal) =
+        first_answer(&others[world.scenario.seed as usize / 16 % 3..][..1], world.now() + ms(1_000))
+            .await
+    {
+        let promise = if refusal == Refusal::Empty { "false_empty" } else { "late_return" };
+        return world.fail(promise, format!("{} keeps a free page", keeper.process));
+    }
+    if first_answer(&others, world.now() + ms(1_500)).await != Err(Refusal::Empty) {
         world.fail("stuck", "nobody is told that the pool is empty".into());
     }
 }

@@ -22,6 +22,8 @@ pub struct Plan {
     pub may_sweep: bool,
     /// Whether the client has pages of this server that no worker is using.
     pub has_spare: bool,
+    /// Whether a page of any server is kept for a caller that may have gone.
+    pub keeps_page: bool,
 }
 
 impl Refiller {
@@ -66,6 +68,7 @@ impl Refiller {
             skips_ahead: now >= source.skips_at(),
             may_sweep: (work.quota > 0 || work.polls) && planner.may_sweep(&source),
             has_spare: reserved + stock.outbox + leaving.len() > 0,
+            keeps_page: planner.keeps_page(),
         };
         (plan, returns)
     }

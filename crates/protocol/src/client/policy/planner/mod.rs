@@ -341,7 +341,7 @@ impl Planner {
         self.refused.observe(now, &demand, self.reserved());
         let refused = Some(self.refused.pages).filter(|&pages| pages <= demand.allowance);
         let is_away = self.refused.pages == 0 || self.refused.pages == 1 && self.refused.is_slow();
-        let for_retry = match is_away && self.must_pass_page_on() {
+        let for_retry = match is_away && self.must_pass_page_on(now) {
             true => 0,
             false => refused.unwrap_or(0).max(self.seldom.is_expected().into()),
         };

@@ -1,7 +1,8 @@
 //! A caller that asks for one page only now and then must not starve either.
 //!
 //! Such a caller may be gone long before a page comes, and nobody knows when it will be back. So the
-//! client fetches one page for it, and keeps that page for as long as promise 4 speaks of the caller.
+//! client waits in its stead, for as long as promise 4 speaks of the caller, and fetches one page. It keeps that
+//! page only while nobody else lacks it: no other client waits, or plenty of pages keep reaching those that do.
 
 use std::time::Duration;
 
@@ -9,9 +10,11 @@ use super::{Demand, Planner};
 use crate::Instant;
 use crate::base::timing::STARVATION;
 use crate::base::tuning::{RATION, RETRY_GAP};
+use crate::client::policy::source::Source;
 
-/// A worker that was served one page after another so recently has only rested between two runs.
-const AT_WORK: Duration = Duration::from_millis(1_500);
+/// Pages *flow* while half a ration is taken in this time, which is below any rate that promise 4 speaks of. With
+/// a tick to notice the end of a flow, that leaves a kept page time to reach a waiter within a second.
+const FLOW_GAP: Duration = Duration::from_millis(550);
 
 /// A caller that was refused one page after its client had been idle.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,14 +23,16 @@ pub(super) struct SeldomCaller {
     served: u64,
     /// When a review last found that workers had got pages.
     served_at: Option<Instant>,
-    /// When a review last found that they had got one after another.
-    busy_at: Option<Instant>,
     /// Whether no grab has been refused since the client was idle, and pages were served only singly.
     is_rested: bool,
     /// When any grab was last refused.
     refused_at: Option<Instant>,
-    /// When the caller was refused, and the count of taken batches when it was first refused.
-    refusal: Option<(Instant, u64)>,
+    /// When the caller was refused.
+    refusal: Option<Instant>,
+    /// The count of taken batches from which the next half ration is counted, and when the last one was complete.
+    flow: (u64, Option<Instant>),
+    /// Whether the caller's page has gone to others, and must not be fetched again while they lack pages.
+    has_yielded: bool,
 }
 
 impl SeldomCaller {
@@ -44,21 +49,19 @@ impl SeldomCaller {
         // when the caller is back.
         let is_busy = served > 1
             || is_served && self.served_at.replace(now).is_some_and(|at| now < at + RETRY_GAP);
-        let at_work =
-            if crate::planted!("busy-caller-is-a-seldom-caller") { AT_WORK / 100 } else { AT_WORK };
-        self.busy_at =
-            if is_busy { Some(now) } else { self.busy_at.filter(|&at| now < at + at_work) };
-        self.is_rested = (self.is_rested || was_idle) && self.busy_at.is_none();
-        self.refusal.take_if(|&mut (at, _)| is_served || now >= at + STARVATION);
+        self.is_rested = (self.is_rested || was_idle) && !is_busy;
+        self.refusal.take_if(|&mut at| is_served || now >= at + STARVATION);
         if demand.refused == 0 {
             return;
         }
         let is_retry = self.refused_at.replace(now).is_some_and(|at| now < at + RETRY_GAP);
         if std::mem::take(&mut self.is_rested) && !is_retry && demand.refused == 1 {
-            self.refusal = Some((now, self.refusal.map_or(taken, |(_, taken)| taken)));
+            if self.refusal.replace(now).is_none() {
+                (self.flow, self.has_yielded) = ((taken, None), false);
+            }
         } else {
             // A caller that keeps trying is soon missed when it stops.
-            self.refusal.take_if(|&mut (at, _)| now >= at + RETRY_GAP);
+            self.refusal.take_if(|&mut at| now >= at + RETRY_GAP);
         }
     }
 }
@@ -66,11 +69,27 @@ impl SeldomCaller {
 impl Planner {
     /// Whether the page that is kept for such a caller is one of the pool's last, and another client
     /// waits for it. The caller is promised a page only if hundreds are returned.
-    pub(super) fn must_pass_page_on(&self) -> bool {
-        let Some((_, taken)) = self.seldom.refusal else { return false };
-        let batches = self.taken.wrapping_sub(taken) as usize;
-        self.sources().filter(|at| at.stock.reserved() > 0).any(|source| {
-            source.ring.is_contested() && batches.saturating_mul(source.batch_len) < RATION
-        })
+    pub(super) fn must_pass_page_on(&mut self, now: Instant) -> bool {
+        let has_yielded = self.seldom.has_yielded && self.seldom.refusal.is_some();
+        let keepers = || self.sources().filter(|at| has_yielded || self.keeps_page_of(at));
+        let Some(batch_len) = keepers().map(|at| at.batch_len).min() else { return false };
+        let is_wanted = keepers().any(|at| at.ring.is_contested());
+        let batches = self.taken.wrapping_sub(self.seldom.flow.0) as usize;
+        if batches.saturating_mul(batch_len) >= RATION / 2 {
+            self.seldom.flow = (self.taken, Some(now));
+        }
+        let has_ended =
+            |at| now >= at + FLOW_GAP && !crate::planted!("kept-page-outlasts-the-flow");
+        self.seldom.has_yielded = is_wanted && self.seldom.flow.1.is_none_or(has_ended);
+        self.seldom.has_yielded
+    }
+
+    /// Whether a page is kept for such a caller. All rings must then be watched, for waiters and for the flow's end.
+    pub fn keeps_page(&self) -> bool {
+        self.seldom.refusal.is_some() && self.sources().any(|at| self.keeps_page_of(at))
+    }
+
+    fn keeps_page_of(&self, source: &Source) -> bool {
+        self.seldom.refusal.is_some() && source.stock.reserved() > 0
     }
 }

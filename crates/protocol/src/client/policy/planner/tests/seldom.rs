@@ -50,17 +50,14 @@ fn a_caller_that_kept_trying_is_soon_forgotten() {
 }
 
 #[test]
-fn a_worker_that_rests_between_two_runs_is_soon_forgotten() {
-    for (ticks, is_expected) in [(1, false), (3, false), (4, true)] {
-        let mut client = Client::new(0);
-        (client.demand.asked, client.demand.served) = (16, 16);
-        client.see_list(0, 0, 1, None);
-        client.review();
-        for tick in 1..=ticks {
-            client.demand.refused = usize::from(tick == ticks);
-            client.after(RENEWAL).review();
-        }
-        assert_eq!(is_looking(client.after(RENEWAL)), is_expected, "{ticks} ticks");
+fn the_page_goes_on_to_another_waiter_once_pages_have_stopped_flowing() {
+    let mut client = refused_once();
+    client.planner.took(0, client.now, 1, BATCH);
+    client.stock(0).pushed = 1;
+    for (taken, trimmed) in [(1, 0), (1, 0), (1, 0), (0, 0), (0, 1)] {
+        client.see(0, |ring| ring.taken += taken);
+        client.after(RENEWAL).review();
+        assert_eq!(client.trims()[0], trimmed);
     }
 }
 
