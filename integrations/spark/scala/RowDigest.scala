@@ -59,6 +59,12 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _], map: Long, files: S
       writer.serializeStream(out).writeObject(copy).close()
       out.state.getValue
     }
+    // Objects may refer to each other, so a value that has any is serialized once, as a whole.
+    def whole(copy: Any): Long = {
+      var isKnown = true
+      val known = hash(copy, 0, _ => { isKnown = false; 0L })
+      if (isKnown) known else serialized(copy)
+    }
     sum = 0
     left = Long.MaxValue
     for (partition <- lengths.indices if lengths(partition) > 0) {
@@ -66,7 +72,7 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _], map: Long, files: S
       val bytes = files.getBlockData(block, None).createInputStream()
       Utils.tryWithResource(reader.deserializeStream(env.serializerManager.wrapStream(block, bytes))) { rows =>
         for ((key, value) <- rows.asKeyValueIterator) {
-          sum += mix(mix(hash(key, 0, serialized), partition), hash(value, 0, serialized))
+          sum += mix(mix(whole(key), partition), whole(value))
         }
       }
     }
@@ -90,7 +96,7 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _], map: Long, files: S
     case items: Array[_] if fits(items.length) => inOrder(0, items.iterator, depth, other)
     case items: List[_] if fits(items.length) => inOrder(0, items.iterator, depth, other)
     case items: java.util.List[_] if isJavas(items) && fits(items.size) => inOrder(0, items.toArray.iterator, depth, other)
-    case items: java.util.Set[_] if isJavas(items) && fits(items.size) => items.toArray.map(it => mix(0, hash(it, depth + 1, other))).sum
+    case items: java.util.Set[_] if items.getClass.getName == "java.util.HashSet" && fits(items.size) => items.toArray.map(it => mix(0, hash(it, depth + 1, other))).sum
     case fields: Product if FieldCounts.get(fields.getClass) <= fields.productArity =>
       inOrder(fields.productPrefix.hashCode, fields.productIterator, depth, other)
     case _ => other(value)
