@@ -10,6 +10,6 @@
 Asking the wardens lost, since they would have to keep every eviction for ever.
 
 **Cost.** The first client never uses that server again, even if it is the pool's only one. The second still takes itself for evicted if it has lost all its leases.
-An evicted client can come back if one of its seats was never fenced before the eviction was forgotten. An independent test has shown that, with a server that was down for all those evictions. We keep the rule, since the old one lost an innocent client's pages.
+At first an evicted client [could come back](bug-forgotten-eviction-missed-a-server.md) by this rule.
 
 **Tests.** `the_last_lease_on_one_server_costs_no_page_on_another`, and the scene `operators/missed-evictions`.

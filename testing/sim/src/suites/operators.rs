@@ -50,6 +50,11 @@ scene!("operators/missed-evictions", 0..4, |seed, traced| {
     World::run_pool(pool, traced, miss_evictions)
 });
 
+scene!("operators/unfenced-eviction", 0..4, |seed, traced| {
+    let pool = vec![Scenario { checked: false, ..Scenario::calm(seed, 24, 2, 1, 8) }; 3];
+    World::run_pool(pool, traced, evict_many_beside_a_silent_server)
+});
+
 scene!("operators/overtaken-addition", 0..8, |seed, traced| {
     let pool = vec![Scenario::calm(seed, 24, 2, 1, 8); 3];
     World::run_pool(pool, traced, overtake_an_addition)
@@ -434,16 +439,37 @@ async fn miss_evictions(pool: &[Rc<World>]) {
     let facets = Client::start_on(pool, Policy::default());
     world.sleep(ms(2_000)).await;
     let kept = facets[2].lease();
-    facets[..2]
-        .iter()
-        .for_each(|it| world.inject(Injection { kind: Kind::CutBoth, span }, &it.process));
-    pool[2].node.away.begin(world.now(), span + NOTICE);
+    facets.iter().for_each(|it| world.inject(Injection { kind: Kind::CutBoth, span }, &it.process));
     pool[..2].iter().for_each(|world| drop(fleet::start_warden(world)));
+    let back_at = world.now() + span + NOTICE;
     operator::start(pool, evict_many).outcome().await.unwrap();
+    pool[2].node.away.begin(world.now(), back_at - world.now());
 
     world.sleep(span + 2 * NOTICE + PATIENCE).await;
     if facets[2].lease() != kept || !facets.iter().all(|it| it.is_served.get()) {
         world.fail("evicted", "a client has taken others' evictions for its own".into());
+    }
+}
+
+/// The same, but the first eviction is the client's own, and the third server misses them all too.
+async fn evict_many_beside_a_silent_server(pool: &[Rc<World>]) {
+    let (world, span) = (&pool[0], ms(60_000));
+    let facets = Client::start_on(pool, Policy::default());
+    world.sleep(ms(2_000)).await;
+    facets.iter().for_each(|it| world.inject(Injection { kind: Kind::CutBoth, span }, &it.process));
+    pool[2].node.away.begin(world.now(), span + NOTICE);
+    pool[..2].iter().for_each(|world| drop(fleet::start_warden(world)));
+    let id = facets[0].process.id();
+    world.orders.evictions.borrow_mut().insert(id, None);
+    operator::start(pool, async move |it: &Operator| it.evict(id).await).outcome().await.unwrap();
+    _ = operator::start(pool, evict_many).outcome().await;
+
+    world.sleep(span + 2 * NOTICE + PATIENCE).await;
+    if facets.iter().any(|it| it.is_served.get()) {
+        world.fail("evicted", "an evicted client has come back".into());
+    }
+    if let Err(error) = operator::start(pool, evict_many).outcome().await {
+        world.fail("stuck", format!("with every server back, an eviction gives {error:?}"));
     }
 }
 

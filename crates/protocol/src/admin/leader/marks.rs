@@ -16,7 +16,7 @@ use super::Leader;
 use super::shares::Post;
 use crate::base::timing::{PAUSE, RECONNECT};
 use crate::council::Deposed;
-use crate::layout::Layout;
+use crate::layout::{ClientId, Layout};
 use crate::map::groups::Groups;
 use crate::map::{self, Command, Order, Revision};
 use crate::{Fault, planted};
@@ -81,7 +81,10 @@ impl Leader {
 
     /// Commits a change that somebody has asked for.
     pub(super) async fn obey(&self, order: Order) -> Result<Result<(), String>, Deposed> {
-        if self.map().is_provisional() {
+        if let Command::Evict { client } = order.command {
+            // This needs no mark. Its author fences the seats that it reaches, and fails for each server that lacks the ban.
+            return self.evict(ClientId(client), order).await;
+        } else if self.map().is_provisional() {
             return self.obey_provisionally(order).await;
         }
         let needs_marks = match order.command {
@@ -89,8 +92,6 @@ impl Leader {
             Command::Adopt { .. } | Command::Annex { .. } | Command::Formatted { .. } => false,
             // Every member gets the reservation, and a cold start that finds one waits for them all.
             Command::Reserve { .. } | Command::Add { .. } => false,
-            // Its author fences the seats that it reaches, and fails for each server that lacks the ban.
-            Command::Evict { .. } => false,
             // This precedes a dead server's removal, after which fewer marks are needed.
             Command::Drain { server, is_draining: true, .. } => self.post(server).is_some(),
             _ => true,

@@ -5,6 +5,7 @@
 
 mod adoption;
 mod closes;
+mod evictions;
 mod groups;
 mod marks;
 mod mover;
@@ -29,7 +30,7 @@ use crate::base::notify::Notify;
 use crate::base::timing::TICK;
 use crate::base::turns::Turns;
 use crate::council::{Deposed, Leadership, Office, Unanswered, Wardens, decode, encode, within};
-use crate::layout::GroupId;
+use crate::layout::{ClientId, GroupId};
 use crate::map::{Map, Reply, Request, Revision, State};
 use crate::{Instant, Runtime, Server, planted};
 use presence::Presence;
@@ -66,6 +67,9 @@ pub struct Leader {
     /// The last warning about each server, and about the whole pool.
     warnings: RefCell<BTreeMap<Option<usize>, String>>,
     formats: Rc<Turns>,
+    evictions: Rc<Turns>,
+    /// The last eviction for which this leader has fenced each server.
+    fenced: RefCell<BTreeMap<usize, ClientId>>,
     /// Is notified when a server has a map that other wardens have made, of another founding.
     rival_met: Notify,
     /// When this leader found the pool adopted.
@@ -101,6 +105,8 @@ impl Leader {
             warnings,
             rival_met: Notify::default(),
             formats: Turns::new(FORMATS_AT_ONCE),
+            evictions: Turns::new(1),
+            fenced: RefCell::default(),
         }
     }
 

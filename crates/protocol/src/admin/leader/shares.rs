@@ -12,7 +12,6 @@ use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::Leader;
 use super::presence::PERIOD;
-use crate::admin::evict::fence;
 use crate::base::notify::Notify;
 use crate::base::timing::{RECONNECT, TICK};
 use crate::client::parcels::{Ender, Place, Progress, read_labels, read_places, write_label};
@@ -107,13 +106,7 @@ impl Leader {
                     self.count_teams(post, &words, &holders).await?;
                 }
             }
-            // An eviction's command may not have reached this server, and its client may have chosen a long lease.
-            let map = self.map();
-            if map.evicted().last() != last_evicted && !planted!("only-the-command-fences") {
-                crate::map::publish(conn, &map).await?;
-                fence(conn, &Vec::from_iter(map.evicted())).await?;
-                last_evicted = map.evicted().last();
-            }
+            self.fence_evicted(conn, &mut last_evicted).await?;
             self.sleep(PERIOD).await;
         }
     }
