@@ -10,7 +10,7 @@
 
 **Fix.** The file's `machines` says which machine it means. If that is the map's, the file's route wins, as it does for a founding server.
 
-**Cost.** A machine is known by the address under which it joined. If a second machine joins under the same address and number, a file with the first one's route must be replaced.
+**Cost.** A machine is known by the address under which it joined. That alone [was not enough](bug-route-outlived-its-server.md).
 
 **Test.** `a_pool_file_changes_the_route_to_an_added_server`, with a planted bug.
 

@@ -495,3 +495,32 @@ fn a_pool_file_changes_the_route_to_an_added_server() {
     assert_eq!(Pool::load(&file).unwrap().address(1), Some(&**moved));
     succeeds(&file, "doctor");
 }
+
+#[test]
+fn a_changed_route_ends_with_its_server() {
+    let machines = Machines::new();
+    let (file, [_, first, moved]) = (machines.init("pool.toml", 1), &machines.addresses);
+    let (_founder, added) = (machines.node(&file, 0, "founder"), machines.node(&file, 1, "added"));
+    succeeds(&file, FORMAT);
+    let leader = warden(&file, "warden");
+    let add = format!("server add {first} --pages 1024");
+    succeeds(&file, &add);
+    let rerouted = file.with_file_name("rerouted.toml");
+    fs::copy(&file, &rerouted).unwrap();
+    fs::write(&rerouted, fs::read_to_string(&file).unwrap().replace(first, moved)).unwrap();
+    succeeds(&file, "server drain 1");
+    succeeds(&file, "server remove 1 --wait-s 30");
+    drop(added);
+
+    let _successor = machines.node(&file, 1, "successor");
+    succeeds(&file, &add);
+    succeeds(&file, "server drain 0");
+    drop(leader);
+    let _leader = warden(&rerouted, "warden");
+    let now = keelring::admin::configuration(&Pool::load(&rerouted).unwrap()).unwrap();
+    assert_eq!(now.pool.address(1), Some(&**first));
+    let (_client, job) = member_of_the_job(&rerouted);
+    job.put(b"", b"kept").unwrap();
+    succeeds(&rerouted, &add);
+    assert_eq!(Pool::load(&rerouted).unwrap(), Pool::load(&file).unwrap());
+}

@@ -1,6 +1,5 @@
 //! Reading and changing the settings of a running pool.
 
-use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use keelring_protocol::admin::{Census, ChangeError, Format, Operator, Surroundings};
@@ -271,8 +270,7 @@ pub fn remove_stopped_server(pool: &Pool, server: usize) -> Result<Configuration
 /// What the wardens' leader needs from its process. This must be called inside an event loop.
 #[doc(hidden)]
 pub fn surroundings(pool: &Pool) -> Surroundings {
-    let (file, added, pool) =
-        (pool.servers.clone(), BTreeMap::from_iter(pool.added_machines()), pool.clone());
+    let (file, added, pool) = (pool.servers.clone(), pool.added_machines(), pool.clone());
     Surroundings {
         file,
         added,

@@ -57,8 +57,12 @@ impl Operator<'_> {
                 _ if !working.is_empty() => {}
                 None => return Ok(()),
                 Some(&server) if self.runtime.now() >= until => {
-                    let address =
-                        self.decided().await?.route(server, self.file).unwrap_or_default().into();
+                    let address = self
+                        .decided()
+                        .await?
+                        .route(server, self.file, self.added)
+                        .unwrap_or_default()
+                        .into();
                     let fault = Fault::Unreachable("the wardens' leader cannot use it".into());
                     return Err(ChangeError::Server { server, address, fault });
                 }

@@ -37,6 +37,7 @@ use self::parcels::Parcels;
 use self::servers::KnownPool;
 use crate::council::Wardens;
 use crate::layout::{ClientId, Term};
+use crate::map::AddedServers;
 use crate::{Policy, Runtime, Server, ServerId};
 
 /// What a client's [`Background`] is built from.
@@ -49,9 +50,8 @@ pub struct ClientConfig {
     pub job: Option<String>,
     /// The pool file's addresses, by server number. An unused number has an empty address.
     pub addresses: Vec<String>,
-    /// The number and the machine of each server that the pool file says was added. A machine may be
-    /// zero, if the file does not name it.
-    pub added: Vec<(usize, u32)>,
+    /// The servers that the pool file says were added.
+    pub added: AddedServers,
     /// The lease that the client has chosen.
     pub term: Term,
     /// How the client keeps its reserves.
@@ -101,8 +101,8 @@ impl Background {
         let (phase, seed) = (runtime.phase(), runtime.random(u64::MAX));
         let refiller = Rc::new(Refiller::new(cache, on_pages, policy, phase, seed));
         let pool = Rc::<KnownPool>::default();
-        for (server, machine) in added {
-            pool.servers[server].added_in_file.set(Some(machine));
+        for (&server, in_file) in &added {
+            pool.servers[server].added_in_file.set(Some(in_file.machine));
         }
         let parcels = Rc::new(Parcels::new(
             (id, &name),
@@ -116,7 +116,7 @@ impl Background {
         let membership = Membership::new(
             (name, id),
             homes,
-            addresses,
+            (addresses, added),
             refiller.clone(),
             parcels.clone(),
             pool,

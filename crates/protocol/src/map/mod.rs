@@ -46,7 +46,9 @@ pub use request::Request;
 pub use request::Troubles;
 pub use rules::{EVICTIONS_MAX, LIMITS_MAX, Limit, check_limits};
 pub(crate) use servers::check_rack;
-pub use servers::{ADDRESS_LEN_MAX, FormatRecord, RACK_LEN_MAX, Revision, machine_at};
+pub use servers::{
+    ADDRESS_LEN_MAX, AddedServer, AddedServers, FormatRecord, RACK_LEN_MAX, Revision, machine_at,
+};
 pub use state::State;
 pub use store::{Stored, load, publish};
 pub(crate) use store::{initial, load_beside, load_news, load_testimony, mend, stamp, try_store};

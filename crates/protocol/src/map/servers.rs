@@ -67,6 +67,20 @@ pub fn machine_at(address: &str) -> u32 {
     address.bytes().fold(0x811c_9dc5, step).max(1)
 }
 
+/// What a pool file says of a server that joined after the founding.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug)]
+pub struct AddedServer {
+    /// Its [`machine_at`], or zero if the file does not say.
+    pub machine: u32,
+    /// The revision at which it joined, which tells it from a later server with the same number and address.
+    pub joined: Option<Revision>,
+}
+
+/// The added servers of a pool file, by number.
+#[doc(hidden)]
+pub type AddedServers = BTreeMap<usize, AddedServer>;
+
 impl Entry {
     /// The most bytes that an entry's numbers and lengths take in a copy.
     pub const FIXED_LEN: usize = 56;
@@ -75,6 +89,17 @@ impl Entry {
     pub fn machines(&self) -> impl Iterator<Item = u32> {
         let latest = (!self.address.is_empty()).then(|| machine_at(&self.address));
         latest.into_iter().chain(self.earlier_machines.iter().copied())
+    }
+
+    /// Whether a pool file means this very server. An older file may have another under an added server's number.
+    pub fn is_meant_by(&self, in_file: Option<&AddedServer>) -> bool {
+        let is_same = |it: &AddedServer| {
+            let is_later = it.joined.is_some_and(|joined| self.added > joined);
+            it.machine == machine_at(&self.address)
+                && (!is_later || planted!("route-outlives-its-server"))
+        };
+        self.added == Revision::default()
+            || in_file.is_some_and(is_same) && !planted!("added-server-has-no-route")
     }
 
     pub fn format_id(&self) -> Option<u64> {

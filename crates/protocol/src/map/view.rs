@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::rules::{EVICTIONS_MAX, Evictions, Limit, Limits};
-use super::servers::{ADDRESS_LEN_MAX, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY};
+use super::servers::{
+    ADDRESS_LEN_MAX, AddedServers, Entry, FormatRecord, Revision, SERVERS_WITH_HISTORY,
+};
 use super::teams::{Team, Teams};
 use crate::layout::{Bygones, ClientId, ServerState, SettingsWord, Shelves};
 use crate::{Connection, SERVERS_MAX, Unusable, planted};
@@ -147,13 +149,19 @@ impl Map {
     /// The pool file gives the route to each founding server, and all addresses until there is a list.
     #[doc(hidden)]
     pub fn addresses(&self, file: &[String]) -> Vec<String> {
+        self.routes(file, &AddedServers::new())
+    }
+
+    /// The same, with the file's route to each `added` server that is still a member.
+    #[doc(hidden)]
+    pub fn routes(&self, file: &[String], added: &AddedServers) -> Vec<String> {
         let last = match self.is_founded() && !planted!("file-makes-a-member") {
             true => self.members().last(),
             false => file.iter().rposition(|address| !address.is_empty()),
         };
         let address = |server| match self.server_state(server) {
             ServerState::Removed => "",
-            _ => self.route(server, file).unwrap_or_default(),
+            _ => self.route(server, file, added).unwrap_or_default(),
         };
         (0..last.map_or(0, |last| last + 1)).map(|server| address(server).into()).collect()
     }
@@ -323,7 +331,8 @@ impl Map {
     }
 
     /// Tells the machines apart that have had this number.
-    pub(crate) fn added_at(&self, server: usize) -> Revision {
+    #[doc(hidden)]
+    pub fn added_at(&self, server: usize) -> Revision {
         self.servers.get(&server).map(|entry| entry.added).unwrap_or_default()
     }
 
@@ -337,10 +346,16 @@ impl Map {
         self.servers.get(&server).map(|entry| &*entry.address)
     }
 
-    /// Where the machine is that has this number, or that had it last. An older file may have another
-    /// machine under the number of a server that was added, so no file gives the route to such a server.
-    pub(crate) fn route<'a>(&'a self, server: usize, file: &'a [String]) -> Option<&'a str> {
-        let in_file = file.get(server).filter(|at| !at.is_empty() && !self.was_added(server));
+    /// Where the machine is that has this number, or that had it last. A pool file that means that machine has the say.
+    pub(crate) fn route<'a>(
+        &'a self,
+        server: usize,
+        file: &'a [String],
+        added: &AddedServers,
+    ) -> Option<&'a str> {
+        let is_meant =
+            self.servers.get(&server).is_none_or(|it| it.is_meant_by(added.get(&server)));
+        let in_file = file.get(server).filter(|at| !at.is_empty() && is_meant);
         in_file.map(String::as_str).or(self.first_address(server))
     }
 

@@ -95,7 +95,7 @@ impl Leader {
         let mut map = found.map.clone();
         let found = if map.advance(&of_file.map) { operator.read_beside(map).await } else { found };
         let is_silent_stranger = async |(server, address): (usize, String)| {
-            let machines = [*self.around.added.get(&server)?, machine_at(&address)];
+            let machines = [self.around.added.get(&server)?.machine, machine_at(&address)];
             machines.iter().all(|&it| found.map.is_stranger(server, Some(it))).then_some(())?;
             // One that answers now may have been silent a moment ago.
             let is_unread = match (self.around.dial)(server, &address).open().await {

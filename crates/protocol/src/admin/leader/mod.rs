@@ -31,7 +31,7 @@ use crate::base::timing::TICK;
 use crate::base::turns::Turns;
 use crate::council::{Deposed, Leadership, Office, Unanswered, Wardens, decode, encode, within};
 use crate::layout::{ClientId, GroupId};
-use crate::map::{Map, Reply, Request, Revision, State};
+use crate::map::{AddedServers, Map, Reply, Request, Revision, State};
 use crate::{Instant, Runtime, Server, planted};
 use presence::Presence;
 use shares::Post;
@@ -45,7 +45,7 @@ pub struct Surroundings {
     /// The addresses in the warden's pool file, which may be out of date.
     pub file: Vec<String>,
     /// The servers that the file calls added, with their machines.
-    pub added: BTreeMap<usize, u32>,
+    pub added: AddedServers,
     /// Makes the way to the server with this number and address.
     pub dial: Box<dyn Fn(usize, &str) -> Server>,
     /// The clock and the randomness of the warden's machine.

@@ -26,7 +26,9 @@ impl Leader {
     /// Tends the machine that got this number at the revision `added`. Once that machine is removed,
     /// this goes on only until it answers, and has been told.
     pub(super) async fn tend(&self, server: usize, added: Revision) {
-        let Some(address) = self.map().route(server, &self.around.file).map(str::to_owned) else {
+        let Some(address) =
+            self.map().route(server, &self.around.file, &self.around.added).map(str::to_owned)
+        else {
             return;
         };
         let node = (self.around.dial)(server, &address);

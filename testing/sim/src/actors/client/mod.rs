@@ -86,7 +86,7 @@ impl Client {
             id: first.id(),
             job: job.map(String::from),
             addresses: operator::pool_file(worlds),
-            added: Vec::new(),
+            added: [].into(),
             term: worlds[0].scenario.term,
             policy,
             cache: cache.clone(),

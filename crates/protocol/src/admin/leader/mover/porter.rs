@@ -58,7 +58,7 @@ impl Porter {
         let (around, map) = (&leader.around, leader.map());
         let node = (around.dial)(
             beside.server,
-            map.route(beside.server, &around.file).unwrap_or_default(),
+            map.route(beside.server, &around.file, &around.added).unwrap_or_default(),
         );
         let conn = node.open().await?;
         if conn.layout.format_id != beside.layout.format_id || !conn.has_caught_up() {
