@@ -98,7 +98,7 @@ impl Survey {
         let (mut answers, mut settings, mut map) =
             (BTreeMap::new(), Settings::default(), Map::default());
         let wanted = |map: &Map| {
-            Vec::from_iter(members(&operator.addresses(&map)).filter(|it| !lost.contains(&it.0)))
+            Vec::from_iter(members(&operator.addresses(map)).filter(|it| !lost.contains(&it.0)))
         };
         loop {
             let unasked = wanted(&map).into_iter().filter(|it| !answers.contains_key(it));
