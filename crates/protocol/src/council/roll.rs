@@ -270,10 +270,15 @@ impl Rolls {
         cards.map(|card| card.address).collect()
     }
 
-    /// Whether this card's address was struck, and no roll has the card again or still.
+    /// Whether this card's address was struck, and no roll has the card again or still. Most servers outweigh the
+    /// others, which may have missed that. A warden that has come back is on most rolls before it votes.
     pub fn is_struck(&self, card: &Card) -> bool {
-        self.cards(Role::Struck).iter().any(|struck| struck.address == card.address)
-            && !self.rolls.iter().any(|roll| roll.has(card, Role::Voter))
+        let is_strike =
+            |(it, role): (&Card, Role)| role == Role::Struck && it.address == card.address;
+        let without = self.rolls.iter().filter(|roll| !roll.has(card, Role::Voter));
+        let strikes = without.clone().filter(|roll| roll.cards().any(is_strike)).count();
+        strikes > 0 && without.count() == self.rolls.len()
+            || 2 * strikes > self.servers && !crate::planted!("one-roll-undoes-a-strike")
     }
 
     /// Whether every roll has this card as a voter's.

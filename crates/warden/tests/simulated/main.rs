@@ -71,6 +71,7 @@ scenes! {
     a_new_vote_acknowledges_no_entry_before_its_sync: 8,
     a_voter_that_was_replaced_behind_a_cut_enrols_again: 8,
     one_command_removes_most_voters_and_keeps_the_history: 8,
+    a_server_that_has_missed_a_removal_does_not_undo_it: 8,
     a_forced_removal_does_without_most_servers: 8,
     a_frozen_leader_that_was_removed_gives_way_when_it_wakes: 8,
     the_leader_mends_rolls_that_are_garbage: 8,

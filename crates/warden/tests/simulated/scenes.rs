@@ -396,6 +396,18 @@ pub async fn one_command_removes_most_voters_and_keeps_the_history(world: Rc<Wor
     world.settle(0..3).await;
 }
 
+pub async fn a_server_that_has_missed_a_removal_does_not_undo_it(world: Rc<World>) {
+    world.settle(0..3).await;
+    world.clients_rest.set(true);
+    world.sleep(ms(500)).await;
+    (0..3).for_each(|machine| world.kill(machine));
+    world.cut((0..(world.rolls.len() - 1) / 2).map(Server), [Client]);
+    world.remove(&[world.address(2)], false).await.unwrap();
+    world.heal();
+    restart(&world, 0..2);
+    world.settle(0..2).await;
+}
+
 pub async fn a_forced_removal_does_without_most_servers(world: Rc<World>) {
     let voter = world.settle(0..2).await;
     world.clients_rest.set(true);
