@@ -42,7 +42,9 @@ fn a_server_whose_rack_is_forgotten_returns_only_with_one() {
         succeeds(&file, &format!("server add {first} --rack east"));
         succeeds(&file, "server drain 1");
         succeeds(&file, "server remove 1");
-        succeeds(&file, &format!("server add {second}"));
+        // This may be the same server, which got another address while it was a member.
+        fails(&file, &format!("server add {second}"), "--rack");
+        succeeds(&file, &format!("server add {second} --rack west"));
         fails(&file, &format!("server add {first}"), "--rack");
         succeeds(&file, &format!("server add {first} --rack east"));
     });

@@ -325,6 +325,12 @@ impl Map {
         self.servers.get(&server).is_some_and(|it| it.machines().any(|it| it == machine))
     }
 
+    /// Whether any server that has left may have had a rack.
+    pub(crate) fn may_have_lost_a_racked_server(&self) -> bool {
+        let has_left = |it: &Entry| it.state == ServerState::Removed && !it.rack.is_empty();
+        self.servers.values().any(|it| has_left(it) || !it.earlier_machines.is_empty())
+    }
+
     /// Whether the server joined the pool after the pool was founded.
     pub(crate) fn was_added(&self, server: usize) -> bool {
         self.added_at(server) > Revision::default()
