@@ -6,8 +6,6 @@ An independent test of the operator's tools found it. A member with a lease of 6
 
 **Fix.** The grace stands still while a seat that had a long lease at the leader's first scan is neither fenced nor has been seen to renew four times. Marking every join on the servers would cost each a round trip, and would still not say whose it was.
 
-**Cost.** After a cold start, one such client that sleeps or has crashed holds up all keep times, until its lease ends or it is evicted.
-
-**What is left.** An independent test showed that this cost strikes intact disks too, which look the same, and groups that are made after the start, which need not wait. We kept the fix, since the loss was worse. A forgotten member loses its group if it runs, and reaches no warden during the grace and the keep time.
+**Cost.** One such client held up all keep times, so [placeholders](bug-sleeper-held-up-later-groups.md) have replaced the standing clock.
 
 **Test.** `groups/forgotten-sleeper`.

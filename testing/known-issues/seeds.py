@@ -67,17 +67,7 @@ def distant_client_comes_back_late() -> None:
     """A client that is 40 or 45 ms away loses some of 20 servers. It must use one within a second of its return."""
     require_seed("homes/distant-comeback", 2000000000)
 
-@expected_to_fail(r"parcel_gone: 0 pages are sealed")
-def forgotten_member_without_a_warden_loses_its_group() -> None:
-    """The wardens' disks go back to before a join. That member keeps its seat, and so must keep its group."""
-    require_seed("groups/forgotten-member-without-a-warden", 2000000000)
-
 @expected_to_fail(r"a failed put turns up after a list")
 def list_misses_another_clients_failed_put() -> None:
     """A put times out while its commit is held up. Another client's next list must be final."""
     require_seed("groups/list-beside-anothers-doubt", 2000000000)
-
-@expected_to_fail(r"1 shares and 1 pages are left")
-def crashed_long_lease_holds_up_a_new_group() -> None:
-    """A client with a long lease crashes, and the wardens restart. A later job's group must expire in time."""
-    require_seed("groups/new-group-beside-a-sleeper", 2000000000)

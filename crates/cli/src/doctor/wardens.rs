@@ -88,10 +88,12 @@ impl Report {
         let mut kept = groups.iter().filter(|it| it.time_left.is_zero() && !it.shares.is_empty());
         if let Some(first) = kept.next() {
             let (name, more) = (&first.label.name, kept.count());
-            let finding =
-                format!("a silent server keeps group {name:?} past its keep time, and {more} more");
-            let advice = "a member may be running there; start or remove that server, \
-                          or run `keelring group end` if the job is dead";
+            let finding = format!(
+                "a silent server or client keeps group {name:?} past its keep time, and {more} more"
+            );
+            let advice = "a member may be running on a silent server, or may not have reached the wardens \
+                          since their restart. Start or remove that server, evict a dead client that has a \
+                          long lease, or run `keelring group end` if the job is dead";
             self.check(false, finding, advice);
         }
     }

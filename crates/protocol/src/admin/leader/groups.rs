@@ -78,6 +78,9 @@ impl Leader {
             {
                 return deposed;
             }
+            if let Err(deposed) = self.mind_the_forgotten(since).await {
+                return deposed;
+            }
             let (map, now) = (self.map(), self.now());
             let tick = self
                 .read_groups(|groups| self.presence.borrow_mut().tick(groups, &map, since, now));

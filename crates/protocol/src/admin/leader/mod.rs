@@ -6,6 +6,7 @@
 mod adoption;
 mod closes;
 mod evictions;
+mod forgotten;
 mod groups;
 mod marks;
 mod mover;

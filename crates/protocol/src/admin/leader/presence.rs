@@ -9,16 +9,16 @@
 //! It may also stop again unseen. So it adds to a server's count of *comebacks* before it uses its first new seat, and
 //! the log has each count. All absences begin anew if a count has changed while we did not watch its server.
 //!
-//! A cold start may have forgotten members, which then have a short grace to say who they are. A client with a long lease
-//! may sleep through that. So the grace begins only once each such client has been awake, or has lost its seat.
+//! A cold start may have [forgotten](super::forgotten) members. Each seat with a long lease is then a *sleeper*, until it has
+//! been awake or is lost. A member that reaches no warden *pleads* on its servers, which makes sleepers of all seats there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::base::timing::{LEASE, RENEWAL};
-use crate::layout::{GroupId, HolderWord, LeaseWord, SeatState};
+use crate::layout::{GroupId, HolderWord, Layout, LeaseWord, SeatState};
 use crate::map::Map;
-use crate::map::groups::{Comebacks, Group, Groups, Tick};
+use crate::map::groups::{Comebacks, Group, Groups, PLACEHOLDERS, Tick};
 use crate::{Connection, Instant, ServerSet, planted};
 
 /// How often the leader reads the seats, and counts time.
@@ -46,11 +46,13 @@ pub(super) struct Presence {
     sightings: BTreeMap<u64, Sighting>,
     /// When the last round was, and the time that has counted since the last tick.
     counted: (Option<Instant>, Duration),
+    /// What was left of a cold start's grace in the last round.
+    grace: Duration,
     /// The last round in which time stood still.
     stood_at: Instant,
     /// The servers that have answered in every round since the log had their comebacks.
     watched: ServerSet,
-    /// When each group last had a member in sight. It is kept only while a server is silent.
+    /// When each group last had a member in sight. It is kept only while a member may be hidden.
     attended_at: BTreeMap<GroupId, Instant>,
 }
 
@@ -59,8 +61,10 @@ struct Scan {
     at: Instant,
     comebacks: Comebacks,
     words: Vec<(LeaseWord, HolderWord)>,
-    /// The seats that had long leases at our first scan, until they have been awake. Each has its renewals so far.
+    /// The seats that may be forgotten members'. Each has its renewals so far.
     sleepers: BTreeMap<usize, u8>,
+    /// Whether one of those has pleaded.
+    has_plea: bool,
 }
 
 fn beat(word: &LeaseWord) -> (u16, u16) {
@@ -69,11 +73,16 @@ fn beat(word: &LeaseWord) -> (u16, u16) {
 
 impl Scan {
     fn find_sleepers(&mut self, before: Option<&Scan>, pools_lease: Duration) {
-        let Some(before) = before else {
-            let is_long = |&(word, holder): &(LeaseWord, HolderWord)| {
-                word.state.is_clients() && holder.term(word).lease().max(pools_lease) > LEASE
+        let pleas = |it: &Scan| it.comebacks.count / Layout::PLEA;
+        let is_new_plea = before.is_some_and(|it| pleas(self) > pleas(it));
+        self.has_plea = is_new_plea || before.is_some_and(|it| it.has_plea);
+        let Some(before) = before.filter(|_| !is_new_plea) else {
+            let may_sleep = |&(word, holder): &(LeaseWord, HolderWord)| {
+                let is_long = holder.term(word).lease().max(pools_lease) > LEASE;
+                word.state.is_clients()
+                    && (is_new_plea || is_long && !planted!("sleeper-misses-the-grace"))
             };
-            let seats = self.words.iter().enumerate().filter(|(_, it)| is_long(it));
+            let seats = self.words.iter().enumerate().filter(|(_, it)| may_sleep(it));
             return self.sleepers.extend(seats.map(|(seat, _)| (seat, 0)));
         };
         self.sleepers.extend(before.sleepers.iter().filter_map(|(&seat, &renewals)| {
@@ -111,9 +120,43 @@ impl Presence {
             (sighting.calls, sighting.called_at) = (call, Some(now));
             sighting.lost_after = None;
         }
-        let answers =
-            |server: &usize| self.scans.get(server).is_some_and(|it| now < it.at + SCAN_AGE_MAX);
-        sighting.seats.iter().filter(answers).collect()
+        let seats = sighting.seats;
+        seats.iter().filter(|&at| self.fresh_scan(at, now).is_some()).collect()
+    }
+
+    /// A server's last scan, unless that server is silent.
+    fn fresh_scan(&self, server: usize, now: Instant) -> Option<&Scan> {
+        self.scans.get(&server).filter(|it| now < it.at + SCAN_AGE_MAX)
+    }
+
+    /// Keeps the time that no tick has carried yet from counting against a grace that began later.
+    pub fn follow_grace(&mut self, groups: &Groups) {
+        if std::mem::replace(&mut self.grace, groups.grace()) < groups.grace()
+            || groups.is_rebuilding()
+        {
+            self.counted.1 = Duration::ZERO;
+        }
+    }
+
+    /// Whether a leader of this `age` must assume that a forgotten member has yet to say who it is.
+    pub fn may_miss_members(
+        &self,
+        groups: &Groups,
+        map: &Map,
+        age: Duration,
+        now: Instant,
+    ) -> bool {
+        let is_waiting = groups.placeholders().next().is_some();
+        let is_cold = is_waiting || groups.grace() > self.counted.1;
+        map.members().any(|at| match self.fresh_scan(at, now) {
+            Some(scan) => !scan.sleepers.is_empty() && (is_cold || scan.has_plea),
+            None => {
+                is_cold
+                    && (is_waiting || age > SCAN_AGE_MAX)
+                    && map.latest_format_id(at).is_some()
+                    && !planted!("nobody-is-forgotten-behind-a-cut")
+            }
+        })
     }
 
     /// Hears the words of a server's seats, and its count of comebacks just before.
@@ -131,7 +174,8 @@ impl Presence {
                 *holder = HolderWord(0);
             }
         }
-        let mut scan = Scan { at: now, comebacks, words, sleepers: BTreeMap::new() };
+        let mut scan =
+            Scan { at: now, comebacks, words, sleepers: BTreeMap::new(), has_plea: false };
         let before = self.scans.remove(&server);
         scan.find_sleepers(before.as_ref(), conn.layout.geometry.lease);
         let before = before.map(|it| it.words).unwrap_or_default();
@@ -176,7 +220,7 @@ impl Presence {
         });
         let pool = ServerSet::from_iter(map.members());
         let evicted = BTreeSet::from_iter(map.evicted().map(|id| HolderWord::new(id, 0).client()));
-        let is_fresh = |at: &usize| self.scans.get(at).is_some_and(|it| now < it.at + SCAN_AGE_MAX);
+        let is_fresh = |&at: &usize| self.fresh_scan(at, now).is_some();
         let answering = ServerSet::from_iter(pool.iter().filter(is_fresh));
         let silent = pool.without(answering);
         // Members may be on the other side of a cut, and no job can find the wardens without the servers.
@@ -185,7 +229,8 @@ impl Presence {
         if !counts {
             self.stood_at = now;
         }
-        self.attended_at.retain(|&id, _| !silent.is_empty() && groups.get(id).is_some());
+        let may_hide = !silent.is_empty() || groups.placeholders().next().is_some();
+        self.attended_at.retain(|&id, _| may_hide && groups.get(id).is_some());
         let has_gap = !counts || last < since || now >= last + SCAN_AGE_MAX;
         if has_gap {
             self.watched = pool.iter().filter(|_| planted!("absence-outlasts-a-gap")).collect();
@@ -198,13 +243,17 @@ impl Presence {
             Vec::from_iter(silent.iter().filter(|&at| map.latest_format_id(at).is_some()));
         for (&id, client) in groups.clients() {
             let seen = self.sightings.entry(id).or_default();
+            if PLACEHOLDERS.contains(&id) && !client.groups.is_empty() {
+                seen.hidden_since.get_or_insert(now);
+                continue;
+            }
             let called_at = seen.called_at;
             let is_away = client.is_absent() || client.absent_for.is_some();
             let has_seat = !seen.seats.and(answering).is_empty()
                 && (seen.lost_after.is_none() || !planted!("one-lost-seat-outweighs-the-rest"));
             if has_seat || called_at.is_some_and(|at| now < at + CALL_AGE_MAX) {
                 seen.hidden_since = None;
-                if !silent.is_empty() {
+                if may_hide {
                     self.attended_at.extend(client.groups.iter().map(|&it| (it, now)));
                 }
                 tick.back.extend((is_away && !planted!("absent-for-good")).then_some(id));
@@ -241,10 +290,7 @@ impl Presence {
         if !counts {
             return None;
         }
-        let has_sleepers = answering.iter().any(|at| !self.scans[&at].sleepers.is_empty());
-        if !(groups.has_grace() && has_sleepers) || planted!("sleeper-misses-the-grace") {
-            self.counted.1 += (now - last).min(2 * PERIOD) / 101 * 100;
-        }
+        self.counted.1 += (now - last).min(2 * PERIOD) / 101 * 100;
         let is_due = groups
             .next_due()
             .is_some_and(|left| self.counted.1 >= left.min(COMMIT_PERIOD - PERIOD / 2));

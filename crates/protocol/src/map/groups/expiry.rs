@@ -99,9 +99,9 @@ impl Groups {
         millis.map(Duration::from_millis).or(client.absent_for)
     }
 
-    /// Whether keep times still stand after a cold start or an upgrade.
-    pub(crate) fn has_grace(&self) -> bool {
-        self.grace > 0
+    /// For how long keep times still stand after a cold start or an upgrade.
+    pub(crate) fn grace(&self) -> Duration {
+        Duration::from_millis(self.grace.max(0) as u64)
     }
 
     fn is_long_absent(&self, client: &Client) -> bool {

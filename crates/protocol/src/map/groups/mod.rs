@@ -13,6 +13,7 @@ mod names;
 mod recovery;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeFrom;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,9 @@ pub const GROUPS_MAX: usize = 1 << 17;
 
 /// The name of the wardens' own group, which holds the indexes of the shelves. Nobody joins it, and it never expires.
 pub const INDEXES: &str = "keelring:indexes";
+
+/// The ids of the clients by which the leader keeps groups for members that it may have forgotten. No process has one.
+pub(crate) const PLACEHOLDERS: RangeFrom<u64> = 1 << 63..;
 
 /// Milliseconds on the wardens' clock, which runs only while they can see who is present.
 type Time = i64;
@@ -177,6 +181,16 @@ impl Groups {
         &self.clients
     }
 
+    /// The placeholders that are in any group.
+    pub(crate) fn placeholders(&self) -> impl Iterator<Item = u64> {
+        self.clients.range(PLACEHOLDERS).filter(|it| !it.1.groups.is_empty()).map(|it| *it.0)
+    }
+
+    /// Whether a client may have joined this group before the last cold start.
+    pub(crate) fn may_have_forgotten_members(&self, group: &Group) -> bool {
+        group.label.born <= self.started_at && group.label.name != INDEXES
+    }
+
     pub(crate) fn serial(&self) -> u64 {
         self.serial
     }
@@ -195,7 +209,7 @@ impl Groups {
 
     /// How many of a group's members are present.
     pub(crate) fn present(&self, group: &Group) -> usize {
-        group.members.iter().filter(|it| !self.clients[it].is_absent()).count()
+        group.members.range(..PLACEHOLDERS.start).filter(|it| !self.clients[it].is_absent()).count()
     }
 
     /// For how much longer a group lasts, if no member is present and its keep time has begun.

@@ -6,15 +6,6 @@ fn trigger(seed: u64, steps: &str) -> &str {
     if seed < 2_000_000_000 { "wait 0s" } else { steps }
 }
 
-// A cold start forgets a member that runs, but reaches no warden.
-scene!("groups/forgotten-member-without-a-warden", 0..1, |seed, traced| {
-    let cut = trigger(seed, "b alone 60s");
-    let text = format!(
-        "1 server, steady: a join 4s; a seal 0; wardens saved; b join 4s; a exit; wait 1s; {cut}; wardens restored 1s; wait 50s; sealed 1"
-    );
-    perform(text, seed, traced, false, async |_| {})
-});
-
 // A seal times out while its commit is on its way, and another client lists the group.
 scene!("groups/list-beside-anothers-doubt", 0..1, |seed, traced| {
     let cut = trigger(seed, "& at verb a 0 0 cut_requests 1s seal.commit");
@@ -30,13 +21,4 @@ scene!("groups/list-beside-anothers-doubt", 0..1, |seed, traced| {
             stage.world().fail("parcel_risen", "a failed put turns up after a list".into());
         }
     })
-});
-
-// A client with a long lease has crashed before a cold start. A group that is made afterwards cannot be its own.
-scene!("groups/new-group-beside-a-sleeper", 0..1, |seed, traced| {
-    let crash = trigger(seed, "b crash");
-    let text = format!(
-        "1 server, 120 s to a term, steady: {crash}; wardens restarted 1s; wait 10s; a join 4s; a seal 0; wait 10s; a leave; expires after 4s"
-    );
-    perform(text, seed, traced, false, async |_| {})
 });

@@ -126,3 +126,18 @@ scene!("groups/spoiled-label", 0..2, |seed, traced| {
         stage.play("end").await;
     })
 });
+
+// A cold start forgets a member that runs, but reaches no warden. It reaches them in the end, or crashes first.
+play!("groups/forgotten-member-without-a-warden", "1 server, steady: a join 4s; a seal 0; wardens saved; b join 4s; a exit; wait 1s;
+    b alone 60s; wardens restored 1s; wait 20s; [wait 0s|leader killed 1s]; wait 30s; sealed 1; [wait 20s; b list; b leave|b crash; wait 2s]; expires after 4s");
+
+// The same member reaches only a server that the wardens do not.
+play!("groups/forgotten-member-behind-a-cut", "3 servers, steady: a join 4s; a seal 0; a leave; wait 1s; wardens saved; b join 4s; wait 1s;
+    b alone 60s; b cut 0,1 60s; wardens restored 1s; wait 1.1s; leader cut 2 58s; wait 50s; sealed 1; wait 20s; b list; b leave; expires after 4s");
+
+// A client with a long lease has crashed before a cold start. A group that is made afterwards cannot be its own.
+play!(
+    "groups/new-group-beside-a-sleeper",
+    "1 server, 120 s to a term, steady: b crash; wardens restarted 1s; wait 10s;
+    a join 4s; a seal 0; wait 10s; a leave; expires after 4s"
+);

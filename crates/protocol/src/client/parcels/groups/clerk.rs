@@ -7,10 +7,13 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::{Rc, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
-use futures_util::future::select;
+use futures_util::future::{Either, join_all, select};
 use keelring_verbs::WorkList;
 
 use super::Groups;
@@ -162,6 +165,8 @@ impl Groups {
     pub async fn run_clerk(&self) -> Infallible {
         let (clerk, runtime) = (&self.clerk, &*self.sessions.runtime);
         let (mut assurance, mut due) = (Assurance::default(), Instant::NEVER);
+        // The map's adoptions when the wardens last had all our memberships.
+        let mut known_in = 0;
         loop {
             let is_due = self.now() >= due;
             let has_news = clerk.has_wishes()
@@ -170,9 +175,13 @@ impl Groups {
             let must_call = is_due && (clerk.is_in_doubt.get() || !self.is_assured(&mut assurance));
             if (has_news || must_call) && self.expect_standing().is_ok() {
                 assurance.adoptions = self.sessions.settings().adoptions();
-                let seen_on = self.attend().await;
+                let seen_on = match select(pin!(self.attend()), pin!(self.plead(known_in))).await {
+                    Either::Left((seen_on, _)) => seen_on,
+                };
                 if seen_on.is_none() {
                     runtime.sleep_until(self.now() + RECONNECT).await;
+                } else if !clerk.is_in_doubt.get() {
+                    known_in = assurance.adoptions;
                 }
                 (assurance.seen_on, assurance.checked_at) =
                     (seen_on.unwrap_or_default(), self.now());
@@ -186,6 +195,33 @@ impl Groups {
             } else {
                 select(clerk.departures.work.notified(), runtime.sleep_until(due)).await;
             }
+        }
+    }
+
+    /// Runs while a request has no reply. Wardens that have adopted the pool since we were `known_in` may have forgotten
+    /// us, so we keep telling our servers that some member has yet to be heard. After a crash, our seats' end says the rest.
+    async fn plead(&self, known_in: u64) -> Infallible {
+        let may_be_forgotten = || {
+            self.sessions.settings().adoptions() != known_in
+                && !self.clerk.held().is_empty()
+                && !planted!("forgotten-member-never-pleads")
+        };
+        // The request's own retries wake this task, so a plain join sets no further timer.
+        poll_fn(|_| if may_be_forgotten() { Poll::Ready(()) } else { Poll::Pending }).await;
+        let (runtime, mut due) = (&*self.sessions.runtime, self.now() + PERIOD);
+        loop {
+            runtime.sleep_until(due).await;
+            due = self.now() + PERIOD;
+            if !may_be_forgotten() {
+                continue;
+            }
+            let homes = self.sessions.known.sessions().filter(|it| it.own.seat.get().is_some());
+            let pleas = homes.map(async |conn| {
+                let mut work = WorkList::labelled("group.comeback");
+                work.faa(Layout::COMEBACKS, Layout::PLEA);
+                _ = conn.post(work).await;
+            });
+            within(runtime, PERIOD, join_all(pleas)).await;
         }
     }
 
