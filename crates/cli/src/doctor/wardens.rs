@@ -84,6 +84,12 @@ impl Report {
         if let Some(wait) = wait {
             return self.fail(format!("joins, closes and most changes wait: {wait}"));
         }
+        if let servers @ [_, ..] = &admin::unreached(pool).unwrap_or_default()[..] {
+            self.fail(format!(
+                "the leader cannot use servers {servers:?}, so new groups' puts and closes fail there: \
+                 check its network, or restart the wardens with this pool file"
+            ));
+        }
         let groups = admin::groups(pool).unwrap_or_default();
         let mut kept = groups.iter().filter(|it| it.time_left.is_zero() && !it.shares.is_empty());
         if let Some(first) = kept.next() {

@@ -524,3 +524,20 @@ fn a_changed_route_ends_with_its_server() {
     succeeds(&rerouted, &add);
     assert_eq!(Pool::load(&rerouted).unwrap(), Pool::load(&file).unwrap());
 }
+
+#[test]
+fn doctor_fails_for_a_server_that_only_the_leader_cannot_reach() {
+    let machines = Machines::new();
+    let (file, [_, first, moved]) = (machines.init("pool.toml", 2), &machines.addresses);
+    let (_steady, node) = (machines.node(&file, 0, "steady"), machines.node(&file, 1, "moving"));
+    succeeds(&file, FORMAT);
+    let leader = warden(&file, "warden");
+    drop(node);
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(first, moved)).unwrap();
+    let _node = machines.node(&file, 2, "moving");
+    eventually(|| keelring::admin::unreached(&Pool::load(&file).unwrap()).ok()?.pop());
+    fails(&file, "doctor", "the leader cannot use servers [1]");
+    drop(leader);
+    let _leader = warden(&file, "warden");
+    eventually(|| command(&file, "doctor").output().unwrap().status.success().then_some(()));
+}

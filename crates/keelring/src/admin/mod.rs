@@ -151,6 +151,12 @@ pub fn troubles(pool: &Pool) -> Result<Troubles> {
     configuration::run(pool, async |operator| operator.troubles().await)
 }
 
+/// The servers that we can use, and the wardens' leader cannot.
+#[doc(hidden)]
+pub fn unreached(pool: &Pool) -> Result<Vec<usize>> {
+    configuration::run(pool, async |operator| operator.unreached().await)
+}
+
 /// Ends a [`Troubles::forgotten_loss`], so that later groups are whole.
 pub fn accept_loss(pool: &Pool) -> Result<()> {
     configuration::run(pool, async |operator| operator.accept_loss().await)

@@ -28,6 +28,21 @@ impl Operator<'_> {
         self.call(&Request::Troubles).await
     }
 
+    /// The servers that we can use, and the wardens' leader cannot.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the wardens do not answer.
+    pub async fn unreached(&self) -> Result<Vec<usize>, ChangeError> {
+        let reply: Result<Vec<usize>, String> = self.call(&Request::Unreached).await?;
+        let mut servers = reply.map_err(ChangeError::Refused)?;
+        if !servers.is_empty() {
+            let copies = self.read().await.copies;
+            servers.retain(|at| copies.get(at).is_some_and(Result::is_ok));
+        }
+        Ok(servers)
+    }
+
     /// The [`Troubles::wait`] of a leader that answers promptly.
     pub async fn awaited(&self) -> Option<String> {
         within(self.runtime, 2 * PATIENCE, self.troubles()).await?.ok()?.wait

@@ -26,6 +26,8 @@ pub enum Request {
     Close(Closing),
     /// Gets the [`Troubles`].
     Troubles,
+    /// Gets the servers with which the leader has no session, or why an earlier release cannot say.
+    Unreached,
 }
 
 /// What the wardens' leader needs an operator for.

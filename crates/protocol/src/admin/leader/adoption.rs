@@ -223,17 +223,23 @@ impl Leader {
         wait_for(&awaited, "may have a newer map than the restarted wardens", advice)
     }
 
+    /// The servers that this leader cannot use, once it has had the time to try.
+    pub(super) fn unreached(&self) -> Vec<usize> {
+        let has_tried = self.now() >= self.adopted_at.get() + PAUSE;
+        self.map()
+            .members()
+            .filter(|at| has_tried && !self.told.borrow().contains_key(at))
+            .collect()
+    }
+
     /// What keeps the wardens from deciding, or from vouching for new groups. Fails until the servers have been read.
     pub(super) fn troubles(&self) -> Result<Troubles, Deposed> {
         let unsurveyed = self.read_groups(|it| match it.is_rebuilding() {
             true => Vec::from_iter(it.unsurveyed().iter().copied()),
             false => Vec::new(),
         });
-        let map = self.map();
-        let mut unheard = Vec::from_iter(map.members());
-        unheard.retain(|at| !self.told.borrow().contains_key(at));
-        if 2 * unheard.len() <= map.members().count() || self.now() < self.adopted_at.get() + PAUSE
-        {
+        let mut unheard = self.unreached();
+        if 2 * unheard.len() <= self.map().members().count() {
             unheard.clear();
         }
         let wait = (self.wait_for_maps().filter(|_| !self.has_adopted()))

@@ -189,6 +189,7 @@ impl Office for Leader {
                 Some(Request::Read) if planted!("deposed-leader-answers") => Ok(()),
                 Some(Request::Read) => self.leadership.confirm().await.map(Ok)?,
                 Some(Request::Commit(order)) => self.obey(*order).await?,
+                Some(Request::Unreached) => return Ok(encode(&Ok::<_, String>(self.unreached()))),
                 Some(Request::Roll) => return Ok(self.leadership.roll()),
                 Some(_) if !self.has_adopted() => return Err(Deposed),
                 Some(Request::Attend(it)) => return Ok(encode(&self.attend_to(it).await?)),

@@ -1,0 +1,15 @@
+# `doctor` passed a server that the leader could not reach
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** A server got another address, and the warden was not restarted. Half of a new group's puts failed, and told the user to run `doctor`, which passed.
+
+**Cause.** The leader named the servers that it could not use only if they were most.
+
+**Fix.** `doctor` asks the leader for all of them, and fails if it can use one itself. That is a new kind of request, which an earlier leader just refuses.
+
+**What is left.** A warden reads its routes only at its start, so the puts fail until it is restarted.
+
+**Cost.** One more request for each `doctor`.
+
+**Test.** `doctor_fails_for_a_server_that_only_the_leader_cannot_reach`.
