@@ -12,7 +12,7 @@ A map can lack a server's format, after formats side by side. The wardens then t
 
 **Ways not taken.** The formats' revisions would order the two, but they come from operators' clocks. The node's own clock would do, but the wardens would have to keep a time for each server.
 
-**What is left.** If every volume is late, a new client meets only the hidden pool, and may use it. That client sees just what it would see if the second founding had never been, and must then be served without a warden. Only the node could know better, from a mark that the later format leaves in the kernel. That was not built. The second founding now needs `--new` or `--force`, and a pool from another `init` is refused by its id.
+If every volume is late, [the node itself must refuse](bug-late-volumes-showed-an-older-pool.md).
 
 **Cost.** A pool may be founded anew with no such proof: on other paths, or on deleted regions whose nodes then restart. Its earlier holders get `Busy` until they are restarted or the wardens record the new formats. Wardens with the earlier disks need `format --force`.
 

@@ -91,15 +91,41 @@ impl Volumes {
     }
 
     fn serve<T>(&self, volume: &str, work: impl FnOnce() -> T) -> T {
+        self.serve_with(volume, "", work)
+    }
+
+    fn serve_with<T>(&self, volume: &str, flags: &str, work: impl FnOnce() -> T) -> T {
+        self.mount(volume, |line| {
+            let _node = start(command(&self.0.pool_file(), &format!("{line}{flags}")));
+            work()
+        })
+    }
+
+    /// Gives `work` the command line of a node on this volume.
+    fn mount<T>(&self, volume: &str, work: impl FnOnce(&str) -> T) -> T {
         let [mounted, away] =
             ["mounted", volume].map(|it| self.0.region(0).with_added_extension(it));
         fs::create_dir_all(&away).and_then(|()| fs::rename(&away, &mounted)).unwrap();
         let line = format!("memnode --server 0 --size 8MiB --region {}/region", mounted.display());
-        let (node, outcome) = (start(command(&self.0.pool_file(), &line)), work());
-        drop(node);
+        let outcome = work(&line);
         fs::rename(mounted, away).unwrap();
         outcome
     }
+}
+
+#[test]
+fn a_node_refuses_the_older_region_that_its_volume_has_hidden() {
+    let volumes = Volumes::new();
+    let file = volumes.0.pool_file();
+    volumes.serve("hidden", || succeeds(&file, "format --seats 16"));
+    volumes.serve("real", || succeeds(&file, "format --new --seats 16"));
+    volumes.mount("hidden", |line| {
+        let mut node = Process::spawn(command(&file, line)).unwrap();
+        eventually(|| node.child().try_wait().unwrap());
+        fails(&file, line, "has missed a later run");
+    });
+    volumes.serve("blank", || command(&file, "doctor").output().unwrap());
+    volumes.serve("real", || Holder::new(&volumes.0.pool, "holder", 1));
 }
 
 #[test]
@@ -115,7 +141,8 @@ fn an_older_founding_under_a_late_volume_costs_no_page_and_no_parcel() {
         (warden, holder, parcel)
     });
     // That is more than four leases.
-    volumes.serve("hidden", || std::thread::sleep(Duration::from_secs(19)));
+    volumes
+        .serve_with("hidden", " --assume-current", || std::thread::sleep(Duration::from_secs(19)));
     volumes.serve("real", || {
         eventually(|| holder.client.read_parcel(&parcel, 0, &mut [0; 8]).ok());
         assert_eq!(holder.client.stats().leases_lost, 0);
@@ -132,7 +159,7 @@ fn wardens_that_start_beside_an_older_founding_wait_for_the_late_volume() {
         succeeds(&file, "format --seats 16 --force");
         volumes.put_under_a_warden();
     });
-    volumes.serve("hidden", || {
+    volumes.serve_with("hidden", " --assume-current", || {
         let _warden = volumes.warden();
         eventually(|| admin::troubles(pool).ok()?.wait.filter(|it| it.contains("a newer map")));
         fails(&file, "limit 111", "");

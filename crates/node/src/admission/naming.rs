@@ -71,7 +71,7 @@ impl ServerNumber {
         self.is_relayed
     }
 
-    fn get(&self) -> Option<Arc<Place>> {
+    pub(crate) fn get(&self) -> Option<Arc<Place>> {
         self.held.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 }
