@@ -8,6 +8,7 @@ Letting that run continue the doubted run's numbers lost, since an old copy coul
 
 The node must see the confirmation as a change. On RDMA it counts changes without seeing them, so there the second stop still needs `--assume-current`.
 So does a stop between the wardens' decision and their WRITE, and a change of namespace during an upgrade, when no warden runs.
+In that last case the node's files and kernel are just as after a restore of its block device to that stop. Only a warden's disk could tell the two apart, and format 7 has none. For format 11, the new wardens would have to lead before the upgrade, which we have not tried. The case is `new_namespace_holds_up_an_upgrade`.
 
 **A sweep without grace.** Above 256 segments whose files were missing, a start removed the oldest at once, although a file may come back within the minute.
 Now a segment loses its grace only when the machine has none left. So thousands of regions that are deleted within a minute can take all segments from other programs, until a node next starts.

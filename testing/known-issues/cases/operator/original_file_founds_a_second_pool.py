@@ -1,0 +1,34 @@
+"""A list is complete, or comes with an error.
+
+A copy of the pool file founds the pool, and adds a server. The first server loses its memory while no warden runs.
+A plain `format` with the file that `init` wrote founds a second pool, in which a job finds its group empty.
+
+Cause: that format sees just what a first one sees (journal/bug-outdated-file-founded-a-second-pool.md).
+Control: the file that `init` wrote founds the first pool.
+"""
+
+import keelring
+from _pool import *
+
+
+def test() -> tuple[bool, str]:
+    pool = Pool(1, size="16MiB", start=False)
+    copy = "--pool", shutil.copy(pool.file, pool.dir / "copy.toml")
+    pool.start_node(0), pool.start_node(1, spare=True)
+    pool.must("format", "--seats", 16, "--new", *(() if CONTROL else copy))
+    pool.start_warden(0, *copy)
+    assert sleep_until(lambda: pool.run("server", "add", pool.at[1], *copy)[0] == 0, 30)
+    pool.must("server", "drain", 0, *copy)
+    with keelring.Client(copy[1]) as client:
+        client.join_group("job", keep=600).put(b"rows")
+    pool.stop(pool.wardens[0]), pool.stop(pool.nodes[0])
+    pool.wipe(0), pool.start_node(0)
+    code, said = pool.run("format", "--seats", 16)
+    if code:
+        return False, said
+    pool.start_warden(1), pool.await_wardens(1)
+    count = len(keelring.Client(pool.file).join_group("job").parcels())
+    return count == 0, f"in the second pool, the job lists {count} parcels"
+
+
+main(test)
