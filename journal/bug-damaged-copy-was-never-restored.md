@@ -16,6 +16,6 @@ An independent test of this fix found that such a pair turned from `Gone` to `Co
 
 **Cost.** While a pool has pairs, its leader reads up to 18 MB/s, for at most a twentieth of its time, and pauses for 10 s between passes. A pass over 1 TiB takes at least 17 hours.
 
-**What is left.** Damage to a body's nonce, flags or twin's place hides the part's name, so that part is not replaced. Nor is one that `audit --repair` discards first. A damaged body still makes lists `PartlyLost`.
+**What is left.** Damaged heads and discarded copies needed [a later fix](bug-discarded-copy-was-never-restored.md). A damaged body still makes lists `PartlyLost`.
 
 **Tests.** `damaged_pages` among the commands' tests, with the planted bugs `damaged-copy-stays` and `damage-holds-a-drain-up`. The test that demanded a stuck drain now demands that it ends, and that the moved page still fails.

@@ -160,11 +160,17 @@ fn a_copy_with_a_damaged_page_is_replaced_although_nobody_reads_it() {
 }
 
 fn pair_with_a_damaged_root(cluster: &Cluster, job: &Group, bytes: &[u8]) -> ParcelRef {
+    pair_with_damage(cluster, job, bytes, 0)
+}
+
+/// Flips a bit of server 0's root, so many bytes before its key.
+fn pair_with_damage(cluster: &Cluster, job: &Group, bytes: &[u8], before: usize) -> ParcelRef {
     let key = b"the key of a damaged root";
     let pair = job.put_with(key, bytes, StoreOptions::default().with_copies(2)).unwrap();
-    let at = std::fs::read(cluster.region(0)).unwrap().windows(key.len()).position(|it| it == key);
+    let region = std::fs::read(cluster.region(0)).unwrap();
+    let at = region.windows(key.len()).position(|it| it == key).unwrap() - before;
     let file = std::fs::File::options().write(true).open(cluster.region(0)).unwrap();
-    file.write_all_at(b"T", at.unwrap() as u64).unwrap();
+    file.write_all_at(&[region[at] ^ 32], at as u64).unwrap();
     pair
 }
 
@@ -172,6 +178,24 @@ fn pair_with_a_damaged_root(cluster: &Cluster, job: &Group, bytes: &[u8]) -> Par
 fn a_copy_with_a_damaged_body_is_replaced() {
     let ((cluster, _warden, _client, job), bytes) = (start(2), bytes(0, 9000));
     let pair = pair_with_a_damaged_root(&cluster, &job, &bytes);
+    expect_a_new_copy(cluster, &pair, &bytes);
+}
+
+#[test]
+fn a_copy_with_a_damaged_nonce_is_replaced() {
+    let ((cluster, _warden, _client, job), bytes) = (start(2), bytes(0, LEN));
+    let pair = pair_with_damage(&cluster, &job, &bytes, 66);
+    expect_a_new_copy(cluster, &pair, &bytes);
+}
+
+#[test]
+fn a_copy_that_a_repair_has_discarded_is_replaced() {
+    let ((cluster, mut warden, client, job), bytes) = (start(2), bytes(0, LEN));
+    let pair = pair_with_a_damaged_root(&cluster, &job, &bytes);
+    client.close().unwrap();
+    warden.stop();
+    succeeds(&cluster.pool_file(), "audit --repair");
+    warden.restart(cluster.pool());
     expect_a_new_copy(cluster, &pair, &bytes);
 }
 

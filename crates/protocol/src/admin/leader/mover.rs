@@ -12,6 +12,7 @@
 //! | `rebuild` | making an index again from the guests' own marks |
 //! | `fallback` | doing without a lost index in a full pool |
 //! | `scrub`   | finding the damaged copies of pairs |
+//! | `missing` | naming the copies that cannot name themselves |
 //! | `emptied` | noting which drains are complete |
 //!
 //! A leader remembers nothing for its successor. It never uses a guest that another has sealed, so garbage stays
@@ -22,6 +23,7 @@ mod fallback;
 mod guests;
 mod indexes;
 mod jobs;
+mod missing;
 mod porter;
 mod rebuild;
 mod round;
@@ -215,7 +217,7 @@ impl Mover<'_> {
             return Ok(());
         }
 
-        garbage.retain(|at| !self.indexes.wrecks.contains_key(at));
+        garbage.retain(|at| !self.indexes.wrecks.contains(at));
         self.discard(garbage).await;
         // An earlier leader may have died in a round.
         if !planted!("dead-leader-holds-for-ever") {

@@ -46,8 +46,8 @@ pub(super) struct Indexes {
     pub lost: BTreeSet<usize>,
     /// The guests in these indexes that may lack their marks.
     pub unnamed: BTreeSet<Spot>,
-    /// The parts with damaged bodies. Nobody can free them, so only the entries of their names hide them.
-    pub wrecks: BTreeMap<Spot, Name>,
+    /// The parts with damaged bodies. Nobody can free them, so only entries hide them. Their names may be damaged too.
+    pub wrecks: BTreeSet<Spot>,
 }
 
 /// A shelf's index has only silent copies, or is yet to be rebuilt.
@@ -160,11 +160,11 @@ impl Indexes {
 
     /// Forgets the guests that have gone. While a stray may bear its name, a freed guest's entry must stay.
     pub async fn prune(&mut self, sight: &Sight, keeps_lost: bool) {
-        let gone = freed(sight, self.wrecks.keys().copied()).await;
-        self.wrecks.retain(|at, _| {
+        let gone = freed(sight, self.wrecks.iter().copied()).await;
+        self.wrecks.retain(|at| {
             !gone.contains(at) && !sight.lacks(*at) && !planted!("freed-pair-turns-corrupt")
         });
-        let wrecks = BTreeSet::from_iter(self.wrecks.values());
+        let wrecks = BTreeSet::from_iter(self.wrecks.iter().map(|it| it.server()));
         for (number, Loaded { places, strays, .. }) in &mut self.loaded {
             let gone = freed(sight, strays.values().flatten().copied()).await;
             strays.retain(|_, all| {
@@ -179,7 +179,7 @@ impl Indexes {
             let gone = freed(sight, places.values().copied()).await;
             places.retain(|name, spot| {
                 strays.contains_key(name)
-                    || wrecks.contains(name)
+                    || wrecks.contains(number)
                     || !gone.contains(spot) && (keeps_lost || !sight.lacks(*spot))
             });
         }

@@ -278,7 +278,7 @@ impl Mover<'_> {
         for (server, outcome) in join_all(frees).await {
             let (are_gone, damaged) = outcome.unwrap_or_default();
             self.swept.retain(|&at| at != server || are_gone);
-            self.indexes.wrecks.extend(damaged);
+            self.indexes.wrecks.extend(damaged.into_iter().map(|(spot, _)| spot));
         }
     }
 

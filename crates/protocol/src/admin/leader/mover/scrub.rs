@@ -8,10 +8,9 @@ use std::time::Duration;
 use super::Mover;
 use super::indexes::read_pages;
 use super::sight::{fetch, slot_of, spot_of};
-use crate::client::parcels::heads;
 use crate::connection::steps;
-use crate::layout::{Copies, Head, Name, PAGE_SIZE, Part, SlotState, Spot};
-use crate::{Connection, Fault, Instant, planted};
+use crate::layout::{Copies, GroupId, Name, PAGE_SIZE, Part, SlotState, Spot};
+use crate::{Connection, Fault, Instant};
 
 /// The pause before each pass over the pool.
 const PAUSE: Duration = Duration::from_secs(10);
@@ -30,7 +29,7 @@ const AT_ONCE: usize = 32;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Damage {
     Page,
-    /// The list of pages. Only an operator's repair can free such a part.
+    /// The list of pages. Only an operator's repair can free such a part, and may have done so.
     Body,
 }
 
@@ -43,6 +42,9 @@ pub(super) struct Pass {
     spots: Vec<Spot>,
     /// Each with the number of its pages that are yet to be read.
     parts: Vec<(Spot, Part, usize)>,
+    /// The groups in which it has met a damaged body since the last search for missing copies, and when the next is due.
+    suspects: BTreeSet<GroupId>,
+    search_at: Instant,
 }
 
 impl Mover<'_> {
@@ -63,7 +65,21 @@ impl Mover<'_> {
                 break;
             }
         }
-        leader.now() + pause.max(REST * (leader.now() - began))
+        let due = leader.now() + pause.max(REST * (leader.now() - began));
+        if leader.now() >= self.pass.search_at {
+            self.search().await;
+        }
+        due
+    }
+
+    /// A pass can take hours, so this does not wait for its end. A second repair leaves no new mark, so a repaired
+    /// group is searched for as long as it lives.
+    async fn search(&mut self) {
+        let (began, mut groups) = (self.leader.now(), std::mem::take(&mut self.pass.suspects));
+        groups.extend(self.repaired_groups().await);
+        let missing = self.find_missing(&groups).await;
+        self.damaged.extend(missing.into_iter().map(|name| (name, Damage::Body)));
+        self.pass.search_at = began + PAUSE.max(REST * (self.leader.now() - began));
     }
 
     /// The parts of the groups that have pairs on a server.
@@ -86,9 +102,12 @@ impl Mover<'_> {
         let slots = Vec::from_iter(spots.iter().copied().map(slot_of));
         for (spot, part) in spots.into_iter().zip(conn.read_parts(steps::ORPHANS, &slots).await?) {
             let Some(part) = part else {
-                let name = damaged_head(conn, spot).await?.and_then(|it| self.name_at(spot, it));
-                self.indexes.wrecks.extend(Some(spot).zip(name));
-                self.damaged.extend(name.zip(Some(Damage::Body)));
+                if is_wreck(conn, spot).await? {
+                    let place = slot_of(spot).word.stamp.group();
+                    let group = self.leader.read_groups(|it| it.holder(conn.server, place));
+                    self.indexes.wrecks.insert(spot);
+                    self.pass.suspects.extend(group);
+                }
                 continue;
             };
             let pages = part.pair.map_or(0, |_| part.sums.len());
@@ -109,20 +128,11 @@ impl Mover<'_> {
         }
         Ok(())
     }
-
-    /// The name of a part, unless another bears it.
-    fn name_at(&self, spot: Spot, head: Head) -> Option<Name> {
-        let place = self.indexes.find(&self.sight, head.name(spot)).ok()?;
-        (place.map_or(head.birth.is_none(), |it| it == spot) && !planted!("damaged-copy-stays"))
-            .then(|| head.name(spot))
-    }
 }
 
-/// The unchecked head of a body that fails its checksum again, and has not been freed.
-async fn damaged_head(conn: &Connection, spot: Spot) -> Result<Option<Head>, Fault> {
+/// Whether a body fails its checksum again, and has not been freed.
+async fn is_wreck(conn: &Connection, spot: Spot) -> Result<bool, Fault> {
     let slots = [slot_of(spot)];
-    let head = heads(conn, &slots).await?[0];
-    let is_damaged = conn.read_parts(steps::ORPHANS, &slots).await?[0].is_none()
-        && conn.reread_slots(steps::ORPHANS, &slots).await? == slots;
-    Ok(is_damaged.then_some(head))
+    Ok(conn.read_parts(steps::ORPHANS, &slots).await?[0].is_none()
+        && conn.reread_slots(steps::ORPHANS, &slots).await? == slots)
 }

@@ -1,0 +1,19 @@
+# A discarded copy was never restored
+
+**Found by** a review of [the replacement of damaged copies](bug-damaged-copy-was-never-restored.md). If `audit --repair` discarded one copy of a pair, or the damage hit the head of its body, no new copy was made. The loss of the other server then cost the parcel.
+
+**Cause.** The leader took the name of a damaged part from that part's own bytes. A discarded part has none, and a damaged head gives a wrong one. By reading, a wrong name could even have got a sound part replaced.
+
+**Fix.** The leader no longer believes a damaged body. It [looks for the names](../crates/protocol/src/admin/leader/mover/missing.rs) that sound parts have for their twins, and that no sound part bears.
+It scans twice, and counts only parcels whose roots the first scan saw, so a seal that is under way is left alone. It searches the groups that have a damaged body, or a repair's mark.
+
+| Option | Verdict |
+|---|---|
+| `audit --repair` tells the wardens what it discards | It runs without wardens too, and knows no name for a damaged head. |
+| Search every group with pairs | Healthy pools would pay for it. |
+
+**Cost.** The heads of such a group's parts are read every 10 s until the group ends, for at most a twentieth of the leader's time. A shelf's index does not shrink while its server has a damaged body.
+
+**What is left.** A new leader can drop the entry of a freed pair before it has met that pair's damaged head. Reads may then say `Corrupt` and not `Gone`, until `audit --repair`. This is from reading the code.
+
+**Tests.** `a_copy_that_a_repair_has_discarded_is_replaced` and `a_copy_with_a_damaged_nonce_is_replaced`, with the planted bug `discarded-copy-stays-away`.
