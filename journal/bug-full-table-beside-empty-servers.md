@@ -6,6 +6,6 @@
 
 **Fix.** It writes its bytes again on the other servers, and fails once too few of its lenders are left.
 
-**Cost.** Each put may first be written in vain. A writer's seal, and a seal of the caller's own pages, have no bytes at hand and still fail.
+**Cost.** Each put may first be written in vain. Writers and large pools needed [a later fix](bug-writer-met-a-full-table.md).
 
 **Test.** `no_put_fails_at_a_full_table_while_another_has_room`.

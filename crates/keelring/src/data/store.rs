@@ -93,6 +93,10 @@ impl<'a> BlockingStore<'a> {
         finish(self.shared, self.inner.recover(error))
     }
 
+    pub fn leave_home(&mut self) {
+        self.inner.leave_home();
+    }
+
     pub fn turn_from(&mut self, server: usize, copies: u8) -> bool {
         self.inner.turn_from(server, copies)
     }

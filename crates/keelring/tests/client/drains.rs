@@ -74,3 +74,27 @@ fn a_large_parcel_moves_to_a_plain_ring() {
     client.read_parcel(&parcel, 0, &mut found).unwrap();
     assert!(found == bytes);
 }
+
+#[test]
+fn a_writer_on_one_server_leaves_that_when_it_drains() {
+    let bytes = noise((4 << 20) + 100);
+    for (copies, before) in [(1, 2 << 20), (2, 2 << 20), (1, bytes.len())] {
+        let fixture = Fixture::new(3, small(4096)).governed();
+        let client = fixture.client();
+        let group = client.join_group("job", 10 * TIMEOUT).unwrap();
+        let mut writer =
+            group.writer_with(StoreOptions::default().with_one_server(true).with_copies(copies));
+        writer.append(&bytes[..before]).unwrap();
+        let server = eventually(|| client.stats().servers.iter().position(|it| it.held >= 512));
+        admin::drain_server(&fixture.pool, server).unwrap();
+        assert_eq!(client.next_drain(TIMEOUT).unwrap(), Some(server));
+        eventually(|| (client.stats().servers[server].reserved == 0).then_some(()));
+
+        writer.append(&bytes[before..]).unwrap();
+        let parcel = client.open_parcel(&writer.seal(b"").unwrap()).unwrap();
+        let mut found = vec![0; bytes.len()];
+        parcel.read_at(0, &mut found).unwrap();
+        assert!(found == bytes && !parcel.servers().contains(server));
+        assert_eq!(parcel.servers().iter().count(), usize::from(copies));
+    }
+}

@@ -8,6 +8,7 @@ use keelring_harness::fixture::{Fixture, drain, eventually};
 use keelring_protocol::layout::Geometry;
 
 use crate::small;
+use crate::stream::noise;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -71,4 +72,38 @@ fn no_put_fails_at_a_full_table_while_another_has_room() {
     for _ in 0..2 * SLOTS {
         group.put_with(b"", b"rows", options).unwrap();
     }
+}
+
+#[test]
+fn no_put_fails_at_full_tables_while_an_unused_server_has_room() {
+    const SLOTS: u32 = 8;
+    let geometry = Geometry { parcel_slots: SLOTS, annexes: 0, ..small(4096) };
+    let fixture = Fixture::new(12, geometry).governed();
+    let client = fixture.client();
+    let group = client.join_group("job", HOUR).unwrap();
+    let mut outcomes = std::iter::repeat_with(|| group.put(b"", b"rows")).zip(0..);
+    let (error, made) = outcomes.find_map(|(it, made)| Some((it.err()?, made))).unwrap();
+    assert!(matches!(error, Error::Parcel(ParcelError::TableFull { .. })), "{error}");
+    assert!(made >= 11 * SLOTS, "{made} parcels were made");
+}
+
+#[test]
+fn no_writer_fails_at_a_full_table_while_another_has_room() {
+    let geometry = Geometry { parcel_slots: 8, annexes: 0, ..small(4096) };
+    let fixture = Fixture::new(3, geometry).governed();
+    let (client, bytes) = (fixture.client(), noise((2 << 20) + 100));
+    let group = client.join_group("job", HOUR).unwrap();
+    eventually(|| client.stats().servers.iter().all(|it| it.reachable).then_some(()));
+    // Each needs six slots, and tries the first server first.
+    let write = || {
+        let mut writer =
+            group.writer_with(StoreOptions::default().with_one_server(true).with_turn(0));
+        writer.append(&bytes).and_then(|()| writer.seal(b""))
+    };
+    for _ in 0..3 {
+        let mut found = vec![0; bytes.len()];
+        client.read_parcel(&write().unwrap(), 0, &mut found).unwrap();
+        assert!(found == bytes);
+    }
+    assert!(matches!(write(), Err(Error::Parcel(ParcelError::TableFull { .. }))));
 }

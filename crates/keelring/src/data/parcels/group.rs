@@ -9,13 +9,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelring_protocol::Instant;
 use keelring_protocol::client::cache::{Handle, Refusal};
 use keelring_protocol::client::parcels::{Failure, KEEP_MAX, Listing, Manifest, Member, Parcels};
 use keelring_protocol::client::store::StoreError;
 use keelring_protocol::client::transfer::Piece;
 use keelring_protocol::layout::{NAME_LEN_MAX, Part};
 use keelring_protocol::map::groups::INDEXES;
+use keelring_protocol::{Instant, ServerId};
 use keelring_verbs::channel::{Direction, Extent};
 
 pub use batch::PutManyError;
@@ -173,8 +173,9 @@ impl Group {
                 Err(crate::Error::Busy(crate::Busy::Contention)) => {
                     store.recover(Failure::MOVING.into())?
                 }
-                Err(crate::Error::Parcel(ParcelError::TableFull { server }))
-                    if store.turn_from(server, options.copies) => {}
+                Err(crate::Error::Parcel(
+                    ParcelError::TableFull { server } | ParcelError::TooManyGroups { server },
+                )) if store.turn_from(server, options.copies) => {}
                 outcome => return outcome,
             }
         }
@@ -215,17 +216,10 @@ impl Group {
 
     /// Has the slots for a parcel claimed while its `last` pages are being written. They are kept until `put` is dropped.
     pub(super) fn announce(&self, earlier: &[Vec<Page>; 2], last: &[Vec<Handle>], put: &Arc<()>) {
-        let runs = |(earlier, last): (&Vec<Page>, &Vec<Handle>)| {
-            let mut runs = Vec::new();
-            for page in earlier.iter().map(|page| &page.0).chain(last) {
-                match runs.iter_mut().find(|(server, _)| *server == page.server()) {
-                    Some((_, pages)) => *pages += 1,
-                    None => runs.push((page.server(), 1)),
-                }
-            }
-            runs
-        };
-        let copies = Vec::from_iter(earlier.iter().zip(last).map(runs));
+        let copies = earlier.iter().zip(last);
+        let copies = Vec::from_iter(
+            copies.map(|(earlier, last)| runs(earlier.iter().map(|page| &page.0).chain(last))),
+        );
         let (Ok(shared), number, put) = (self.client().get(), self.0.number, Arc::downgrade(put))
         else {
             return;
@@ -246,6 +240,14 @@ impl Group {
         !second.is_empty()
             && !keelring_protocol::planted!("writer-ignores-a-new-rack")
             && matches!(self.call(until, Late::Stop, look), Ok(true))
+    }
+
+    /// A server whose table is too full for a parcel of these pages.
+    pub(super) fn find_full_table(&self, pages: &[Vec<Page>; 2], until: Instant) -> Option<usize> {
+        let copies = pages.each_ref().map(|copy| runs(copy.iter().map(|page| &page.0)));
+        let look =
+            async move |at: &Parcels, _: &Member| Ok(at.find_full_table(&copies, until).await);
+        self.call(until, Late::Stop, look).ok()?
     }
 
     /// Without the pages' `sums`, this reads the first copy for them.
@@ -394,6 +396,18 @@ impl Group {
         };
         Ok(outcome??)
     }
+}
+
+/// How many of some pages each server has, in the order of their first.
+fn runs<'a>(pages: impl Iterator<Item = &'a Handle>) -> Vec<(ServerId, usize)> {
+    let mut runs = Vec::new();
+    for page in pages {
+        match runs.iter_mut().find(|(server, _)| *server == page.server()) {
+            Some((_, pages)) => *pages += 1,
+            None => runs.push((page.server(), 1)),
+        }
+    }
+    runs
 }
 
 /// Writes zeros to what is unwritten of the first `len` bytes of the pages. Usually that is nothing.

@@ -1,9 +1,12 @@
 //! A parcel whose bytes come bit by bit.
 
+use std::borrow::Borrow;
 use std::{fmt, io};
 
+use keelring_protocol::client::cache::Handle;
 use keelring_protocol::client::parcels::Failure;
 use keelring_protocol::layout::Part;
+use keelring_protocol::planted;
 use keelring_verbs::channel::Direction;
 
 use super::group::{Group, check_key};
@@ -82,16 +85,16 @@ impl ParcelWriter {
         let (first, rest) = bytes.split_at(buffered.next_multiple_of(PAGE_SIZE) - buffered);
         let (whole, last) = rest.split_at(rest.len() - rest.len() % PAGE_SIZE);
         self.buffer.extend_from_slice(first);
-        let mut store =
-            BlockingStore::new(shared, self.options, self.pages[0].first().map(Page::server));
-        let before = self.pages[0].len();
-        let stored = extend(&mut self.pages, &mut store, &self.buffer, self.options)
-            .and_then(|()| extend(&mut self.pages, &mut store, whole, self.options));
-        if let Err(error) = stored {
-            self.buffer.truncate(buffered);
-            self.pages.iter_mut().for_each(|copy| copy.truncate(before));
-            return Err(error);
-        }
+        let mut store = self.begin_call(shared);
+        extend_or_move(
+            shared,
+            &mut self.pages,
+            &mut store,
+            &[&self.buffer, whole],
+            self.options,
+            &|_, _| {},
+        )
+        .inspect_err(|_| self.buffer.truncate(buffered))?;
         self.sums.extend(Part::sums(&self.buffer).chain(Part::sums(whole)));
         self.buffer.clear();
         self.buffer.extend_from_slice(last);
@@ -133,16 +136,31 @@ impl ParcelWriter {
             return self.group.put_with(key, &self.buffer, self.options);
         }
         check_key(key)?;
-        let mut store =
-            BlockingStore::new(shared, self.options, self.pages[0].first().map(Page::server));
-        while self.group.shares_a_rack(&self.pages, store.until()) {
-            store.recover(Failure::MOVING.into())?;
-            rewrite(shared, &mut self.pages, &mut store, self.options)?;
-        }
-        let put = Default::default();
-        let announce = |last: &[_]| self.group.announce(&self.pages, last, &put);
-        let last = store.write_copies(&self.buffer, self.options.copies, &self.pages, &announce)?;
-        self.pages.iter_mut().zip(last).for_each(|(copy, last)| copy.extend(last));
+        let (mut store, whole) = (self.begin_call(shared), self.pages[0].len());
+        // A seal that fails has given its pages back, so their servers are checked first.
+        let _put = loop {
+            if self.group.shares_a_rack(&self.pages, store.until()) {
+                store.recover(Failure::MOVING.into())?;
+            } else {
+                let put = Default::default();
+                let announce = |earlier: &_, last: &[_]| self.group.announce(earlier, last, &put);
+                extend_or_move(
+                    shared,
+                    &mut self.pages,
+                    &mut store,
+                    &[&self.buffer],
+                    self.options,
+                    &announce,
+                )?;
+                let full = self.group.find_full_table(&self.pages, store.until());
+                if !full.is_some_and(|server| store.turn_from(server, self.options.copies)) {
+                    break put;
+                }
+            }
+            let [mut old, _] = std::mem::take(&mut self.pages);
+            old.truncate(whole);
+            self.pages = rewrite(shared, old.into_iter(), &mut store, self.options)?;
+        };
         self.sums.extend(Part::sums(&self.buffer));
         self.group.seal_until(
             key,
@@ -151,39 +169,80 @@ impl ParcelWriter {
             store.until(),
         )
     }
+
+    fn begin_call<'a>(&self, shared: &'a Shared) -> BlockingStore<'a> {
+        BlockingStore::new(shared, self.options, self.pages[0].first().map(Page::server))
+    }
 }
 
-/// Stores more bytes behind the pages of each copy.
+/// Hears of the pages that a writer has, and of those that are to follow them.
+type Announce<'a> = &'a dyn Fn(&[Vec<Page>; 2], &[Vec<Handle>]);
+
+/// Stores more bytes behind the pages of each copy. After an error, the pages are as before.
 fn extend(
     pages: &mut [Vec<Page>; 2],
     store: &mut BlockingStore,
-    bytes: &[u8],
+    pieces: &[&[u8]],
     options: StoreOptions,
+    announce: Announce,
 ) -> Result<()> {
-    let more = store.write_copies(bytes, options.copies, pages, &|_| {})?;
-    pages.iter_mut().zip(more).for_each(|(copy, more)| copy.extend(more));
+    let before = pages[0].len();
+    for bytes in pieces {
+        let more = store.write_copies(bytes, options.copies, pages, &|last| announce(pages, last));
+        let more = more.inspect_err(|_| pages.iter_mut().for_each(|copy| copy.truncate(before)))?;
+        pages.iter_mut().zip(more).for_each(|(copy, more)| copy.extend(more));
+    }
     Ok(())
 }
 
-/// Moves both copies to pages that are chosen anew.
-fn rewrite(
+/// The same, but all the bytes move if they must stay on one server, and that drains and so lends no more.
+fn extend_or_move(
     shared: &Shared,
     pages: &mut [Vec<Page>; 2],
     store: &mut BlockingStore,
+    pieces: &[&[u8]],
     options: StoreOptions,
+    announce: Announce,
 ) -> Result<()> {
-    let [first, _] = std::mem::take(pages);
-    let (mut rest, mut bytes) = (first.into_iter(), Vec::new());
-    while rest.len() > 0 {
-        let old = Vec::from_iter(rest.by_ref().take(Part::PAGES_MAX));
-        bytes.resize(old.len() * PAGE_SIZE, 0);
-        let read = plan(Direction::Read, &old, &raw mut bytes[..], store.time_left(), true)?;
+    let must_move = |pages: &[Vec<Page>; 2]| {
+        options.one_server
+            && pieces.iter().any(|bytes| !bytes.is_empty())
+            && pages.iter().filter_map(|copy| copy.first()).any(Page::is_draining)
+            && !planted!("writer-stays-on-a-draining-server")
+    };
+    loop {
+        if must_move(pages) {
+            // The client's lenders may follow the map a moment later.
+            store.recover(Failure::MOVING.into())?;
+            store.leave_home();
+            *pages = rewrite(shared, pages[0].iter(), store, options)?;
+        }
+        match extend(pages, store, pieces, options, announce) {
+            Err(error) if error.is_full() && must_move(pages) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Writes each copy of some full pages to pages that are chosen anew. It drops the `old` ones as it goes.
+fn rewrite(
+    shared: &Shared,
+    mut old: impl ExactSizeIterator<Item: Borrow<Page>>,
+    store: &mut BlockingStore,
+    options: StoreOptions,
+) -> Result<[Vec<Page>; 2]> {
+    let (mut pages, mut bytes) = (Default::default(), Vec::new());
+    while old.len() > 0 {
+        let some = Vec::from_iter(old.by_ref().take(Part::PAGES_MAX));
+        bytes.resize(some.len() * PAGE_SIZE, 0);
+        let sources = some.iter().map(Borrow::borrow);
+        let read = plan(Direction::Read, sources, &raw mut bytes[..], store.time_left(), true)?;
         // SAFETY: nothing else uses `bytes` during the call.
         unsafe { run(shared, read) }?;
-        drop(old);
-        extend(pages, store, &bytes, options)?;
+        drop(some);
+        extend(&mut pages, store, &[&bytes], options, &|_, _| {})?;
     }
-    Ok(())
+    Ok(pages)
 }
 
 impl io::Write for ParcelWriter {

@@ -23,6 +23,7 @@ use super::moves::parts_per_commit;
 use super::remote::Sought;
 use super::request::{PartMove, PartRequest, Placed};
 use super::rollback::sought;
+use super::vacancies::lacks_slots;
 use super::{Failure, ParcelError, ParcelRef, Parcels};
 use crate::base::timing::RECONNECT;
 use crate::client::cache::{Handle, Refusal};
@@ -52,6 +53,13 @@ impl Twins {
     }
 }
 
+/// The slots that the leaves and the root of one copy need on each server.
+fn slots_for(runs: &[(ServerId, usize)]) -> impl Iterator<Item = (ServerId, usize)> {
+    let leaves = |&(_, pages): &(_, usize)| pages.div_ceil(Part::SUMMED_PAGES_MAX);
+    let mut root = usize::from(runs.iter().map(leaves).sum::<usize>() > 1);
+    runs.iter().map(move |run| (run.0, leaves(run) + std::mem::take(&mut root)))
+}
+
 /// A seal that is under way.
 struct Seal<'a> {
     member: &'a Member,
@@ -68,16 +76,11 @@ impl Parcels {
     /// Says that some pages will be sealed before the `put` is dropped, so that their slots can be claimed while
     /// they are being written. Each copy has runs of so many pages on a server.
     pub fn announce(&self, member: &Member, copies: &[Vec<(ServerId, usize)>], put: &Weak<()>) {
-        for runs in copies {
-            let leaves = |&(_, pages): &(_, usize)| pages.div_ceil(Part::SUMMED_PAGES_MAX);
-            let mut root = usize::from(runs.iter().map(leaves).sum::<usize>() > 1);
-            for run @ &(server, _) in runs {
-                let slots = leaves(run) + std::mem::take(&mut root);
-                if let Some(share) =
-                    self.sessions.conn(server.get()).and_then(|it| member.share_on(&it))
-                {
-                    self.queues[server].announce((member.id, share.place), slots, put.clone());
-                }
+        for (server, slots) in copies.iter().flat_map(|runs| slots_for(runs)) {
+            if let Some(share) =
+                self.sessions.conn(server.get()).and_then(|it| member.share_on(&it))
+            {
+                self.queues[server].announce((member.id, share.place), slots, put.clone());
             }
         }
     }
@@ -222,6 +225,23 @@ impl Parcels {
     pub async fn share_a_rack(&self, twins: BTreeSet<[usize; 2]>, until: Instant) -> bool {
         let Some(&[server, _]) = twins.first() else { return false };
         self.shows_one_rack(server, &Twins(twins), until).await
+    }
+
+    /// A server whose table has no room for the parts of these copies, which have runs as in [`announce`](Self::announce).
+    pub async fn find_full_table(
+        &self,
+        copies: &[Vec<(ServerId, usize)>],
+        until: Instant,
+    ) -> Option<usize> {
+        let mut needs = BTreeMap::<usize, usize>::new();
+        for (server, slots) in copies.iter().flat_map(|runs| slots_for(runs)) {
+            *needs.entry(server.get()).or_default() += slots;
+        }
+        let looks = needs.into_iter().map(async |(server, slots)| {
+            lacks_slots(&*self.sessions.conn(server)?, slots).await.ok()?.then_some(server)
+        });
+        let full = within(&*self.runtime, until - self.runtime.now(), join_all(looks)).await?;
+        full.into_iter().flatten().next().filter(|_| !planted!("writer-ignores-a-full-table"))
     }
 
     /// Whether a server shows that some twins share a rack. A client hears of a new rack only as it renews.

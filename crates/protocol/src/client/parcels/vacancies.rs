@@ -67,6 +67,18 @@ pub(super) async fn find_empty_slots(
     Ok(empty)
 }
 
+/// Whether a table is seen to have fewer than `count` slots left. It is read only if it can hardly grow.
+pub(super) async fn lacks_slots(conn: &Connection, count: usize) -> Result<bool, Fault> {
+    let (layout, annexes) = (&conn.layout, conn.layout.geometry.annexes);
+    let used = conn.read_extent(STEP).await?.used(layout);
+    if layout.annexed_slots(used..annexes).len() >= count {
+        return Ok(false);
+    }
+    // The claimed slots may be our own.
+    let parts = conn.read_table(STEP).await?.iter().filter(|at| !at.word.is_filling()).count();
+    Ok(parts + count > layout.direct_slots().len() + layout.annexed_slots(0..annexes).len())
+}
+
 /// The empty slots in some run of direct slots, and the length of that run.
 async fn sample_direct(conn: &Connection, len: u32) -> Result<(Vec<SlotRef>, usize), Fault> {
     let table = conn.layout.direct_slots();

@@ -83,6 +83,11 @@ impl<H: StoreHost> Store<H> {
         Store { home: server.filter(|_| self.is_one_server), ..self }
     }
 
+    /// Hears that the bytes begin anew, and so may go to any server.
+    pub fn leave_home(&mut self) {
+        self.home = None;
+    }
+
     /// Makes the call a repair, which may pass the client's limit and keeps off slow servers. A client runs one at a time.
     pub fn begin_repair(&mut self, delays: Delays) {
         self.repair = Some(delays);
@@ -202,7 +207,13 @@ impl<H: StoreHost> Store<H> {
         self.cramped |= ServerId::new(server);
         self.avoided |= self.cramped;
         self.home = None;
-        is_news && self.candidates().count() >= copies.into() && !planted!("full-table-ends-a-put")
+        let (cache, mut left) = (self.host.cache(), self.candidates().count());
+        let has_more = cache.sites().lending().count() > cache.lenders().count();
+        if left < copies.into() && has_more && !planted!("full-tables-of-homes-end-a-put") {
+            left = cache.sites().lending().filter(|at| !self.cramped.contains(at.get())).count();
+            self.afar_until = Some(self.now() + self.full_wait);
+        }
+        is_news && left >= copies.into() && !planted!("full-table-ends-a-put")
     }
 
     /// Hears that a server has had no memory for a write, and says whether another may have some.

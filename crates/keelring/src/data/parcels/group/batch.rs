@@ -5,6 +5,7 @@ use keelring_protocol::client::parcels::Failure;
 use keelring_protocol::layout::Part;
 
 use super::{Group, Late, check_key};
+use crate::ParcelError::{TableFull, TooManyGroups};
 use crate::data::store::{BlockingStore, explain};
 use crate::os::waits::with_deadline;
 use crate::{Error, PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
@@ -126,7 +127,7 @@ impl Group {
         // These have met a new rack or a move, and need other pages.
         let outcomes = Vec::from_iter(outcomes.into_iter().zip(batch).map(|it| match it {
             (
-                Err(Failure::MOVING | Failure::Parcel(crate::ParcelError::TableFull { .. })),
+                Err(Failure::MOVING | Failure::Parcel(TableFull { .. } | TooManyGroups { .. })),
                 (key, bytes),
             ) => self.put_with(key, bytes, options),
             (outcome, _) => outcome.map_err(|why| explain(shared, why)),
