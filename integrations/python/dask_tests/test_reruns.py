@@ -284,3 +284,26 @@ def test_a_second_loss_repeats_no_write_of_a_shuffle_that_left_the_pool(
             late.opened.set()
             assert ids(job) == ALL
         assert (ids(*writes), len(write.runs), events(client).count("lost")) == (ALL, PARTS, 2)
+
+
+def test_shuffles_that_restart_in_turn_end_with_one_run_of_their_source(pool: LocalPool) -> None:
+    def half(high: bool, first: Gate, second: Gate) -> dd.DataFrame:
+        held = dask.delayed(second)(dask.delayed(first)(last))
+        table = dd.from_delayed([*parts, held], meta=META)
+        return mix(table[(table.lot >= 0.5) == high], "id")
+
+    def await_receipts() -> None:
+        eventually(lambda: len(rig.results(client, "transfer")) == 2 * PARTS - 2)
+
+    with cluster(pool.pool_file, n_workers=1, threads_per_worker=4) as client:
+        *parts, last = (dask.delayed(rig.draw)(at) for at in range(PARTS))
+        gates = [(Gate(0), Gate(1)) for _ in range(2)]
+        job = client.compute(dd.concat([half(False, *gates[0]), half(True, *gates[1])]))
+        with gates[0][1].holding(0), gates[1][1].holding(0):
+            await_receipts()
+            rig.wipe(pool)
+            for first, second in gates:
+                first.opened.set()
+                eventually(lambda runs=second.runs: len(runs) == 2)
+                await_receipts()
+        assert ids(job) == ALL

@@ -20,6 +20,8 @@ class Run:
 
     task: TaskState
     inputs: tuple["Run", ...]
+    # The task's runs that faults have replaced. All runs for one job share this list.
+    replaced: list["Run"]
     has_ended: bool = False
     # The runs that took this one's result and are no longer on record. Nothing can undo those.
     escapes: int = 0
@@ -32,6 +34,7 @@ class History:
         # A task that is to run again has no entry until it does.
         self._last: dict[Key, Run] = {}
         self._replaced: list[Run] = []
+        self._series: dict[Key, list[Run]] = {}
         # For each shuffle, the runs of its transfer tasks with their digests, and of its barrier.
         self._digests: dict[str, dict[Run, bytes]] = {}
         self._barriers: dict[str, set[Run]] = {}
@@ -39,9 +42,11 @@ class History:
     def note(self, task: TaskState, state: str) -> None:
         if state == "forgotten":
             self.forget(id_from_key(task.key))
-        if state == "processing":
+            self.close(task)
+        elif state == "processing":
             inputs = (self._last.get(each.key) for each in task.dependencies)
-            self._last[task.key] = Run(task, tuple(filter(None, inputs)))
+            series = self._series.setdefault(task.key, [])
+            self._last[task.key] = Run(task, tuple(filter(None, inputs)), series)
         elif not (run := self._last.get(task.key)):
             return
         elif state in ("memory", "erred"):
@@ -52,11 +57,11 @@ class History:
             del self._last[task.key]
         elif state == "waiting":
             self._replaced.append(self._last.pop(task.key))
-        elif state == "forgotten":
-            self.close(task)
+            run.replaced.append(run)
 
     def close(self, task: TaskState) -> None:
         """The task's last run is final. Another one would be for a new job, and not replace it."""
+        self._series.pop(task.key, None)
         if run := self._last.pop(task.key, None):
             for each in run.inputs:
                 each.escapes += 1
@@ -98,14 +103,14 @@ class History:
         """Whether no other run of its task has followed, or is about to."""
         return self._last.get(run.task.key) is run
 
-    def repeated_for(self, runs: Iterable[Run]) -> set[Run]:
-        """The runs and their inputs, back to results that are still there, or that are checked."""
+    def gone_inputs(self, run: Run) -> Iterable[Run]:
+        """The run's inputs, except results that are still there, or that are checked."""
 
         def is_gone(run: Run) -> bool:
             is_there = self.stands(run) and run.task.state == "memory"
             return not is_there and not self.is_checked(run.task)
 
-        return reach(runs, lambda run: filter(is_gone, run.inputs))
+        return filter(is_gone, run.inputs)
 
     def heirs(self, runs: Iterable[Run], passes: Callable[[Run], bool] = bool) -> set[Run]:
         """The runs and all that came of them, by way of runs that `passes` accepts."""

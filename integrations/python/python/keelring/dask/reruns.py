@@ -4,7 +4,7 @@ Two rules keep the runs apart. Both begin with the runs that a fault replaces, a
 came of those very runs. So they never touch a job that has read the same source for itself.
 
 1. A rerun for a shuffle that has finished before is checked at its barrier. If each input has its
-   old digest, it is as if nothing had run again. If not, all that came of the old rows is dropped,
+   old digest, it is as if nothing had run again. If not, all that came of earlier runs is dropped,
    and where that cannot be done, the barrier fails.
 2. A rerun for a shuffle that has no digests yet cannot be checked. What other inputs of shuffles
    have of the old run is dropped at once. They then run again too, under the first rule.
@@ -22,7 +22,14 @@ from keelring.dask.history import History, Run
 
 def take_back(scheduler: Scheduler, history: History, old: Iterable[Run]) -> set[TaskState] | None:
     """Rule 1: the results to drop, since some inputs gave other rows. None if it is too late."""
-    heirs = history.heirs(history.repeated_for(old))
+    heirs: set[Run] = set()
+    doubted = set(old)
+    while doubted:
+        runs = lineage.reach(doubted, lambda run: (*run.replaced, *history.gone_inputs(run)))
+        found = history.heirs(runs) - heirs
+        heirs |= found
+        # These were replaced on the strength of digests that now go.
+        doubted = {run for run in found if not history.stands(run)}
     tasks = {run.task for run in heirs if history.stands(run)}
     if (
         any(run.escapes for run in heirs)
@@ -45,9 +52,10 @@ def outdated(scheduler: Scheduler, history: History, replaced: Iterable[Run]) ->
 
     later = lineage.reach(lineage.open_barriers(scheduler), lambda task: task.dependents)
     unchecked = lineage.reach(filter(_is_pending, later), unchecked_inputs)
-    old = history.repeated_for(
+    doubted = (
         run for run in replaced if run.task in unchecked and not history.is_checked(run.task)
     )
+    old = lineage.reach(doubted, history.gone_inputs)
     tasks = {run.task for run in history.heirs(old, passes) if history.stands(run)}
     inputs = tasks & lineage.behind_shuffles(scheduler)
     return {task for task in inputs if task.state == "memory" and _may_drop(task)}
