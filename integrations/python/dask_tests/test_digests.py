@@ -63,6 +63,19 @@ def test_a_digest_takes_little_memory(kind: str) -> None:
         tracemalloc.stop()
 
 
+@pytest.mark.parametrize("as_map", [False, True])
+def test_a_digest_takes_nested_times_that_python_cannot(as_map: bool) -> None:
+    def digest(*seconds: int) -> bytes:
+        times = pa.array([0, *seconds], pa.timestamp("s", "+01:00"))
+        if as_map:
+            column = pa.MapArray.from_arrays(range(len(times) + 1), ["end"] * len(times), times)
+        else:
+            column = pa.StructArray.from_arrays([times], ["end"])
+        return digests.of_rows(pa.table({"valid": column})[1:])
+
+    assert digest(2**40, 1) == digest(1, 2**40) != digest(2**40 + 1, 1)
+
+
 def test_a_digest_goes_by_the_values_of_categories() -> None:
     tables = (pa.table({"kind": pd.Categorical([*"aab"], [*order])}) for order in ("ab", "cba"))
     assert len(set(map(digests.of_rows, tables))) == 1

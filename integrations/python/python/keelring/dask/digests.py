@@ -2,14 +2,13 @@
 
 import hashlib
 import pickle
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from pandas.util import hash_array
-from pyarrow.types import is_map
 
 import keelring
 
@@ -58,10 +57,15 @@ def _unpadded(values: np.ndarray) -> Iterator[bytes]:
 
 def of_rows(table: pa.Table) -> bytes:
     """A sum over the rows, so their order does not count. Their index and their output do."""
-    rows: np.ndarray = np.ones(len(table), np.uint64)
-    for name in sorted(table.column_names):
-        rows = hash_array(rows + _of_values(table[name]))
-    return bytes(rows.sum().tobytes())
+    columns = (table[name] for name in sorted(table.column_names))
+    return bytes(_of_records(len(table), columns).sum().tobytes())
+
+
+def _of_records(count: int, fields: Iterable[pa.ChunkedArray]) -> np.ndarray:
+    hashes: np.ndarray = np.ones(count, np.uint64)
+    for field in fields:
+        hashes = hash_array(hashes + _of_values(field))
+    return hashes
 
 
 def _of_values(column: pa.ChunkedArray) -> np.ndarray:
@@ -75,7 +79,11 @@ def _of_values(column: pa.ChunkedArray) -> np.ndarray:
     if (halves := _halves(column)) is not None:
         return _joined(map(_of_values, halves))
     present = column.drop_null()
-    if isinstance(kind, pa.ListType | pa.LargeListType | pa.FixedSizeListType) and not is_map(kind):
+    if pa.types.is_struct(kind):
+        values = _of_records(len(present), present.flatten())
+    elif pa.types.is_map(kind):
+        values = _of_lists(present.cast(pa.list_(pa.struct([kind.key_field, kind.item_field]))))
+    elif isinstance(kind, pa.ListType | pa.LargeListType | pa.FixedSizeListType):
         values = _of_lists(present)
     elif kind in (pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), pa.bool_()):
         values = present.to_numpy()
