@@ -12,7 +12,7 @@
 
 **The fix's own bugs.** An independent test found two. A case class with a `var` in its body passed for unchanged, so counts of 120,000 rows summed to 120,099. Such a class now counts as unknown. And combined copies depend on the rows' order, so sums of vectors were refused. Short arrays, lists and sets are now hashed before the combine.
 
-A further test found that this ignored the order of a `LinkedHashSet`, and serialized linked items once for each. Only a `HashSet` now lacks an order, and a value with objects is serialized whole. No test in CI shows these two.
+A further test found that this ignored the order of a `LinkedHashSet`, and serialized linked items once for each. Only a `HashSet` now lacks an order, and a value with objects is serialized whole. `scripts/spark check digests` shows both.
 
 **Still open.** A repeated task is refused if it combines long vectors or a job's own objects to another result, or if its copies cannot be serialized, or have sets of objects without `hashCode`.
 

@@ -1,6 +1,5 @@
 package org.apache.spark.shuffle.keelring
 
-import org.apache.spark.SparkException
 import org.apache.spark.scheduler.MapStatus
 import org.apache.spark.shuffle.ShuffleWriter
 import org.apache.spark.util.CompletionIterator
@@ -10,8 +9,8 @@ private class CheckedWriter[K, V](writer: ShuffleWriter[K, V], digest: RowDigest
     extends ShuffleWriter[K, V] {
   override def write(rows: Iterator[Product2[K, V]]): Unit = {
     val summed = rows.map { row => digest.add(row._1, row._2); row }
-    writer.write(CompletionIterator[Product2[K, V], Iterator[Product2[K, V]]](summed, if (!digest.hasObjects) check()))
-    if (digest.hasObjects) {
+    writer.write(CompletionIterator[Product2[K, V], Iterator[Product2[K, V]]](summed, if (!digest.needsReadBack) check()))
+    if (digest.needsReadBack) {
       digest.readBack(getPartitionLengths())
       check()
     }
@@ -21,9 +20,5 @@ private class CheckedWriter[K, V](writer: ShuffleWriter[K, V], digest: RowDigest
 
   override def stop(success: Boolean): Option[MapStatus] = writer.stop(success)
 
-  private def check(): Unit = if (!isAdmitted(digest.sum)) {
-    throw new SparkException(
-      "This map task ran again, and gave other rows or placed them differently than in an output that has been read. " +
-        "Rows would be lost or repeated. Discard what the job has written, and build its query anew.")
-  }
+  private def check(): Unit = if (!isAdmitted(digest.sum)) throw Reruns.refusal
 }

@@ -40,6 +40,7 @@ private object Driver {
   val Silent = "silent"
   val Summed = "summed"
   val Reads = "reads"
+  val Found = "found"
   val Withdraws = "withdraws"
 
   /** How long a reader's failure waits while the driver tries the same servers. A dead one would take the whole read timeout. */
@@ -153,12 +154,20 @@ private class Driver(conf: SparkConf) extends LocalDiskShuffleDriverComponents w
       case (Driver.InFile, shuffle: Int, task: Long, executor: BlockManagerId) =>
         if (!dropped.get(shuffle).exists(task < _)) localFiles.foreach(_.written(shuffle, executor))
         context.reply(true)
-      case (Driver.Summed, shuffle: Int, map: Int, sum: Long) =>
+      case (Driver.Summed, shuffle: Int, map: Int, output: Long, sum: Long) =>
         val record = rerunsOf(shuffle)
+        record.note(map, output, sum)
+        // The scheduler gets to this before it hears of the task's end.
+        tasks.betweenEvents(record.planners ++= tasks.plannersOf(shuffle))
+        // A plan that was made from the sizes may skip the partitions that were empty.
+        def isUsed = record.planners.exists(tasks.hasEnded) || tasks.isCached(shuffle)
         if (record.admitsAsSame(map, sum)) context.reply(true)
-        else tasks.betweenEvents(context.reply(!tasks.isCached(shuffle) && record.admitsAsOther(map, tracker.getEpoch)))
+        else tasks.betweenEvents(context.reply(!isUsed && record.admitsAsOther(map, tracker.getEpoch)))
+          .failed.foreach(context.sendFailure)(ThreadUtils.sameThread)
       case (Driver.Reads, shuffle: Int, task: Long, maps: Range) =>
-        context.reply(tasks.epochOf(task).exists(rerunsOf(shuffle).grants(task, _, maps)))
+        context.reply(tasks.epochOf(task).flatMap(rerunsOf(shuffle).grant(task, _, maps)))
+      case (Driver.Found, shuffle: Int, outputs: Array[(Int, Option[Long])] @unchecked) =>
+        context.reply(rerunsOf(shuffle).agrees(outputs))
       case (Driver.Withdraws, shuffle: Int, task: Long) =>
         reruns.get(shuffle).foreach(_.withdraw(task))
         context.reply(true)

@@ -10,7 +10,7 @@ import org.apache.spark.network.buffer.ManagedBuffer
 import org.apache.spark.scheduler.MapStatus
 import org.apache.spark.shuffle._
 import org.apache.spark.shuffle.sort.SortShuffleManager
-import org.apache.spark.storage.{BlockId, BlockManagerId}
+import org.apache.spark.storage.{BlockId, BlockManagerId, ShuffleBlockId}
 import org.apache.spark.util.{CompletionIterator, RpcUtils, ThreadUtils}
 import org.apache.spark.util.collection.OpenHashSet
 
@@ -66,7 +66,7 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
       context: TaskContext,
       metrics: ShuffleWriteMetricsReporter): ShuffleWriter[K, V] = {
     if (isPushed(handle)) return super.getWriter(handle, map, context, metrics)
-    def isAdmitted(sum: Long) = driver.askSync[Boolean]((Driver.Summed, handle.shuffleId, context.partitionId(), sum))
+    def isAdmitted(sum: Long) = driver.askSync[Boolean]((Driver.Summed, handle.shuffleId, context.partitionId(), map, sum))
     val digest = new RowDigest(dependency(handle), map, shuffleBlockResolver)
     new CheckedWriter(chooseWriter[K, V](handle, map, context, metrics), digest, isAdmitted)
   }
@@ -136,7 +136,8 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
         getReader[K, C](handle, first, end, firstPartition, endPartition, context, metrics).read()
       }
     }
-    claim(handle.shuffleId, firstMap until endMap, context)
+    val unlike = claim(handle.shuffleId, firstMap until endMap, context)
+    if (unlike.nonEmpty) agree(dependency(handle), unlike, firstPartition until endPartition, (inPool ++ onDisk).flatMap(_._2))
     // Unless they are staggered, rows come in the order of the map tasks, as they do from the files of a single executor.
     val maps = inPool.map { case (at, blocks) => new MapOutput(at, blocks) }
     java.util.Arrays.sort(maps, (one: MapOutput, other: MapOutput) => Integer.compare(one.index, other.index))
@@ -168,14 +169,30 @@ class KeelringShuffleManager(conf: SparkConf, isDriver: Boolean) extends SortShu
     }
   }
 
-  /** Until this task fails, the driver admits no run of these map tasks that has other rows. */
-  private def claim(shuffle: Int, maps: Range, context: TaskContext): Unit = {
+  /** Until this task fails, the driver admits no run of these map tasks that has other rows. Gives those that have had one. */
+  private def claim(shuffle: Int, maps: Range, context: TaskContext): Array[Int] = {
     val task = context.taskAttemptId()
     context.addTaskFailureListener((_, _) => driver.ask[Boolean]((Driver.Withdraws, shuffle, task)): Unit)
-    if (!driver.askSync[Boolean]((Driver.Reads, shuffle, task, maps))) {
-      throw new MetadataFetchFailedException(shuffle, context.partitionId(), "an output has been replaced since this task was made")
+    driver.askSync[Option[Array[Int]]]((Driver.Reads, shuffle, task, maps)).getOrElse(throw replaced(shuffle, context.partitionId()))
+  }
+
+  /** Fails unless a reader's `blocks` come of the same runs of the `unlike` map tasks as every other reader's. */
+  private def agree(shuffle: ShuffleDependency[_, _, _], unlike: Array[Int], partitions: Range, blocks: Array[(BlockId, Long, Int)]): Unit = {
+    val ids = blocks.collect { case (block: ShuffleBlockId, _, map) => map -> block.mapId }.toMap
+    // Spark lists no empty block, so only other partitions can show which run had nothing for this reader.
+    def idElsewhere(map: Int) = {
+      val outputs = SparkEnv.get.mapOutputTracker.getMapSizesByExecutorId(shuffle.shuffleId, map, map + 1, 0, shuffle.partitioner.numPartitions)
+      val all = outputs.flatMap(_._2).map(_._1.asInstanceOf[ShuffleBlockId]).toArray
+      if (all.exists(block => partitions.contains(block.reduceId))) throw replaced(shuffle.shuffleId, partitions.start)
+      all.headOption.map(_.mapId)
+    }
+    if (!driver.askSync[Boolean]((Driver.Found, shuffle.shuffleId, unlike.map(map => map -> ids.get(map).orElse(idElsewhere(map)))))) {
+      throw Reruns.refusal
     }
   }
+
+  private def replaced(shuffle: Int, partition: Int) =
+    new MetadataFetchFailedException(shuffle, partition, "an output has been replaced since this task was made")
 
   override def unregisterShuffle(shuffle: Int): Boolean = {
     for (maps <- Option(migrated.remove(shuffle))) {

@@ -1,10 +1,12 @@
 """Map tasks that run again. The answer must be one that Spark could give with no fault, or an error."""
 
 import contextlib
+import json
 import random
 import tempfile
 import threading
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 from harness import Application, Pool, application, finished_maps
@@ -126,6 +128,73 @@ def reruns() -> None:
         say("a value's copy need not be serializable")
 
 
+def digests() -> None:
+    def verdict(pair: Any) -> str:
+        try:
+            pair.shuffle().count()
+        except Exception as error:
+            assert REFUSAL in str(error), (pair.name(), error)
+            return "KNOWN_ISSUE" if pair.verdict() == "KNOWN_ISSUE" else "REFUSED"
+        return "ADMITTED"
+
+    with Pool(64, servers=1) as pool, sql_on(pool, "local[1]", KEEP_SHUFFLES) as app:
+        pool.start()
+        wait_until_used(app)
+        pairs = list(app.sc._jvm.Pairs.all(app.sc._jsc))
+        for pair in pairs:
+            pair.shuffle().count()
+        app.sc._jvm.Pairs.beginSecondRuns()
+        wipe(app, pool)
+        wrong = {it.name(): found for it in pairs if (found := verdict(it)) != it.verdict()}
+        assert not wrong, wrong
+        say(f"of {len(pairs)} repeated map tasks, none with other rows is admitted")
+        known = [pair.name() for pair in pairs if pair.verdict() == "KNOWN_ISSUE"]
+        say(f"failed as expected, since the same rows are refused: {', '.join(known)}")
+
+
+def plans() -> None:
+    settings = KEEP_SHUFFLES | {"spark.sql.adaptive.enabled": "true"}
+    with Pool(64, servers=1) as pool, sql_on(pool, "local[1]", settings) as app:
+        pool.start()
+        wait_until_used(app)
+        # Adaptive execution runs the map tasks as soon as it is asked for an RDD.
+        planned = placements(app)
+        wipe(app, pool)
+        expect_refusal("planned", planned["random keys"])
+        assert sorted(planned["another order"].collect()) == ALL
+        say("an output from whose sizes a plan was made comes again only with the same rows")
+
+
+def stragglers() -> None:
+    def place(_: Any) -> list[tuple[int, int]]:
+        return [(key, 0) for key in json.loads(keys.read_text())]
+
+    with Pool(64, servers=1) as pool, sql_on(pool, "local[1]", KEEP_SHUFFLES) as app:
+        pool.start()
+        wait_until_used(app)
+        app.may_lose_outputs = True
+        tracker, keys = app.tracker, Path(f"{pool.file}.keys")
+        for late, repeated in ([1], [0]), ([0], [1]), ([], [0, 1]), ([0, 1], []):
+            rows = app.sc.parallelize([0], 1).flatMap(place).partitionBy(2, int)
+            keys.write_text(json.dumps(late))
+            with contextlib.suppress(Exception):
+                app.sc.runJob(rows, lambda found: len(list(found)) / 0, [0])
+            shuffle = max(app.shuffles())
+            status = tracker.shuffleStatuses().apply(shuffle).mapStatuses()[0]
+            tracker.unregisterAllMapAndMergeOutput(shuffle)
+            keys.write_text(json.dumps(repeated))
+            assert app.sc.runJob(rows.keys(), list, [0]) == [0] * repeated.count(0)
+            # The scheduler does this when it hears that the first run has ended.
+            tracker.registerMapOutput(shuffle, 0, status)
+            try:
+                app.sc.runJob(rows, list, [1])
+            except Exception as error:
+                assert REFUSAL in str(error), error
+            else:
+                raise AssertionError(f"runs with the keys {late} and {repeated} were mixed")
+        say("a run that ends after its unlike repeat has been read is not read as well")
+
+
 def caches() -> None:
     def fails_once(rows: Iterator[int]) -> list[int]:
         found = list(rows)
@@ -147,6 +216,7 @@ def caches() -> None:
         retried, unread = (placements(app)["random pairs"] for _ in range(2))
         fail_to_read(unread)
         fixed = placements(app)["fixed pairs"]
+        broken = app.sc._jvm.Pairs.cacheBroken(app.sc._jsc, f"{pool.file}.missing")
         for rows in retried, fixed:
             app.sc.runJob(rows.cache(), fails_once, [0])
         wipe(app, pool)
@@ -154,6 +224,7 @@ def caches() -> None:
         say("cached partitions are never mixed with those of an unlike run")
         assert sorted(fixed.collect()) == sorted(unread.cache().collect()) == ALL
         say("a like run fills a cache up, and so does any run if the cache is empty")
+        broken.unpersist()
 
 
 def answers(app: Application, fault: Callable[[], None]) -> Iterator[list[Any]]:
@@ -190,4 +261,4 @@ def differential() -> None:
         say(f"with {codec}, {len(right)} answers around a lost server are plain Spark's")
 
 
-SCENARIOS = [reruns, caches, differential]
+SCENARIOS = [reruns, digests, plans, stragglers, caches, differential]

@@ -51,7 +51,7 @@ def sql_on(pool: Pool, master: str, settings: Settings) -> Iterator[Application]
     with tempfile.TemporaryDirectory() as classes:
         sources = [
             Path(__file__).with_name(name)
-            for name in ("Hold.java", "First.java", "Deep.java", "Objects.java")
+            for name in ("Hold.java", "First.java", "Deep.java", "Objects.java", "Pairs.java")
         ]
         jars = f"{pyspark.__path__[0]}/jars/*"
         subprocess.run(["javac", "-proc:none", "-cp", jars, "-d", classes, *sources], check=True)
