@@ -84,7 +84,7 @@ impl Client {
         }
         // The tables of all servers pass through the stack, and the caller's may be small.
         let shared = std::thread::scope(|scope| {
-            let thread = std::thread::Builder::new()
+            let thread = keelring_verbs::threads::builder()
                 .spawn_scoped(scope, || Shared::register(pool, &options));
             thread
                 .map_err(Error::io("start the background thread"))?

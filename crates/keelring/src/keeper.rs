@@ -62,7 +62,7 @@ impl Keeper {
         if !state.is_running {
             let (shared, seen) = (Arc::downgrade(shared), news(shared));
             let lane = lane.clone();
-            let builder = std::thread::Builder::new().name("keelring-keeper".into());
+            let builder = keelring_verbs::threads::builder().name("keelring-keeper".into());
             builder
                 .spawn(move || run(&lane, goals, &shared, Some(seen)))
                 .map_err(Error::io("start the thread of streams"))?;

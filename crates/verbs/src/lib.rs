@@ -50,6 +50,8 @@ mod session;
 mod silence;
 #[cfg(feature = "tcp")]
 pub mod tcp;
+#[doc(hidden)]
+pub mod threads;
 pub mod work_channel;
 mod work_list;
 

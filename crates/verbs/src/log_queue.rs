@@ -198,7 +198,7 @@ impl Queue {
     fn attend(self: &Arc<Self>, idle_max: Duration) {
         if !self.has_thread.swap(true, SeqCst) {
             let (thread, queue) =
-                (std::thread::Builder::new().name("keelring-log".into()), self.clone());
+                (crate::threads::builder().name("keelring-log".into()), self.clone());
             if thread.spawn(move || queue.write_lines(idle_max)).is_err() {
                 self.has_thread.store(false, SeqCst);
             }

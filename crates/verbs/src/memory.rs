@@ -13,11 +13,11 @@
 //! touches its parent's tables, since their registrations are the parent's own in the device.
 
 use std::collections::BTreeMap;
+use std::process;
 use std::ptr::{self, NonNull};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock, RwLockReadGuard, Weak};
-use std::{process, thread};
 
 use arc_swap::ArcSwapOption;
 
@@ -126,7 +126,7 @@ impl KeyTable {
         }
         // If no thread can be had, or the last one is just leaving, the next use tries again.
         if !self.has_thread.swap(true, SeqCst) {
-            let (table, builder) = (self.clone(), thread::Builder::new());
+            let (table, builder) = (self.clone(), crate::threads::builder());
             if builder.name("keelring-pin".into()).spawn(move || table.register_all()).is_err() {
                 self.has_thread.store(false, SeqCst);
             }
@@ -187,7 +187,7 @@ mod tests {
     }
 
     fn eventually<T>(mut look: impl FnMut() -> Option<T>) -> T {
-        std::iter::repeat_with(thread::yield_now).find_map(|()| look()).unwrap()
+        std::iter::repeat_with(std::thread::yield_now).find_map(|()| look()).unwrap()
     }
 
     #[test]
@@ -218,7 +218,7 @@ mod tests {
         assert_eq!(table.key(bytes.as_ptr(), 1), None);
         step.wait();
         assert_eq!(table.key(bytes.as_ptr(), 1), None);
-        let ending = thread::spawn(move || drop(range));
+        let ending = std::thread::spawn(move || drop(range));
         eventually(|| table.read().is_empty().then_some(()));
         assert!(!ending.is_finished());
         step.wait();

@@ -16,7 +16,7 @@ use crate::{Error, Invalid, Options, Pool, Result};
 pub(crate) fn on_event_loop<T: Send>(task: impl AsyncFnOnce() -> T + Send) -> Result<T> {
     let run = || Ok(OsRuntime::new()?.block_on(async { task().await }));
     thread::scope(|scope| {
-        let thread = thread::Builder::new().spawn_scoped(scope, run);
+        let thread = keelring_verbs::threads::builder().spawn_scoped(scope, run);
         let outcome = thread.map_err(Error::io("start a thread"))?.join();
         outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
@@ -74,7 +74,9 @@ impl Observer {
                 _ = started.send(Err(error));
             }
         };
-        let thread = thread::Builder::new().spawn(observe).map_err(Error::io("start a thread"))?;
+        let thread = keelring_verbs::threads::builder()
+            .spawn(observe)
+            .map_err(Error::io("start a thread"))?;
         let observer = Observer { requests: Some(requests), thread: Some(thread) };
         start.recv().unwrap_or(Err(Error::Closed)).map(|()| observer)
     }

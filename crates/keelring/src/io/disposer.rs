@@ -21,7 +21,7 @@ impl Disposer {
     pub fn dispose(self: &Arc<Self>, garbage: Box<dyn Send>) {
         let mut queue = lock(&self.queue);
         if queue.is_none() {
-            let (this, builder) = (self.clone(), std::thread::Builder::new());
+            let (this, builder) = (self.clone(), keelring_verbs::threads::builder());
             let thread = builder.name("keelring-drop".into()).spawn(move || this.run());
             *queue = thread.is_ok().then(Vec::new);
         }

@@ -37,7 +37,7 @@ pub(super) async fn follow(shared: Arc<Shared>, background: Background) {
             true
         };
         let (pool, (running, ended)) = (shared.pool.load_full(), oneshot::channel::<()>());
-        let thread = std::thread::Builder::new().name("keelring-keys".into()).stack_size(STACK_LEN);
+        let thread = keelring_verbs::threads::with_stack(STACK_LEN).name("keelring-keys".into());
         let started = thread.spawn(move || {
             reload(&pool, was_asked);
             drop(running);

@@ -48,7 +48,7 @@ pub(crate) fn start(shared: Arc<Shared>, options: Options) -> Result<JoinHandle<
         let _headroom = Headroom::reserve();
         OsRuntime::new()?.block_on(run(shared.clone(), options))
     };
-    let builder = std::thread::Builder::new().name("keelring-client".into());
+    let builder = keelring_verbs::threads::builder().name("keelring-client".into());
     builder.spawn(body).map_err(Error::io("start the background thread"))
 }
 

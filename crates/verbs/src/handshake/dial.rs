@@ -358,7 +358,7 @@ impl Dialer {
             None => {
                 let (sender, lookup) = oneshot::channel();
                 let name = self.address.clone();
-                std::thread::Builder::new().name("keelring-lookup".into()).spawn(move || {
+                crate::threads::builder().name("keelring-lookup".into()).spawn(move || {
                     let _ = sender.send(name.to_socket_addrs().map(Iterator::collect));
                 })?;
                 running.insert(lookup)

@@ -56,7 +56,7 @@ impl DriverThread {
     fn submit(&self, call: Call) {
         _ = self.calls.send(call);
         if !self.consumer.is_running.swap(true, SeqCst) {
-            let (consumer, builder) = (self.consumer.clone(), thread::Builder::new());
+            let (consumer, builder) = (self.consumer.clone(), crate::threads::builder());
             if builder.name("keelring-driver".into()).spawn(move || consumer.run(LINGER)).is_err() {
                 self.consumer.run(Duration::ZERO);
             }
