@@ -75,3 +75,13 @@ fn the_protocol_is_built_without_tokio() {
     assert!(has_tokio("keelring"), "the check must be able to see Tokio");
     assert!(!has_tokio("keelring-protocol"));
 }
+
+/// A program's logger may block, and the thread that renews leases runs the code of these crates.
+#[test]
+fn a_client_logs_only_through_its_queue() {
+    let top = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates");
+    let direct = r"\blog::(\{|\*|(log|logger|log_enabled|error|warn|info|debug|trace)\b)";
+    let sources = ["verbs/src", "protocol/src", "keelring/src"];
+    let found = Command::new("grep").args(["-rlE", direct]).args(sources).current_dir(top).output();
+    assert_eq!(String::from_utf8_lossy(&found.unwrap().stdout), "verbs/src/log_queue.rs\n");
+}
