@@ -9,6 +9,6 @@
 **Fix.** The two channels [count for each class](../crates/node/src/tcp/channel_room.rs), up to three eighths of the files. With half, busy clients left a late one no first channel. Any further channel takes the place of the one that has been idle for longest, if that is 3 s or more. With 0.2 s, a greedy client on a slow machine displaced its own channels.
 A timer in the client lost, since it would cost every seldom reader a handshake at an empty node too, and a paused client would keep its files.
 
-**Cost.** At a crowded node, a transfer after a rest may need a handshake. If no channel is ever idle, a third of one class is still refused. So submitted transfers can give `Unreachable` beside blocking ones, until 3 s after such a load.
+**Cost.** At a crowded node, a transfer after a rest may need a handshake. If no channel is ever idle, a third of one class is still refused. Submitted and blocking transfers then [share what they have](bug-blocking-calls-had-all-the-channels.md).
 
 **Test.** `idle_channels_keep_no_new_one_out`.

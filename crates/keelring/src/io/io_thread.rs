@@ -7,7 +7,7 @@
 
 use std::cell::Cell;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -42,10 +42,14 @@ fn channels(class: Class) -> usize {
     }
 }
 
+/// The channels for blocking calls, by class. They are sized when the first session begins.
+pub(super) type BlockingPools = Arc<OnceLock<[ChannelPool<Route>; 2]>>;
+
 pub(super) struct IoThread {
     route: Arc<Route>,
     inbox: Mutex<Inbox>,
-    pools: [ChannelPool<Route>; 2],
+    pub pools: [ChannelPool<Route>; 2],
+    spares: BlockingPools,
 }
 
 #[derive(Default)]
@@ -65,9 +69,9 @@ struct Running {
 
 impl IoThread {
     /// The thread itself starts with the first job.
-    pub fn new(route: Arc<Route>) -> IoThread {
+    pub fn new(route: Arc<Route>, spares: BlockingPools) -> IoThread {
         let pools = Class::ALL.map(|class| ChannelPool::new(class, channels(class)));
-        IoThread { route, inbox: Mutex::default(), pools }
+        IoThread { route, inbox: Mutex::default(), pools, spares }
     }
 
     /// Hands a job over.
@@ -121,7 +125,10 @@ impl IoThread {
     fn run(&self, eventfd: &OwnedFd) {
         let pools =
             self.pools.iter().flat_map(|pool| std::iter::repeat_n(pool, channels(pool.class())));
-        let mut pipelines: Vec<_> = pools.map(|pool| Pipeline::new(&*self.route, pool)).collect();
+        let spare = |class: Class| self.spares.get().map(|spares| &spares[class as usize]);
+        let mut pipelines: Vec<_> = pools
+            .map(|pool| Pipeline::new(&*self.route, pool).with_spare(spare(pool.class())))
+            .collect();
         let (mut arrived, mut busy_at) = (Vec::new(), clock::now());
         loop {
             let is_idle = pipelines.iter().all(|pipeline| pipeline.waiting() == Awaited::Idle);
@@ -197,6 +204,7 @@ fn start(this: Arc<IoThread>) -> std::io::Result<Running> {
         let run = std::panic::AssertUnwindSafe(|| this.run(&ours));
         while std::panic::catch_unwind(std::panic::AssertUnwindSafe(&*run)).is_err() {}
     };
-    let handle = thread::Builder::new().name(format!("keelring-io-{server}")).spawn(body)?;
+    let handle =
+        keelring_verbs::threads::builder().name(format!("keelring-io-{server}")).spawn(body)?;
     Ok(Running { eventfd, handle: Some(handle) })
 }

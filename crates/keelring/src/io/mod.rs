@@ -27,8 +27,8 @@ use keelring_verbs::channel::{Class, Direction};
 use counters::TransferCounters;
 pub use counters::TransferStats;
 use disposer::Disposer;
-use io_thread::IoThread;
 pub(crate) use io_thread::is_io_thread;
+use io_thread::{BlockingPools, IoThread};
 use route::Route;
 pub(crate) use share::JobListener;
 use share::Share;
@@ -56,8 +56,7 @@ pub(crate) struct Io {
 
 struct ServerIo {
     route: Arc<Route>,
-    /// The channels for blocking calls, by class. They are sized when the first session begins.
-    pools: OnceLock<[ChannelPool<Route>; 2]>,
+    pools: BlockingPools,
     thread: Arc<IoThread>,
 }
 
@@ -84,8 +83,9 @@ impl Io {
     fn server(&self, server: usize) -> &ServerIo {
         self.servers[server].get_or_init(|| {
             let route = Arc::new(Route::new(server, self.cache.clone()));
-            let thread = Arc::new(IoThread::new(route.clone()));
-            ServerIo { route, pools: OnceLock::new(), thread }
+            let pools = BlockingPools::default();
+            let thread = Arc::new(IoThread::new(route.clone(), pools.clone()));
+            ServerIo { route, pools, thread }
         })
     }
 
@@ -125,7 +125,8 @@ impl Io {
                 .is_some_and(|path| !job.is_turned_away(path, clock::now));
             let pools = io.pools.get().filter(|_| is_worth_trying);
             let pools = pools.ok_or((server, JobError::Unreachable))?;
-            let mut pipeline = Pipeline::new(&*io.route, &pools[class as usize]);
+            let mut pipeline = Pipeline::new(&*io.route, &pools[class as usize])
+                .with_spare(Some(&io.thread.pools[class as usize]));
             // The caller's promise lasts for this call, and so does the pipeline.
             pipeline.push(Job { extents, pieces: std::mem::take(&mut job.pieces), ..*job }, server);
             pipelines.push(pipeline);

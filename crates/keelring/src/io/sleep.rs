@@ -13,6 +13,7 @@ use crate::os::{clock, waits};
 /// A thread in a pool's queue wakes this often, in case all the borrowers are stalled and the
 /// server has meanwhile become unreachable. It loses its place in the queue then.
 const SLOT_POLL: Duration = Duration::from_secs(5);
+const IO_SLOT_POLL: Duration = Duration::from_millis(50);
 
 /// Waits until some pipeline may be able to advance, or `also` is readable. Some pipeline is busy.
 pub(super) fn until_ready<T>(
@@ -22,9 +23,13 @@ pub(super) fn until_ready<T>(
     let now = clock::now();
     let any = |waiting| pipelines.iter().any(|pipeline| pipeline.waiting() == waiting);
     // A thread queues for a slot only while it has borrowed none, so no two can deadlock.
-    if also.is_none() && !any(Awaited::Channel) && !any(Awaited::Renewal) && !any(Awaited::Claim) {
+    if !any(Awaited::Channel) && !any(Awaited::Renewal) && !any(Awaited::Claim) {
         let deadline = pipelines.iter().map(Pipeline::deadline).min().unwrap_or(Instant::NEVER);
-        let (first, limit) = (&mut pipelines[0], waits::slice(SLOT_POLL.min(deadline - now)));
+        // An I/O thread would never get a slot that blocking calls queue for. It must soon look at `also` again.
+        let poll = if also.is_some() { IO_SLOT_POLL } else { SLOT_POLL };
+        let limit = waits::slice(poll.min(deadline - now));
+        let first = pipelines.iter_mut().find(|pipeline| pipeline.waiting() == Awaited::Slot);
+        let Some(first) = first else { return };
         let slept = first.pool().queue().sleep_if(|| first.join_queue(), limit);
         return slept.map_or((), |was_woken| first.leave_queue(was_woken));
     }

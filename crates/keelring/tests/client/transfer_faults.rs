@@ -301,3 +301,43 @@ impl ChannelInterceptor for Hooked {
         inner.poll()
     }
 }
+
+#[test]
+fn blocking_and_submitted_transfers_share_the_only_channel_that_a_node_gives() {
+    let fixture = Fixture::new(1, keelring::admin::Geometry::new(1024).with_seats(16));
+    for is_submitted_first in [false, true] {
+        let (relay, client) = fixture.relayed_client(None);
+        let mut pages = [client.grab_within(TIMEOUT).unwrap()];
+        if is_submitted_first {
+            let written;
+            (written, (pages, _)) =
+                client.submit_write(pages, Some(0..4), *b"rows", TIMEOUT).wait();
+            written.unwrap();
+        } else {
+            pages[0].write(0, b"rows").unwrap();
+        }
+        relay.refuse(relay.connections()..usize::MAX);
+        let pages = std::sync::Arc::<[_]>::from(pages);
+        let read = |is_submitted: bool| {
+            let mut rows = [0; 4];
+            if !is_submitted {
+                return pages[0].read(0, &mut rows).map(|()| rows);
+            }
+            let (read, (_, rows)) =
+                client.submit_read(pages.clone(), Some(0..4), rows, TIMEOUT).wait();
+            read.map(|()| rows)
+        };
+        std::thread::scope(|scope| {
+            let latecomer = std::sync::Arc::new(
+                scope.spawn(|| assert_eq!(&read(!is_submitted_first).unwrap(), b"rows")),
+            );
+            for latecomer in std::iter::repeat_n(latecomer, 4) {
+                scope.spawn(move || {
+                    while !latecomer.is_finished() {
+                        assert_eq!(&read(is_submitted_first).unwrap(), b"rows");
+                    }
+                });
+            }
+        });
+    }
+}

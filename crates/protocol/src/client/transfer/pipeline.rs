@@ -93,6 +93,8 @@ struct Blocked<T> {
 pub struct Pipeline<'a, H: TransferHost, T> {
     host: &'a H,
     pool: &'a ChannelPool<H>,
+    /// The pool to turn to if `pool` can get no channel at all.
+    spare: Option<&'a ChannelPool<H>>,
     borrowed: Option<Borrowed<'a, H>>,
     queue: VecDeque<Queued<'a, T>>,
     blocked: Vec<Blocked<T>>,
@@ -127,6 +129,7 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
         Pipeline {
             host,
             pool,
+            spare: None,
             borrowed: None,
             queue: VecDeque::new(),
             blocked: Vec::new(),
@@ -141,6 +144,13 @@ impl<'a, H: TransferHost, T> Pipeline<'a, H, T> {
             list: Vec::new(),
             waiting: Awaited::Idle,
         }
+    }
+
+    /// Names another pool of the same class and server. A crowded node gives a session few
+    /// channels, and that pool may have them all.
+    pub fn with_spare(mut self, spare: Option<&'a ChannelPool<H>>) -> Self {
+        self.spare = spare;
+        self
     }
 
     /// Queues a job that has at least one extent or piece. Its local memory may be in a channel's hands

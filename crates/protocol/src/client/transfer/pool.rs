@@ -186,6 +186,10 @@ impl<H: TransferHost> ChannelPool<H> {
         now.0 < self.shedding_until[direction as usize].load(Relaxed)
     }
 
+    pub(super) fn has_working_channel(&self) -> bool {
+        self.working.load(Relaxed) != 0
+    }
+
     pub(super) fn has_waiters(&self) -> bool {
         self.free.has_waiters()
     }

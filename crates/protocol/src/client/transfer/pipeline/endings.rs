@@ -121,6 +121,11 @@ impl<H: TransferHost, T> Pipeline<'_, H, T> {
         };
         // The session may have broken too, unknown to us. Its successor gets as long as a silent server does.
         let has_lasted = now >= since + SILENT_AFTER || planted!("two-breaks-fail-a-transfer");
+        let spare = self.spare.filter(|spare| is_new && has_lasted && spare.has_working_channel());
+        if let Some(spare) = spare.filter(|_| !planted!("pools-share-no-channel")) {
+            self.spare = Some(std::mem::replace(&mut self.pool, spare));
+            return;
+        }
         self.fail(finish, |queued| match error {
             ChannelError::Resources(error) => Some(JobError::Resources(error.raw_os_error())),
             _ => (has_lasted && !queued.job.is_patient).then_some(JobError::Unreachable),
