@@ -8,6 +8,6 @@
 
 **A second find.** A later independent test aborted the exit with a `pathlib.Path` as an argument, because PyO3 ran its `__fspath__`. Paths now go through `call_python` too, in both directions.
 
-**Not covered.** PyO3 still runs a program's own `__index__`, `__float__` or sequence methods while it converts an argument.
+**A third find.** PyO3 also runs a program's own `__index__`, `__float__` or sequence methods while it converts an argument, and `__del__` when it drops an item. A guarded type for each of some sixty arguments would be easy to forget for the next one. So the linker's `--wrap` sends the module's calls of those eight functions of Python through the same guard. Our first wrappers were `extern "C"`, and a forced unwinding skipped their guards. This costs one more call for each conversion.
 
 **Test.** `tests/test_exit.py` holds a thread in such code during a slow exit. Each case failed before its fix.

@@ -9,6 +9,7 @@ use pyo3::ffi::PyObject;
 use pyo3::prelude::*;
 
 use crate::error::InvalidError;
+use crate::exit::stop_at_unwind;
 
 /// Converts an argument that counts seconds. The limit keeps every deadline within the clock's range.
 pub fn seconds(name: &str, value: f64) -> PyResult<Duration> {
@@ -62,10 +63,6 @@ pub fn file_object<'py>(
 }
 
 /// Calls a function that is written in Python.
-///
-/// Such code may give the GIL up. Before 3.14, an exiting interpreter ends a daemon thread that wants
-/// it back with `pthread_exit`, whose unwinding aborts the process in Rust's frames. So the thread
-/// stops here instead, as it does where PyO3 takes the GIL, and everywhere since 3.14.
 fn call_python<'py>(
     module: &CStr,
     function: &CStr,
@@ -92,19 +89,4 @@ fn call_python<'py>(
         });
         Bound::from_owned_ptr_or_err(py, result)
     }
-}
-
-fn stop_at_unwind<T>(call: impl FnOnce() -> T) -> T {
-    struct Stop;
-    impl Drop for Stop {
-        fn drop(&mut self) {
-            loop {
-                std::thread::park();
-            }
-        }
-    }
-    let stop = Stop;
-    let result = call();
-    std::mem::forget(stop);
-    result
 }

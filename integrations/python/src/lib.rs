@@ -8,6 +8,7 @@ mod client;
 mod command;
 mod convert;
 mod error;
+mod exit;
 mod handle;
 mod local_pool;
 mod pages;

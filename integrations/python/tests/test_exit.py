@@ -9,9 +9,29 @@ import keelring
 
 # The thread stays in Python code beneath the call, and asks for the GIL during a slow exit.
 PROGRAM = """
-import functools, keelring, pathlib, sys, threading, time, types
+import collections, fractions, functools, keelring, pathlib, sys, threading, time, types
 client, inside = keelring.Client(sys.argv[1]), threading.Event()
 group = client.join_group("job")
+
+class Count:
+    def __index__(self):
+        return 1
+
+class Lazy(list):
+    def __iter__(self):
+        yield b"rows"
+
+class Eager(list):
+    def __iter__(self):
+        return iter([])
+
+class Mortal(bytes):
+    def __del__(self):
+        pass
+
+class Mortals(list):
+    __iter__ = staticmethod(functools.partial(map, Mortal, [b"rows"]))
+
 call = eval(sys.argv[2])
 
 def stay(frame, event, argument):
@@ -43,6 +63,13 @@ inside.wait()
         "group.writer",
         "functools.partial(client.stream, overflow=pathlib.Path('.'))",
         "functools.partial(keelring.Client, pathlib.Path(sys.argv[1]))",
+        "functools.partial(client.grab, Count())",
+        "functools.partial(client.grab, timeout=fractions.Fraction(1))",
+        "functools.partial(group.put, b'', copies=Count())",
+        "functools.partial(group.put_many, collections.UserList())",
+        "functools.partial(group.put_many, Lazy())",
+        "functools.partial(group.put_many, Eager())",
+        "functools.partial(group.put_many, Mortals())",
     ],
 )
 def test_a_daemon_thread_in_a_call_does_not_abort_the_exit(call: str) -> None:

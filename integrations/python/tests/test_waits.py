@@ -263,6 +263,24 @@ def test_a_second_signal_keeps_the_position_too(job: SimpleNamespace, name: str)
 
 
 @pytest.mark.usefixtures("two_handlers")
+@pytest.mark.parametrize("signals", [SignalAtTheEnd, TwoSignalsAtTheEnd])
+def test_an_interrupted_seek_keeps_the_position(
+    job: SimpleNamespace, signals: type[SignalAtTheEnd]
+) -> None:
+    def seek(*arguments: int) -> Any:
+        reader._native = native
+        return signals(native).end(functools.partial(native.seek, *arguments))
+
+    reader = job.stream.reader()
+    first, native = reader.read(5), reader._native
+    reader._native = SimpleNamespace(seek=seek, tell=native.tell)
+    with pytest.raises(KeyboardInterrupt):
+        reader.seek(7, os.SEEK_CUR)
+    assert reader.tell() == 5
+    assert first + reader.read() == DATA
+
+
+@pytest.mark.usefixtures("two_handlers")
 def test_a_second_signal_does_not_hide_a_write(job: SimpleNamespace) -> None:
     for file in job.client.stream(), job.group.writer():
         file._appender = TwoSignalsAtTheEnd(file._appender)

@@ -187,7 +187,15 @@ class Reader(io.BufferedIOBase):
         return self._native.tell()
 
     def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
-        return self._native.seek(offset, whence)
+        start = self.tell()
+        try:
+            return self._native.seek(offset, whence)
+        except BaseException:
+            try:  # noqa: SIM105, since a second signal could end `suppress` before the seek.
+                self._native.seek(start, io.SEEK_SET)
+            except ClosedError:
+                pass  # The handler has closed the file.
+            raise
 
     def close(self) -> None:
         self._native.close()
