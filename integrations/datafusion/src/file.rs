@@ -81,7 +81,9 @@ impl Write for PoolFile {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
+        let cause =
+            |error: io::Error| error.downcast().expect("a stream gives only its own errors");
+        past_notices(|| self.0.flush().map_err(cause))
     }
 }
 
