@@ -4,8 +4,8 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use keelring::Pool;
 use keelring::admin::{self, WardenReport};
+use keelring::{Pool, Unusable};
 
 use crate::flags::{PoolFile, address_of};
 use crate::output::say;
@@ -52,10 +52,13 @@ fn check_node(mut pool: Pool, server: usize, alive_at: Option<String>) -> Result
     }
     address_of(&pool, server)?;
     admin::geometry(&pool, server)?;
-    // Only the other servers can say that a region was replaced. Their silence is not this node's fault.
+    // Only the other servers can say that a region was replaced or removed. Their silence is not this node's fault.
     let (sender, refusal) = mpsc::channel();
-    std::thread::Builder::new()
-        .spawn(move || sender.send(admin::configuration(&pool).ok()?.refusal(server)?).ok())?;
+    std::thread::Builder::new().spawn(move || {
+        let now = admin::configuration(&pool).ok()?;
+        let removed = now.pool.address(server).is_none().then_some(Unusable::Removed);
+        sender.send(removed.or(now.refusal(server))?).ok()
+    })?;
     if let Ok(why) = refusal.recv_timeout(PATIENCE / 8) {
         bail!("server {server} cannot be used: {why}");
     }

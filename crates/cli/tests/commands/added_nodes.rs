@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
-use keelring::Transport;
+use keelring::{Pool, Transport};
 use keelring_harness::{Site, Warden};
+use keelring_protocol::layout::Layout;
 
-use crate::fixture::{await_adoption, command, fails, start, succeeds};
+use crate::fixture::{await_adoption, command, eventually, fails, start, succeeds, tamper};
 
 /// Gives a test two copies of the pool's file, and the addresses of two spare nodes.
 fn with_spares(test: impl FnOnce([PathBuf; 2], [&str; 2])) {
@@ -47,5 +48,27 @@ fn a_server_whose_rack_is_forgotten_returns_only_with_one() {
         succeeds(&file, &format!("server add {second} --rack west"));
         fails(&file, &format!("server add {first}"), "--rack");
         succeeds(&file, &format!("server add {first} --rack east"));
+    });
+}
+
+#[test]
+fn an_added_server_has_its_mark_at_once() {
+    with_spares(|[_, file], [added, _]| {
+        succeeds(&file, &format!("server add {added}"));
+        let pool = Pool::load(&file).unwrap();
+        assert_ne!(tamper(&pool, 1, |work| work.read_word(Layout::CLOSE_WORD)), [0; 8]);
+    });
+}
+
+#[test]
+fn a_removed_server_is_not_ready() {
+    with_spares(|[old, new], [added, _]| {
+        succeeds(&new, &format!("server add {added}"));
+        succeeds(&new, "server drain 0");
+        succeeds(&new, "server remove 0 --wait-s 30");
+        let said = || command(&old, "health --server 0").output().unwrap();
+        eventually(|| {
+            String::from_utf8(said().stderr).unwrap().contains("not in the pool").then_some(())
+        });
     });
 }

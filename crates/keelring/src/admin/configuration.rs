@@ -212,7 +212,9 @@ pub fn add_server_in_rack(
     pool.with_servers(vec![address.into()]).check()?;
     operate(pool, async |operator| {
         outrank_for_format();
-        operator.add_in_rack(address, rack, format).await
+        let now = operator.add_in_rack(address, rack, format).await?;
+        operator.await_mark(&now, address).await;
+        Ok(now)
     })
 }
 
