@@ -75,7 +75,7 @@ impl Seat {
     ) -> Result<(), Fault> {
         let before = self.stock().len();
         self.transaction.trim_stock(&conn.layout, is_wanted);
-        if self.stock().len() < before { self.transaction.finish(conn).await } else { Ok(()) }
+        if self.stock().len() < before { self.remove_due_tags(conn).await } else { Ok(()) }
     }
 
     /// Step 3: commits the claims behind `work`, which writes the pages `gave` into the FILLING

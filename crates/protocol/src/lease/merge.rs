@@ -30,9 +30,9 @@ impl Seat {
         }
         // Without a batch or without room for it, our pages go alone.
         if self.transaction.room.len() < slots {
-            self.transaction.let_go_of_batches(conn).await?;
+            self.transaction.let_go_of_batches(&conn.layout);
         }
-        self.transaction.finish(conn).await?;
+        self.remove_due_tags(conn).await?;
         self.transaction.fill_room(slots);
         let claims = &mut self.transaction.claims;
         claims.is_merge = true;

@@ -279,21 +279,21 @@ impl Seat {
     /// Step 4: removes the owner tags that are due. A crash here leaves the rest to our reclaimer.
     pub async fn finish(&mut self, conn: &Connection) -> Result<(), Fault> {
         self.note_what_is_due(conn);
+        if planted!("finish-wastes-a-run") {
+            return self.transaction.finish(conn).await;
+        }
         // A client that has just woken may get only this one round trip before its next pause.
-        if (1..=CARRIED_MAX).contains(&self.transaction.due.len())
-            && self.must_renew_first(conn)
-            && !planted!("finish-wastes-a-run")
-        {
+        if (1..=CARRIED_MAX).contains(&self.transaction.due.len()) && self.must_renew_first(conn) {
             return self.renew(conn).await;
         }
-        self.transaction.finish(conn).await
+        self.remove_due_tags(conn).await
     }
 
     /// Step 4, together with a renewal unless there is too much to carry along.
     pub async fn finish_and_renew(&mut self, conn: &Connection) -> Result<(), Fault> {
         self.note_what_is_due(conn);
         if self.transaction.due.len() > CARRIED_MAX {
-            self.transaction.finish(conn).await?;
+            self.remove_due_tags(conn).await?;
         }
         self.renew(conn).await
     }

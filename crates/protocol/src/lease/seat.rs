@@ -174,6 +174,29 @@ impl Seat {
         self.unless_lost(conn, outcome).await
     }
 
+    /// Changes our place on the wait list, and keeps the lease meanwhile.
+    pub async fn on_wait_list(
+        &mut self,
+        conn: &Connection,
+        step: impl AsyncFnOnce(&mut WaitList) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let step = step(&mut self.wait_list);
+        if planted!("poll-wastes-a-run") {
+            return step.await;
+        }
+        let outcome = self.lease.keep_during(conn, step).await?;
+        self.unless_lost(conn, outcome).await
+    }
+
+    /// Removes the owner tags that are due, and keeps the lease meanwhile.
+    pub(super) async fn remove_due_tags(&mut self, conn: &Connection) -> Result<(), Fault> {
+        if planted!("undo-wastes-a-run") {
+            return self.transaction.finish(conn).await;
+        }
+        let outcome = self.lease.keep_during(conn, self.transaction.finish(conn)).await?;
+        self.unless_lost(conn, outcome).await
+    }
+
     /// Waits until the given time, and renews the lease meanwhile.
     pub async fn renew_until(&mut self, conn: &Connection, until: Instant) -> Result<(), Fault> {
         while conn.now() < until {

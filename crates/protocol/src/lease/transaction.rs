@@ -74,10 +74,9 @@ impl Transaction {
         Ok(())
     }
 
-    /// Undoes the claims of the takes, and keeps those of the gives.
-    pub async fn let_go_of_batches(&mut self, conn: &Connection) -> Result<(), Fault> {
-        self.due.extend(self.claims.taking.drain(..).map(|(at, _)| at.undo(&conn.layout)));
-        self.finish(conn).await
+    /// Queues the CASes that undo the claims of the takes, and keeps those of the gives.
+    pub fn let_go_of_batches(&mut self, layout: &Layout) {
+        self.due.extend(self.claims.taking.drain(..).map(|(at, _)| at.undo(layout)));
     }
 
     /// Whether any claim is neither handed over nor kept as room.

@@ -117,6 +117,32 @@ fn run_waiter(seed: u64, traced: bool) -> Outcome {
     })
 }
 
+scene!("leases/short-trains", 0..32, run_short_trains);
+
+/// Many trains of two pauses, which begin at any step of the client's work. The one run between them must renew.
+fn run_short_trains(seed: u64, traced: bool) -> Outcome {
+    let calm = Scenario::calm(seed, 64, [2, 8][seed as usize / 4 % 2], 1, 16);
+    let mut scenario = Scenario { rdma: seed % 2 == 1, held_max: 48, wake_period: ms(10), ..calm };
+    scenario.geometry.parcel_slots = [0, 24][seed as usize / 2 % 2];
+    World::run(scenario, traced, async |world| {
+        fleet::start_warden(world);
+        let [_rival, client] = [(); 2].map(|()| fleet::start_client(world));
+        slow_link(&client.process, ms(20), HOUR);
+        world.sleep(ms(5_000)).await;
+        for _ in 0..20 {
+            world.sleep(ms(100) + world.rng.up_to(ms(1_000))).await;
+            for _ in 0..2 {
+                inject(world, Kind::Pause, 2_000, &client.process);
+                world.sleep(ms(2_005)).await;
+            }
+        }
+        world.sleep(ms(7_000)).await;
+        if client.cache.counters().leases_lost.get() > 0 {
+            world.fail("evicted", "two pauses have cost a lease".into());
+        }
+    })
+}
+
 scene!("leases/train-before-a-renewal", 0..4, run_before_a_renewal);
 scene!("leases/rdma-train-before-a-renewal", 0..32, |seed, traced| {
     run_before_a_renewal(ON_RDMA + seed, traced)

@@ -126,7 +126,7 @@ impl<'a> Service<'a> {
         let announcer = self.announcer.clone();
         select(pin!(self.serve()), pin!(announcer.run())).await.factor_first().0?;
 
-        self.seat.wait_list.leave(conn).await?;
+        self.leave_wait_list().await?;
         // A write that is still on its way must land before its page changes hands.
         self.path.end();
         let mut backoff = Backoff::default();
@@ -165,6 +165,10 @@ impl<'a> Service<'a> {
             self.seat.renew(self.conn).await?;
         }
         Ok(())
+    }
+
+    async fn leave_wait_list(&mut self) -> Result<(), Fault> {
+        self.seat.on_wait_list(self.conn, async |list| list.leave(self.conn).await).await
     }
 
     fn has_parts_to_move(&self) -> bool {
@@ -208,11 +212,7 @@ impl<'a> Service<'a> {
         let plan = self.plan();
         let is_search = plan.takes > 0 || plan.polls;
         if plan.leaves {
-            self.seat.wait_list.leave(conn).await?;
-            // A poll may come next, and that renews nothing either.
-            if !crate::planted!("poll-wastes-a-run") {
-                self.renew_if_held_up().await?;
-            }
+            self.leave_wait_list().await?;
         }
         let takes = if is_search { self.find(&plan).await? } else { Takes::default() };
         // A confirmed return may have begun during the search.
@@ -312,7 +312,8 @@ impl<'a> Service<'a> {
         let waiting = self.seat.wait_list.view(self.conn);
         let skips = self.search.has_outwaited(self.conn.now(), waiting);
         if self.search.must_queue(self.conn, waiting) || plan.polls || skips {
-            self.seat.wait_list.poll(self.conn, plan.skips_ahead || skips).await?;
+            let (conn, skips) = (self.conn, plan.skips_ahead || skips);
+            self.seat.on_wait_list(conn, async |list| list.poll(conn, skips).await).await?;
         }
         let (takes, mut availability) = self.search.find(self.conn, self.seat, plan).await?;
         // The sweep leaves our own seat out, so our own returns must not be on their way.
