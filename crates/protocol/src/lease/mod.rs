@@ -42,6 +42,7 @@ mod thrift;
 mod transaction;
 mod word;
 
+pub use detector::Quorum;
 pub(crate) use detector::{FailureDetector, Horizon};
 pub use reclaim::free_stray_claims;
 pub(crate) use seat::Seat;

@@ -1,7 +1,7 @@
 //! When the pages of a client that has stopped are due back.
 //!
 //! A fault of the server or of the watchers stops the clock of a recovery. It does not set that clock
-//! back, except for a watcher that is new.
+//! back, except for a watcher that is new. The clock also stops while a watcher may be cut off with the server.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,9 +12,9 @@ use keelring_protocol::admin::Holder;
 use keelring_protocol::client::SMALL_POOL;
 use keelring_protocol::layout::{ClientId, LeaseWord, SeatState};
 
-use super::deadlines::RECLAIM;
+use super::deadlines::{RECLAIM, RETURN};
 use super::{Checker, Page, Verdict};
-use crate::base::executor::{Time, ms};
+use crate::base::executor::{Life, Time, ms};
 use crate::machines::environment::Environment;
 use crate::machines::process::Process;
 
@@ -25,6 +25,19 @@ const SETBACKS_FREE: usize = 2;
 /// After a fault, a watcher is given this long to connect again and to take up its work.
 const SETTLING: Duration = ms(1_500);
 
+/// In this time a watcher notices that it has lost a server, and then sees a client renew.
+const SIDE_KNOWN_AFTER: Duration = ms(3_000);
+
+/// What one patrol finds holds until the next.
+const PATROL_PERIOD: Duration = ms(100);
+
+/// A time in which half of a watcher's servers or more were out of its reach, with no new fault of those.
+struct Isolation {
+    span: Range<Time>,
+    /// A client that has renewed since then is on the watcher's side, so its pages must not wait.
+    sides_known_at: Time,
+}
+
 #[derive(Default)]
 pub(super) struct Recoveries {
     seats: BTreeMap<u16, SeatHistory>,
@@ -34,6 +47,11 @@ pub(super) struct Recoveries {
     watched: BTreeMap<ClientId, Vec<Range<Time>>>,
     /// When each client of a large pool last had a session here, but no seat. It watches nobody then.
     seatless_at: BTreeMap<ClientId, Time>,
+    isolations: BTreeMap<ClientId, Vec<Isolation>>,
+    /// For each watcher, when the faults between it and the other servers were last known to end.
+    faults_end_at: BTreeMap<ClientId, Vec<Time>>,
+    /// When isolation last kept the watchers from ending a dead client's lease.
+    pub doubted_at: Time,
 }
 
 /// What has happened to a seat since it was last free.
@@ -41,6 +59,7 @@ pub(super) struct Recoveries {
 struct SeatHistory {
     /// When its client's last CAS landed.
     renewed_at: Time,
+    life: Option<Rc<Life>>,
     /// Whether that client was ever far away. Only a long session counts against such a client.
     is_distant: bool,
     fenced_at: Option<Time>,
@@ -57,8 +76,8 @@ impl Recoveries {
             }
             SeatState::Live | SeatState::Resuming => {
                 let is_distant = !by.delay_at(Time::ZERO).is_zero();
-                *history =
-                    SeatHistory { renewed_at: by.env.now(), is_distant, ..SeatHistory::default() };
+                let (renewed_at, life) = (by.env.now(), Some(by.life.clone()));
+                *history = SeatHistory { renewed_at, life, is_distant, ..SeatHistory::default() };
             }
             SeatState::Free => *history = SeatHistory::default(),
             _ => {}
@@ -69,6 +88,33 @@ impl Recoveries {
     pub(super) fn watching_since(&self, process: &Process) -> Time {
         let seatless_at = self.seatless_at.get(&process.id()).copied();
         process.troubled_until().max(seatless_at.unwrap_or_default())
+    }
+
+    /// Notes whether a watcher may be cut off with this server, which has served it since `served_since`.
+    fn note_isolation(&mut self, watcher: &Rc<Process>, served_since: Time) {
+        let now = watcher.env.now();
+        let others = watcher.facets().into_iter();
+        let others = others.filter(|it| it.is_listed() && !Rc::ptr_eq(it, watcher));
+        let ends =
+            Vec::from_iter(others.map(|it| it.troubled_until().max(it.env.node.troubled_until())));
+        let lost = ends.iter().filter(|&&end| now < end + RETURN).count();
+        let is_isolated = 2 * lost > ends.len();
+        let is_same = self.faults_end_at.insert(watcher.id(), ends.clone()) == Some(ends);
+        if !is_isolated {
+            return;
+        }
+        let isolations = self.isolations.entry(watcher.id()).or_default();
+        let start = isolations.pop_if(|_| is_same).map_or(now, |last| last.span.start);
+        let sides_known_at = start.max(served_since) + SIDE_KNOWN_AFTER;
+        isolations.push(Isolation { span: start..now + PATROL_PERIOD, sides_known_at });
+    }
+
+    /// For how long after `from` a watcher could not tell the seat's client from one beyond a cut.
+    fn time_in_doubt(&self, watcher: ClientId, seat: &SeatHistory, from: Time) -> Duration {
+        let isolations = self.isolations.get(&watcher).into_iter().flatten();
+        let doubts = isolations.filter(|it| seat.renewed_at < it.sides_known_at);
+        let until = seat.fenced_at.unwrap_or(Time::MAX);
+        doubts.map(|it| it.span.end.min(until).saturating_sub(it.span.start.max(from))).sum()
     }
 
     /// Hears that a process has ended, or has lost its lease and begins afresh.
@@ -92,12 +138,23 @@ impl Checker {
             if is_visitor && !self.is_unfenced(process) {
                 self.recoveries.seatless_at.insert(process.id(), env.now());
             }
-            let settled_at = self.recoveries.watching_since(process).max(served_since) + SETTLING;
+            let since = self.recoveries.watching_since(process).max(served_since);
+            self.recoveries.note_isolation(process, since);
+            let settled_at = since + SETTLING;
             if settled_at < env.now() {
                 let spans = self.recoveries.watched.entry(process.id()).or_default();
                 spans.pop_if(|last| last.end >= settled_at);
                 spans.push(settled_at..env.now());
             }
+        }
+        let now = env.now();
+        let is_doubted = |seat: &SeatHistory| {
+            seat.fenced_at.is_none()
+                && seat.life.as_ref().is_some_and(|life| life.is_dead())
+                && self.counting_since(seat, now) > self.watcher_since().max(Some(now))
+        };
+        if self.recoveries.seats.values().any(is_doubted) {
+            self.recoveries.doubted_at = now;
         }
     }
 
@@ -123,15 +180,29 @@ impl Checker {
             _ => None,
         };
         let Some(seat) = seat else {
-            return Some(afresh + lease + RECLAIM + self.setback_time(stopped_at));
+            let seat = SeatHistory { renewed_at: stopped_at, ..SeatHistory::default() };
+            let expiry = self.counting_since(&seat, afresh)? + lease;
+            return Some(expiry + RECLAIM + self.setback_time(stopped_at));
         };
         let extra = self.setback_time_of(stopped_at, |by| seat.reclaimers.contains(&by));
         // A lease that is known to have expired need not be waited for again.
-        let expiry = seat.fenced_at.map_or(afresh + lease, |at| at.clamp(afresh, afresh + lease));
-        let watchers = self.recoveries.watched.values().filter(|_| !seat.is_distant);
-        let counted_out =
-            watchers.filter_map(|spans| end_of(spans, stopped_at, lease + RECLAIM + extra));
+        let latest = self.counting_since(seat, afresh)? + lease;
+        let expiry = seat.fenced_at.map_or(latest, |at| at.clamp(afresh, latest));
+        let watchers = self.recoveries.watched.iter().filter(|_| !seat.is_distant);
+        let counted_out = watchers.filter_map(|(&watcher, spans)| {
+            let doubt = self.recoveries.time_in_doubt(watcher, seat, stopped_at);
+            end_of(spans, stopped_at, lease + RECLAIM + extra + doubt)
+        });
         Some(counted_out.fold(expiry + RECLAIM + extra, Time::min))
+    }
+
+    /// `from`, put off by the time for which even the best placed watcher was in doubt.
+    fn counting_since(&self, seat: &SeatHistory, from: Time) -> Option<Time> {
+        let since = |watcher: &Rc<Process>| {
+            let from = self.recoveries.watching_since(watcher).max(from);
+            from + self.recoveries.time_in_doubt(watcher.id(), seat, from)
+        };
+        self.processes.borrow().iter().map(since).min()
     }
 
     /// How much longer than [`RECLAIM`] a recovery may take, given the reclaimers struck `since`.

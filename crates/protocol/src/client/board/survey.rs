@@ -12,7 +12,7 @@ use super::proxy::Proxy;
 use super::{HUNGRY_ASK, LOOK, Posting, SMALL_POOL};
 use crate::base::timing::{RENEWAL, TICK};
 use crate::layout::{Layout, ServerState};
-use crate::lease::Horizon;
+use crate::lease::{Horizon, Quorum};
 use crate::ring::{Finding, Sweeper};
 use crate::{Connection, Fault, Instant, planted};
 
@@ -26,8 +26,9 @@ const FLOW_MEMORY: Duration = Duration::from_millis(500);
 #[derive(Debug, Default)]
 pub struct Survey {
     entries: Mutex<BTreeMap<usize, Entry>>,
-    /// Whether each server answers, once it has been tried.
+    /// Whether each server answers.
     answers: Mutex<BTreeMap<usize, bool>>,
+    quorum: Mutex<Quorum>,
 }
 
 /// Makes one server count for a warden's horizon, until this is dropped.
@@ -74,11 +75,21 @@ impl Survey {
     }
 
     pub(crate) fn contact(&self, server: usize) -> Contact<'_> {
+        self.answers().insert(server, planted!("untried-server-answers"));
         Contact(self, server)
     }
 
+    fn quorum(&self) -> MutexGuard<'_, Quorum> {
+        self.quorum.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Hears how the warden stands with the other wardens.
+    pub fn note_quorum(&self, quorum: Quorum) {
+        *self.quorum() = quorum;
+    }
+
     pub(crate) fn horizon(&self) -> Horizon {
-        Horizon::of(self.answers().values().copied())
+        Horizon::of(self.answers().values().copied(), *self.quorum())
     }
 
     /// Notes that the warden watches a server, and knows nothing of it for now.

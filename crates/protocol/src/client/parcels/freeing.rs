@@ -13,7 +13,7 @@ use crate::base::timing::PAUSE;
 use crate::client::servers::{Need, Use};
 use crate::connection::{BORROWED_SEATS_MAX, steps};
 use crate::layout::{ClientId, SeatState};
-use crate::lease::{Horizon, Seat};
+use crate::lease::{Horizon, Quorum, Seat};
 use crate::ring::{SlotRef, closed_claims};
 use crate::{Connection, Fault, Server, Unusable, planted};
 
@@ -36,10 +36,11 @@ impl Role<'_> {
             Role::Warden((_, horizon)) => return horizon(),
             Role::Client(parcels) => parcels.sessions.known.servers.values(),
         };
-        Horizon::of(records.filter_map(|record| match *record.session.borrow() {
-            Some(_) => Some(true),
-            None => record.has_failed.get().then_some(!record.was_silent.get()),
-        }))
+        let tried = records.filter(|record| record.is_driven.get() && !record.is_declined.get());
+        let answers = tried.map(|record| {
+            record.session.borrow().is_some() || record.has_failed.get() && !record.was_silent.get()
+        });
+        Horizon::of(answers, Quorum::Unknown)
     }
 }
 

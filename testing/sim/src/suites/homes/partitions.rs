@@ -15,7 +15,11 @@ use crate::world::World;
 use crate::world::injection::{Injection, Kind};
 
 scene!("homes/partition", 0..48, run);
-scene!("homes/island", 0..16, island);
+scene!("homes/island", 0..16, |seed, traced| {
+    island(seed, traced, [(4, false), (3, false), (3, true), (4, true)][seed as usize % 4])
+});
+scene!("homes/island-of-half", 0..8, |seed, traced| island(seed, traced, (2, seed % 2 == 1)));
+scene!("homes/island-in-disguise", 0..12, island_in_disguise);
 
 const PAGES: usize = 64;
 
@@ -72,9 +76,8 @@ fn run(seed: u64, traced: bool) -> Outcome {
 }
 
 /// A server is cut off together with a watcher. The clients outside keep their pages, and one that dies inside does not.
-fn island(seed: u64, traced: bool) -> Outcome {
+fn island(seed: u64, traced: bool, (servers, has_insiders): (usize, bool)) -> Outcome {
     let scenario = Scenario { checked: false, ..Scenario::calm(seed, PAGES as u32, 2, 1, 8) };
-    let (servers, has_insiders) = [(4, false), (3, false), (3, true), (4, true)][seed as usize % 4];
     World::run_pool(vec![scenario; servers], traced, async move |pool: &[Rc<World>]| {
         let (world, warden) = (&pool[0], start_pool_warden(pool));
         let outsider = Tenant::start(None, pool);
@@ -98,6 +101,38 @@ fn island(seed: u64, traced: bool) -> Outcome {
             heir.fill(PAGES / 3).await;
         }
         world.sleep(cut.span).await;
+        if holder.facets[0].lease() != holder.held.borrow()[0].lease() {
+            world.fail("evicted", "a server's outage has cost a lease".into());
+        }
+    })
+}
+
+/// The same, where the cut refuses connections, follows an earlier outage, or has new watchers start inside.
+fn island_in_disguise(seed: u64, traced: bool) -> Outcome {
+    let scenario = Scenario { checked: false, ..Scenario::calm(seed, PAGES as u32, 2, 1, 8) };
+    World::run_pool(vec![scenario; 4], traced, async move |pool: &[Rc<World>]| {
+        let (world, warden) = (&pool[0], start_pool_warden(pool));
+        let holder = Tenant::start(None, &pool[..1]);
+        world.sleep(ms(2_000)).await;
+        holder.fill(PAGES / 2).await;
+
+        let cut = Injection { kind: Kind::CutBoth, span: ms(40_000) };
+        if seed % 3 == 1 {
+            pool[2..].iter().for_each(|other| other.node.away.begin(world.now(), cut.span));
+            world.sleep(ms(5_000)).await;
+        }
+        match seed % 3 {
+            // To those inside, such a cut is the same as dead nodes.
+            0 => pool[1..].iter().for_each(|other| other.node.restart(world.now(), cut.span)),
+            _ => warden[1..].iter().for_each(|facet| world.inject(cut, facet)),
+        }
+        world.inject(cut, &holder.facets[0].process);
+        for _ in (0..12).filter(|_| seed % 3 == 2) {
+            let newcomer = start_pool_warden(pool);
+            newcomer[1..].iter().for_each(|facet| world.inject(cut, facet));
+            world.sleep(ms(2_000)).await;
+        }
+        world.sleep(cut.span + ms(5_000)).await;
         if holder.facets[0].lease() != holder.held.borrow()[0].lease() {
             world.fail("evicted", "a server's outage has cost a lease".into());
         }
