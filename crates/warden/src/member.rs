@@ -21,6 +21,12 @@ pub struct Member {
     pub store: Store,
 }
 
+/// Whether most of the voters' addresses have the host of this one.
+pub fn has_majority<'a>(address: &'a str, voters: impl Iterator<Item = &'a str>) -> bool {
+    let host = |address: &'a str| address.rsplit_once(':').map(|(host, _)| host);
+    voters.map(|voter| if host(voter) == host(address) { 1 } else { -1 }).sum::<i32>() > 0
+}
+
 impl Member {
     pub async fn start(run: RunId, config: Arc<Config>, store: Store) -> io::Result<Member> {
         let network = Network { era: store.era, disk: store.disk.clone() };
@@ -53,6 +59,11 @@ impl Member {
     /// Whether a leader has called lately.
     pub fn follows(&self) -> bool {
         self.metric(|now| now.last_leader_contact.is_some_and(|at| at.elapsed() < PATIENCE / 2))
+    }
+
+    /// Whether this member leads or follows.
+    pub fn has_leader(&self) -> bool {
+        self.leads().is_some() || self.follows()
     }
 
     /// What a follower with this card still lacks of what its warden's earlier runs had.
@@ -88,5 +99,16 @@ impl Member {
                 encode(&installing.await.ok()?)
             }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_majority_on_one_machine_is_no_witness_for_that_machine() {
+        let voters = ["[fd00::1]:1", "[fd00::1]:2", "[fd00::2]:1"];
+        assert_eq!(voters.map(|own| has_majority(own, voters.into_iter())), [true, true, false]);
     }
 }

@@ -33,7 +33,10 @@ pub fn enrol(reclaimer: Arc<Warden>, place: &Place) -> Result<Running, Error> {
     let recall = move |state: State| {
         recalled.lock().unwrap_or_else(PoisonError::into_inner).clone_from(state.map());
     };
-    Running::start(place, pool, recall, move |term| office::open(&reclaimer, term))
+    let watcher = reclaimer.clone();
+    let on_quorum = move |quorum| watcher.survey().note_quorum(quorum);
+    let open_office = move |term| office::open(&reclaimer, term);
+    Running::start_telling(place, pool, recall, open_office, on_quorum)
 }
 
 /// Starts a whole warden on threads of this process, for a pool whose clients are on this machine.

@@ -14,7 +14,7 @@ use std::thread::{self, JoinHandle};
 use keelring::Pool;
 use keelring::parts::{PoolReach, outrank_workers, run_event_loop};
 use keelring_protocol::council::{Leadership, Office, PATIENCE, Reach, Replicated, Report, decode};
-use keelring_protocol::planted;
+use keelring_protocol::{Quorum, planted};
 use keelring_verbs::Pending;
 use tokio::sync::oneshot;
 
@@ -77,6 +77,17 @@ impl Running {
         recall: impl Fn(S) + Send + 'static,
         open_office: impl Fn(Rc<dyn Leadership<S>>) -> Rc<dyn Office> + Send + 'static,
     ) -> Result<Running, Error> {
+        Running::start_telling(place, pool, recall, open_office, drop)
+    }
+
+    /// The same, and keeps telling `on_quorum` whether the warden is in touch with the others.
+    pub(crate) fn start_telling<S: Replicated>(
+        place: &Place,
+        pool: impl Fn() -> Pool + Send + 'static,
+        recall: impl Fn(S) + Send + 'static,
+        open_office: impl Fn(Rc<dyn Leadership<S>>) -> Rc<dyn Office> + Send + 'static,
+        on_quorum: impl Fn(Quorum) + Send + 'static,
+    ) -> Result<Running, Error> {
         let first = pool();
         let home = Home::take(&first, place)?;
         let (socket, card) = home.listen(&first, place)?;
@@ -122,6 +133,13 @@ impl Running {
                         sleep(PATIENCE / 20).await;
                     }
                     other_dirs.take();
+                }));
+                let witness = replica.clone();
+                drop(spawn(async move {
+                    loop {
+                        witness.quorum().map(&on_quorum);
+                        sleep(PATIENCE / 4).await;
+                    }
                 }));
                 _ = started.send(Ok(()));
                 _ = stopped.await;
