@@ -6,21 +6,44 @@
 
 **Cause.** A failure detector judged only by how its own server treated it. That warden was served promptly, and saw nobody renew.
 
-**Fix.** A detector also asks [how many servers answer its process](../crates/protocol/src/lease/detector/horizon.rs). While most are silent, it counts time only against the clients that it has seen renewing meanwhile.
-A machine that accepts or refuses a connection is not silent, whatever its node does. Without that, `preemptions` 922 and `parcels` 1593 missed the 5 s.
+**Fix.** A detector also asks [whether its process is on the larger side of any cut](../crates/protocol/src/lease/detector/horizon.rs). If not, it counts time only against the clients that it has seen renew since it last lost a server.
+More than half of the servers must answer. With just half, or in a pool of one, the wardens' majority decides. A majority on the warden's own host is no witness.
+
+## The first fix left four ways to the loss
+
+It took care that every seed of the simulator kept the 5 s of promise 2, which was the wrong order of priorities.
+
+| The watcher still counted | Now |
+|---|---|
+| with half of the servers, as in any pool of two | It needs more than half, or most wardens. |
+| if the cut refused connections, or a proxy accepted them | Only a node's own answer counts. |
+| until its first dial had failed, so that a few new watchers added up a lease | A server is silent until it has answered. |
+| against clients that it had seen during an earlier outage of other servers | Each further loss of a server puts all clients in doubt again. |
 
 | Option | Why it lost |
 |---|---|
 | Count nothing without most servers | Two dead servers of three would keep every later dead client's pages. |
-| Wait when just half are silent, too | We built that first. In pools of two, `preemptions` 58, `operations` 141, `stores` 446 and `parcels` 791 then missed the 5 s. |
-| Count nothing without most wardens | A lone warden is its own majority, and clients watch too. |
-| Count if most clients run on the watcher's side | We built that too. It saved neither of those two seeds, and cost the other clients' pages. |
+| One majority of servers and wardens together | Three wardens on one server's machine would outvote the two other servers. |
+| A lone warden breaks a tie | It is its own majority on either side. |
+| Count if most clients run on the watcher's side | We built that. It cost the other clients' pages. |
 | Count nothing when all seats stop at once | A whole job often dies at once. |
 
-**Cost.** A client that dies just as most of the servers fall silent keeps its pages until they return or are removed, or it is evicted. So does one that died before its watcher started, while they are silent.
+## Cost
 
-**What is left.** A watcher on a side with half of the servers or more still takes the cut for the clients' death. That includes every pool of one or two servers.
-The same holds for a client whose pool file or homes have only servers on its side, and for a cut that answers with resets.
-For pools of two that is a choice of the 5 s over the loss, and no proof. It is untried to wait there only if most wardens are silent too, which would save pools that have three.
+A client that dies within a few seconds of half of the servers keeps its pages on the others. So does one that died before its watcher started, while those servers are silent.
+The pages come back when the servers return or are removed, or when the client is evicted. `doctor` fails meanwhile. With just half, three wardens on three hosts avoid the wait.
 
-**Test.** The scene `homes/island`. The first case, on real processes, now loses nothing, also when all three machines are cut off.
+The simulator's checker demanded those pages. It now stops a watcher's clock while half of that watcher's servers are out of reach, and only for clients that had not renewed 3 s into that time.
+
+## What is left
+
+Take one machine with the only server and the only warden. Either its cable is pulled, or the machine of all clients dies. That machine sees the same in both cases.
+To spare the clients in the first, it would have to keep every dead job's pages for ever, in a healthy pool. So it takes the pages.
+
+These are not proved impossible:
+
+- A *client* beside the only server counts too, since clients do not watch the wardens. So does a client of a large pool that has most of its homes on its side.
+- A side with most servers, or with half of them and most wardens, is taken for the pool. The clients beyond it count as cut off.
+- A watcher that already reaches only its own server does not notice a further cut.
+
+**Tests.** The scenes `homes/island`, `homes/island-of-half` and `homes/island-in-disguise`, and [`cuts.rs`](../crates/cli/tests/commands/cuts.rs) on real processes.

@@ -330,7 +330,7 @@ impl Report {
         self.check(
             stopped == 0,
             format!("{stopped} of {} clients have stopped renewing", usage.clients.len()),
-            "if that lasts for 10 s, nobody is taking their pages back; start `keelring warden`, or evict them if they stopped with most of the servers",
+            "if that lasts for 10 s, nobody is taking their pages back; start `keelring warden`, or evict them if they died as half of the servers or most wardens fell silent",
         );
         if let corrupt @ 1.. = count(LeaseHealth::Corrupt) {
             self.fail(format!("{corrupt} ledgers are damaged; run `keelring audit --repair`"));

@@ -4,6 +4,7 @@ mod added_nodes;
 mod bad_input;
 mod changing;
 mod cold_starts;
+mod cuts;
 mod damaged_pages;
 mod exhaustion;
 mod fixture;

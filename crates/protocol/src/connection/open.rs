@@ -43,8 +43,18 @@ impl Server {
 
     /// The same, and notes what it has found, even if that is refused.
     pub(crate) async fn open_noting(&self, found: &mut Found) -> Result<Connection, Fault> {
+        self.open_telling(found, || {}).await
+    }
+
+    /// The same, and calls `on_hello` as soon as a node has answered.
+    pub(crate) async fn open_telling(
+        &self,
+        found: &mut Found,
+        on_hello: impl FnOnce(),
+    ) -> Result<Connection, Fault> {
         let dialled_at = self.runtime.now();
         let session = self.fabric.connect().await?;
+        on_hello();
         found.hello = Some(session.server_hello());
         let (header, format_word) =
             with_probes(&*session, &*self.runtime, Duration::ZERO, read_header(&*session)).await?;

@@ -37,10 +37,7 @@ impl Role<'_> {
             Role::Client(parcels) => parcels.sessions.known.servers.values(),
         };
         let tried = records.filter(|record| record.is_driven.get() && !record.is_declined.get());
-        let answers = tried.map(|record| {
-            record.session.borrow().is_some() || record.has_failed.get() && !record.was_silent.get()
-        });
-        Horizon::of(answers, Quorum::Unknown)
+        Horizon::of(tried.map(|record| record.answers.get()), Quorum::Unknown)
     }
 }
 

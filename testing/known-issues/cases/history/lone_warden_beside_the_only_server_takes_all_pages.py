@@ -1,6 +1,6 @@
 """Promise 2: a server's outage never costs a lease.
 
-One server of two is cut off for 7 s, together with the warden. A healthy client loses its pages there.
+The only server is cut off for 7 s, together with the only warden. A healthy client loses its pages.
 See journal/bug-watcher-cut-off-with-a-server.md. --control leaves the warden outside.
 """
 
@@ -11,7 +11,7 @@ from _job import Job
 
 
 def test(control: bool) -> tuple[bool, str]:
-    pool = _pool.Pool(2, 1, 0, "48MiB")
+    pool = _pool.Pool(1, 1, 0, "48MiB")
     job = Job(pool, "c")
     job("(c := keelring.Client(pool, timeout=5))")
     job("(run := c.grab(c.space()['pages'] * 3 // 4)).write(b'x' * run.nbytes)")
