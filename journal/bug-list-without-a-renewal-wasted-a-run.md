@@ -12,8 +12,9 @@
 **Cause.** [An earlier fix](340-a-guess-extends-no-channel.md#two-lists-in-a-row-that-renewed-nothing) put a renewal between two particular lists. A later fix added a third list.
 We then began two pauses at random moments of a busy client's work, and 6 of 64 seeds lost a lease. Three woke to leave the wait list after a seal or a free, and three to undo a merge's claim.
 
-**Fix.** The wait list's steps and every removal of owner tags now run under `keep_during`, as the seat's other steps do. That posts a renewal beside them whenever one is overdue. The special renewal is deleted.
+**Fix.** The wait list's steps and every removal of owner tags now get a renewal beside them if the client has been held up. The seat's other steps already had one. The special renewal is deleted.
+We first renewed beside them whenever a renewal was overdue. A far client then missed its turns, in three seeds of `turns/far-caller-that-gives-first`.
 
-**Cost.** A timer for each such list, on the background thread. No round trip is added unless a renewal is overdue.
+**Cost.** A look at the clock for each such list, on the background thread.
 
 **Tests.** The scenes `leases/short-trains` and `leases/train-of-a-waiter`, with the planted bugs `undo-wastes-a-run` and `poll-wastes-a-run`.

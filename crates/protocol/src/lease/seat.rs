@@ -184,7 +184,7 @@ impl Seat {
         if planted!("poll-wastes-a-run") {
             return step.await;
         }
-        let outcome = self.lease.keep_during(conn, step).await?;
+        let outcome = self.lease.keep_if_held_up(conn, step).await?;
         self.unless_lost(conn, outcome).await
     }
 
@@ -193,7 +193,7 @@ impl Seat {
         if planted!("undo-wastes-a-run") {
             return self.transaction.finish(conn).await;
         }
-        let outcome = self.lease.keep_during(conn, self.transaction.finish(conn)).await?;
+        let outcome = self.lease.keep_if_held_up(conn, self.transaction.finish(conn)).await?;
         self.unless_lost(conn, outcome).await
     }
 

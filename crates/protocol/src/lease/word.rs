@@ -393,6 +393,24 @@ impl Lease {
         }
     }
 
+    /// The same for one or two round trips, which need a renewal only if the client has been held up.
+    /// Any other renewal would make a far client late for its turn.
+    pub async fn keep_if_held_up<T>(
+        &mut self,
+        conn: &Connection,
+        work: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<Result<T, Loss>, Fault> {
+        let mut work = pin!(work);
+        let undisturbed = poll_fn(|cx| match work.as_mut().poll(cx) {
+            Poll::Pending if self.must_renew_first(conn) => Poll::Ready(None),
+            outcome => outcome.map(Some),
+        });
+        match undisturbed.await {
+            Some(outcome) => outcome.map(Ok),
+            None => Box::pin(self.keep_during(conn, work)).await,
+        }
+    }
+
     /// Notes that an unanswered CAS of ours has written this word.
     pub fn accept_proposal(&mut self, conn: &Connection, word: LeaseWord) {
         assert!(self.has_proposed(word), "we never wrote {word:?}");
