@@ -595,6 +595,28 @@ The bugs that are still open, in whole or in part, are the [known issues](../REA
 - [`upgrade --lost` left a group silently empty](bug-upgrade-hid-a-lost-group.md)
 - [An upgraded parcel table never grew](bug-upgraded-table-never-grew.md)
 - [A member that woke up unseen lost its group](bug-woken-member-lost-its-group.md)
+- [Submitted transfers failed while blocking calls had all the channels](bug-blocking-calls-had-all-the-channels.md)
+- [`keelring_connect` hung in a constructor, and crashed beside thread-local data](bug-connect-in-unusual-c-programs.md)
+- [Dask's digest failed on a far date](bug-dask-digest-failed-on-a-far-date.md)
+- [Dask mixed a source's second and third runs](bug-dask-mixed-a-second-and-a-third-run.md)
+- [DataFusion's flush failed a query on an old notice](bug-datafusion-flush-gave-an-old-notice.md)
+- [A discarded copy was never restored](bug-discarded-copy-was-never-restored.md)
+- [`doctor` passed a server that the leader could not reach](bug-doctor-missed-the-leaders-cut.md)
+- [A writer on a draining server called the pool empty](bug-drained-writer-called-the-pool-empty.md)
+- [An evicted client came back through a server that had missed its eviction](bug-forgotten-eviction-missed-a-server.md)
+- [A forgotten member that reached no warden lost its group](bug-forgotten-member-reached-no-warden.md)
+- [Late volumes showed an older pool](bug-late-volumes-showed-an-older-pool.md)
+- [Two short pauses cost a lease, if the one list between them renewed nothing](bug-list-without-a-renewal-wasted-a-run.md)
+- [A server that had moved came back without its rack](bug-moved-server-lost-its-rack.md)
+- [An interrupted seek had moved](bug-python-interrupted-seek-had-moved.md)
+- [A returning node undid `warden remove`](bug-returning-node-undid-a-strike.md)
+- [A changed route outlived its server](bug-route-outlived-its-server.md)
+- [A crashed client held up every keep time](bug-sleeper-held-up-later-groups.md)
+- [Spark's digest took other rows for the same](bug-spark-digest-took-other-rows-for-the-same.md)
+- [An adaptive plan skipped the rows of a repeated map task](bug-spark-plan-skipped-a-repeats-rows.md)
+- [A straggling map task replaced an output that was half read](bug-spark-straggler-replaced-a-read-output.md)
+- [Three loose ends of added and removed servers](bug-three-loose-ends-of-servers.md)
+- [A writer, or a put in a large pool, got a false `TableFull`](bug-writer-met-a-full-table.md)
 
 ## Bugs of mechanisms that are gone
 
