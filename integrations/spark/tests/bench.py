@@ -112,8 +112,9 @@ def run(app: Application, args: argparse.Namespace) -> Iterator[Result]:
                 for number in args.queries:
                     query = list(tpch.queries(args.built))[number - 1]
                     name, seconds, rows, note = timed(f"q{number}", lambda: sql(query).collect())
-                    # Rows that tie may come in either order.
-                    yield from [(name, seconds, Counter(rows), note)] * is_timed
+                    # Only rows that tie may come in either order.
+                    order = [[row[key] for row in rows] for key in tpch.sort_keys(query)]
+                    yield from [(name, seconds, (Counter(rows), order), note)] * is_timed
                     drop_shuffles(0)
             continue
         shuffle(app, case if case in SHAPES else "large", args.size / 4)

@@ -43,6 +43,12 @@ def open_tables(spark: SparkSession, folder: str) -> None:
         spark.read.parquet(str(table)).createOrReplaceTempView(table.stem)
 
 
+def sort_keys(query: str) -> list[str]:
+    """The columns by which a query's rows are ordered."""
+    keys = query.partition("order by")[2]
+    return [key.split()[0] for key in keys.split(",") if key]
+
+
 def queries(built: Path) -> Iterator[str]:
     templates = Path(built, "queries.txt").read_text().split("\f")[:-1]
     for template, values in zip(templates, PARAMETERS.strip().splitlines(), strict=True):

@@ -100,6 +100,7 @@ impl Checker {
             env.count_fault("ring_choked");
             self.choked_at = env.now();
         }
+        env.note_stamp();
         self.note_watchers(env);
         let processes = self.processes.borrow();
         for process in processes.iter().filter(|at| at.has_broken_many_commits()) {
@@ -143,7 +144,7 @@ impl Checker {
                 let settled_at = healed_at + RETURN;
                 // In a large pool, a client that has no seat here has a second to come and take one.
                 let is_seated = client.opened_at.get().is_some_and(|at| at <= began)
-                    || env.is_open_to_all() && env.now() >= began + RETURN;
+                    || env.is_open_to_all(began) && env.now() >= began + RETURN;
                 let mut owed = self.overdue(env, began).filter(|at| at.2.promise != "false_empty");
                 match owed.next().filter(|_| is_seated && settled_at <= began) {
                     Some((id, page, due)) => {

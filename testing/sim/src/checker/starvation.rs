@@ -161,7 +161,7 @@ impl DemandLog {
             let env = facet.env();
             let lends_since = env.lends_since.get().map(|at| at.saturating_add(NOTICE));
             let has_seat =
-                facet.opened_at.get().is_some_and(|at| at <= from) || env.is_open_to_all();
+                facet.opened_at.get().is_some_and(|at| at <= from) || env.is_open_to_all(from);
             has_seat && lends_since <= Some(from) && is_untroubled(&facet.process, from)
         };
         let reached: Vec<usize> = facets.iter().filter(reaches).map(|it| it.env().index).collect();

@@ -5,6 +5,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use keelring_protocol::layout::CaughtUpWord;
+
 use crate::base::executor::{Executor, Life, Time};
 use crate::base::orders::Orders;
 use crate::base::outcome::{Counts, Outcome, Violation};
@@ -40,6 +42,8 @@ pub(crate) struct Environment {
     pub orders: Rc<Orders>,
     /// Since when the server lends again, if it was ever withdrawn; never, while it is.
     pub lends_since: Cell<Option<Time>>,
+    /// The incarnation of the node that has caught up, and since when that is known.
+    stamped: Cell<Option<(u64, Time)>>,
     /// Whether the server is out of the pool, and nobody is yet adding it.
     pub is_removed: Cell<bool>,
     /// Whether the supervising operator's forced format is under way. The wardens may have been quicker.
@@ -72,6 +76,7 @@ impl Environment {
             workers_stopped: Cell::new(false),
             orders: Rc::clone(&orders),
             lends_since: Cell::new(None),
+            stamped: Cell::new(None),
             is_removed: Cell::new(false),
             is_being_forced: Cell::new(false),
             counts: Rc::clone(&counts),
@@ -120,12 +125,23 @@ impl Environment {
         self.executor.now()
     }
 
-    /// Whether clients take a seat here only when they need one, and always find one. A node that has
-    /// restarted may have yet to catch up.
-    pub fn is_open_to_all(&self) -> bool {
+    /// Whether clients take a seat here only when they need one, and could always find one `since` then.
+    pub fn is_open_to_all(&self, since: Time) -> bool {
         self.servers > keelring_protocol::client::SMALL_POOL
             && self.scenario.geometry.seats >= 64
-            && self.node.incarnation.get() == 1
+            && (self.node.incarnation.get() == 1
+                || self
+                    .stamped
+                    .get()
+                    .is_some_and(|(run, at)| run == self.node.incarnation.get() && at <= since))
+    }
+
+    /// Looks whether a restarted node has caught up. Until then it gives no new seat.
+    pub fn note_stamp(&self) {
+        let (node, run) = (&self.node, self.node.incarnation.get());
+        let stamped = self.stamped.get().filter(|it| it.0 == run).unwrap_or((run, self.now()));
+        self.stamped
+            .set(CaughtUpWord(node.word(node.layout.caught_up())).is_for(run).then_some(stamped));
     }
 
     /// Whether an operator has begun to drain the server, and it does not lend again yet.

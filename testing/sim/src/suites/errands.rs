@@ -28,6 +28,7 @@ use crate::world::injection::{Injection, Kind};
 scene!("storms/errands", 0..300, run_storm, reaches ["ErrandAdopted", "ErrandCancelled", "errand_stall"]);
 scene!("storms/errand-steps", 0..96, run_steps, reaches["ErrandCancelled"]);
 scene!("grabs/errand-offers", 0..10, run_offers, reaches["ErrandAdopted"]);
+scene!("grabs/errand-at-a-tick", 0..64, run_at_a_tick, reaches["ErrandAdopted", "errand_met_a_tick"]);
 scene!("grabs/errand-leftovers", 0..32, run_leftovers, reaches["ErrandAdopted"]);
 
 /// The steps of an errand that has no ticket at hand. The fourth posts its claim.
@@ -74,7 +75,7 @@ async fn cold_client(world: &Rc<World>) -> Rc<Client> {
         grab_from_the_driver(&client).await;
         world.sleep(ms(160) + world.rng.up_to(ms(100))).await;
     }
-    // The driver takes its offer back for a moment at each tick.
+    // The driver takes its offer back for a moment at each tick. `run_at_a_tick` tries those moments.
     let process = &client.process;
     if !(ms(1)..TICK - ms(1)).contains(&(process.next_tick(process.now(), TICK) - process.now())) {
         world.sleep(ms(2)).await;
@@ -201,6 +202,34 @@ fn run_steps(seed: u64, traced: bool) -> Outcome {
             world.sleep(ms(500)).await;
             expect_no_take(world).await;
         }
+        lifecycle::conclude(world).await;
+    })
+}
+
+/// An errand begins in each microsecond around the driver's renewal. It may be refused or cancelled, but then the
+/// grab gets its page from the driver, no claim is left, and the offer is back within a millisecond.
+fn run_at_a_tick(seed: u64, traced: bool) -> Outcome {
+    World::run(scenario(seed), traced, async move |world| {
+        let client = cold_client(world).await;
+        let process = &client.process;
+        let renewal_at = process.next_tick(process.now() + ms(1), RENEWAL);
+        world.sleep(renewal_at - process.now() + us(seed % 32) - us(20)).await;
+        let mut errand = begin(&client);
+        if advance(&client, &mut errand, 20).await == Some(true) {
+            client.cache.platform().wake_background();
+        } else {
+            world.count_fault("errand_met_a_tick");
+            if (seed / 32).is_multiple_of(2) {
+                grab_from_the_driver(&client).await;
+            } else {
+                client.cache.platform().wake_background();
+                world.sleep(ms(1)).await;
+                let has_page = advance(&client, &mut begin(&client), 20).await == Some(true);
+                demand(world, has_page, "hung", "no errand succeeds after a tick");
+            }
+        }
+        drop(errand);
+        expect_no_take(world).await;
         lifecycle::conclude(world).await;
     })
 }

@@ -210,6 +210,26 @@ async fn distant_holder_between_restarts(world: &Rc<World>) {
     lifecycle::conclude(world).await;
 }
 
+scene!("hazards/newly-distant-holder", 0..0, |seed, traced| {
+    World::run(Scenario::calm(seed, 8, 2, 1, 8), traced, newly_distant_holder)
+});
+
+/// A known issue. A holder's link turns slow during a restart, and further restarts begin in the middle of its resume.
+/// Only a resume's last CAS publishes the distance.
+async fn newly_distant_holder(world: &Rc<World>) {
+    lifecycle::supervise(world);
+    let (warden, holder) = (fleet::start_warden(world), start_holder(world).await);
+    inject(world, Kind::ServerRestart, 5_000, &warden);
+    slow_link(&holder.process, ms(300), ms(60_000));
+    let is_resuming = || count_seats(world, SeatState::Resuming) == 1;
+    lifecycle::expect(world, "the holder resumes", ms(15_000), is_resuming).await;
+    for _ in 0..20 {
+        inject(world, Kind::ServerRestart, 10, &warden);
+        world.sleep(ms(1_200)).await;
+    }
+    lifecycle::conclude(world).await;
+}
+
 /// A caller asks for one page after each gap, and never waits. Only the checker judges its refusals.
 async fn ask_without_waiting(world: &Rc<World>, gap: Duration, times: usize) {
     let client = Client::start(world, Policy::default());

@@ -10,16 +10,19 @@ use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::world::World;
 
-scene!("fleets/vast-server", 0..2, run);
+scene!("fleets/vast-server", 0..2, |seed, traced| run(seed, traced, true));
+scene!("fleets/vast-server-with-a-steady-warden", 0..1, |seed, traced| run(seed, traced, false));
 
 const CLIENTS: usize = 960;
 const DEAD: usize = CLIENTS / 8;
 
-fn run(seed: u64, traced: bool) -> Outcome {
+fn run(seed: u64, traced: bool, restarts: bool) -> Outcome {
     let mut scenario = Scenario::calm(seed, 1 << 20, 8, 8, 1_024);
     (scenario.checked, scenario.clients, scenario.latency) = (false, 0, ms(1));
-    scenario.geometry.quarantine = ms(20_000);
-    World::run(scenario, traced, async |world| {
+    if restarts {
+        scenario.geometry.quarantine = ms(20_000);
+    }
+    World::run(scenario, traced, async move |world| {
         let layout = &world.node.layout;
         let state = |seat| LeaseWord::from_word(world.node.word(layout.lease_word(seat))).state;
         let seats_in = |meant| (0..1_024).filter(|&seat| state(seat) == meant).count();
@@ -58,12 +61,15 @@ fn run(seed: u64, traced: bool) -> Outcome {
         expect(peak < 25 * owners, format!("the reclaims move {peak} bytes in 0.1 s"));
 
         // The warden restarts just before the quarantines end.
-        world.sleep(ms(15_000)).await;
-        warden.kill();
-        fleet::start_warden(world);
-        let (all, _) = bytes_moved(world, 270).await;
+        if restarts {
+            world.sleep(ms(15_000)).await;
+            warden.kill();
+            fleet::start_warden(world);
+        }
+        let (tenths, scans) = if restarts { (270, 16) } else { (100, 8) };
+        let (all, _) = bytes_moved(world, tenths).await;
         expect(seats_in(SeatState::Quarantined) == 0, "the quarantines do not end".into());
-        expect(all < 16 * (owners + slots), format!("ending the quarantines moves {all} bytes"));
+        expect(all < scans * (owners + slots), format!("ending the quarantines moves {all} bytes"));
     })
 }
 

@@ -96,14 +96,15 @@ async fn crowd(stage: &Rc<Stage>) {
         }))
         .await
     };
-    all("$X start; $X far $R; wait 2.4s; 4 times $X:#$X% join 4s then $X:#$X% within 1h seal 1")
+    // To get a page of one server, a player may first grab all of the other's. Only that may take long.
+    all("$X start; $X far $R; wait 2.4s; 4 times $X:#$X% join 4s then $X:#$X% within 1h grab 1 then $X:#$X% seal")
         .await;
     stage.play("A each 400 1 visit 20s").await;
     let until = world.now() + ms(16_000);
     let churn = cast.iter().map(async |&(letter, round_trip)| {
         let (it, patience) = (format!("{letter}:#{letter}"), (ms(100) + 30 * round_trip).as_millis());
         while world.now() < until {
-            let steps = format!("{it} within {patience}ms join 4s; {it} within 1h seal 0; {it} list; {it} close; wait 0s~1.2s");
+            let steps = format!("{it} within {patience}ms join 4s; {it} within 1h grab 0; {it} seal; {it} list; {it} close; wait 0s~1.2s");
             stage.play(&steps).await;
             jobs_run.update(|count| count + 1);
         }

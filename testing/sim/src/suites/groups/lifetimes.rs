@@ -173,3 +173,9 @@ play!(
     "groups/long-lease",
     "2 servers, 20 s to a lease, steady: a join 4s; a seal 0; a [leave|exit|crash]; wait 19s; sealed 1; lapsing; back 6s"
 );
+
+// A known issue. Only the second without a leader is excused, but each leader also loses what it has not committed.
+scene!("groups/expiry-under-failing-leaders", 0..0, |seed, traced| {
+    let text = "1 server, steady: a join 120s; a seal 0; a leave; 20 times wait 5s then leader killed 50ms; expires after 1s";
+    super::stage::run(text, seed, traced)
+});

@@ -113,3 +113,16 @@ play!(
     "2 servers, steady: down 0 5s; a start; a join 6s; wait 7s; a seal 0;
     leader cut 1 30s; a cut 0 25s; wait 35s; a list"
 );
+
+// A known issue. The wardens restart while a server is blank, on which the group has never had a share.
+scene!("groups/cold-start-beside-an-unused-server", 0..0, |seed, traced| {
+    let text = "3 servers, steady: a join 1h; a seal 0; blank 2 1s; wait 3s; wardens restarted 1s; wait 40s";
+    perform(text.into(), seed, traced, false, async |stage| {
+        stage.oracle().is_in_doubt = false;
+        stage.play("a list").await;
+    })
+});
+
+// Old disks forget a close. A blank server puts the group's end off, although the wardens have the whole map.
+play!("groups/forgotten-close-beside-a-blank-server", "3 servers, steady: a join 1h; b join 1h; wardens saved; a alone 6s; b close;
+    wait 4s; blank 2 100ms; wardens restored 1s; wait 5s; a cannot seal 1; wait 30s; a too-late list");

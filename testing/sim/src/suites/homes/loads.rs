@@ -19,7 +19,8 @@ use crate::suites::operations;
 use crate::world::World;
 
 scene!("homes/small-job", 0..4, run_small_job);
-scene!("homes/loads", 0..10, run_loads);
+scene!("homes/loads", 0..10, |seed, traced| run_loads(seed, traced, seed % 5, 2));
+scene!("homes/heavy-giant", 0..1, |seed, traced| run_loads(seed, traced, 0, 8));
 scene!("homes/growth", 0..4, run_growth);
 
 const SERVERS: usize = 16;
@@ -86,8 +87,7 @@ fn run_small_job(seed: u64, traced: bool) -> Outcome {
 }
 
 /// One giant job, one client with a sixth of the load, a few busy clients of one job, unequal servers, or a new server.
-fn run_loads(seed: u64, traced: bool) -> Outcome {
-    let case = seed % 5;
+fn run_loads(seed: u64, traced: bool, case: u64, usual_rate: usize) -> Outcome {
     let size = |server| if case == 3 && server < 4 { 4 * PAGES } else { PAGES };
     let servers = if case == 1 { 2 * SERVERS } else { SERVERS };
     let scenarios = (0..servers).map(|server| scenario(seed, size(server))).collect();
@@ -105,7 +105,7 @@ fn run_loads(seed: u64, traced: bool) -> Outcome {
         let rate = |client| match (case, client) {
             (1, 0) => 80,
             (2, ..6) => 24,
-            _ => 2,
+            _ => usual_rate,
         };
         fleet.work(ms(12_000), rate).await;
         if case == 4 {

@@ -18,7 +18,7 @@ scene!("homes/slow-lenders", 0..200, |seed, traced| run_silence(1_100_000_002 + 
 scene!("homes/jitter", 0..18, run_jitter);
 scene!("homes/blank-stand-ins", 0..4, run_blank_stand_ins);
 scene!("homes/return", 0..40, |seed, traced| run_return(seed, traced, 15_000));
-scene!("homes/early-return", 0..32, |seed, traced| run_return(
+scene!("homes/early-return", 0..96, |seed, traced| run_return(
     seed,
     traced,
     4_750 + seed % 8 * 125

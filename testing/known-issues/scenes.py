@@ -1,0 +1,39 @@
+"""Scenes of the simulator in which many seeds show a known issue, so that no shift of their timing hides it."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import harness
+from harness import expected_to_fail, require
+
+
+def require_scene(scene: str, seeds: int) -> None:
+    lab = str(Path(str(harness.command)).with_name("keelring-lab"))
+    line = [lab, "sim", "--json", "--suite", scene, "--seeds", str(seeds)]
+    failures = json.loads(subprocess.run(line, capture_output=True, text=True).stdout)["failures"]
+    require(not failures, next(iter(failures.values()), ""))
+
+
+@expected_to_fail(r"evicted at .* fenced")
+def restarts_evict_a_newly_distant_holder() -> None:
+    """A holder's round trip grows to 0.3 s during an outage, and its node keeps restarting. Its lease must last."""
+    require_scene("hazards/newly-distant-holder", 8)
+
+
+@expected_to_fail(r"a list reports a loss that never was")
+def cold_start_reports_the_loss_of_an_unused_server() -> None:
+    """The wardens restart on their own disks while a server is blank. A group that had nothing there must be whole."""
+    require_scene("groups/cold-start-beside-an-unused-server", 2)
+
+
+@expected_to_fail(r"1 shares and 1 pages are left")
+def failovers_stretch_a_keep_time() -> None:
+    """Twenty leaders die during a keep time. The pages must be back 5 s after it, plus the time without a leader."""
+    require_scene("groups/expiry-under-failing-leaders", 8)
+
+
+@expected_to_fail(r"its pages spread from")
+def pauses_spread_a_clients_pages() -> None:
+    """All servers of a large pool pause, and a client's standbys wake first. Its pages must stay on its two lenders."""
+    require_scene("homes/uneven-pauses", 48)
