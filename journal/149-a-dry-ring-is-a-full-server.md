@@ -38,7 +38,7 @@ The simulator's suite `last-pages` found all three.
 
 - Only servers with an open validity window counted. That window can close after 250 ms of silence, so in 46 of 400 runs a call was
   refused although a server with room answered within 400 ms. Such a server is now waited for until the window has been closed
-  for the 2 s of a pause. A server whose session has ended is not waited for.
+  for the 2 s of a pause. A server whose session had ended was not waited for, which [was a bug](bug-restart-made-a-pool-full.md).
 - A grab from all servers needed all rings to be dry at once. Other calls' returns kept voiding the findings, and 9 of 4,000 runs
   were refused over 300 ms late. A ring now counts if it was dry at any moment since the call last got pages.
 - A patient call slept between its grabs. In 1 of 4,000 runs its last page arrived during that sleep, and the policy gave all

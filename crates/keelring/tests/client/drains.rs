@@ -98,3 +98,24 @@ fn a_writer_on_one_server_leaves_that_when_it_drains() {
         assert_eq!(parcel.servers().iter().count(), usize::from(copies));
     }
 }
+
+#[test]
+fn a_put_waits_for_the_restart_of_the_only_server_with_room() {
+    let mut fixture = Fixture::new(2, small(4096)).governed();
+    let client = fixture.client();
+    let group = client.join_group("job", 10 * TIMEOUT).unwrap();
+    let mut pages = drain(&client);
+    pages.retain(|page| page.server() == 0);
+    client.flush(TIMEOUT).unwrap();
+    eventually(|| group.put(b"", &noise(4 << 20)).ok());
+
+    fixture.stop(1);
+    eventually(|| (!client.stats().servers[1].reachable).then_some(()));
+    let options = StoreOptions::default().with_full_wait(Duration::ZERO);
+    std::thread::scope(|scope| {
+        let put = scope.spawn(|| group.put_with(b"", &noise(100_000), options));
+        std::thread::sleep(Duration::from_millis(500));
+        fixture.restart(1);
+        put.join().unwrap().unwrap();
+    });
+}

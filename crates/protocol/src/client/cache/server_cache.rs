@@ -46,6 +46,8 @@ pub(super) struct ServerCache {
     pub dry_until: AtomicU64,
     /// When a search last found no batch, whatever has happened since.
     pub dry_at: AtomicU64,
+    /// Until when a store waits for the server, if its last session ended while its ring was not dry.
+    pub awaited_until: AtomicU64,
     /// Whether the client borrows from the server.
     pub lends: AtomicBool,
     /// Whether it does not, although it could.

@@ -366,11 +366,14 @@ impl<P: Platform + ?Sized> Cache<P> {
     }
 
     /// Each lender whose ring was not dry when last seen, and which answers or may only be
-    /// pausing. A server whose session has ended is not among them.
+    /// pausing or restarting.
     pub(crate) fn may_have_room(&self, now: Instant) -> ServerSet {
         let lenders = self.lenders().filter(|&at| {
             let (server, until) = (&self.servers[at], self.servers[at].valid_until());
-            until != Instant::default() && now < until + PAUSE && server.dry_until.load(SeqCst) == 0
+            match until == Instant::default() {
+                true => now.0 < server.awaited_until.load(SeqCst),
+                false => now < until + PAUSE && server.dry_until.load(SeqCst) == 0,
+            }
         });
         lenders.collect()
     }

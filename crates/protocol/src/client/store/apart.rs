@@ -104,6 +104,8 @@ impl<H: StoreHost> Store<H> {
     fn judge(&self, Turns { full, doubt }: Turns, apart: ServerSet) -> Refusal {
         let (cache, now, rest) = (self.host.cache(), self.now(), apart.without(full));
         let is_pausing = !rest.and(cache.may_have_room(now)).is_empty();
+        // A server that has begun to drain says that it is empty, which shows nothing of the pool.
+        let full = full.and(apart);
         match doubt {
             Some(refusal) => refusal,
             None if rest.ids().any(|server| cache.is_valid(server, now)) => Refusal::Contention,

@@ -319,7 +319,10 @@ impl<H: StoreHost> Store<H> {
             let is_servers_fault = !matches!(refusal, Refusal::Contention | Refusal::OverLimit);
             let is_partial = is_full && is_servers_fault && self.home.is_none();
             let silent = unasked.and(self.host.cache().may_have_room(began));
-            let may_have_room = !silent.is_empty() || self.host.cache().has_room_elsewhere();
+            let has_left = server.is_some_and(|it| self.host.cache().lenders().all(|at| at != it))
+                && !planted!("drained-server-speaks-for-the-pool");
+            let may_have_room =
+                has_left || !silent.is_empty() || self.host.cache().has_room_elsewhere();
             if is_partial && !has_other {
                 verdict = match may_have_room {
                     true if silent.is_empty() => Refusal::Contention,

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::{Relaxed, Release, SeqCst};
 
 use super::Refiller;
-use crate::base::timing::VALIDITY_WINDOW;
+use crate::base::timing::{PAUSE, VALIDITY_WINDOW};
 use crate::base::tuning;
 use crate::client::cache::server_cache::Availability;
 use crate::{Instant, ServerId};
@@ -128,6 +128,13 @@ impl Refiller {
     /// Hears that the server cannot be used for now. Its validity window ends at once.
     pub fn shut(&self, server: ServerId) {
         let entry = &self.cache.servers[server];
+        if entry.valid_until() != Instant::default() {
+            // The session may have ended because the client itself has paused.
+            let until = entry.valid_until().max(self.cache.platform().now()) + PAUSE;
+            let had_room = entry.dry_until.load(SeqCst) == 0
+                && !crate::planted!("restarting-server-counts-as-full");
+            entry.awaited_until.store(if had_room { until.0 } else { 0 }, SeqCst);
+        }
         entry.set_valid_until(Instant::default());
         self.expect_reply(server, Instant::default());
         entry.set_availability(Availability::Unknown);
