@@ -1,0 +1,32 @@
+"""Promise 7: a stream with two copies outlives any one server, and can be read meanwhile.
+
+One server of two reboots, and the stream's copies there are restored. Then the other dies. The next read fails, and the one after it works.
+
+Cause: promise 1 lets no call succeed on a server before a caller has heard of the lease lost there (journal/642-reads-keep-off-an-untold-loss.md).
+Control: another call has had that notice.
+"""
+
+from _pool import *
+
+SIZE = 8 << 20
+
+
+def trial(control: bool) -> tuple[bool, str]:
+    pool = Pool(2, size="64MiB", flags=("--seats", 32))
+    client, data = pool.client(timeout=5), content(b"rows", SIZE)
+    stream = client.stream(copies=2)
+    stream.write(data)
+    pool.reboot(0)
+    time.sleep(20)
+    if control:
+        attempt(client.grab, 1)
+    pool.kill(1)
+    try:
+        assert stream.reader().read() == data
+    except keelring.KeelringError as error:
+        assert stream.reader().read() == data
+        return True, f"no byte is lost, but a read gave {type(error).__name__}"
+    return False, "the first read gave the bytes"
+
+
+main(trial)

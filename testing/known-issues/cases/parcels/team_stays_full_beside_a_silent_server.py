@@ -1,0 +1,29 @@
+"""An error is true: a team that holds nothing is not at its limit.
+
+A team fills its limit. The warden and one server die, and the team returns all its pages. Its grabs are still refused.
+
+Cause: a client's own count needs every server (journal/bug-silent-server-kept-a-team-full.md).
+Control: only the warden dies.
+"""
+
+from _pool import *
+
+
+def trial(control: bool) -> tuple[bool, str]:
+    pool = Pool(2, size="64MiB", flags=("--seats", 32))
+    client = pool.client(name="red-1")
+    pages = client.grab(1000, timeout=10)
+    # The team never has a page on this server.
+    pool.start(2)
+    pool.run("server", "add", pool.addresses[2])
+    pool.run("limit", "4000KiB", "--client", "red-*", "--together")
+    time.sleep(5)
+    pool.kill_warden(0)
+    if not control:
+        pool.kill(2)
+    pages.close()
+    served = until(lambda: not isinstance(attempt(client.grab, 10, timeout=1), Exception), 20)
+    return not served, f"the team holds nothing, and a grab gives {attempt(client.grab, 10, timeout=1)!r}"
+
+
+main(trial)
