@@ -28,7 +28,7 @@ struct TableNode {
 }
 
 /// One client's tables, by server. Dropping them forgets the client's handles.
-pub(crate) struct Tables([OnceLock<&'static TableNode>; Pool::SERVERS_MAX]);
+pub(crate) struct Tables(Box<[OnceLock<&'static TableNode>]>);
 
 impl Table {
     /// The table for a lease's client number and server, if there has ever been one.
@@ -49,7 +49,8 @@ impl Tables {
     /// Their memory is mapped here, by the thread that connects. On full cores, `mmap` could stall
     /// the background thread for longer than a lease.
     pub fn new(servers: usize) -> Option<Tables> {
-        let tables = Tables([const { OnceLock::new() }; _]);
+        // An array would pass through the caller's stack, which may be small.
+        let tables = Tables(vec![OnceLock::new(); Pool::SERVERS_MAX].into());
         for node in tables.0.iter().take(servers) {
             node.get_or_init(TableNode::take).table.memory.map(0)?;
         }
