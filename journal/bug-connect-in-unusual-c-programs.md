@@ -8,6 +8,8 @@ The shared library is now linked without that function, so Rust uses a pthread k
 
 **The crash.** glibc takes a program's thread-local data out of each thread's stack. So 1.8 MB of it left our threads too little of their 2 MiB. The thread that reloads keys has only 384 KiB. The client's threads now come from [one place](../crates/verbs/src/threads.rs), which adds the size of that data. They no longer obey `RUST_MIN_STACK`.
 
+A build with little optimisation also overflowed a caller's stack of 64 KiB, in `a_small_stack_is_enough`. It copied an array of 16 KiB several times. That array is now made on the heap.
+
 **Still open.** A library that has the static `libkeelring.a` or the Rust crate inside it still hangs in its constructor, unless it is linked with `-Wl,--wrap=__cxa_thread_atexit_impl,-z,nodelete` too. Only glibc 2.36 and numeric addresses were tried. A look-up of a name may load a library, and older versions of glibc take the lock in more places.
 
-**Tests.** `crates/ffi/tests/hosts.rs`.
+**Tests.** `crates/ffi/tests/hosts.rs`. The case `static_connect_hangs_in_a_constructor` is expected to fail.

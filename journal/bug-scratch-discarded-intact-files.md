@@ -10,4 +10,6 @@
 
 **Cost.** Programs block for as long as the pool is full or silent, or the command is paused. A deletion may wait behind blocked writes, so the room must come from other clients.
 
+**Still open.** The kernel's stack shows such a deletion in `blkdev_issue_discard`. By our reading, its discard waits behind the blocked requests of the loop device and of FUSE. To let it pass, we would have to answer those writes and keep their bytes in local memory, with no bound. That was not tried.
+
 **Tests.** `a_write_waits_for_silent_servers`, `a_write_waits_for_a_full_pool_and_no_file_is_lost`, `under_nohup_a_hang_up_costs_no_file` and `a_lease_that_is_lost_while_nobody_reads_is_reported`.

@@ -18,4 +18,6 @@
 
 **Still open.** [The same rows can be refused](bug-spark-digest-ran-the-jobs-serializer.md). A combine's inputs cannot be examined if only a serializer can read them, and its other result may come of other inputs as well as of another order.
 
-**Tests.** `scripts/spark check digests caches`. The pairs are in `Pairs.java`, and those marked `KNOWN_ISSUE` are expected to be refused.
+PySpark's RDDs are refused for another order too. So the same test saw a word count fail after an executor's death, which plain Spark survives. The JVM sees only pickled batches, so a fix must sum the rows in Python. Admitting such batches unchecked would turn an error into lost rows.
+
+**Tests.** `scripts/spark check digests caches`. The pairs are in `Pairs.java`, and those marked `KNOWN_ISSUE` are expected to be refused, as is PySpark's batch.

@@ -143,6 +143,11 @@ def digests() -> None:
         pairs = list(app.sc._jvm.Pairs.all(app.sc._jsc))
         for pair in pairs:
             pair.shuffle().count()
+        ids = app.sc.parallelize([0], 1).flatMap(
+            lambda _: random.SystemRandom().sample(range(99), 99)
+        )
+        batched = ids.keyBy(int).partitionBy(2)
+        batched.count()
         app.sc._jvm.Pairs.beginSecondRuns()
         wipe(app, pool)
         wrong = {it.name(): found for it in pairs if (found := verdict(it)) != it.verdict()}
@@ -150,6 +155,8 @@ def digests() -> None:
         say(f"of {len(pairs)} repeated map tasks, none with other rows is admitted")
         known = [pair.name() for pair in pairs if pair.verdict() == "KNOWN_ISSUE"]
         say(f"failed as expected, since the same rows are refused: {', '.join(known)}")
+        expect_refusal("a known issue has gone", batched)
+        say("failed as expected: PySpark's batches of the same rows in another order are refused")
 
 
 def plans() -> None:
