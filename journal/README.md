@@ -899,4 +899,5 @@ These are records of runs, and the throwaway programs that made some of them.
 | [after-the-first-fixes.md](runs/after-the-first-fixes.md) | What the fixes since e47feb22 cost, and what a history check still found |
 | [second-reading-for-format-12.md](runs/second-reading-for-format-12.md) | A review of the fault tests that changed with format 12 |
 | [after-format-12.md](runs/after-format-12.md) | A history check after the change to format 12, and what its fixes cost |
+| [strict-checks-and-fresh-seeds.md](runs/strict-checks-and-fresh-seeds.md) | 200,000 fresh seeds, and the checks that became strict again |
 | [cost-of-the-fixes.md](runs/cost-of-the-fixes.md) | Grabs and parcels of 5c3a7689, in turn with e47feb22 |

@@ -76,6 +76,13 @@ def test_a_digest_takes_nested_times_that_python_cannot(as_map: bool) -> None:
     assert digest(2**40, 1) == digest(1, 2**40) != digest(2**40 + 1, 1)
 
 
+def test_a_digest_takes_slices_of_a_map_whose_records_have_a_null_field() -> None:
+    kind = pa.map_(pa.string(), pa.struct({"value": pa.int64(), "note": pa.null()}))
+    rows = [[("key", {"value": value, "note": None})] for value in (0, 1, 2, 1)]
+    table = pa.table({"tags": pa.array(rows, kind)})
+    assert digests.of_rows(table[1:3]) == digests.of_rows(table[2:]) != digests.of_rows(table[:2])
+
+
 def test_a_digest_goes_by_the_values_of_categories() -> None:
     tables = (pa.table({"kind": pd.Categorical([*"aab"], [*order])}) for order in ("ab", "cba"))
     assert len(set(map(digests.of_rows, tables))) == 1

@@ -2,13 +2,14 @@
 
 import hashlib
 import pickle
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 from pandas.util import hash_array
+from pyarrow.types import is_map
 
 import keelring
 
@@ -57,15 +58,10 @@ def _unpadded(values: np.ndarray) -> Iterator[bytes]:
 
 def of_rows(table: pa.Table) -> bytes:
     """A sum over the rows, so their order does not count. Their index and their output do."""
-    columns = (table[name] for name in sorted(table.column_names))
-    return bytes(_of_records(len(table), columns).sum().tobytes())
-
-
-def _of_records(count: int, fields: Iterable[pa.ChunkedArray]) -> np.ndarray:
-    hashes: np.ndarray = np.ones(count, np.uint64)
-    for field in fields:
-        hashes = hash_array(hashes + _of_values(field))
-    return hashes
+    rows: np.ndarray = np.ones(len(table), np.uint64)
+    for name in sorted(table.column_names):
+        rows = hash_array(rows + _of_values(table[name]))
+    return bytes(rows.sum().tobytes())
 
 
 def _of_values(column: pa.ChunkedArray) -> np.ndarray:
@@ -79,11 +75,7 @@ def _of_values(column: pa.ChunkedArray) -> np.ndarray:
     if (halves := _halves(column)) is not None:
         return _joined(map(_of_values, halves))
     present = column.drop_null()
-    if pa.types.is_struct(kind):
-        values = _of_records(len(present), present.flatten())
-    elif pa.types.is_map(kind):
-        values = _of_lists(present.cast(pa.list_(pa.struct([kind.key_field, kind.item_field]))))
-    elif isinstance(kind, pa.ListType | pa.LargeListType | pa.FixedSizeListType):
+    if isinstance(kind, pa.ListType | pa.LargeListType | pa.FixedSizeListType) and not is_map(kind):
         values = _of_lists(present)
     elif kind in (pa.string(), pa.large_string(), pa.binary(), pa.large_binary(), pa.bool_()):
         values = present.to_numpy()
@@ -91,11 +83,30 @@ def _of_values(column: pa.ChunkedArray) -> np.ndarray:
         bits = f"uint{kind.bit_width}"
         values = np.concatenate([each.view(bits).to_numpy() for each in present.chunks])
     else:
-        values = np.array([*map(repr, present.to_pylist())], object)
+        values = np.array([*map(repr, _objects(present))], object)
     hashes: np.ndarray = np.zeros(len(column), np.uint64)
     # The hash of zero is zero, which here stands for a missing value.
     hashes[column.is_valid().to_numpy()] = ~hash_array(values, categorize=False)
     return hashes
+
+
+def _objects(column: pa.ChunkedArray) -> list[Any]:
+    try:
+        return [*column.to_pylist()]
+    except OverflowError:
+        return [*map(_object, column)]
+
+
+def _object(value: pa.Scalar) -> Any:
+    """A time that Python cannot hold becomes its number."""
+    try:
+        return value.as_py()
+    except OverflowError:
+        if isinstance(value, pa.StructScalar):
+            return [*map(_object, value.values())]
+        if isinstance(value, pa.ListScalar):
+            return [*map(_object, value.values)]
+        return _object(value.value) if isinstance(value.value, pa.Scalar) else value.value
 
 
 def _joined(pieces: Iterator[np.ndarray]) -> np.ndarray:
