@@ -10,6 +10,8 @@
 
 The time that a leader had counted while it rebuilt its groups also used the grace up at once. That time is now dropped.
 
+An independent test then found that the grace never ended while every group had a member, since no tick was due. Much later, a new leader beside a silent server still kept the earlier groups. The end of the grace is now committed by itself, which `groups/grace-ends-by-itself` checks.
+
 **A failed attempt.** The first version set a timer beside every request. That shifted `groups/rejoin-unseen` 10, which had no cold start. There a forced format takes 7.4 s and hides the dead member meanwhile, so the group ended 0.2 s past the scene's limit. Only a member that may be forgotten now sets the timer.
 
 **Cost.** A plea does not say whose it is. So after a cold start, one member that reaches no warden keeps all earlier groups, and so does a silent server until it answers or is removed. `doctor` says so, and a close still ends a group. Grabs, returns, puts and reads are unchanged.

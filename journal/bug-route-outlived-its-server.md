@@ -10,6 +10,8 @@
 
 Trying both addresses lost, since a stand-in at the wrong one could then be taken for the server.
 
+**What is left.** A new founding knows a moved server by its new address, and the file by its first. So a second move is ignored, as it was before this fix.
+
 **Cost.** Earlier builds refuse a file that has the new key. A file that lacks it keeps its route, as before. To change the route to the second server, edit a file that was written after its addition.
 
 **Test.** `a_changed_route_ends_with_its_server`, with the planted bug `route-outlives-its-server`.

@@ -294,7 +294,11 @@ impl Presence {
         let is_due = groups
             .next_due()
             .is_some_and(|left| self.counted.1 >= left.min(COMMIT_PERIOD - PERIOD / 2));
-        (is_due || tick.has_news())
+        // The next leader must not take an old cold start for a recent one.
+        let ends_grace = groups.living().len() > 0
+            && (Duration::from_millis(1)..=self.counted.1).contains(&groups.grace())
+            && !planted!("grace-waits-for-a-keep-time");
+        (is_due || ends_grace || tick.has_news())
             .then(|| Tick { elapsed: std::mem::take(&mut self.counted.1), ..tick })
     }
 

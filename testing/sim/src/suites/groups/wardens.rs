@@ -141,3 +141,10 @@ play!(
     "1 server, 120 s to a term, steady: b crash; wardens restarted 1s; wait 10s;
     a join 4s; a seal 0; wait 10s; a leave; expires after 4s"
 );
+
+// A cold start is long past when a server falls silent and the leader changes.
+play!(
+    "groups/grace-ends-by-itself",
+    "3 servers, steady: a join 4s; a seal 0; wardens restarted 1s; wait 15s;
+    down 2 60s; wait 3s; leader killed 1s; wait 10s; a leave; expires"
+);

@@ -1,0 +1,38 @@
+"""A node on the wrong region costs time, but no right answer.
+
+Symptom: a pool is formatted before its volumes are mounted, gets a new key, and is founded again on them.
+Later every node starts without its volume, and a new client gets pages of the hidden pool.
+
+Cause: the node knows its server by the key too. See journal/bug-late-volumes-showed-an-older-pool.md.
+
+--control hides a blank region.
+"""
+import keelring
+from _pool import *
+
+
+def test() -> tuple[bool, str]:
+    pool = Pool(1, size="16MiB", start=False)
+    volume = pool.dir / "volume"
+
+    def serve(name: str) -> None:
+        (pool.dir / name).mkdir(exist_ok=True)
+        (pool.dir / name).rename(volume)
+        pool.start_node(0, region=volume / "region")
+
+    for name in ["real"] if CONTROL else ["hidden", "real"]:
+        serve(name)
+        pool.must("format", "--new", "--seats", 64)
+        pool.stop(pool.nodes[0])
+        volume.rename(pool.dir / name)
+        if name == "hidden":
+            pool.must("key", "add")
+    serve("hidden")
+    try:
+        keelring.Client(pool.file, timeout=5).grab(1, timeout=10)
+    except keelring.KeelringError as error:
+        return False, f"refused: {error}"
+    return True, "a client got a page of the hidden pool"
+
+
+main(test)
