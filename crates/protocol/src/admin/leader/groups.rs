@@ -147,7 +147,7 @@ impl Leader {
         copies: Copies,
     ) -> Result<Entered, Deposed> {
         let is_surveyed = || self.read_groups(|it| !it.unsurveyed().contains(&server));
-        if self.read_groups(Groups::is_rebuilding) {
+        if self.read_groups(Groups::is_rebuilding) && !planted!("doubtful-group-seals") {
             self.await_rebuilding().await?;
         }
         let share = |it: &Group| self.share(it, server).filter(|it| it.takes(copies));
