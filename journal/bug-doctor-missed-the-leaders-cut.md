@@ -8,7 +8,9 @@
 
 **Fix.** `doctor` asks the leader for all of them, and fails if it can use one itself. That is a new kind of request, which an earlier leader just refuses.
 
-**What is left.** A warden reads its routes only at its start, so the puts fail until it is restarted.
+An independent test then saw `doctor` fail for a healthy server. The task that still dialled the number's earlier machine had erased the new one's record. That task now ends first. This race has no test.
+
+**What is left.** `doctor` still passes if the leader reaches another server at the old address. A warden reads its routes only at its start, so the puts fail until it is restarted.
 
 **Cost.** One more request for each `doctor`.
 

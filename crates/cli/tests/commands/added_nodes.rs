@@ -72,3 +72,28 @@ fn a_removed_server_is_not_ready() {
         });
     });
 }
+
+#[test]
+fn a_grown_server_keeps_its_route() {
+    with_spares(|[rerouted, file], [added, route]| {
+        let mut pool = Pool::load(&file).unwrap();
+        pool.name_machines();
+        pool.save(&file).unwrap();
+        succeeds(&file, &format!("server add {added}"));
+        let text = std::fs::read_to_string(&file).unwrap();
+        std::fs::write(&rerouted, text.replace(added, route)).unwrap();
+        succeeds(&file, "server drain 1");
+        succeeds(&file, "server remove 1 --wait-s 30");
+        succeeds(&file, &format!("server add {added}"));
+        let now = keelring::admin::configuration(&Pool::load(&rerouted).unwrap()).unwrap();
+        assert_eq!(now.pool.address(1), Some(route));
+    });
+}
+
+#[test]
+fn a_new_server_needs_no_rack_while_none_has_left() {
+    with_spares(|[_, file], [added, _]| {
+        succeeds(&file, "server rack 0 east");
+        succeeds(&file, &format!("server add {added}"));
+    });
+}

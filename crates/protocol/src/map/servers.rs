@@ -75,6 +75,8 @@ pub struct AddedServer {
     pub machine: u32,
     /// The revision at which it joined, which tells it from a later server with the same number and address.
     pub joined: Option<Revision>,
+    /// The [`FormatRecord::place`] that it had then. A server that is grown joins again with the same.
+    pub place: Option<u64>,
 }
 
 /// The added servers of a pool file, by number.
@@ -94,7 +96,8 @@ impl Entry {
     /// Whether a pool file means this very server. An older file may have another under an added server's number.
     pub fn is_meant_by(&self, in_file: Option<&AddedServer>) -> bool {
         let is_same = |it: &AddedServer| {
-            let is_later = it.joined.is_some_and(|joined| self.added > joined);
+            let is_later = it.joined.is_some_and(|joined| self.added > joined)
+                && it.place != self.format.as_ref().map(|format| format.place);
             it.machine == machine_at(&self.address)
                 && (!is_later || planted!("route-outlives-its-server"))
         };

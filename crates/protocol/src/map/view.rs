@@ -178,6 +178,12 @@ impl Map {
         self.key_reload
     }
 
+    /// Names the machine and the path of a server's latest format.
+    #[doc(hidden)]
+    pub fn place(&self, server: usize) -> Option<u64> {
+        Some(self.latest_format(server)?.place)
+    }
+
     /// The id of a server's latest format.
     #[doc(hidden)]
     pub fn latest_format_id(&self, server: usize) -> Option<u64> {

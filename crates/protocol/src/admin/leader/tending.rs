@@ -49,7 +49,10 @@ impl Leader {
             {
                 _ = self.confirm_stop(&node).await;
             }
-            if is_silence(&fault) {
+            // The number's next machine has its own tender, whose record is not ours to change.
+            if self.map().added_at(server) != added {
+                return;
+            } else if is_silence(&fault) {
                 self.told.borrow_mut().remove(&server);
                 if !self.map().lists(server) && planted!("removed-server-is-not-told") {
                     return;
