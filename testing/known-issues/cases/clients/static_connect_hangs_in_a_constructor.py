@@ -21,7 +21,7 @@ def test() -> tuple[bool, str]:
     prefix = os.environ["KEELRING_PREFIX"]
     with Pool(size="64MiB") as pool, tempfile.TemporaryDirectory() as folder:
         source = SOURCE % ("" if CONTROL else "__attribute__((constructor))", pool.file)
-        flags = [f"-I{prefix}/include", f"{prefix}/lib/libkeelring.a", "-lm"]
+        flags = [f"-I{prefix}/include", "-xnone", f"{prefix}/lib/libkeelring.a", "-lm", "-Wl,-S"]
         subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", *flags], input=source, text=True, cwd=folder, check=True)
         program = [sys.executable, "-c", "import ctypes; exit(ctypes.CDLL('./a.out').use())"]
         try:
