@@ -14,6 +14,7 @@ It scans twice, and counts only parcels whose roots the first scan saw, so a sea
 
 **Cost.** The heads of such a group's parts are read every 10 s until the group ends, for at most a twentieth of the leader's time. A shelf's index does not shrink while its server has a damaged body.
 
-**What is left.** A new leader can drop the entry of a freed pair before it has met that pair's damaged head. Reads may then say `Corrupt` and not `Gone`, until `audit --repair`. This is from reading the code.
+**What is left.** A new leader can drop the entry of a freed pair before it has met that pair's damaged head. Reads may then say `Corrupt` and not `Gone`, until `audit --repair`. The case `freed_pair_with_a_damaged_head_turns_corrupt` shows that. Before the fix such a pair could not be freed at all. A cure must read every body before it drops an entry.
+A pair whose moved root is damaged cannot be freed before that repair either. By reading, the root stays in the index as a stray, which a free needs.
 
 **Tests.** `a_copy_that_a_repair_has_discarded_is_replaced` and `a_copy_with_a_damaged_nonce_is_replaced`, with the planted bug `discarded-copy-stays-away`.

@@ -16,3 +16,5 @@ An independent test of the operator's tools found it. A pool had exactly one sea
 **What is left.** An upgraded server has no such seat until an operator formats it or adds it again. Nor has one with 16,384 seats, or one that a program formats without `Geometry::with_wardens_seat`. The leader warns if it finds no seat there.
 
 **Test.** `parcels_move_while_clients_have_every_seat`, among the tests of the commands.
+
+**Why upgraded servers stay so.** If each seat has a client that holds pages, a repair must evict one, have refused one, or get a seat that the region lacks. The first loses data, the second refuses a documented use, and the third changes the format. We tried none.

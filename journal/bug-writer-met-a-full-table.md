@@ -7,7 +7,7 @@
 **Fix.** A put goes on to the servers that its client has never used. It treats `TooManyGroups` in the same way.
 A writer asks its servers for their free slots before it seals, and copies its bytes away from one that has too few.
 
-**Cost.** The seal of a writer of over 1 MiB takes one more round trip, and reads a table that can hardly grow. If every table is full, a put is written to each server before it fails.
+**Cost.** The seal of a writer of over 1 MiB takes one more round trip, and reads a table that can hardly grow. In one run each, such a seal took 0.77 ms with a growing table and 1.66 ms with a fixed one, against 0.52 ms before. If every table is full, a put is written to each server before it fails.
 
 **What is left.** A writer still fails if others take the last slots between its look and its seal, or if its server has no place for its group. `Group::seal` promises that no byte moves, so it fails too. These errors name a server that is in fact full.
 
