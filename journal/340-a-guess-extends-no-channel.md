@@ -59,6 +59,9 @@ From the watchers' side, that is the same as a client that died after run 0. We 
 With *P* = 2 s and *L* = 4 s, even the first row holds. A spare session does not help, since the same fault can break it. So with such watchers, no protocol survives both a train of the promised pauses and a break under the default lease.
 Watchers that waited for nearly all of the 5 s could ride out that one fault. But a fault that lasts for *k* runs leaves a gap of (*k* + 1)*P*, which beats any watcher at *k* = 4.
 
+Outages of the server alone can do the same. Let the node be down for just each of the client's runs, and up for the 2 s in between. No packet of the client ever arrives, so the node and all watchers see exactly what they would if it were dead.
+Promise 2 wants the dead client's pages back after 9 s of service, and the live one's kept. So no protocol keeps it for every mix of pauses and outages. For a single break that is not proved, and no fix was tried.
+
 This does not prove that shorter pauses, or longer leases, are hopeless. Keelring needs about ten round trips to come back, and a session that has no seat yet makes no guess.
 So the limit that we state is simpler and wider than the proof: **once a session has broken, the whole train counts as one pause.** A session is back when its seat is resumed, and when its client has ended any change of the settings, such as a restarted node's catching up.
 The scene `leases/break-in-a-train` shows that a lease which outlasts the train by 2 s is enough.

@@ -21,7 +21,8 @@ The argument covers gaps of over a second, but the page goes after 0.55 s, since
 ## A failed attempt to undo it
 
 An independent test showed that eight clients which ask once a second pass four pages around for 9 to over 25 s. Before the fix that took 1 to 14 s. So commit 0a8be478 undid the fix.
-Seed 11 of `leases/train-of-a-waiter` then lost a lease, and we took that commit back. Nobody has traced the seed. The undoing may only have shifted its timing, so the loss counts as open.
+Seed 11 of `leases/train-of-a-waiter` then lost a lease, and we took that commit back. That loss had [another cause](bug-list-without-a-renewal-wasted-a-run.md), which is fixed, so it no longer speaks against the undoing.
+In the simulator, the eight clients take 1.4 to 18.7 s in twelve seeds. We have no such figure for the undoing, and have not repeated it.
 
 ## The uncounted waiter
 

@@ -32,8 +32,15 @@ It took care that every seed of the simulator kept the 5 s of promise 2, which w
 
 A client that dies within a few seconds of half of the servers keeps its pages on the others. So does one that died before its watcher started, while those servers are silent.
 The pages come back when the servers return or are removed, or when the client is evicted. `doctor` fails meanwhile. With just half, three wardens on three hosts avoid the wait.
+A warden that restarts during such an outage forgets whom it had seen. In a pool of one, a client that dies together with most wardens waits until they are back, unless another client watches.
 
 The simulator's checker demanded those pages. It now stops a watcher's clock while half of that watcher's servers are out of reach, and only for clients that had not renewed 3 s into that time.
+A review found that this excuses more than it must:
+
+- A slow server or link counts as out of reach, and so does the second after a watcher's start or pause.
+- A watcher's pause, or a further fault of a lost server, puts clients in doubt that the product still knows to be on its side.
+- Any dead seat in doubt restarts the clock of every job that has lost a member.
+- The simulator's wardens know of no majority. Only `cuts.rs` tests the reclaim with half of the servers and most wardens, and it allows 30 s.
 
 ## What is left
 
@@ -44,6 +51,7 @@ These are not proved impossible:
 
 - A *client* beside the only server counts too, since clients do not watch the wardens. So does a client of a large pool that has most of its homes on its side.
 - A side with most servers, or with half of them and most wardens, is taken for the pool. The clients beyond it count as cut off.
-- A watcher that already reaches only its own server does not notice a further cut.
+- A watcher that already reaches only its own server does not notice [a further cut](../testing/known-issues/cases/history/cut_after_a_dead_server_takes_all_pages.py).
+- A warden that starts with an empty disk beside the only server takes itself for the only warden.
 
 **Tests.** The scenes `homes/island`, `homes/island-of-half` and `homes/island-in-disguise`, and [`cuts.rs`](../crates/cli/tests/commands/cuts.rs) on real processes.
