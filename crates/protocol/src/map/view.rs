@@ -334,7 +334,13 @@ impl Map {
     /// Whether any server that has left may have had a rack.
     pub(crate) fn may_have_lost_a_racked_server(&self) -> bool {
         let has_left = |it: &Entry| it.state == ServerState::Removed && !it.rack.is_empty();
-        self.servers.values().any(|it| has_left(it) || !it.earlier_machines.is_empty())
+        // A successor at the very same address has only the earlier formats to show for that.
+        let may_follow = |it: &Entry| {
+            it.added > Revision::default() && it.format.iter().any(|it| !it.earlier.is_empty())
+        };
+        self.servers
+            .values()
+            .any(|it| has_left(it) || may_follow(it) || !it.earlier_machines.is_empty())
     }
 
     /// Whether the server joined the pool after the pool was founded.
