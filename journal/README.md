@@ -617,6 +617,12 @@ The bugs that are still open, in whole or in part, are the [known issues](../REA
 - [A straggling map task replaced an output that was half read](bug-spark-straggler-replaced-a-read-output.md)
 - [Three loose ends of added and removed servers](bug-three-loose-ends-of-servers.md)
 - [A writer, or a put in a large pool, got a false `TableFull`](bug-writer-met-a-full-table.md)
+- [A cold start beside a blank server flags groups that had nothing there](bug-cold-start-reports-an-unused-servers-loss.md)
+- [A dead freer holds up other clients' frees](bug-dead-freer-holds-up-other-frees.md)
+- [Each change of leader stretches a keep time](bug-failovers-stretch-a-keep-time.md)
+- [Restarts evict a client that has just become distant](bug-newly-distant-holder-is-evicted.md)
+- [A restart or a drain made a put call the pool full](bug-restart-made-a-pool-full.md)
+- [A team passes its limit without a leader](bug-team-passes-its-limit-without-a-leader.md)
 
 ## Bugs of mechanisms that are gone
 
