@@ -20,7 +20,7 @@ use crate::world::World;
 use crate::world::injection::{Injection, Kind};
 
 scene!("fleets/cut-off", 0..80, |seed, traced| run(seed, traced, ms(400)));
-scene!("fleets/cut-off-after-long-delays", 0..100, |seed, traced| run(seed, traced, ms(800)));
+scene!("fleets/cut-off-after-long-delays", 0..200, |seed, traced| run(seed, traced, ms(800)));
 scene!("fleets/silent-turn", 0..8, silent_turn);
 
 /// The pages of each server. The client's part of Tidewell's pool is an eighth of all four.
