@@ -252,8 +252,11 @@ impl Presence {
             let has_seat = !seen.seats.and(answering).is_empty()
                 && (seen.lost_after.is_none() || !planted!("one-lost-seat-outweighs-the-rest"));
             if has_seat || called_at.is_some_and(|at| now < at + CALL_AGE_MAX) {
-                seen.hidden_since = None;
-                if may_hide {
+                // Beside silent servers, a dead member's seat may stay too.
+                let last_sign = seen.renewed_at.max(called_at.unwrap_or_default());
+                let is_still = !silent.is_empty() && now >= last_sign + LEASE;
+                seen.hidden_since = seen.hidden_since.or(Some(now)).filter(|_| is_still);
+                if may_hide && !is_still {
                     self.attended_at.extend(client.groups.iter().map(|&it| (it, now)));
                 }
                 tick.back.extend((is_away && !planted!("absent-for-good")).then_some(id));
