@@ -462,11 +462,26 @@ async fn evict_many_beside_a_silent_server(pool: &[Rc<World>]) {
     let id = facets[0].process.id();
     world.orders.evictions.borrow_mut().insert(id, None);
     operator::start(pool, async move |it: &Operator| it.evict(id).await).outcome().await.unwrap();
-    _ = operator::start(pool, evict_many).outcome().await;
+    let is_exact = operator::start(pool, async |it: &Operator| {
+        let mut done = 1;
+        while done <= EVICTIONS_MAX {
+            match it.commit(Command::Evict { client: 2 << 32 | done as u64 }).await {
+                Ok(_) => done += 1,
+                Err(error) => {
+                    return done == EVICTIONS_MAX && matches!(error, ChangeError::Refused(_));
+                }
+            }
+        }
+        false
+    });
+    let is_exact = is_exact.outcome().await;
 
     world.sleep(span + 2 * NOTICE + PATIENCE).await;
     if facets.iter().any(|it| it.is_served.get()) {
         world.fail("evicted", "an evicted client has come back".into());
+    }
+    if !is_exact {
+        world.fail("stuck", "the first refusal is not that of the eviction that overflows".into());
     }
     if let Err(error) = operator::start(pool, evict_many).outcome().await {
         world.fail("stuck", format!("with every server back, an eviction gives {error:?}"));
