@@ -43,6 +43,7 @@ fn a_server_whose_rack_is_forgotten_returns_only_with_one() {
         succeeds(&file, &format!("server add {first} --rack east"));
         succeeds(&file, "server drain 1");
         succeeds(&file, "server remove 1");
+        fails(&file, &format!("server add {second}"), "--rack");
         succeeds(&file, &format!("server add {first} --rack west"));
         fails(&file, &format!("server add {second}"), "--rack");
         succeeds(&file, "server drain 1");
