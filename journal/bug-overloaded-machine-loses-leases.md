@@ -17,9 +17,9 @@ So each loser's background thread had waited for a lease or more in all. We read
 Some first heard of that after only 2.8 to 3.9 s, and lost the lease while they reconnected. That is [the train of pauses with a broken session](340-a-guess-extends-no-channel.md#what-no-protocol-can-do), which stays open.
 Packets do not wait on loopback, so these runs say nothing of a machine whose network thread starves.
 
-**A short scheduler slice saves those leases, and is not in the product yet.** Twenty clients shared a core with 1,500 spinners. From outside, we gave the threads of every other one a slice of 0.1 ms with `sched_setattr`, which needs no privilege.
+**A short scheduler slice saves those leases.** Twenty clients shared a core with 1,500 spinners. From outside, we gave the threads of every other one a slice of 0.1 ms with `sched_setattr`, which needs no privilege.
 In each of two runs on Linux 7.3, those ten kept their leases, and the other ten lost theirs. [Decision 175](175-one-window.md) measured its cost: the worst client's misses rose from 2.9% to 18%.
-So the next step is to set that slice in `outrank_workers`, only where the priority cannot be raised. The test is [a case](../testing/known-issues/cases/history/overloaded_core_costs_a_lease.py).
+No loss comes first, so `outrank_workers` now sets that slice, where the priority cannot be raised in full. Eight clients without `CAP_SYS_NICE`, beside 1,500 spinners for 25 s, lost eight leases before and none after, in one run each. We did not measure the cost again. The test is `a_thread_without_privilege_gets_a_short_slice`. Linux before 6.12 has no such slices.
 
 **The checker** used to take a slow handshake for a cut, and so excused about 8,200 lost leases. Now only a declared fault or a measured stall excuses one. `neither_a_stalled_worker_nor_a_slow_server_excuses_an_eviction` tests that.
 
