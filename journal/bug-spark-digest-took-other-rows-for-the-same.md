@@ -14,6 +14,8 @@
 
 **A missing reply.** If any cached RDD could not tell its dependencies, as when its file is missing, the driver never answered an unlike run. Each attempt failed after 120 s. Such an RDD has never run, so it is skipped, and any other failure is sent back.
 
+**The fix's own bug.** For a combine with a job's partitioner, we first summed the inputs, and took only the keys' partitions from the file. An independent test salted a busy key, which reaches every partition in each run, and counted 300,158 rows of 300,000. The combined values now count. So such a repeat is newly refused if its order changes them, as with sums of floats.
+
 **Cost.** One more call of Spark's partitioner for each row, which for a sort of an RDD is a binary search. A task with a job's own partitioner deserializes its output once. Neither was timed.
 
 **Still open.** [The same rows can be refused](bug-spark-digest-ran-the-jobs-serializer.md). A combine's inputs cannot be examined if only a serializer can read them, and its other result may come of other inputs as well as of another order.

@@ -77,16 +77,14 @@ private class RowDigest(shuffle: ShuffleDependency[_, _, _], map: Long, files: S
       val known = hash(copy, 0, _ => { isKnown = false; 0L })
       if (isKnown) known else serialized(copy)
     }
-    // What a combine makes can depend on the rows' order, so its inputs count in its place if they were summed.
-    val countsValues = hasObjects || !shuffle.mapSideCombine
-    if (countsValues) sum = 0
+    sum = 0
     isBeforeCombine = false
     for (partition <- lengths.indices if lengths(partition) > 0) {
       val block = ShuffleBlockId(shuffle.shuffleId, map, partition)
       val bytes = files.getBlockData(block, None).createInputStream()
       Utils.tryWithResource(reader.deserializeStream(env.serializerManager.wrapStream(block, bytes))) { rows =>
         for ((key, value) <- rows.asKeyValueIterator) {
-          sum += hashOfRow(key, partition, if (countsValues) value else null, whole)
+          sum += hashOfRow(key, partition, value, whole)
         }
       }
     }

@@ -69,6 +69,7 @@ public class Pairs {
         hashed(rows(() -> IntStream.range(0, 100).mapToObj(id -> row(new Tuple1<>(new int[] {id}), id)))));
     add("a lot that falls otherwise for the writer", Verdict.REFUSED, values(() -> List.of(1)).partitionBy(new Own(true)));
     add("such a lot after a combine", Verdict.REFUSED, firsts(values(() -> List.of(1)), new Own(true)));
+    add("a salted combine", Verdict.REFUSED, firsts(swapped(() -> 1, () -> 2), new InTurn()));
     add("other rows for a job's partitioner", Verdict.REFUSED, values(() -> List.of(run(1, 2))).partitionBy(new Own(false)));
     add("other combined rows for it", Verdict.REFUSED, firsts(values(() -> List.of(run(1, 2))), new Own(false)));
 
@@ -83,11 +84,13 @@ public class Pairs {
     add("rows in another order", Verdict.ADMITTED, hashed(swapped(() -> 1, () -> "a")));
     add("objects in another order", Verdict.ADMITTED, hashed(swapped(() -> 1, () -> chain(1))));
     add("a job's partitioner", Verdict.ADMITTED, swapped(() -> 1, () -> 2).partitionBy(new Own(false)));
-    add("a combine for a job's partitioner", Verdict.ADMITTED, firsts(swapped(() -> 1, () -> 2), new Own(false)));
+    add("a sum for a job's partitioner", Verdict.ADMITTED,
+        swapped(() -> 1, () -> 2).reduceByKey(new Own(false), (one, other) -> (int) one + (int) other));
     Partitioner two = new HashPartitioner(2);
     add("combined short vectors", Verdict.ADMITTED, firsts(swapped(() -> new double[9], () -> new double[8]), two));
 
     add("combined long vectors", Verdict.KNOWN_ISSUE, firsts(swapped(() -> new double[9000], () -> new double[8000]), two));
+    add("a combine to another result for a job's partitioner", Verdict.KNOWN_ISSUE, firsts(swapped(() -> 1, () -> 2), new Own(false)));
     add("combined objects", Verdict.KNOWN_ISSUE, firsts(swapped(() -> chain(1), () -> chain(2)), two));
     add("a set of objects without hashCode", Verdict.KNOWN_ISSUE, hashed(values(() -> List.of(new HashSet<>(chain(1))))));
     return PAIRS;
@@ -180,6 +183,13 @@ public class Pairs {
       boolean isForWriter = !new Throwable().getStackTrace()[1].getClassName().contains("keelring");
       return isUnlucky && isForWriter && isSecondRun ? 1 : 0;
     }
+  }
+
+  private static class InTurn extends Partitioner {
+    private int calls;
+
+    public int numPartitions() { return 2; }
+    public int getPartition(Object key) { return calls++ % 2; }
   }
 
   private interface CaseClass extends Product, Serializable {
