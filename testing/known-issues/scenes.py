@@ -15,12 +15,6 @@ def require_scene(scene: str, seeds: int) -> None:
     require(not failures, next(iter(failures.values()), ""))
 
 
-@expected_to_fail(r"evicted at .* fenced")
-def restarts_evict_a_newly_distant_holder() -> None:
-    """A holder's round trip grows to 0.3 s during an outage, and its node keeps restarting. Its lease must last."""
-    require_scene("hazards/newly-distant-holder", 8)
-
-
 @expected_to_fail(r"a list reports a loss that never was")
 def cold_start_reports_the_loss_of_an_unused_server() -> None:
     """The wardens restart on their own disks while a server is blank. A group that had nothing there must be whole."""

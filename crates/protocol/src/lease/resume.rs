@@ -96,6 +96,9 @@ impl Seat {
             conn.layout.absences(),
             if planted!("arrivals-ignored") { 0 } else { absence.as_millis() as u64 },
         );
+        if !planted!("resume-hides-its-distance") {
+            self.lease.publish_distance(conn, &mut work);
+        }
         loop {
             let before = self.lease.word();
             match self.lease.cas(conn, work, before.next_generation(SeatState::Resuming)).await? {

@@ -411,6 +411,23 @@ impl Lease {
         }
     }
 
+    /// Lets a resume's first list publish a distance that has grown, since the next outage may come before its last.
+    /// The seat may have a new holder by now. So these are CASes, for each number that our own FAAs may have left.
+    pub fn publish_distance(&self, conn: &Connection, work: &mut WorkList) {
+        let Some(ours) = self.sequence else { return };
+        let raised = ours.plus(ours.correction(conn.round_trips.get().shortest()));
+        if raised.distance() > ours.distance() {
+            for landed in 0..=self.proposals.len() as u64 {
+                work.cas(
+                    conn.layout.sequence(self.seat),
+                    ours.plus(landed).0,
+                    raised.plus(landed).0,
+                );
+            }
+            work.fence();
+        }
+    }
+
     /// Notes that an unanswered CAS of ours has written this word.
     pub fn accept_proposal(&mut self, conn: &Connection, word: LeaseWord) {
         assert!(self.has_proposed(word), "we never wrote {word:?}");

@@ -210,7 +210,7 @@ async fn distant_holder_between_restarts(world: &Rc<World>) {
     lifecycle::conclude(world).await;
 }
 
-scene!("hazards/newly-distant-holder", 0..0, |seed, traced| {
+scene!("hazards/newly-distant-holder", 0..16, |seed, traced| {
     World::run(Scenario::calm(seed, 8, 2, 1, 8), traced, newly_distant_holder)
 });
 
