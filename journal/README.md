@@ -623,7 +623,6 @@ The bugs that are still open, in whole or in part, are the [known issues](../REA
 - [Restarts evict a client that has just become distant](bug-newly-distant-holder-is-evicted.md)
 - [A restart or a drain made a put call the pool full](bug-restart-made-a-pool-full.md)
 - [A team passes its limit without a leader](bug-team-passes-its-limit-without-a-leader.md)
-- [A repair stopped at the most groups](bug-repair-found-no-place.md)
 
 ## Bugs of mechanisms that are gone
 

@@ -26,3 +26,14 @@ In the last run the virtual cores waited 161 s for their host, and in the others
 | Free of 64 MiB | 2.6, 2.7, 2.8 | 4.3, 4.8, 4.5 |
 
 In one new run, healthy reads had a p99 of 19 ms, and not 0.4 ms. Nobody has traced that.
+
+The parcels were timed again in the same way after the last fixes. That run's figures for `tidewell` were not kept.
+
+| Median for one copy, in ms | e47feb22 | fd4d00dd |
+|---|---|---|
+| Put of 64 KiB | 0.35, 0.36, 0.43 | 0.36, 0.38, 0.40 |
+| Read of 64 KiB | 0.17, 0.20, 0.22 | 0.17, 0.18, 0.21 |
+| Free of 1 MiB | 0.44, 0.42, 0.53 | 0.85, 0.84, 0.99 |
+| Put of 8 MiB | 4.1, 4.1, 4.8 | 4.7, 7.0, 7.8 |
+| Put of 64 MiB | 20.0, 18.9, 20.8 | 24.9, 22.9, 28.3 |
+| Read of 64 MiB | 17.2, 18.4, 19.9 | 22.2, 20.6, 23.8 |

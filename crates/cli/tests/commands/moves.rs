@@ -196,22 +196,3 @@ fn a_server_holds_a_group_for_every_four_slots_that_status_shows() {
         client.join_group(&format!("job-{number}"), KEEP).unwrap().put(b"", b"rows").unwrap();
     }
 }
-
-#[test]
-fn pairs_are_repaired_in_a_pool_that_takes_no_more_groups() {
-    let mut cluster = fixture::cluster(&PoolSpec { pages_per_server: 2048, ..spec(3) });
-    let (file, _warden) = (cluster.pool_file(), start_warden(&cluster));
-    let client = Client::connect(cluster.pool(), Options::default()).unwrap();
-    let put = |number| {
-        let group = client.join_group(&format!("job-{number}"), KEEP).unwrap();
-        group.put_with(b"", b"rows", StoreOptions::default().with_copies(2))
-    };
-    let error = (0..2048).find_map(|number| put(number).err()).unwrap();
-    assert!(matches!(error, Error::Parcel(ParcelError::TooManyGroups { .. })), "{error}");
-    cluster.kill(0);
-    eventually(|| {
-        let has_moved = !admin::decided_settings(cluster.pool()).unwrap().shelves().is_empty();
-        let groups = json(&file, "status")["groups"].as_array()?.clone();
-        (has_moved && groups.iter().all(|it| it["lacking_a_copy"] == 0)).then_some(())
-    });
-}

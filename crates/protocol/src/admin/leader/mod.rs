@@ -10,7 +10,6 @@ mod forgotten;
 mod groups;
 mod marks;
 mod mover;
-mod places;
 mod presence;
 mod runs;
 mod shares;
@@ -195,7 +194,7 @@ impl Office for Leader {
                 Some(_) if !self.has_adopted() => return Err(Deposed),
                 Some(Request::Attend(it)) => return Ok(encode(&self.attend_to(it).await?)),
                 Some(Request::Enter(group, at, copies)) => {
-                    return Ok(encode(&self.enter_for_a_client(group, at, copies).await?));
+                    return Ok(encode(&self.enter(group, at, copies).await?));
                 }
                 Some(Request::Describe(group)) => return Ok(encode(&self.describe(group).await?)),
                 Some(Request::Close(it)) => return Ok(encode(&self.close(it).await?)),
