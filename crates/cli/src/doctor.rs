@@ -1,5 +1,6 @@
 //! `keelring doctor` checks this machine and every server, and says what to fix.
 
+mod pleas;
 #[cfg(feature = "rdma")]
 mod rdma;
 mod wardens;
@@ -34,7 +35,7 @@ const ATOMICS_PER_S_MIN: f64 = 300_000.0;
 /// In a pool of more servers, only their warnings and failures are shown.
 const SERVERS_IN_FULL: usize = 8;
 
-const KEEPS_WAITING: &str = "keeps clients waiting, so dead clients' pages stay away; give its node more \
+const KEEPS_WAITING: &str = "keeps clients waiting, so silent clients' pages stay away; give its node more \
     files or cores, or evict those clients";
 
 #[derive(clap::Args)]
@@ -330,7 +331,7 @@ impl Report {
         self.check(
             stopped == 0,
             format!("{stopped} of {} clients have stopped renewing", usage.clients.len()),
-            "if that lasts for 10 s, nobody is taking their pages back; start `keelring warden`, or evict them if they died as half of the servers or most wardens fell silent",
+            "they keep their pages until their leases expire, which needs most wardens and half of the servers; `keelring evict` ends a lease at once",
         );
         if let corrupt @ 1.. = count(LeaseHealth::Corrupt) {
             self.fail(format!("{corrupt} ledgers are damaged; run `keelring audit --repair`"));

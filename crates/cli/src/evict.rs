@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use keelring::admin::{self, ClientId, Observer, SeatState};
-use keelring::{Options, Pool, Warden};
+use keelring::parts::Warden;
+use keelring::{Options, Pool};
 
 use crate::flags::PoolFile;
 use crate::output::{pages_text, say, table, warn_of_missed};
@@ -15,8 +16,8 @@ use crate::parallel::at_once;
 /// How often the command looks whether the pages are back.
 const POLL: Duration = Duration::from_millis(250);
 
-/// How long it waits for them beyond the lease, before it leaves them to the wardens.
-const RECLAIM_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long it waits for them, before it leaves them to the wardens.
+const RECLAIM_TIMEOUT: Duration = Duration::from_secs(64);
 
 /// How long it waits for a silent server once the others have their pages back, in case its node is only restarting.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -24,7 +25,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(clap::Args)]
 #[command(
     after_help = "The client loses its pages and their contents, and does not rejoin. It may \
-    still be writing, so its pages come back only after a whole lease. The command may be \
+    still be writing, so its pages come back only after 4 s. The command may be \
     interrupted and run again."
 )]
 pub struct Args {
@@ -52,7 +53,6 @@ pub struct Args {
 struct Seated {
     /// Each process's name, and its pages on each server.
     processes: BTreeMap<ClientId, (String, BTreeMap<usize, u64>)>,
-    longest_lease: Duration,
     problems: Vec<keelring::Error>,
 }
 
@@ -68,7 +68,7 @@ pub fn run(args: Args) -> Result<()> {
         Pool::queue_at_full_nodes();
         seated = Seated::read(&pool);
     }
-    let Seated { processes: mut victims, longest_lease, mut problems } = seated;
+    let Seated { processes: mut victims, mut problems } = seated;
     if problems.len() == pool.numbers().count() {
         bail!(problems.remove(0));
     }
@@ -96,16 +96,16 @@ pub fn run(args: Args) -> Result<()> {
     for &victim in victims.keys() {
         warn_of_missed(&admin::evict(&pool, victim)?);
     }
-    say(format!("Evicted. The pages come back after a lease of {longest_lease:?}."));
+    say("Evicted. The pages come back after 4 s.");
     if !args.no_wait {
         Pool::queue_at_full_nodes();
-        reclaim(&pool, &Vec::from_iter(victims.into_keys()), longest_lease)?;
+        reclaim(&pool, &Vec::from_iter(victims.into_keys()))?;
     }
     Ok(())
 }
 
 /// Runs a warden until the victims' pages are back on every server.
-fn reclaim(pool: &Pool, victims: &[ClientId], longest_lease: Duration) -> Result<()> {
+fn reclaim(pool: &Pool, victims: &[ClientId]) -> Result<()> {
     let _warden = Warden::start(pool, Options::default())?;
     let started = Instant::now();
     let mut last_seen = started;
@@ -121,7 +121,7 @@ fn reclaim(pool: &Pool, victims: &[ClientId], longest_lease: Duration) -> Result
                  answer. On the others, the wardens take them back once those servers answer"
             );
         }
-        let is_overdue = started.elapsed() > longest_lease + RECLAIM_TIMEOUT;
+        let is_overdue = started.elapsed() > RECLAIM_TIMEOUT;
         ensure!(!is_overdue, "the pages are not back yet; run `keelring doctor`");
         std::thread::sleep(POLL);
     }
@@ -137,13 +137,13 @@ pub fn outlast_helpers(pool: &Pool, server: usize) -> keelring::Result<bool> {
         let snapshot = Observer::connect(pool, server)?.snapshot()?;
         let seats = snapshot.seats.into_iter().filter(|it| it.id == ClientId::default());
         let seats = Vec::from_iter(seats.filter(|it| it.state.is_leased()).map(|it| it.seat));
-        Ok::<_, keelring::Error>((seats, snapshot.geometry.lease))
+        Ok::<_, keelring::Error>(seats)
     };
-    let ((mut seats, lease), started) = (look()?, Instant::now());
+    let (mut seats, started) = (look()?, Instant::now());
     let _warden = seats.first().map(|_| Warden::start(pool, Options::default())).transpose()?;
-    while !seats.is_empty() && started.elapsed() < lease + RECLAIM_TIMEOUT {
+    while !seats.is_empty() && started.elapsed() < RECLAIM_TIMEOUT {
         std::thread::sleep(POLL);
-        let (left, _) = look()?;
+        let left = look()?;
         seats.retain(|seat| left.contains(seat));
     }
     Ok(seats.is_empty())
@@ -168,7 +168,6 @@ impl Seated {
             let Ok((server, snapshot)) = outcome.map_err(|error| seats.problems.push(error)) else {
                 continue;
             };
-            seats.longest_lease = seats.longest_lease.max(snapshot.geometry.lease);
             for seat in snapshot.seats.into_iter().filter(|seat| SeatState::is_leased(seat.state)) {
                 let (_, held) =
                     seats.processes.entry(seat.id).or_insert((seat.name, BTreeMap::new()));

@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
-use keelring::{Pool, Stats, Warden};
+use keelring::parts::Warden;
+use keelring::{Pool, Stats};
 use prometheus::{Gauge, GaugeVec, IntCounter, Opts, Registry, TextEncoder};
 
 use crate::http;

@@ -34,7 +34,7 @@ pub struct Shape {
     /// The textbook ring: one lane, and one page id a slot
     #[arg(long, conflicts_with_all = ["batch", "lanes"])]
     plain: bool,
-    /// How long a silent client keeps its pages [default: as on the other servers, or 4]
+    /// How long a silent client keeps its pages [default: as on the other servers, or 30]
     #[arg(long, value_name = "SECONDS")]
     lease_s: Option<u64>,
     /// How long a dead client's seat stays in quarantine before it is used again [default: as on

@@ -11,7 +11,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::Result;
-use keelring::{Error, Options, Pool, Warden, admin};
+use keelring::parts::Warden;
+use keelring::{Error, Options, Pool, admin};
 use keelring_warden::{Place, Running, enrol};
 
 use crate::flags::PoolFile;
@@ -64,7 +65,7 @@ pub fn run(args: Args) -> Result<()> {
     let place = Place { dir: args.dir, listen: args.listen, advertise: args.advertise };
     let enrolled = match enrol(warden.clone(), &place) {
         Err(error) if is_default => {
-            log::error!("this warden reclaims, but cannot decide yet: {error}");
+            log::error!("this warden can neither hear clients nor decide yet: {error}");
             let warden = Arc::downgrade(&warden);
             std::thread::Builder::new().spawn(move || enrol_later(&warden))?;
             None

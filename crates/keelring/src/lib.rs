@@ -28,7 +28,7 @@
 //! | Keep a temporary file in the pool | [`stream::Stream`] |
 //! | Hand data to other processes | [`Group`], whose *parcels* outlive their writer |
 //! | Decide what to do after a failure | [`Error`] |
-//! | Administer a pool | [`admin`], [`Warden`] |
+//! | Administer a pool | [`admin`] |
 //!
 //! Calls may block, but none of them starts an event loop on the calling thread. The calls can
 //! therefore be made from inside an asynchronous runtime.
@@ -58,7 +58,6 @@ mod sinks;
 mod space;
 mod stats;
 
-pub use admin::warden::Warden;
 pub use client::Client;
 pub use data::parcels::{Group, Parcel, ParcelRead, ParcelWriter, PutManyError};
 pub use data::run::Run;
@@ -89,11 +88,13 @@ pub use stats::{ServerStats, Stats};
 /// The benchmark puts the same cache in front of Redis, so that the comparison is fair.
 #[doc(hidden)]
 pub mod parts {
+    pub use crate::admin::warden::Warden;
     pub use crate::os::log_queue::LogQueue;
     pub use crate::os::waits::poll;
     pub use crate::runtime::council::{PoolReach, run_event_loop};
     pub use crate::{
         os::ahead::looking_ahead,
+        os::clock::now,
         os::platform::{prefetch, thread_hint},
         page::check_lease,
         page::check_renewed,
@@ -102,9 +103,7 @@ pub mod parts {
     };
     #[cfg(feature = "testing")]
     pub use crate::{
-        os::clock::{CycleCounter, now},
-        os::platform::block_on,
-        os::registry::spend_lease_ids,
+        os::clock::CycleCounter, os::platform::block_on, os::registry::spend_lease_ids,
         os::sync::EventCount,
     };
 }

@@ -53,7 +53,7 @@ pub struct Options {
     pub patient_transfers: bool,
     /// For how long this client may be silent, as at a breakpoint, before it loses its pages and leaves its groups.
     /// By default, and at the least, it is the pool's lease. It is rounded up to 5, 10, 15, 20, 30, 45, 60 or 90 s,
-    /// or to 2, 3, 5, 10, 15, 30 or 60 minutes. After a crash, the client's pages stay out of use for as long.
+    /// or to 2, 3, 5, 10, 15, 30 or 60 minutes. If the client's machine falls silent, its pages stay out of use for as long.
     ///
     /// That is why a longer lease is not the default. Choose one for a process that may be stopped, as under a
     /// debugger. See `journal/591-a-goodbye-and-a-chosen-lease.md`.

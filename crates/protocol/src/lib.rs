@@ -62,6 +62,6 @@ pub use client::{Background, ClientConfig, Survey, UndrivenServer};
 pub use connection::{Connection, Server};
 #[doc(hidden)]
 pub use keelring_verbs::planted;
-pub use lease::Quorum;
+pub use lease::Verdicts;
 pub use ledger::Positions;
 pub use ring::Waiting;

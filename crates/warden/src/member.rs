@@ -21,12 +21,6 @@ pub struct Member {
     pub store: Store,
 }
 
-/// Whether most of the voters' addresses have the host of this one.
-pub fn has_majority<'a>(address: &'a str, voters: impl Iterator<Item = &'a str>) -> bool {
-    let host = |address: &'a str| address.rsplit_once(':').map(|(host, _)| host);
-    voters.map(|voter| if host(voter) == host(address) { 1 } else { -1 }).sum::<i32>() > 0
-}
-
 impl Member {
     pub async fn start(run: RunId, config: Arc<Config>, store: Store) -> io::Result<Member> {
         let network = Network { era: store.era, disk: store.disk.clone() };
@@ -99,16 +93,5 @@ impl Member {
                 encode(&installing.await.ok()?)
             }
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_majority_on_one_machine_is_no_witness_for_that_machine() {
-        let voters = ["[fd00::1]:1", "[fd00::1]:2", "[fd00::2]:1"];
-        assert_eq!(voters.map(|own| has_majority(own, voters.into_iter())), [true, true, false]);
     }
 }

@@ -9,7 +9,7 @@ pub use keelring_protocol::map::State;
 
 /// This is called inside the event loop of Raft's thread, whenever the warden begins to lead.
 pub fn open(
-    reclaimer: &Arc<keelring::Warden>,
+    reclaimer: &Arc<keelring::parts::Warden>,
     leadership: Rc<dyn Leadership<State>>,
 ) -> Rc<dyn Office> {
     Rc::new(Leader::new(leadership, reclaimer.surroundings()))

@@ -13,7 +13,7 @@ use keelring_protocol::council::roll::Card;
 use keelring_protocol::council::{
     Leadership, Office, PATIENCE, REQUEST_LEN_MAX, Replicated, Report, Request, decode, encode,
 };
-use keelring_protocol::{Instant, Quorum, planted};
+use keelring_protocol::{Instant, planted};
 use keelring_verbs::Pending;
 use tokio::sync::Semaphore;
 
@@ -21,9 +21,8 @@ use crate::disk::{File, Medium};
 use crate::host::{now, random, sleep, spawn, within};
 use crate::leader::{Leader, Superseded};
 use crate::machine::{Machine, Term, Typed};
-use crate::member::{Member, has_majority};
+use crate::member::Member;
 use crate::raft;
-use crate::record::Tip;
 use crate::run::Run;
 use crate::seeker::{Next, Seeker};
 
@@ -153,20 +152,6 @@ impl Replica {
             }
             _ => Report::Waits(self.hindrance.borrow().0.clone()),
         }
-    }
-
-    /// Whether this warden is in touch with a majority that its own machine does not have. It cannot say between runs.
-    pub(crate) fn quorum(&self) -> Option<Quorum> {
-        let run = self.run.borrow().clone()?;
-        let needs_others = |tip: Tip| {
-            let voters = tip.membership.voter_ids().filter_map(|id| tip.membership.get_node(&id));
-            !has_majority(&run.card.address, voters.map(|card| &*card.address))
-        };
-        Some(match run.member().is_some_and(Member::has_leader) {
-            _ if !run.status().tip.is_some_and(needs_others) => Quorum::Unknown,
-            true => Quorum::Reached,
-            false => Quorum::Lost,
-        })
     }
 
     async fn call(&self, request: &[u8]) -> Option<Vec<u8>> {

@@ -5,7 +5,8 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use keelring::{Options, Pool, Warden};
+use keelring::parts::Warden;
+use keelring::{Options, Pool};
 use keelring_protocol::map::Map;
 use keelring_protocol::planted;
 
@@ -15,11 +16,11 @@ use crate::os::{Error, Place, Running};
 /// For so long after a start, the servers may show a later map than the one on the warden's disk.
 const TRUST_DISK_AFTER: Duration = Duration::from_secs(5);
 
-/// Lets a warden that is reclaiming take part in the pool's decisions too.
+/// Lets a warden that is watching hear the clients, and take part in the pool's decisions.
 ///
 /// # Errors
 ///
-/// Fails as [`Running::start`] does. The warden goes on reclaiming.
+/// Fails as [`Running::start`] does.
 pub fn enrol(reclaimer: Arc<Warden>, place: &Place) -> Result<Running, Error> {
     let (informant, began) = (reclaimer.clone(), Instant::now());
     let logged = Arc::<Mutex<Map>>::default();
@@ -33,10 +34,9 @@ pub fn enrol(reclaimer: Arc<Warden>, place: &Place) -> Result<Running, Error> {
     let recall = move |state: State| {
         recalled.lock().unwrap_or_else(PoisonError::into_inner).clone_from(state.map());
     };
-    let watcher = reclaimer.clone();
-    let on_quorum = move |quorum| watcher.survey().note_quorum(quorum);
+    let verdicts = reclaimer.verdicts();
     let open_office = move |term| office::open(&reclaimer, term);
-    Running::start_telling(place, pool, recall, open_office, on_quorum)
+    Running::start_with(place, pool, recall, open_office, verdicts)
 }
 
 /// Starts a whole warden on threads of this process, for a pool whose clients are on this machine.

@@ -55,6 +55,7 @@ fn look(pool: &Pool) -> keelring::Result<Report> {
         };
         report.check(is_good, format!("{} {finding}", address.escape_debug()), advice);
     }
+    report.judge_pleas(pool);
     match standings {
         Some(standings) => {
             report.judge_voters(standings);

@@ -3,7 +3,8 @@
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use keelring::{Warden, admin};
+use keelring::admin;
+use keelring::parts::Warden;
 
 const PERIOD: Duration = Duration::from_secs(5);
 

@@ -279,6 +279,7 @@ pub fn surroundings(pool: &Pool) -> Surroundings {
         dial: Box::new(move |server, address| dial(&pool.with_server(server, address), server)),
         runtime: runtime::machine(0, 0, Default::default()),
         on_map: Box::new(|_| {}),
+        has_ended: Box::new(|_| false),
         warn: Box::new(|text| relay_log!(Warn, "{text}")),
     }
 }

@@ -53,8 +53,9 @@ pub use configuration::{
 };
 #[doc(hidden)]
 pub use {
+    keelring_protocol::council::pleas::{PleadedSeat, SeatId},
     keelring_protocol::council::{Report as WardenReport, Standing as WardenStanding},
-    wardens::{remove_wardens, wardens},
+    wardens::{pleaded_seats, remove_wardens, wardens},
 };
 
 #[cfg(doc)]

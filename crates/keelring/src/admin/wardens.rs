@@ -1,5 +1,6 @@
 //! Looks at a pool's wardens, and removes dead ones.
 
+use keelring_protocol::council::pleas::PleadedSeat;
 use keelring_protocol::council::{self, NotRemoved, Report};
 
 use super::blocking::on_event_loop;
@@ -10,6 +11,12 @@ use crate::{ConnectError, Pool, Result};
 pub fn wardens(pool: &Pool) -> Result<Vec<(String, Result<Report, ConnectError>)>> {
     pool.check()?;
     on_event_loop(async || Wardens::new(pool).reports().await)
+}
+
+/// The seats whose clients do not renew their leases, and keep them by pleading. Each warden names those that it knows of.
+pub fn pleaded_seats(pool: &Pool) -> Result<Vec<PleadedSeat>> {
+    pool.check()?;
+    on_event_loop(async || Wardens::new(pool).pleaded_seats().await)
 }
 
 /// Tells the other wardens, through the servers, that those at these addresses are dead. `force`

@@ -10,8 +10,9 @@
 //! its locks may belong to threads that the child does not have. It keeps its number, so that its
 //! pages are never mistaken for those of a client that the child opens.
 
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU8};
+use std::os::fd::RawFd;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU8};
 
 use keelring_protocol::client::cache::Cache;
 
@@ -29,6 +30,27 @@ static STATES: [AtomicU8; LeaseId::CLIENTS_MAX] = [const { AtomicU8::new(CLOSED)
 /// The cache of each client that is `OPEN`.
 static CACHES: [AtomicPtr<Cache<Os>>; LeaseId::CLIENTS_MAX] =
     [const { AtomicPtr::new(std::ptr::null_mut()) }; _];
+
+/// The sockets that a child closes, each plus one. A socket for which there is no room stays open there.
+static SOCKETS: [AtomicI32; 1024] = [const { AtomicI32::new(0) }; _];
+
+/// Has every child close a socket that only a background thread uses, until this is dropped. The wardens learn of a
+/// process's end by such a socket, which a child's copy would keep open.
+pub(crate) struct ClosedInChildren(Option<&'static AtomicI32>);
+
+impl ClosedInChildren {
+    /// The socket must outlive the result.
+    pub fn new(socket: RawFd) -> ClosedInChildren {
+        let is_ours = |it: &&AtomicI32| it.compare_exchange(0, socket + 1, SeqCst, SeqCst).is_ok();
+        ClosedInChildren(SOCKETS.iter().find(is_ours))
+    }
+}
+
+impl Drop for ClosedInChildren {
+    fn drop(&mut self) {
+        self.0.inspect(|place| place.store(0, SeqCst));
+    }
+}
 
 /// Fails if the client with this number was opened by an ancestor of this process.
 #[inline]
@@ -48,7 +70,7 @@ pub(crate) fn is_inherited(client: usize) -> bool {
 /// The cache must live until [`closed`] has been called with this number.
 pub(crate) unsafe fn opened(client: usize, cache: &Cache<Os>) -> Result<()> {
     static IS_INSTALLED: AtomicBool = AtomicBool::new(false);
-    // SAFETY: the handler only touches atomics.
+    // SAFETY: the handler only touches atomics, and closes sockets.
     unsafe { install(&IS_INSTALLED, mark_inherited) }?;
     CACHES[client].store(std::ptr::from_ref(cache).cast_mut(), Relaxed);
     STATES[client].store(OPEN, Release);
@@ -82,6 +104,10 @@ pub(crate) fn closed(client: usize) {
 }
 
 extern "C" fn mark_inherited() {
+    for socket in SOCKETS.iter().map(|place| place.swap(0, SeqCst)).filter(|&it| it != 0) {
+        // SAFETY: the socket belongs to a thread that the child does not have, and is never dropped here.
+        unsafe { libc::close(socket - 1) };
+    }
     for (state, cache) in STATES.iter().zip(&CACHES).filter(|it| it.0.load(Acquire) == OPEN) {
         state.store(INHERITED, Relaxed);
         // SAFETY: the client was open at the fork, so its cache lives, as `opened` demands.

@@ -89,7 +89,7 @@ impl PoolReach {
         PoolReach { pool: Box::new(pool), runtime, boards, lines }
     }
 
-    fn line(&self, address: &str) -> Rc<Line> {
+    pub(super) fn line(&self, address: &str) -> Rc<Line> {
         let mut lines = self.lines.borrow_mut();
         if lines.len() > 4 * WARDENS_MAX {
             lines.clear();

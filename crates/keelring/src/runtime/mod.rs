@@ -6,6 +6,7 @@ mod event_loop;
 mod headroom;
 mod keys;
 mod listener;
+mod pleas;
 mod priority;
 mod thread_times;
 
@@ -68,7 +69,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
     let hook = RefillHook { shared: shared.clone(), hook: options.on_refill.clone() };
     let (phase, observer) = (random(), shared.clone());
     let follower = shared.clone();
-    let wardens = council::Wardens::following(move || (**follower.pool.load()).clone());
+    let pool = move || (**follower.pool.load()).clone();
     let background = Background::new(ClientConfig {
         name: options.name.clone(),
         id: ClientId(random()),
@@ -81,11 +82,13 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         runtime: machine(0, phase, Arc::default()),
         on_pages: Rc::new(hook),
         on_addresses: Box::new(move |addresses| observer.set_addresses(addresses)),
-        wardens: Rc::new(wardens),
+        wardens: Rc::new(council::Wardens::following(pool.clone())),
+        pleas: Rc::new(council::PoolReach::new(pool)),
     });
     let parcels = background.parcels().clone();
     let context = Rc::new(Context { parcels, members: RefCell::default() });
     spawn_vital(&shared, keys::follow(shared.clone(), background.clone()));
+    spawn_vital(&shared, background.clone().plead().map(drop));
 
     // The latest driver for each server number.
     let drivers = Rc::new(RefCell::new(BTreeMap::new()));
@@ -121,6 +124,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         listener.is_seated().then_some((number, ending))
     });
     let (endings, _) = join(join_all(closings), timers).await;
+    background.finish();
     let abandoned = |meant| {
         let servers = endings.iter().flatten().filter(|(_, ending)| *ending == meant);
         Some(servers.map(|(number, _)| *number).collect::<crate::ServerSet>())

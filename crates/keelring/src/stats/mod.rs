@@ -110,11 +110,12 @@ impl ServerCounters {
                 self.round_trips.add(1);
                 self.atomics.add(atomics);
             }
-            Event::Reclaimed { seat, pages, client, why, grounds } => {
+            Event::Reclaimed { seat, pages, client, grounds } => {
                 self.adoptions.add(1);
                 self.pages_reclaimed.add(pages);
-                relay_log!(target: "keelring::reclaim", Info, "server {server}: took back {pages} pages from {client:?} in seat {seat}: {why}. \
+                relay_log!(target: "keelring::reclaim", Info, "server {server}: took back {pages} pages from {client:?} in seat {seat}: {}. \
                          The seat was silent for {:.1?}, while the server answered us in {:.1?}.",
+                        grounds.why,
                         grounds.silence,
                         grounds.round_trip);
             }

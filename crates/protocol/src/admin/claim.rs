@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
-use crate::base::timing::{TICK, WRITE_AGE_MAX, with_drift};
+use crate::base::timing::{LEASE, TICK, WRITE_AGE_MAX, with_drift};
 use crate::connection::CHUNK;
 use crate::layout::{FORMAT_WORD, FormatWord};
 use crate::{Connection, Fault, Instant, Unusable};
@@ -55,8 +55,7 @@ impl<'a> FormatClaim<'a> {
         let geometry = conn.layout.geometry;
         // Without the keep-alive, only the quarantine bounds the life of a WRITE.
         let has_keep_alive = conn.session.server_hello().keep_alive;
-        let wait =
-            geometry.lease + if has_keep_alive { Duration::ZERO } else { geometry.quarantine };
+        let wait = LEASE + if has_keep_alive { Duration::ZERO } else { geometry.quarantine };
         let until = conn.now() + with_drift(wait);
         while conn.now() < until && !crate::planted!("format-taken-over-at-once") {
             conn.sleep(TICK).await;

@@ -24,7 +24,7 @@ use super::census::Census;
 use super::error::ChangeError;
 use super::format::RegionSurvey;
 use super::operator::Operator;
-use crate::base::timing::{TICK, with_drift};
+use crate::base::timing::{LEASE, TICK, with_drift};
 use crate::council::Unanswered;
 use crate::layout::{FORMAT_WORD, Layout};
 use crate::map::Map;
@@ -265,11 +265,11 @@ async fn is_being_formatted(node: &Server) -> Result<bool, Fault> {
         Err(Fault::Unusable(Unusable::Contested)) => return Ok(true),
         outcome => outcome?,
     };
-    let (Ok(header), true) = (&survey.header, survey.word.is_claim()) else {
+    if survey.header.is_err() || !survey.word.is_claim() {
         return Ok(survey.open(node).is_ok());
-    };
+    }
     let (session, runtime) = (&survey.session, &node.runtime);
-    let until = runtime.now() + with_drift(header.geometry.lease);
+    let until = runtime.now() + with_drift(LEASE);
     while runtime.now() < until {
         runtime.sleep_until(runtime.now() + TICK).await;
         let mut work = WorkList::labelled("format.found");

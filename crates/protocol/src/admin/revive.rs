@@ -11,7 +11,7 @@ use keelring_verbs::{Lifetime, ServerHello};
 use super::error::ChangeError;
 use super::format::{Format, RegionSurvey};
 use super::operator::Operator;
-use crate::base::timing::{MISPLACED_LEASES, with_drift};
+use crate::base::timing::{LEASE, MISPLACED_LEASES, with_drift};
 use crate::layout::Geometry;
 use crate::map::{Command, FormatRecord, Revision};
 use crate::{Server, Unusable, planted};
@@ -35,7 +35,7 @@ pub(super) enum Revival {
         "its format was cut short and its node has no keep-alive, so it waits for `keelring format --server N`"
     )]
     Unguarded,
-    #[error("it will be formatted after four leases")]
+    #[error("it will be formatted after 16 s")]
     TooEarly,
 }
 
@@ -76,22 +76,21 @@ impl Operator<'_> {
             Err(Unusable::Unfinished) if first.word.is_claim() => watched.min(hello.uptime),
             _ => return Ok(None),
         };
-        let is_early = |LastFormat { geometry, .. }: &LastFormat| {
-            waited < with_drift(MISPLACED_LEASES * geometry.lease) && !planted!("revival-too-early")
-        };
+        let is_early =
+            waited < with_drift(MISPLACED_LEASES * LEASE) && !planted!("revival-too-early");
         // Whoever has claimed the region had a proof or an order.
         let is_due = |last: &LastFormat| {
             last.is_gone(hello) || first.word.is_claim() && last.record.place == hello.place
         };
         let (replaces, geometry) = match last {
-            _ if first.word.is_claim() && last.as_ref().is_none_or(is_early) => return Ok(None),
+            _ if first.word.is_claim() && (last.is_none() || is_early) => return Ok(None),
             _ if first.word.is_claim() && !hello.keep_alive => return Ok(Some(Revival::Unguarded)),
             None => return Ok(Some(Revival::Unknown)),
             Some(last) if !is_due(&last) && last.record.place != hello.place => {
                 return Ok(Some(Revival::Moved));
             }
             Some(last) if !is_due(&last) => return Ok(Some(Revival::Unproven)),
-            Some(last) if is_early(&last) => return Ok(Some(Revival::TooEarly)),
+            Some(_) if is_early => return Ok(Some(Revival::TooEarly)),
             Some(last) => (Some(last.record.id), last.geometry),
         };
 

@@ -18,8 +18,6 @@ pub enum Event {
         pages: usize,
         /// The name that the dead client chose.
         client: String,
-        /// How the dead client stopped, in words for a log.
-        why: &'static str,
         /// The evidence on which this reclaimer fenced the seat.
         grounds: Grounds,
     },
@@ -42,6 +40,8 @@ pub enum Event {
 /// Why a failure detector took a seat's holder for dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grounds {
+    /// How the holder stopped, in words for a log.
+    pub why: &'static str,
     /// The silence that the detector counted against the holder.
     pub silence: Duration,
     /// How long the detector's own last scan of the server took.
@@ -146,10 +146,6 @@ branches! {
     OutOfDate,
     /// A client found its lease word suspected, and kept its lease.
     SuspicionRefuted,
-    /// A failure detector counted on from another detector's suspicion.
-    SuspicionInherited,
-    /// A failure detector counted little time, because clients were still being let in.
-    WaitedForArrivals,
     /// A batch passed its checksum only when it was read a second time.
     BodyReadAgain,
     /// The wardens found that a group's time was up.

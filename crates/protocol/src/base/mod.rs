@@ -4,6 +4,7 @@ pub(crate) mod event;
 pub(crate) mod fault;
 pub(crate) mod held_page;
 pub(crate) mod ids;
+pub(crate) mod jobs;
 pub mod notify;
 pub(crate) mod racks;
 pub(crate) mod round_trips;

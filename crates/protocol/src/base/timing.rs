@@ -1,10 +1,10 @@
 //! The periods on which the promises rest, and the sums that relate them.
 //!
 //! ```text
-//!    renewal    next renewal    validity      others       the node ends    others may
-//!    posted     if idle         window ends   suspect it   the session      reclaim the seat
-//!       |-----------|--------------|-------------|---------------|--------------|
-//!       0         0.45 s         0.7 s          2 s        3 to 3.3 s          4 s
+//!    renewal    next renewal    validity      wardens      the node ends    a fence        a silent client's
+//!    posted     if idle         window ends   suspect it   the session      is safe        lease expires
+//!       |-----------|--------------|-------------|---------------|--------------|----- ... -----|
+//!       0         0.45 s         0.7 s          2 s        3 to 3.3 s          4 s             30 s
 //! ```
 
 use std::time::Duration;
@@ -30,8 +30,23 @@ pub const RENEWAL_GAP_MIN: Duration = ms(50);
 /// successful renewal. This is what refuses the pages of an unreachable server.
 pub const VALIDITY_WINDOW: Duration = ms(700);
 
-/// The default lease, and the shortest.
+/// The shortest lease. So long after its last renewal, a client has surely stopped using its pages.
+///
+/// Every bound on which safety rests uses this, whatever lease the pool or the client has. An eviction and the end of
+/// a process both cut a longer lease short.
 pub const LEASE: Duration = ms(4_000);
+
+/// For how long a client keeps its seats by default, when nothing is heard from it.
+pub const DEFAULT_LEASE: Duration = ms(30_000);
+
+/// After so long without a renewal, a warden marks a lease word as suspected.
+pub(crate) const SUSPICION: Duration = ms(2_000);
+
+/// How often a warden asks the others about its suspects.
+pub(crate) const POLL_PERIOD: Duration = TICK.saturating_mul(2);
+
+/// A renewal that seems to have been posted so soon after its client's end may have been posted before it.
+pub(crate) const LATE_RENEWAL: Duration = ms(1_000);
 
 /// A reclaimer protects no workers, so its seat may be reclaimed again after this much silence.
 pub const RECLAIMER_LEASE: Duration = ms(500);
@@ -40,11 +55,7 @@ pub const RECLAIMER_LEASE: Duration = ms(500);
 /// A client whose session broke needs six to come back, and may have to try more than once.
 pub const LEASE_ROUND_TRIPS: u32 = 24;
 
-/// A detector's session counts against a distant client only if it lasts for so many of that
-/// client's round trips: the six that bring it back, and an attempt that had just failed.
-pub(crate) const COMEBACK_ROUND_TRIPS: u32 = 10;
-
-/// The pause that must cost a client nothing.
+/// The pause that must cost a client nothing, even under the shortest lease.
 pub const PAUSE: Duration = ms(2_000);
 
 /// The time that one step of a lease word's heartbeat stands for. A client raises the heartbeat by
@@ -66,31 +77,15 @@ pub(crate) const GUESSED_SESSION: Duration =
 /// A client that has been held up sends a guess, if the token that it last acknowledged is older than this.
 pub(crate) const ACK_AGE_MAX: Duration = ms(700);
 
-/// How often a client's failure detector reads lease words. The READ leaves together with an idle
-/// renewal. A warden reads at every tick, and so does a client when a lease is about to end.
+/// How often a client counts the others on a server. The READ leaves together with an idle renewal.
 pub const SCAN_PERIOD: Duration = RENEWAL;
 
 /// The most that the wait before a scan counts for. In a longer wait the failure detector was not
 /// running, and the server may have been away unnoticed.
 pub(crate) const SCAN_WAIT_MAX: Duration = SCAN_PERIOD.saturating_add(TICK).saturating_add(TICK);
 
-/// When a client comes back that was kept out along with a failure detector, others are
-/// expected for this long.
-pub(crate) const ADMISSION_GAP_MAX: Duration = ms(500);
-
-/// Time in which a reclaimer may have been unable to get in counts this many times less. That is so
-/// while the node is behind or is admitting clients.
-pub(crate) const ADMISSION_SLOWDOWN: f64 = 16.0;
-
-/// A session that is shorter than this is brief. In a longer session, a client that is up to 150 ms
-/// away has had time to notice the server and to make the six round trips that bring it back.
-pub(crate) const BRIEF_SESSION: Duration = ms(1_000);
-
 /// A heartbeat may have wrapped since an observation that is older than this.
 pub(crate) const OBSERVATION_AGE_MAX: Duration = ms(60_000);
-
-/// How much longer than a warden a client waits before it reclaims a seat.
-pub const WARDEN_HEAD_START: Duration = TICK;
 
 /// A holder claims no memory and posts no WRITE on a renewal that is older than this. Only a
 /// process that freezes between that check and the post can then outlast the quarantine.
@@ -123,7 +118,7 @@ pub const CONFIRMED_PAUSE: Duration = with_drift(ms(1_000));
 /// How long the finding that a server has no free page may be passed on to workers.
 pub const EMPTY_AGE_MAX: Duration = ms(300);
 
-/// For how many leases a client keeps its seat while a server answers with blank or foreign memory.
+/// For how many of the shortest leases a client keeps its seat while a server answers with blank or foreign memory.
 /// The node may only have been started on the wrong region. But the memory may also be gone, and
 /// then its holders must not be left waiting for it. Time in which the node is down does not count.
 pub const MISPLACED_LEASES: u32 = 4;
@@ -221,25 +216,21 @@ const _: () = assert!(sum(&[VOUCHED, ACK_AGE_MAX, PAUSE]) < sum(&[KEEP_ALIVE]));
 const _: () = assert!(sum(&[GUESS_LAG, PAUSE, PROMPT_REPLY]) < sum(&[KEEP_ALIVE]));
 // On RDMA, a reclaimer's verbs rest on a ping that the node answered after revoking that session.
 const _: () = assert!(sum(&[PROMPT_REPLY, with_drift(KEEP_ALIVE), VOUCHED]) < sum(&[LEASE]));
-// The wait for more returning clients covers the next scan.
-const _: () = assert!(sum(&[SCAN_PERIOD]) < sum(&[ADMISSION_GAP_MAX]));
-// A client that is a tick away can come back within a session that counts in full.
-const _: () = assert!(sum(&[RECONNECT]) + 6 * sum(&[TICK]) < sum(&[BRIEF_SESSION]));
+// A client pleads at the first tick at which it is late, and again before a pause can cost the shortest lease.
+const _: () = assert!(sum(&[VALIDITY_WINDOW, RENEWAL, PAUSE, RENEWAL]) < sum(&[LEASE]));
 // An idle client's validity window stays open although a renewal is a tick late.
 const _: () = assert!(sum(&[RENEWAL, RENEWAL_GAP_MIN, TICK]) < sum(&[VALIDITY_WINDOW]));
 // A renewal that waits behind page data keeps that window open too.
 const _: () = assert!(sum(&[RENEWAL, RENEWAL_GAP_MIN, QUEUE_DELAY_MAX]) < sum(&[VALIDITY_WINDOW]));
 
-// Promise 2, for the dead: their pages are back within 5 s after the lease. At worst, nobody who
-// watched the seat is left. A survivor then sees its neighbours' last renewals in one scan, finds
-// them overdue two scans later, and only then begins to time the seat.
-const FIRST_OBSERVED: u128 = 3 * SCAN_PERIOD.as_millis();
-const _: () = assert!(sum(&[VALIDITY_WINDOW]) < 2 * SCAN_PERIOD.as_millis());
-const FENCED: u128 = FIRST_OBSERVED + sum(&[with_drift(LEASE), WARDEN_HEAD_START, TICK]);
+// Promise 2, for the dead: their pages are back within 5 s after the lease. A scan shows the last renewal, another
+// finds the lease over, a poll follows, and a third scan takes its verdict up.
+const FENCED: u128 = sum(&[TICK, with_drift(DEFAULT_LEASE), TICK, POLL_PERIOD, TICK]);
 // A reclaimer that dies is noticed by scans at every tick. The promise allows for two of those.
-const RECLAIMER_REPLACED: u128 = sum(&[TICK, with_drift(RECLAIMER_LEASE), WARDEN_HEAD_START, TICK]);
+const RECLAIMER_REPLACED: u128 = sum(&[TICK, with_drift(RECLAIMER_LEASE), TICK]);
 const GIVING_BACK: u128 = 1_400;
-const _: () = assert!(FENCED + 2 * RECLAIMER_REPLACED + GIVING_BACK <= sum(&[LEASE, ms(5_000)]));
+const _: () =
+    assert!(FENCED + 2 * RECLAIMER_REPLACED + GIVING_BACK <= sum(&[DEFAULT_LEASE, ms(5_000)]));
 
 // Promise 4. A returned page is in the ring, and an older "empty" is forgotten, within a second.
 const _: () = assert!(sum(&[LINGER_MAX, EMPTY_AGE_MAX]) < 1_000);

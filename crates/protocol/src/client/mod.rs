@@ -11,6 +11,7 @@
 //! | [`transfer`] | reading and writing the contents of pages |
 //! | [`parcels`] | groups, and the pages that are sealed into them |
 //! | [`store`] | how parcels and streams get pages, and wait for their servers |
+//! | `pleader` | how a client that cannot renew keeps its seats |
 //! | `driver` | one client's whole life on one server |
 
 mod board;
@@ -18,11 +19,13 @@ pub mod cache;
 pub(crate) mod driver;
 mod homes;
 pub mod parcels;
+mod pleader;
 pub(crate) mod policy;
 mod servers;
 pub mod store;
 pub mod transfer;
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -34,8 +37,10 @@ use self::cache::{Cache, PageListener, Platform, Refiller};
 use self::driver::{AddressListener, Driver, Membership, SessionListener};
 use self::homes::Homes;
 use self::parcels::Parcels;
+use self::pleader::Pleader;
 use self::servers::KnownPool;
 use crate::council::Wardens;
+use crate::council::pleas::PleaDialer;
 use crate::layout::{ClientId, Term};
 use crate::map::AddedServers;
 use crate::{Policy, Runtime, Server, ServerId};
@@ -66,11 +71,13 @@ pub struct ClientConfig {
     pub on_addresses: AddressListener,
     /// The way to the wardens, which only the calls on groups take.
     pub wardens: Rc<dyn Wardens>,
+    /// Makes the connections on which the client pleads with them.
+    pub pleas: Rc<dyn PleaDialer>,
 }
 
 /// A client's refiller, parcels and membership, and the source of its drivers.
 ///
-/// The owner runs [`run_timers`](Self::run_timers) and [`start_drivers`](Self::start_drivers) as
+/// The owner runs [`run_timers`](Self::run_timers), [`plead`](Self::plead) and [`start_drivers`](Self::start_drivers) as
 /// tasks, and calls [`review`](Self::review) whenever the [`Platform`] wakes the background thread.
 #[derive(Clone)]
 pub struct Background {
@@ -78,6 +85,7 @@ pub struct Background {
     refiller: Rc<Refiller>,
     parcels: Rc<Parcels>,
     membership: Rc<Membership>,
+    pleader: Rc<Pleader>,
     term: Term,
 }
 
@@ -97,6 +105,7 @@ impl Background {
             on_pages,
             on_addresses,
             wardens,
+            pleas,
         } = config;
         let (phase, seed) = (runtime.phase(), runtime.random(u64::MAX));
         let refiller = Rc::new(Refiller::new(cache, on_pages, policy, phase, seed));
@@ -113,6 +122,7 @@ impl Background {
         ));
         let homes =
             Homes::new((id, job.as_deref()), pool.clone(), refiller.clone(), runtime.clone());
+        let pleader = Rc::new(Pleader::new(id, pool.clone(), runtime.clone(), pleas));
         let membership = Membership::new(
             (name, id),
             homes,
@@ -122,7 +132,7 @@ impl Background {
             pool,
             on_addresses,
         );
-        Background { runtime, refiller, parcels, membership: Rc::new(membership), term }
+        Background { runtime, refiller, parcels, membership: Rc::new(membership), pleader, term }
     }
 
     /// The client's groups and parcels.
@@ -143,6 +153,17 @@ impl Background {
                 .await;
         };
         self.parcels.attend_during(timers).await;
+    }
+
+    /// Pleads with the wardens whenever a renewal is late. Dropping the future tells them nothing.
+    pub async fn plead(self) -> Infallible {
+        self.pleader.run().await
+    }
+
+    /// Tells the wardens that the client has ended. This must be its last act, when all its drivers have ended or are
+    /// given up.
+    pub fn finish(&self) {
+        self.pleader.finish();
     }
 
     /// Calls `start` at once for each of the client's homes. The future, which never ends, does the
@@ -189,9 +210,11 @@ impl UndrivenServer {
     /// Serves the workers from this server until the client has closed, is evicted or no longer needs
     /// the server, or until that is removed. Dropping the future is a crash.
     pub async fn drive(self, server: Server, listener: Rc<dyn SessionListener>) {
-        let Background { refiller, membership, term, .. } = self.client;
+        let Background { refiller, membership, pleader, term, .. } = self.client;
         let (address, prober) = (self.address, Default::default());
-        Driver { server, address, membership, refiller, listener, prober, term }.run().await;
+        Driver { server, address, membership, refiller, listener, prober, pleader, term }
+            .run()
+            .await;
     }
 
     /// Makes the client do without this server.

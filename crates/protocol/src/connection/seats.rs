@@ -1,14 +1,16 @@
 //! What a session knows of its own seat and of the others', and the READs of all seats.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use keelring_verbs::Step;
 
 use super::Connection;
 use super::guesses::Guesses;
 use crate::base::notify::Notify;
+use crate::base::timing::TICK;
 use crate::layout::{ClientInfo, HolderWord, LeaseWord};
-use crate::{Fault, Instant};
+use crate::{Fault, Instant, planted};
 
 #[derive(Default)]
 pub(crate) struct OwnSeat {
@@ -21,15 +23,13 @@ pub(crate) struct OwnSeat {
     pub guesses: Guesses,
 }
 
-/// The failure detector's findings about the server's other clients.
+/// What the scans have shown of the server's other clients.
 #[derive(Default)]
 pub(crate) struct Peers {
     /// About how many clients the server has.
     pub clients: Cell<usize>,
     /// The same for all seats that are not free, which includes those in quarantine.
     pub seats_in_use: Cell<usize>,
-    /// How many seats after our own the failure detector watches.
-    pub watched_seats: Cell<u32>,
 }
 
 impl Connection {
@@ -38,6 +38,19 @@ impl Connection {
     pub(crate) fn is_ledger_space_tight(&self) -> bool {
         !self.session.server_hello().keep_alive
             && self.peers.seats_in_use.get() > self.layout.roomy_seats()
+    }
+
+    /// Leaves half of a narrow link to other work, after scans of so many bytes. The last two `took` so long, and one
+    /// slow scan may be a stall. Distance and pauses slow scans down too, but only their bytes keep the link busy.
+    pub(crate) async fn rest_between_scans(&self, took: [Duration; 2], len: usize) {
+        let allowance = self.link.allowance.get();
+        let rest = took[0].min(took[1]).min(match planted!("slow-scans-pass-for-a-busy-link") {
+            true => Duration::MAX,
+            false => allowance.longest_for(len),
+        });
+        if allowance.is_narrow() && rest > TICK {
+            self.sleep(rest).await;
+        }
     }
 
     /// Reads every seat's lease word.

@@ -11,6 +11,7 @@ use futures_util::future::{Either, join_all, select};
 use futures_util::stream::FuturesUnordered;
 use keelring_verbs::{ConnectError, Pending};
 
+use super::pleas::PleadedSeat;
 use super::roll::{Role, Roll, Rolls};
 use super::{Board, PATIENCE, REQUEST_LEN_MAX, Reach, Report, Request, decode, encode, within};
 use crate::{Fault, Unusable};
@@ -110,6 +111,20 @@ impl Caller {
         let addresses = Rolls::read(&*self.reach).await.addresses();
         let reports = join_all(addresses.iter().map(|it| report(&*self.reach, it))).await;
         addresses.into_iter().zip(reports).collect()
+    }
+
+    /// The seats that pleas keep, as each warden sees them that answers.
+    pub async fn pleaded_seats(&self) -> Vec<PleadedSeat> {
+        let (reach, request) = (&*self.reach, encode(&Request::PleadedSeats));
+        let ask = async |address: &String| -> Option<Vec<PleadedSeat>> {
+            decode(
+                &within(reach.runtime(), 3 * PATIENCE, reach.send(address, &request))
+                    .await?
+                    .ok()?,
+            )?
+        };
+        let addresses = Rolls::read(reach).await.addresses();
+        join_all(addresses.iter().map(ask)).await.into_iter().flatten().flatten().collect()
     }
 
     /// Ends when another warden leads. A leader that is frozen or cut off breaks no connection.

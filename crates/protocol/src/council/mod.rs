@@ -3,6 +3,7 @@
 
 mod board;
 mod caller;
+pub mod pleas;
 mod removal;
 pub mod roll;
 
@@ -133,6 +134,12 @@ pub enum Request<'a> {
     Peer(&'a [u8]),
     /// Asks for the warden's [`Card`](roll::Card).
     Card,
+    /// Makes this connection one for [`pleas`], on which the warden never replies. It has the addresses that the client sees.
+    Plead(pleas::Hello, pleas::Ends),
+    /// Asks for [`Votes`](pleas::Votes).
+    Poll(Vec<pleas::Query>),
+    /// Asks for the [`PleadedSeat`](pleas::PleadedSeat)s.
+    PleadedSeats,
 }
 
 /// What a warden says of itself.

@@ -11,12 +11,16 @@
 //!
 //! A place counts only while its word has the hash of its body.
 
+mod copy;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures_util::future::join_all;
 use keelring_verbs::Pending;
 use serde::{Deserialize, Serialize};
+
+pub(crate) use copy::RollCopy;
 
 use super::Reach;
 use crate::layout::Layout;

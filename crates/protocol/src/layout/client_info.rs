@@ -10,6 +10,11 @@ use super::{ByteReader, LeaseWord, NAME_LEN_MAX, Term};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
+impl ClientId {
+    /// The id under which any warden moves parcels. Its other work and an operator's commands have the id zero.
+    pub(crate) const MOVER: ClientId = ClientId(u64::from_le_bytes(*b"porter\0\0"));
+}
+
 impl std::fmt::Display for ClientId {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(out, "{:016x}", self.0)
@@ -54,6 +59,11 @@ impl HolderWord {
     /// As much of the client's id as the word has.
     pub fn client(self) -> u64 {
         self.0 >> 16
+    }
+
+    /// Whether a warden or a command wrote the word, and not a client.
+    pub(crate) fn is_service(self) -> bool {
+        self.names(ClientId::default()) || self.names(ClientId::MOVER)
     }
 
     /// Whether this client wrote the word.

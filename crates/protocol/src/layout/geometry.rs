@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Layout;
-use crate::base::timing::{LEASE, QUARANTINE};
+use crate::base::timing::{DEFAULT_LEASE, LEASE, QUARANTINE};
 
 /// The size of a page in bytes.
 pub const PAGE_SIZE: usize = 4096;
@@ -41,7 +41,7 @@ pub struct Geometry {
     /// whose parts each need one more page.
     #[serde(default)]
     pub annexes: u32,
-    /// How long a silent client keeps its pages.
+    /// How long a client keeps its pages when it neither renews nor pleads, and is not known to have ended.
     pub lease: Duration,
     /// For how long memory is left unused while a fenced client's WRITE could still hit it.
     pub quarantine: Duration,
@@ -67,7 +67,7 @@ impl Geometry {
             // A slot for each MiB, and many for small parcels. Annexes supply the rest.
             parcel_slots: pages / 256 + (pages / 16).clamp(16, 1 << 15),
             annexes: 0,
-            lease: LEASE,
+            lease: DEFAULT_LEASE,
             quarantine: QUARANTINE,
         }
         .with_usual_annexes()
@@ -117,6 +117,11 @@ impl Geometry {
     /// The most parts that the parcel table has room for, once it has grown.
     pub fn parts_max(&self) -> u32 {
         self.parcel_slots + (ANNEX_LEN - 2) * self.annexes
+    }
+
+    /// This geometry with another length of lease.
+    pub fn with_lease(self, lease: Duration) -> Geometry {
+        Geometry { lease, ..self }
     }
 
     /// This geometry with another length of quarantine.

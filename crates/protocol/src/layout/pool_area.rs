@@ -32,7 +32,7 @@ impl Layout {
 
     /// The address of a count of the clients that have offered to catch the node up. Any value is safe.
     pub fn volunteers(&self) -> u64 {
-        self.relay() - 8
+        Self::LEASE_WORDS - 24
     }
 
     /// The address of the buffer for the copy of the settings with this serial number.

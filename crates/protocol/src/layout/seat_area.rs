@@ -1,4 +1,4 @@
-//! The addresses of the seats, their ledgers, and the words by which they are watched.
+//! The addresses of the seats and their ledgers.
 
 use super::{ClientInfo, FRAGMENT_ALIGN, Geometry, Layout, MOVES_MAX, OwnerTag};
 
@@ -17,17 +17,6 @@ impl Layout {
         u32::from(owner_tag.seat) < self.geometry.seats
     }
 
-    /// The address of the sum of the times, in milliseconds, for which clients that resumed had
-    /// been away.
-    pub fn absences(&self) -> u64 {
-        Self::LEASE_WORDS - 8
-    }
-
-    /// The address of the [`RelayWord`](super::RelayWord), which one READ fetches together with the absences.
-    pub fn relay(&self) -> u64 {
-        self.absences() - 8
-    }
-
     /// The address of a seat's lease word.
     pub fn lease_word(&self, seat: u16) -> u64 {
         Self::LEASE_WORDS + 8 * u64::from(seat)
@@ -41,11 +30,6 @@ impl Layout {
     /// The address of a seat's holder word.
     pub fn holder(&self, seat: u16) -> u64 {
         self.sequence(seat) + 8 * u64::from(self.geometry.seats)
-    }
-
-    /// The address of a seat's [`TallyWord`](super::TallyWord).
-    pub fn tally(&self, seat: u16) -> u64 {
-        self.holder(seat) + 8 * u64::from(self.geometry.seats)
     }
 
     /// The address of a seat's client info.

@@ -178,7 +178,7 @@ impl super::Layout {
     pub const COMEBACKS: u64 = Self::CLOSE_WORD + 8;
 
     /// A member adds this to that word while it cannot tell restarted wardens who it is.
-    pub const PLEA: u64 = 1 << 32;
+    pub const REMINDER: u64 = 1 << 32;
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 /// A lease's length, in the four bits that a [holder word](super::HolderWord) has for it. The default is the pool's lease.
 ///
-/// It only asks the failure detectors to wait. Its client still stops using pages by the pool's lease, so
+/// It only asks the wardens to wait. Its client still stops using pages within the shortest lease, so
 /// evictions and formats need not know of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Term(pub(super) u8);

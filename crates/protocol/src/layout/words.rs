@@ -160,18 +160,11 @@ impl Slot {
 }
 
 /// A seat's sequence number in bits 55..0, which says how often its holders have tried a CAS. Bits
-/// 63..56 have the holder's distance from the server. The FAA that raises the number also corrects
-/// those bits, whatever an earlier holder or a carry has left there.
+/// 63..56 mean nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SequenceWord(pub u64);
 
 impl SequenceWord {
-    /// The unit of a distance. A holder that is nearer than this publishes nothing.
-    const STEP: Duration = Duration::from_millis(20);
-
-    /// The most steps. A holder that is further away could not keep its lease in any case.
-    const STEPS_MAX: u64 = 30;
-
     /// How far the sequence number is ahead of an earlier word's.
     pub fn since(self, earlier: SequenceWord) -> i64 {
         (self.0.wrapping_sub(earlier.0) << 8) as i64 >> 8
@@ -180,19 +173,6 @@ impl SequenceWord {
     /// This word, after an FAA.
     pub fn plus(self, addend: u64) -> SequenceWord {
         SequenceWord(self.0.wrapping_add(addend))
-    }
-
-    /// The holder's round trip, rounded down to a step.
-    pub fn distance(self) -> Duration {
-        let steps = self.0 >> 56;
-        if steps > Self::STEPS_MAX { Duration::ZERO } else { Self::STEP * steps as u32 }
-    }
-
-    /// What to add so that the word has this round trip.
-    pub fn correction(self, round_trip: Duration) -> u64 {
-        let steps = (round_trip.div_duration_f64(Self::STEP) as u64).min(Self::STEPS_MAX);
-        let is_right = self.distance() == Self::STEP * steps as u32;
-        if is_right { 0 } else { steps.wrapping_sub(self.0 >> 56) << 56 }
     }
 }
 
@@ -221,7 +201,7 @@ pub enum SeatState {
     #[serde(rename = "damaged")]
     Corrupt,
     /// An operator has ended the lease of the seat's client. The client may be using its pages
-    /// until that lease would have expired, so the seat is reclaimed only after a whole lease in
+    /// for as long as the shortest lease, so the seat is reclaimed only after that time in
     /// this state.
     Evicted,
 }
@@ -257,8 +237,8 @@ pub struct LeaseWord {
     pub has_spare: bool,
     /// A fencing token, which rises each time that the seat changes hands or sessions.
     pub generation: u16,
-    /// Whether a failure detector has seen this word stand still for half a lease. A detector that
-    /// comes later counts on from there. The holder's next CAS clears it.
+    /// Whether a failure detector has seen this word stand still for 2 s. A renewal that is still on its way
+    /// then loses. The holder's next CAS clears it.
     pub suspected: bool,
     /// A count that rises with each renewal and commit. It rises by more after a silence.
     pub heartbeat: u16,
@@ -313,7 +293,7 @@ impl LeaseWord {
         LeaseWord { suspected: false, heartbeat: self.heartbeat_after(Duration::ZERO), ..self }
     }
 
-    /// This word with `suspected` set, as a failure detector writes it after half a lease.
+    /// This word with `suspected` set, as a failure detector writes it after 2 s.
     pub fn under_suspicion(self) -> LeaseWord {
         LeaseWord { suspected: true, ..self }
     }

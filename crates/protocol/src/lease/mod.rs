@@ -19,7 +19,7 @@
 //! | `lending`     | claims that workers make under the seat's tag |
 //! | `join`, `resume`, `release` | how a client begins, carries on in a new session, and ends |
 //! | `reclaim`     | giving a dead client's pages back |
-//! | `detector`    | deciding that a client is dead |
+//! | `detector`    | how the wardens decide that a client is dead |
 
 mod commit;
 mod defacing;
@@ -42,8 +42,8 @@ mod thrift;
 mod transaction;
 mod word;
 
-pub use detector::Quorum;
-pub(crate) use detector::{FailureDetector, Horizon};
+pub(crate) use detector::FailureDetector;
+pub use detector::Verdicts;
 pub use reclaim::free_stray_claims;
 pub(crate) use seat::Seat;
 pub(crate) use serials::WriteSerials;

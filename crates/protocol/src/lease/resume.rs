@@ -89,18 +89,8 @@ impl Seat {
     }
 
     async fn fence_own_generation(&mut self, conn: &Connection) -> Result<(), Fault> {
-        let mut work = WorkList::labelled("resume.fence");
-        // Others may have been kept out as we were. The failure detectors learn that from this.
-        let absence = conn.now() - self.renewed_at();
-        work.faa(
-            conn.layout.absences(),
-            if planted!("arrivals-ignored") { 0 } else { absence.as_millis() as u64 },
-        );
-        if !planted!("resume-hides-its-distance") {
-            self.lease.publish_distance(conn, &mut work);
-        }
         loop {
-            let before = self.lease.word();
+            let (before, work) = (self.lease.word(), WorkList::labelled("resume.fence"));
             match self.lease.cas(conn, work, before.next_generation(SeatState::Resuming)).await? {
                 Ok(_) => return Ok(()),
                 // Only we write these words, so finding one means that a CAS in doubt won.
@@ -114,7 +104,6 @@ impl Seat {
                 // We cannot know what a reclaimer found committed, so we touch nothing.
                 Err(loss) => return Err(self.lease.abandon(conn, loss).await?),
             }
-            work = WorkList::labelled("resume.fence");
         }
     }
 }

@@ -95,11 +95,6 @@ impl Seat {
         self.lease.format_id
     }
 
-    /// The length of a client's lease under that format.
-    pub fn lease_len(&self) -> Duration {
-        self.lease.len
-    }
-
     /// The serials for this session's page WRITEs. Without the keep-alive there are none, since one could
     /// land at any later time, and replace a newer one.
     pub fn write_serials(&mut self, conn: &Connection) -> Option<Arc<WriteSerials>> {

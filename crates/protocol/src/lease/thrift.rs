@@ -1,8 +1,8 @@
-//! What keeps a mass failure on a *vast* server from swamping the survivors.
+//! What keeps a mass failure on a *vast* server from swamping the wardens and the node.
 //!
 //! Nothing lists a dead client's segments or open takes, so its reclaimer READs every owner word and every slot
-//! word. On a vast server those are megabytes, and a failure can leave hundreds of seats there. So the reclaims
-//! are spread over time, and one READ serves many seats. See journal/560-a-storm-of-reclaims.md.
+//! word. On a vast server those are megabytes, and a failure can leave hundreds of seats there. So one READ
+//! serves many seats. See journal/560-a-storm-of-reclaims.md.
 
 use std::time::Duration;
 
@@ -14,49 +14,17 @@ use crate::{Connection, Fault, planted};
 /// A server is vast from so many slots. By default, that is about 57 GiB.
 const VAST_SLOTS: u32 = 1 << 15;
 
-/// The bytes a second in which the owner words are read, when an eighth of a server's clients have died.
-const SCAN_BYTES_PER_S: f64 = 100e6;
-
-/// The longest that a client leaves an expired seat to others. Promise 2 has room for that.
-const SPREAD_MAX: Duration = Duration::from_secs(2);
-
 /// For how long a warden lets ended quarantines gather, which covers one spread of reclaims.
 const GATHERING: Duration = Duration::from_secs(4);
-
-/// With so many running clients in sight, a detector need not hurry.
-const COMPANY: usize = 8;
 
 pub(super) fn is_vast(layout: &Layout) -> bool {
     layout.slots() >= VAST_SLOTS
 }
 
-/// Whether a detector that sees so many clients `running` can count on them to share the work.
-pub(super) fn has_company(conn: &Connection, running: impl Iterator) -> bool {
-    is_vast(&conn.layout) && running.count() >= COMPANY
-}
-
-/// How much longer than usual a client leaves an expired seat to a warden. All clients order the seats alike.
-pub(super) fn stagger(conn: &Connection, seat: u16) -> Duration {
-    if conn.own.seat.get().is_none()
-        || !is_vast(&conn.layout)
-        || planted!("reclaims-begin-all-at-once")
-    {
-        return Duration::ZERO;
-    }
-    let bytes = conn.peers.clients.get() as f64 * f64::from(conn.layout.segments);
-    let spread = Duration::from_secs_f64(bytes / SCAN_BYTES_PER_S).min(SPREAD_MAX);
-    spread.mul_f64(f64::from(seat.wrapping_mul(40_503)) / 65_536.0)
-}
-
 /// For how long a seat's quarantine must have been over, before a detector ends all that are.
-pub(super) fn gathering(conn: &Connection, seat: u16) -> Duration {
-    match conn.own.seat.get() {
-        _ if !is_vast(&conn.layout) || planted!("quarantines-end-one-by-one") => Duration::ZERO,
-        None => GATHERING,
-        Some(_) if planted!("clients-outrun-a-restarted-warden") => 3 * GATHERING,
-        // A client ends only the few in its window. So it waits even for a warden that has just begun to count.
-        Some(_) => 3 * GATHERING + conn.layout.geometry.quarantine + 15 * stagger(conn, seat),
-    }
+pub(super) fn gathering(layout: &Layout) -> Duration {
+    let gathers = is_vast(layout) && !planted!("quarantines-end-one-by-one");
+    if gathers { GATHERING } else { Duration::ZERO }
 }
 
 /// Whether a reclaimer that has emptied its seat should search for open takes. A search serves all earlier reclaims,

@@ -11,15 +11,14 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use keelring_verbs::{KEEP_ALIVE, KeepAliveToken, Replies, SILENCE_MAX, WorkList};
 
 use super::serials::WriteSerials;
 use crate::base::timing::{
-    ACK_AGE_MAX, GUESS_LAG, PAUSE, PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN, TICK,
-    VALIDITY_WINDOW, WRITE_AGE_MAX,
+    ACK_AGE_MAX, GUESS_LAG, PAUSE, PROMPT_REPLY, RECLAIMER_LEASE, RENEWAL, RENEWAL_GAP_MIN,
+    SUSPICION, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX,
 };
 use crate::connection::probe;
 use crate::layout::{HolderWord, Layout, LeaseWord, OwnerTag, SeatState, SequenceWord};
@@ -36,8 +35,6 @@ pub(super) struct Lease {
     pub seat: u16,
     /// The format that the seat belongs to.
     pub format_id: u64,
-    /// The length of a lease under that format.
-    pub len: Duration,
     /// The node's incarnation when the word was last confirmed.
     incarnation: u64,
     /// The holder word that we set when we joined.
@@ -88,7 +85,6 @@ impl Lease {
         Lease {
             seat,
             format_id: conn.layout.format_id,
-            len: conn.layout.geometry.lease,
             incarnation: conn.session.server_hello().incarnation,
             holder: None,
             word,
@@ -274,18 +270,11 @@ impl Lease {
         let found = work.cas(conn.layout.lease_word(self.seat), self.word.word(), to.word());
         // After so long a pause the word may be marked, and a second try could wait out the next pause.
         let marked = self.word.under_suspicion();
-        let may_be_marked =
-            has_guessed && posted_at - self.renewed_at + PROMPT_REPLY > self.len / 2;
+        let may_be_marked = has_guessed && posted_at - self.renewed_at + PROMPT_REPLY > SUSPICION;
         let refuted =
             (may_be_marked && marked != self.word && !planted!("suspicion-waits-out-a-pause"))
                 .then(|| work.cas(conn.layout.lease_word(self.seat), marked.word(), to.word()));
-        // The detectors learn from this how long we need to come back after an outage. While an
-        // earlier FAA is in doubt, we do not know what to correct.
-        let known =
-            self.sequence.filter(|_| self.proposals.is_empty() && to.state == SeatState::Live);
-        let distance = conn.round_trips.get().shortest();
-        let addend = 1 + known.map_or(0, |word| word.correction(distance));
-        let sequence = work.faa(conn.layout.sequence(self.seat), addend);
+        let sequence = work.faa(conn.layout.sequence(self.seat), 1);
         self.proposals.push(to);
         let (replies, has_paused) = conn.notice_pauses(conn.post_and_read_counters(work)).await;
         let replies = replies?;
@@ -294,8 +283,6 @@ impl Lease {
             false => LeaseWord::from_word(replies.word(found)),
         };
         let sequence = SequenceWord(replies.word(sequence));
-        // If the CAS has lost, the FAA has made its correction all the same.
-        self.sequence = self.sequence.map(|ours| ours.plus(addend - 1));
         // This CAS has been answered, so it is no longer among those that may have won unseen.
         self.proposals.pop();
         // Another client had joined, or WRITEs of ours are undone, and yet the seat is in a state that
@@ -326,7 +313,7 @@ impl Lease {
 
         self.confirm(conn, to);
         self.covered = expected;
-        self.sequence = Some(sequence.plus(addend));
+        self.sequence = Some(sequence.plus(1));
         let (newer_token, now) = (conn.session.token(), conn.now());
         let is_prompt = now - posted_at <= PROMPT_REPLY;
         // An ack travels with the next request, and a pause may come just before that.
@@ -408,23 +395,6 @@ impl Lease {
         match undisturbed.await {
             Some(outcome) => outcome.map(Ok),
             None => Box::pin(self.keep_during(conn, work)).await,
-        }
-    }
-
-    /// Lets a resume's first list publish a distance that has grown, since the next outage may come before its last.
-    /// The seat may have a new holder by now. So these are CASes, for each number that our own FAAs may have left.
-    pub fn publish_distance(&self, conn: &Connection, work: &mut WorkList) {
-        let Some(ours) = self.sequence else { return };
-        let raised = ours.plus(ours.correction(conn.round_trips.get().shortest()));
-        if raised.distance() > ours.distance() {
-            for landed in 0..=self.proposals.len() as u64 {
-                work.cas(
-                    conn.layout.sequence(self.seat),
-                    ours.plus(landed).0,
-                    raised.plus(landed).0,
-                );
-            }
-            work.fence();
         }
     }
 

@@ -62,8 +62,8 @@ pub enum Command {
     },
     /// Declares a server's rack. An empty name means none.
     Rack { server: usize, added: Revision, rack: String },
-    /// Changes the groups, and not the map. This needs no nonce.
-    Groups(Change),
+    /// What the log of 94b4ce5a has for [`Groups`](Self::Groups). No keep time was then shorter than the pool's lease.
+    GroupsUnderLongestLease(Change),
     /// Sets or unsets the limit of a team.
     TeamLimit { pattern: String, pages: Option<u64> },
     /// Records how many pages some teams have.
@@ -79,4 +79,6 @@ pub enum Command {
     Resume { found: Map, era: u32, mark: u64, is_provisional: bool, is_proven: bool },
     /// Shuts out a region whose place a copy has taken.
     Supersede { original: super::RegionRun },
+    /// Changes the groups, and not the map. This needs no nonce.
+    Groups(Change),
 }

@@ -57,9 +57,10 @@ impl Replicated for State {
 
     /// A command that is refused changes nothing, and says why.
     fn apply(&mut self, Order { nonce, command }: Order) -> Result<(), String> {
-        if let Command::Groups(change) = command {
-            let lease = self.longest_lease();
-            self.groups.apply(change, &self.map, lease);
+        let is_old = matches!(command, Command::GroupsUnderLongestLease(_));
+        if let Command::Groups(change) | Command::GroupsUnderLongestLease(change) = command {
+            let least_keep = if is_old { self.longest_lease() } else { LEASE };
+            self.groups.apply(change, &self.map, least_keep);
             self.update_toll();
             self.list_bygones();
             return Ok(());
@@ -198,7 +199,7 @@ impl State {
 
     fn longest_lease(&self) -> Duration {
         let leases = self.map.members().filter_map(|at| Some(self.geometry(at)?.lease));
-        leases.max().filter(|_| !planted!("keep-time-is-under-a-lease")).unwrap_or(LEASE)
+        leases.max().unwrap_or(LEASE)
     }
 
     pub(crate) fn lifetime(&self, server: usize) -> Option<Lifetime> {
@@ -291,7 +292,7 @@ impl Map {
                 }
             }
             Command::Supersede { original } => self.supersede(original),
-            Command::Groups(_) | Command::Ran { .. } => {}
+            Command::Groups(_) | Command::GroupsUnderLongestLease(_) | Command::Ran { .. } => {}
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use keelring_verbs::WorkList;
 
 use super::codec::Index;
 use super::view::Map;
+use crate::base::timing::LEASE;
 use crate::layout::{Layout, SETTINGS_WORD, ServerState, SettingsWord};
 use crate::{Connection, Fault, planted};
 
@@ -183,7 +184,7 @@ pub(crate) async fn try_store(
 ) -> Result<Option<SettingsWord>, Fault> {
     // Another writer's claim stands for a lease. By then the keep-alive has ended that writer's
     // session, so its WRITE cannot land on a later copy.
-    let claim_ends = conn.now() + conn.layout.geometry.lease;
+    let claim_ends = conn.now() + LEASE;
     while seen.is_claimed() && conn.now() < claim_ends {
         conn.sleep(CLAIM_POLL).await;
         conn.read_counters().await?;

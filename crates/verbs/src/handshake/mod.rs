@@ -56,7 +56,7 @@ pub use signer::Signer;
 pub use socket::ClientSocket;
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
-const VERSION: u8 = 11;
+const VERSION: u8 = 12;
 
 /// The purpose, the session's name, the keyring's name, the client's nonce, the server's name and
 /// the client's socket.

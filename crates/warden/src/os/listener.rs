@@ -5,20 +5,22 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use keelring_node::{HandshakeTable, Lobby, Network};
-use keelring_protocol::council::{Request, decode};
-use keelring_protocol::planted;
+use keelring_protocol::council::pleas::{Ends, Hello};
+use keelring_protocol::council::{Request, decode, encode};
+use keelring_protocol::{Verdicts, planted};
 use keelring_verbs::Keyring;
-use keelring_verbs::rpc::Served;
+use keelring_verbs::rpc::{Received, Served};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use crate::host::spawn;
+use crate::host::{now, spawn};
 use crate::replica::Replica;
 
 const HANDSHAKES_MAX: usize = 1024;
@@ -47,10 +49,30 @@ async fn in_a_place<T>(
     Some(outcome)
 }
 
+/// Reports the end of a connection for pleas, also if that loses its place.
+struct PleaLine<'a> {
+    verdicts: &'a Verdicts,
+    hello: Hello,
+    has_ended: bool,
+}
+
+impl PleaLine<'_> {
+    fn end(mut self, has_ended: bool) {
+        self.has_ended = has_ended;
+    }
+}
+
+impl Drop for PleaLine<'_> {
+    fn drop(&mut self) {
+        self.verdicts.close(self.hello, self.has_ended, keelring::parts::now());
+    }
+}
+
 pub struct Listener {
     socket: TcpListener,
     keyring: Keyring,
     replica: Rc<Replica>,
+    verdicts: Arc<Verdicts>,
     lobby: RefCell<Lobby<Place>>,
     proven: RefCell<HandshakeTable<Place>>,
     /// The other wardens' connections. They are the oldest, so clients would displace them first.
@@ -63,6 +85,7 @@ impl Listener {
         socket: std::net::TcpListener,
         keyring: Keyring,
         replica: Rc<Replica>,
+        verdicts: Arc<Verdicts>,
     ) -> io::Result<Rc<Listener>> {
         let limit = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
@@ -73,6 +96,7 @@ impl Listener {
             socket: TcpListener::from_std(socket)?,
             keyring,
             replica,
+            verdicts,
             lobby: Lobby::new(HANDSHAKES_MAX.min(files / 8)).into(),
             proven: HandshakeTable::new(files.saturating_sub(OWN_FILES) / 2).into(),
             peers: HandshakeTable::new(files / 8).into(),
@@ -87,7 +111,10 @@ impl Listener {
                 Ok((stream, peer)) => {
                     drop(spawn(self.clone().attend(stream, peer.ip().into(), serial)))
                 }
-                Err(_) => sleep(ACCEPT_RETRY).await,
+                Err(_) => {
+                    self.verdicts.miss(now(), now() + ACCEPT_RETRY);
+                    sleep(ACCEPT_RETRY).await;
+                }
             }
             // A flood of connections must not keep Raft waiting.
             tokio::task::yield_now().await;
@@ -121,12 +148,39 @@ impl Listener {
     /// Ends with the first request that only a warden makes.
     async fn serve_client(&self, served: &mut Served) -> io::Result<Vec<u8>> {
         let mut request = timeout(IDLE_MAX, served.request()).await??;
-        while !matches!(decode(&request), Some(Request::Peer(_)))
-            || planted!("clients-displace-wardens")
-        {
-            request = self.answer(served, &request).await?;
+        loop {
+            match decode(&request) {
+                Some(Request::Peer(_) | Request::Poll(_))
+                    if !planted!("clients-displace-wardens") =>
+                {
+                    return Ok(request);
+                }
+                Some(Request::Plead(hello, ends)) => {
+                    return Err(self.hear_pleas(served, hello, ends).await);
+                }
+                _ => request = self.answer(served, &request).await?,
+            }
         }
-        Ok(request)
+    }
+
+    /// Listens to a client until its connection ends, and says how that came.
+    async fn hear_pleas(&self, served: &mut Served, hello: Hello, ends: Ends) -> io::Error {
+        let line = PleaLine { verdicts: &self.verdicts, hello, has_ended: false };
+        self.verdicts.greet(hello);
+        let is_direct = served.become_one_way(ends).unwrap_or(false);
+        loop {
+            match served.receive().await {
+                Ok(Received::Message(bytes)) => match decode(&bytes) {
+                    Some(plea) => self.verdicts.hear(hello, &plea, now()),
+                    None => return io::ErrorKind::InvalidData.into(),
+                },
+                Ok(Received::Fin) => {
+                    line.end(is_direct || planted!("relays-fin-is-an-end"));
+                    return io::ErrorKind::UnexpectedEof.into();
+                }
+                Err(error) => return error,
+            }
+        }
     }
 
     async fn serve_peer(
@@ -141,7 +195,11 @@ impl Listener {
 
     /// Gives the next request.
     async fn answer(&self, served: &mut Served, request: &[u8]) -> io::Result<Vec<u8>> {
-        let reply = self.replica.serve(request).await;
+        let reply = match decode(request) {
+            Some(Request::Poll(queries)) => encode(&Some(self.verdicts.vote(&queries, now()))),
+            Some(Request::PleadedSeats) => encode(&Some(self.verdicts.pleaded_seats(now()))),
+            _ => self.replica.serve(request).await,
+        };
         timeout(IDLE_MAX, served.reply(&reply)).await??;
         timeout(IDLE_MAX, served.request()).await?
     }

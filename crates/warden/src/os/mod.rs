@@ -14,11 +14,11 @@ use std::thread::{self, JoinHandle};
 use keelring::Pool;
 use keelring::parts::{PoolReach, outrank_workers, run_event_loop};
 use keelring_protocol::council::{Leadership, Office, PATIENCE, Reach, Replicated, Report, decode};
-use keelring_protocol::{Quorum, planted};
+use keelring_protocol::{Verdicts, planted};
 use keelring_verbs::Pending;
 use tokio::sync::oneshot;
 
-use crate::host::{Host, hosted, sleep, spawn};
+use crate::host::{Host, host, hosted, sleep, spawn};
 use crate::replica::{Replica, Setup};
 pub use home::{Error, Place, is_address};
 use home::{Home, is_free, note_addresses};
@@ -77,16 +77,16 @@ impl Running {
         recall: impl Fn(S) + Send + 'static,
         open_office: impl Fn(Rc<dyn Leadership<S>>) -> Rc<dyn Office> + Send + 'static,
     ) -> Result<Running, Error> {
-        Running::start_telling(place, pool, recall, open_office, drop)
+        Running::start_with(place, pool, recall, open_office, Arc::default())
     }
 
-    /// The same, and keeps telling `on_quorum` whether the warden is in touch with the others.
-    pub(crate) fn start_telling<S: Replicated>(
+    /// The same, for a warden whose failure detectors use these `verdicts`.
+    pub(crate) fn start_with<S: Replicated>(
         place: &Place,
         pool: impl Fn() -> Pool + Send + 'static,
         recall: impl Fn(S) + Send + 'static,
         open_office: impl Fn(Rc<dyn Leadership<S>>) -> Rc<dyn Office> + Send + 'static,
-        on_quorum: impl Fn(Quorum) + Send + 'static,
+        verdicts: Arc<Verdicts>,
     ) -> Result<Running, Error> {
         let first = pool();
         let home = Home::take(&first, place)?;
@@ -122,10 +122,14 @@ impl Running {
                 decode(state).map(&recall);
             };
             let process = Rc::new(Process { reach: PoolReach::new(pool), disk, recall });
+            let own = card.address.clone();
             let setup = Setup { card, medium: Box::new(home), snapshot_every: SNAPSHOT_EVERY };
             let outcome = run_event_loop(hosted(process, async {
                 let replica = Replica::new(setup, open_office);
-                drop(spawn(Listener::new(socket, first.keyring(), replica.clone())?.accept()));
+                let listener =
+                    Listener::new(socket, first.keyring(), replica.clone(), verdicts.clone())?;
+                drop(spawn(listener.accept()));
+                drop(spawn(async move { verdicts.run(host().reach(), &own).await }));
                 drop(spawn(replica.clone().take_part()));
                 let watched = replica.clone();
                 drop(spawn(async move {
@@ -133,13 +137,6 @@ impl Running {
                         sleep(PATIENCE / 20).await;
                     }
                     other_dirs.take();
-                }));
-                let witness = replica.clone();
-                drop(spawn(async move {
-                    loop {
-                        witness.quorum().map(&on_quorum);
-                        sleep(PATIENCE / 4).await;
-                    }
                 }));
                 _ = started.send(Ok(()));
                 _ = stopped.await;

@@ -205,7 +205,9 @@ impl Leader {
         let is_early = self.now() < self.adopted_at.get() + 2 * PAUSE;
         if order.command.may_be_provisional() {
             return self.leadership.commit(order).await;
-        } else if is_early || matches!(order.command, Command::Groups(_)) {
+        } else if is_early
+            || matches!(order.command, Command::Groups(_) | Command::GroupsUnderLongestLease(_))
+        {
             return Err(Deposed);
         }
         let outcome = self.leadership.commit(order).await?;

@@ -82,8 +82,9 @@ impl Leader {
                 return deposed;
             }
             let (map, now) = (self.map(), self.now());
-            let tick = self
-                .read_groups(|groups| self.presence.borrow_mut().tick(groups, &map, since, now));
+            let tick = self.read_groups(|groups| {
+                self.presence.borrow_mut().tick(groups, &map, &self.around.has_ended, since, now)
+            });
             let (Some(tick), before) = (tick, self.read_groups(|it| it.living().len())) else {
                 continue;
             };

@@ -53,6 +53,8 @@ pub struct Surroundings {
     pub runtime: Rc<dyn Runtime>,
     /// Hears each new map.
     pub on_map: Box<dyn Fn(&Map)>,
+    /// Says whether most wardens have seen the end of the client that a seat names so.
+    pub has_ended: Box<dyn Fn(u64) -> bool>,
     /// Hears what an operator should know.
     pub warn: Box<dyn Fn(&str)>,
 }

@@ -3,14 +3,15 @@
 //! A member is present while it has a seat that nobody has fenced, or has called lately. So the failure
 //! detector stays the only judge of who is dead. While any server is silent, every other member is *hidden*.
 //! A client that is cut off from its homes takes a seat wherever it can, and then leaves us the same words as a dead one.
-//! So a hidden member stays present until that server answers or is removed, or until an operator evicts the member.
+//! So a hidden member stays present until that server answers or is removed, or until an operator evicts the member,
+//! or most wardens have seen its process end.
 //!
 //! An absent member may wake up where we cannot see that, so it can be hidden too. Its absence then stands still.
 //! It may also stop again unseen. So it adds to a server's count of *comebacks* before it uses its first new seat, and
 //! the log has each count. All absences begin anew if a count has changed while we did not watch its server.
 //!
 //! A cold start may have [forgotten](super::forgotten) members. Each seat with a long lease is then a *sleeper*, until it has
-//! been awake or is lost. A member that reaches no warden *pleads* on its servers, which makes sleepers of all seats there.
+//! been awake or is lost. A member that reaches no warden leaves a *reminder* on its servers, which makes sleepers of all seats there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -63,8 +64,8 @@ struct Scan {
     words: Vec<(LeaseWord, HolderWord)>,
     /// The seats that may be forgotten members'. Each has its renewals so far.
     sleepers: BTreeMap<usize, u8>,
-    /// Whether one of those has pleaded.
-    has_plea: bool,
+    /// Whether one of those has left a reminder.
+    has_reminder: bool,
 }
 
 fn beat(word: &LeaseWord) -> (u16, u16) {
@@ -73,14 +74,14 @@ fn beat(word: &LeaseWord) -> (u16, u16) {
 
 impl Scan {
     fn find_sleepers(&mut self, before: Option<&Scan>, pools_lease: Duration) {
-        let pleas = |it: &Scan| it.comebacks.count / Layout::PLEA;
-        let is_new_plea = before.is_some_and(|it| pleas(self) > pleas(it));
-        self.has_plea = is_new_plea || before.is_some_and(|it| it.has_plea);
-        let Some(before) = before.filter(|_| !is_new_plea) else {
+        let reminders = |it: &Scan| it.comebacks.count / Layout::REMINDER;
+        let is_new_reminder = before.is_some_and(|it| reminders(self) > reminders(it));
+        self.has_reminder = is_new_reminder || before.is_some_and(|it| it.has_reminder);
+        let Some(before) = before.filter(|_| !is_new_reminder) else {
             let may_sleep = |&(word, holder): &(LeaseWord, HolderWord)| {
                 let is_long = holder.term(word).lease().max(pools_lease) > LEASE;
                 word.state.is_clients()
-                    && (is_new_plea || is_long && !planted!("sleeper-misses-the-grace"))
+                    && (is_new_reminder || is_long && !planted!("sleeper-misses-the-grace"))
             };
             let seats = self.words.iter().enumerate().filter(|(_, it)| may_sleep(it));
             return self.sleepers.extend(seats.map(|(seat, _)| (seat, 0)));
@@ -149,7 +150,7 @@ impl Presence {
         let is_waiting = groups.placeholders().next().is_some();
         let is_cold = is_waiting || groups.grace() > self.counted.1;
         map.members().any(|at| match self.fresh_scan(at, now) {
-            Some(scan) => !scan.sleepers.is_empty() && (is_cold || scan.has_plea),
+            Some(scan) => !scan.sleepers.is_empty() && (is_cold || scan.has_reminder),
             None => {
                 is_cold
                     && (is_waiting || age > SCAN_AGE_MAX)
@@ -175,7 +176,7 @@ impl Presence {
             }
         }
         let mut scan =
-            Scan { at: now, comebacks, words, sleepers: BTreeMap::new(), has_plea: false };
+            Scan { at: now, comebacks, words, sleepers: BTreeMap::new(), has_reminder: false };
         let before = self.scans.remove(&server);
         scan.find_sleepers(before.as_ref(), conn.layout.geometry.lease);
         let before = before.map(|it| it.words).unwrap_or_default();
@@ -201,7 +202,7 @@ impl Presence {
                 }
             } else if earlier.is_some_and(|word| word.state.is_clients()) {
                 let watched = now - sighting.renewed_at.max(conn.opened_at);
-                sighting.lost_after.get_or_insert(watched.max(conn.layout.geometry.lease));
+                sighting.lost_after.get_or_insert(watched.max(LEASE));
             }
         }
         self.scans.insert(server, scan);
@@ -212,6 +213,7 @@ impl Presence {
         &mut self,
         groups: &Groups,
         map: &Map,
+        has_ended: &dyn Fn(u64) -> bool,
         since: Instant,
         now: Instant,
     ) -> Option<Tick> {
@@ -263,7 +265,8 @@ impl Presence {
                 continue;
             }
             let may_run = !client.groups.is_empty()
-                && (!evicted.contains(&id) || planted!("evicted-member-hides"));
+                && (!evicted.contains(&id) || planted!("evicted-member-hides"))
+                && !((!hideouts.is_empty() || may_have_come) && has_ended(id));
             if is_away && may_have_come && may_run {
                 seen.hidden_at = now;
                 tick.back.push(id);

@@ -12,7 +12,6 @@ use super::proxy::Proxy;
 use super::{HUNGRY_ASK, LOOK, Posting, SMALL_POOL};
 use crate::base::timing::{RENEWAL, TICK};
 use crate::layout::{Layout, ServerState};
-use crate::lease::{Horizon, Quorum};
 use crate::ring::{Finding, Sweeper};
 use crate::{Connection, Fault, Instant, planted};
 
@@ -26,24 +25,6 @@ const FLOW_MEMORY: Duration = Duration::from_millis(500);
 #[derive(Debug, Default)]
 pub struct Survey {
     entries: Mutex<BTreeMap<usize, Entry>>,
-    /// Whether each server answers.
-    answers: Mutex<BTreeMap<usize, bool>>,
-    quorum: Mutex<Quorum>,
-}
-
-/// Makes one server count for a warden's horizon, until this is dropped.
-pub(crate) struct Contact<'a>(&'a Survey, usize);
-
-impl Contact<'_> {
-    pub fn note(&self, answers: bool) {
-        self.0.answers().insert(self.1, answers);
-    }
-}
-
-impl Drop for Contact<'_> {
-    fn drop(&mut self) {
-        self.0.answers().remove(&self.1);
-    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -68,28 +49,6 @@ struct Looks {
 impl Survey {
     fn entries(&self) -> MutexGuard<'_, BTreeMap<usize, Entry>> {
         self.entries.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn answers(&self) -> MutexGuard<'_, BTreeMap<usize, bool>> {
-        self.answers.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub(crate) fn contact(&self, server: usize) -> Contact<'_> {
-        self.answers().insert(server, planted!("untried-server-answers"));
-        Contact(self, server)
-    }
-
-    fn quorum(&self) -> MutexGuard<'_, Quorum> {
-        self.quorum.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// Hears how the warden stands with the other wardens.
-    pub fn note_quorum(&self, quorum: Quorum) {
-        *self.quorum() = quorum;
-    }
-
-    pub(crate) fn horizon(&self) -> Horizon {
-        Horizon::of(self.answers().values().copied(), *self.quorum())
     }
 
     /// Notes that the warden watches a server, and knows nothing of it for now.

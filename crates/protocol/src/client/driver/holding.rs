@@ -25,7 +25,6 @@ impl Driver {
         catch_up: &CatchUp,
         wants_seat: &Notify,
     ) -> Result<(), Fault> {
-        // While we have no seat, the failure detector goes on, and may free one.
         while seat.is_none() && !self.refiller.cache().is_closing() {
             match self.record().need.get() {
                 None => return Ok(()),
@@ -67,7 +66,7 @@ impl Driver {
         if self.record().need.get().is_some() && !self.membership.pool.lends(self.number()) {
             return Err(self.leave_draining(conn, seat).await);
         }
-        // If the release fails, the empty seat is left to a failure detector.
+        // If the release fails, the empty seat is left to the wardens.
         self.leave();
         _ = seat.release(conn).await;
         Ok(())
@@ -81,7 +80,7 @@ impl Driver {
     }
 
     /// Releases an empty seat on a draining server, and says why the session ends. If the release
-    /// fails, the seat is left to a failure detector, which costs us nothing.
+    /// fails, the seat is left to the wardens, which costs us nothing.
     async fn leave_draining(&self, conn: &Connection, mut seat: Seat) -> Fault {
         self.shut(&Unusable::Draining.into());
         seat.release(conn).await.err().unwrap_or(Unusable::Draining.into())
@@ -121,6 +120,7 @@ impl Driver {
             }
             outcome => outcome?,
         };
+        self.pleader.note_seat(conn.server, seat.index());
         self.membership.set_lost_since(self.number(), None);
         // The join read the settings word after it took the seat. If that word says that the server
         // lends, a removal is yet to read the seats, and will find ours.

@@ -4,7 +4,7 @@
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::ParcelRef;
-use super::freeing::free_from_any_seat;
+use super::freeing::free_from_borrowed_seats;
 use super::sessions::READS_MAX;
 use super::strays::placed;
 use super::trees::Felling;
@@ -31,7 +31,7 @@ pub(super) async fn finish_frees(
     let conn = visits.own;
     let claims = Vec::from_iter(table.iter().filter(|at| at.word.owner_tag().is_some()).copied());
     let mut claimed = closed_claims(conn, &claims).await?;
-    free_from_any_seat(conn, visits.role, &mut claimed).await?;
+    free_from_borrowed_seats(conn, &mut claimed).await?;
 
     let mut known =
         Vec::from_iter(roots.iter_mut().map(|it| &mut it.unmarked).filter(|it| it.is_some()));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 
 use super::Failure;
-use super::freeing::{Role, Visit, free_from_any_seat};
+use super::freeing::{Dial, free_from_borrowed_seats};
 use super::remote::{Denial, Premise, Remote, Span};
 use super::request::Placed;
 use super::sessions::read_spans;
@@ -18,9 +18,20 @@ use crate::map::{self, Map};
 use crate::ring::SlotRef;
 use crate::{Connection, Fault, SERVERS_MAX, Unusable};
 
+/// A session with another server, until this is dropped.
+struct Visit {
+    conn: Connection,
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        self.conn.session.end();
+    }
+}
+
 pub(super) struct Visits<'a> {
     pub own: &'a Connection,
-    pub role: Role<'a>,
+    dial: Dial<'a>,
     /// The map of the searcher's own server.
     pub map: &'a Map,
     /// Each server is tried once.
@@ -28,8 +39,8 @@ pub(super) struct Visits<'a> {
 }
 
 impl<'a> Visits<'a> {
-    pub fn new(own: &'a Connection, role: Role<'a>, map: &'a Map) -> Self {
-        Visits { own, role, map, others: RefCell::default() }
+    pub fn new(own: &'a Connection, dial: Dial<'a>, map: &'a Map) -> Self {
+        Visits { own, dial, map, others: RefCell::default() }
     }
 
     /// The map that a server has now.
@@ -53,7 +64,7 @@ impl Freer for Visits<'_> {
     }
 
     fn pool(&self) -> Vec<usize> {
-        (0..SERVERS_MAX).filter(|&at| self.map.lists(at) || self.role.knows(at)).collect()
+        (0..SERVERS_MAX).filter(|&at| self.map.lists(at) || (self.dial)(at).is_some()).collect()
     }
 
     async fn on_server<T>(
@@ -67,7 +78,8 @@ impl Freer for Visits<'_> {
         }
         if !self.others.borrow().contains_key(&server) {
             let is_ours = |it: &Visit| self.map.admit(&it.conn) != Err(Unusable::OtherFounding);
-            let visit = self.role.visit(server).await.filter(is_ours).map(Rc::new);
+            let opening = async { Some(Visit { conn: (self.dial)(server)?.open().await.ok()? }) };
+            let visit = opening.await.filter(is_ours).map(Rc::new);
             self.others.borrow_mut().insert(server, visit);
         }
         let visit = self.others.borrow()[&server].clone().ok_or_else(silence)?;
@@ -90,7 +102,7 @@ impl Freer for Visits<'_> {
                         parts.iter().filter(|(format_id, _)| *format_id == conn.layout.format_id);
                     let mut left =
                         ours.map(|(_, at)| SlotRef { slot: at.slot, word: at.sealed() }).collect();
-                    free_from_any_seat(conn, self.role, &mut left).await.map(|()| left.is_empty())
+                    free_from_borrowed_seats(conn, &mut left).await.map(|()| left.is_empty())
                 };
                 let is_done = self.on_server(parts[0].1.server.into(), free).await?;
                 is_done.then_some(()).ok_or(Failure::TimedOut)

@@ -268,8 +268,11 @@ impl Permit {
     #[must_use]
     pub fn is_still_leased(&self, now: Instant) -> bool {
         let path = &self.path;
-        // One validity window of the lease is left over, for clocks that run at different rates.
-        let beyond_window = path.layout.geometry.lease - 2 * VALIDITY_WINDOW;
+        // One validity window of the shortest lease is left over, for clocks that run at different rates.
+        let beyond_window = match planted!("transfer-trusts-the-pools-lease") {
+            true => path.layout.geometry.lease,
+            false => LEASE,
+        } - 2 * VALIDITY_WINDOW;
         !path.has_ended() && now < Instant(path.valid_until.load(SeqCst)) + beyond_window
             || planted!("transfer-outlives-lease")
     }

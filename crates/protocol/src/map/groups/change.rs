@@ -49,7 +49,7 @@ pub enum Change {
 }
 
 impl Groups {
-    /// No keep time is shorter than `lease`, which is the longest that a server of the pool has.
+    /// No keep time is shorter than `lease`.
     pub(in crate::map) fn apply(&mut self, change: Change, map: &Map, lease: Duration) {
         self.serial += 1;
         // After a cold start, members say who they are, and keep times begin anew.

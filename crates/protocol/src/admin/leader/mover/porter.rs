@@ -20,7 +20,7 @@ use crate::ring::WantedSlots;
 use crate::{Connection, Fault, HeldPage, Unusable, planted};
 
 /// Every porter has this id.
-const ID: ClientId = ClientId(u64::from_le_bytes(*b"porter\0\0"));
+const ID: ClientId = ClientId::MOVER;
 
 /// How long a porter waits before it repeats a step that has lost a race.
 const RETRY: Duration = Duration::from_millis(5);

@@ -175,7 +175,7 @@ impl Groups {
             let must_call = is_due && (clerk.is_in_doubt.get() || !self.is_assured(&mut assurance));
             if (has_news || must_call) && self.expect_standing().is_ok() {
                 assurance.adoptions = self.sessions.settings().adoptions();
-                let seen_on = match select(pin!(self.attend()), pin!(self.plead(known_in))).await {
+                let seen_on = match select(pin!(self.attend()), pin!(self.remind(known_in))).await {
                     Either::Left((seen_on, _)) => seen_on,
                 };
                 if seen_on.is_none() {
@@ -200,7 +200,7 @@ impl Groups {
 
     /// Runs while a request has no reply. Wardens that have adopted the pool since we were `known_in` may have forgotten
     /// us, so we keep telling our servers that some member has yet to be heard. After a crash, our seats' end says the rest.
-    async fn plead(&self, known_in: u64) -> Infallible {
+    async fn remind(&self, known_in: u64) -> Infallible {
         let may_be_forgotten = || {
             self.sessions.settings().adoptions() != known_in
                 && !self.clerk.held().is_empty()
@@ -216,12 +216,12 @@ impl Groups {
                 continue;
             }
             let homes = self.sessions.known.sessions().filter(|it| it.own.seat.get().is_some());
-            let pleas = homes.map(async |conn| {
+            let reminders = homes.map(async |conn| {
                 let mut work = WorkList::labelled("group.comeback");
-                work.faa(Layout::COMEBACKS, Layout::PLEA);
+                work.faa(Layout::COMEBACKS, Layout::REMINDER);
                 _ = conn.post(work).await;
             });
-            within(runtime, PERIOD, join_all(pleas)).await;
+            within(runtime, PERIOD, join_all(reminders)).await;
         }
     }
 

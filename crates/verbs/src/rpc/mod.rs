@@ -4,12 +4,16 @@
 //! ends then take turns to send a message. A message's length and its bytes are signed apart, so a
 //! stranger who passes a handshake on cannot even make an end set memory aside. Nothing is encrypted.
 
+mod one_way;
+
 use std::cell::RefCell;
 use std::io;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+
+pub use one_way::{OneWay, Received};
 
 use crate::event_loop::with_tokio;
 use crate::handshake::{self, Hello, Opening, Purpose, Signer};
@@ -112,8 +116,12 @@ impl Served {
     /// Fails if the connection breaks, the request is forged, or the peer's key has been retired.
     pub async fn request(&mut self) -> io::Result<Vec<u8>> {
         let request = receive(&mut self.stream, &mut self.signer).await?;
+        self.check_key().map(|()| request)
+    }
+
+    fn check_key(&self) -> io::Result<()> {
         match self.keyring.keys().iter().any(|key| *key == self.key) {
-            true => Ok(request),
+            true => Ok(()),
             false => Err(io::Error::other("its key has been retired")),
         }
     }
@@ -132,10 +140,13 @@ fn checked(len: usize) -> io::Result<usize> {
     if len <= MESSAGE_LEN_MAX { Ok(len) } else { Err(io::Error::other("a message is too long")) }
 }
 
-async fn send(stream: &mut TcpStream, signer: &mut Signer, bytes: &[u8]) -> io::Result<()> {
+fn signed(signer: &mut Signer, bytes: &[u8]) -> io::Result<Vec<u8>> {
     let len = (checked(bytes.len())? as u32).to_le_bytes();
-    let message = [&signer.sign(&[&len])[..], &len, &signer.sign(&[bytes]), bytes].concat();
-    stream.write_all(&message).await
+    Ok([&signer.sign(&[&len])[..], &len, &signer.sign(&[bytes]), bytes].concat())
+}
+
+async fn send(stream: &mut TcpStream, signer: &mut Signer, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(&signed(signer, bytes)?).await
 }
 
 async fn receive(stream: &mut TcpStream, signer: &mut Signer) -> io::Result<Vec<u8>> {

@@ -1,0 +1,42 @@
+//! The real connections on which a client pleads with the wardens.
+
+use std::rc::Rc;
+
+use keelring_protocol::council::pleas::{Hello, Plea, PleaDialer, PleaLine};
+use keelring_protocol::council::{Request, encode};
+use keelring_verbs::Pending;
+use keelring_verbs::rpc::OneWay;
+
+use super::council::PoolReach;
+use crate::os::fork::ClosedInChildren;
+
+/// The fields drop in this order, so that no child closes the descriptor of a later socket.
+struct Connection {
+    _closed_in_children: ClosedInChildren,
+    line: OneWay,
+}
+
+impl PleaDialer for PoolReach {
+    fn dial<'a>(&'a self, address: &'a str, hello: Hello) -> Pending<'a, Option<Rc<dyn PleaLine>>> {
+        Box::pin(async move {
+            let line = self.line(address).open_one_way().await.ok()?;
+            let _closed_in_children = ClosedInChildren::new(line.descriptor());
+            line.send(&encode(&Request::Plead(hello, line.ends())));
+            Some(Rc::new(Connection { _closed_in_children, line }) as Rc<dyn PleaLine>)
+        })
+    }
+}
+
+impl PleaLine for Connection {
+    fn send(&self, plea: &Plea) {
+        self.line.send(&encode(plea));
+    }
+
+    fn broken(&self) -> Pending<'_, ()> {
+        Box::pin(self.line.broken())
+    }
+
+    fn finish(&self) {
+        self.line.finish();
+    }
+}

@@ -1,0 +1,163 @@
+//! A connection on which only the client speaks, and whose orderly end says that the client has ended.
+//!
+//! When a process dies, its kernel closes its sockets. That sends a FIN, unless a socket has unread bytes. So the warden
+//! sends nothing here after the handshake, and a client that goes on living ends such a connection only by a reset.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use rustix::net::{RecvFlags, SendFlags, connect_unspec, recv, send, shutdown, sockopt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::{Line, Served, signed};
+use crate::event_loop::{Watched, with_tokio};
+use crate::handshake::Signer;
+use crate::handshake::kept_socket::BareSocket;
+use crate::{ConnectError, planted};
+
+/// After so long without a packet, each end asks whether the other is still there. That also keeps a firewall's state.
+const IDLE_PROBE: Duration = Duration::from_secs(15);
+
+/// TCP repeats a lost packet less and less often, so a new connection gets through a cut that has healed sooner.
+const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
+
+/// How often the warden looks whether the key of an idle connection has been retired.
+const KEY_CHECK_PERIOD: Duration = Duration::from_secs(2);
+
+/// The client's end. Dropping it resets the connection.
+pub struct OneWay {
+    socket: Watched<BareSocket>,
+    ends: [SocketAddr; 2],
+    signer: RefCell<Signer>,
+    has_failed: Cell<bool>,
+    is_finished: Cell<bool>,
+    waker: Cell<Option<Waker>>,
+}
+
+/// What the warden's end has found.
+pub enum Received {
+    /// A message.
+    Message(Vec<u8>),
+    /// The other end has closed the connection in order.
+    Fin,
+}
+
+fn canonical(ends: [SocketAddr; 2]) -> [SocketAddr; 2] {
+    ends.map(|end| SocketAddr::new(end.ip().to_canonical(), end.port()))
+}
+
+fn probe_when_idle(stream: &TcpStream) -> io::Result<()> {
+    sockopt::set_socket_keepalive(stream, true)?;
+    sockopt::set_tcp_keepidle(stream, IDLE_PROBE)?;
+    Ok(sockopt::set_tcp_keepintvl(stream, IDLE_PROBE / 3)?)
+}
+
+impl Line {
+    /// Makes a connection of that kind. This must be called inside an event loop.
+    ///
+    /// # Errors
+    ///
+    /// Fails if no warden with one of our keys answers.
+    pub async fn open_one_way(&self) -> Result<OneWay, ConnectError> {
+        let opening = async {
+            let (stream, signer) = self.connect().await?;
+            let ends = canonical([stream.local_addr()?, stream.peer_addr()?]);
+            probe_when_idle(&stream)?;
+            sockopt::set_tcp_user_timeout(&*stream, UNACKNOWLEDGED_MAX.as_millis() as u32)
+                .map_err(io::Error::from)?;
+            let (has_failed, is_finished, waker) = Default::default();
+            let (socket, signer) = (stream.watch()?, signer.into());
+            Ok(OneWay { socket, ends, signer, has_failed, is_finished, waker })
+        };
+        with_tokio(opening).await
+    }
+}
+
+impl OneWay {
+    /// Our address and the warden's.
+    pub fn ends(&self) -> [SocketAddr; 2] {
+        self.ends
+    }
+
+    /// The socket, which a forked child should close. Its copy would hold the FIN back.
+    pub fn descriptor(&self) -> RawFd {
+        self.socket.as_fd().as_raw_fd()
+    }
+
+    /// Sends a short message without waiting. If the socket has no room for it, the connection is broken.
+    pub fn send(&self, bytes: &[u8]) {
+        let is_whole = |message: Vec<u8>| {
+            send(&self.socket, &message, SendFlags::NOSIGNAL) == Ok(message.len())
+        };
+        if self.has_failed.get()
+            || !signed(&mut self.signer.borrow_mut(), bytes).is_ok_and(is_whole)
+        {
+            self.has_failed.set(true);
+            self.waker.take().into_iter().for_each(Waker::wake);
+        }
+    }
+
+    /// Waits until the connection is broken.
+    pub async fn broken(&self) {
+        let read = || recv(&self.socket, &mut [0; 1], RecvFlags::empty()).map(|(len, _)| (len, 1));
+        poll_fn(|cx| {
+            self.waker.set(Some(cx.waker().clone()));
+            match self.has_failed.get() {
+                true => Poll::Ready(()),
+                false => self.socket.poll_read_with(cx, read).map(drop),
+            }
+        })
+        .await;
+    }
+
+    /// Closes the connection in order, as the end of the process would.
+    pub fn finish(&self) {
+        self.is_finished.set(true);
+        _ = shutdown(&self.socket, rustix::net::Shutdown::Write);
+    }
+}
+
+impl Drop for OneWay {
+    fn drop(&mut self) {
+        if !self.is_finished.get() && !planted!("living-client-sends-a-fin") {
+            _ = connect_unspec(&self.socket);
+        }
+    }
+}
+
+impl Served {
+    /// Makes this a connection of that kind. Says whether it has the addresses that the client sees. If not, it passes a
+    /// relay or a NAT, whose FIN says nothing about the client.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the connection is broken.
+    pub fn become_one_way(&self, ends: [SocketAddr; 2]) -> io::Result<bool> {
+        probe_when_idle(&self.stream)?;
+        Ok(canonical([self.stream.peer_addr()?, self.stream.local_addr()?]) == ends)
+    }
+
+    /// Waits for the client's next message, for any time.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`request`](Self::request) does.
+    pub async fn receive(&mut self) -> io::Result<Received> {
+        loop {
+            let peeked = timeout(KEY_CHECK_PERIOD, self.stream.peek(&mut [0])).await;
+            self.check_key()?;
+            match peeked {
+                Ok(Ok(0)) => return Ok(Received::Fin),
+                Ok(Ok(_)) => return self.request().await.map(Received::Message),
+                Ok(Err(error)) => return Err(error),
+                Err(_) => {}
+            }
+        }
+    }
+}
