@@ -8,6 +8,7 @@
 //!
 //! Most voters must agree for the same reason. The poll needs no leader and no log. It takes the voters from the
 //! servers' rolls, and needs a majority on each roll that the warden can read, since any one of those may be old.
+//! A new voter's silence counts only from its promotion, because the clients did not need to reach it before.
 //! `testing/models/verdict.pml` is a model of these rules.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +39,8 @@ struct Known {
     /// The warden's own address, and the number by which its votes go.
     own: (String, u64),
     servers: BTreeMap<usize, Watched>,
+    /// When each voter was first seen on a roll.
+    voting_since: BTreeMap<String, Instant>,
     /// The members of groups that the leader has asked about lately: when it last did, and whether they have ended.
     members: BTreeMap<u64, (Instant, bool)>,
 }
@@ -242,7 +245,12 @@ impl Verdicts {
             } else {
                 runtime.now() - asked_at
             };
-            answer.votes.iter_mut().for_each(|it| it.silence = it.silence.saturating_sub(took));
+            let since = self.known().voting_since.get(address).copied().unwrap_or(asked_at);
+            let most =
+                if planted!("new-voter-votes-at-once") { Duration::MAX } else { asked_at - since };
+            for vote in &mut answer.votes {
+                vote.silence = vote.silence.saturating_sub(took).min(most);
+            }
             answers.insert(address.as_str(), answer);
             self.count(&poll, &answers, asked_at);
         }
@@ -298,8 +306,11 @@ impl Watch<'_> {
         self.0.known().servers.insert(self.1, Watched { answers, ..Watched::default() });
     }
 
-    pub(super) fn note_voters(&self, voters: BTreeSet<String>) {
-        self.0.known().servers.entry(self.1).or_default().voters = voters;
+    pub(super) fn note_voters(&self, voters: BTreeSet<String>, now: Instant) {
+        let Known { servers, voting_since, .. } = &mut *self.0.known();
+        voters.iter().for_each(|voter| _ = voting_since.entry(voter.clone()).or_insert(now));
+        servers.entry(self.1).or_default().voters = voters;
+        voting_since.retain(|voter, _| servers.values().any(|it| it.voters.contains(voter)));
     }
 
     /// Whether the warden may be on the smaller side of a cut, where no client's plea could reach it. With just half of
