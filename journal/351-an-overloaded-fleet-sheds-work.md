@@ -12,7 +12,7 @@ Nobody was grabbing anything. Every cause was work that the overload itself had 
    In the scene `fleets/idle-restart`, servers that can answer 2.2 times the usual round trips were saturated for 11 s with the change, and for all 27 s without.
 2. **Nearly every new client read the whole table of seats.** A client does so when it sees an overdue neighbour and no running one. But a new client has had no time to see anybody renew,
    so one suspected neighbour was enough. For its first 0.7 s, its window now only grows until it holds enough seats that may be running. In a deserted pool that is still every seat.
-3. **Starved clients reclaimed the dead,** and scanned three times as often while any were left. They now [leave that to others](../crates/protocol/src/lease/detector/strain.rs) for a while.
+3. **Starved clients reclaimed the dead,** and scanned three times as often while any were left. They now leave that to others for a while.
 4. **A new client took itself to be alone** until its first scan had ended. It fetched eight batches from each server, and gave most of them back. It now uses the estimate from the scan's first READ. We did not measure that by itself.
 
 We found the last three in the last 40 work lists of each session that ended. An ordinary wake-up waited about 0.12 s for a core. After a scan of 130 KB or a reclaim, the next one took 1.4 to 3 s,

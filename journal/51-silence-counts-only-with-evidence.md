@@ -46,7 +46,7 @@ Each part of the rule has a planted bug, which the simulator must catch.
 
 ## The choice
 
-[`evidence.rs`](../crates/protocol/src/lease/detector/evidence.rs) turns each scan into an amount of silence. Each client that resumes adds the time that it was away to one
+`evidence.rs` turns each scan into an amount of silence. Each client that resumes adds the time that it was away to one
 word on the server, and every scan reads that word. The detector thus learns that a queue is still draining without reading any more seats, on any transport.
 
 The price is lateness. Under a server that is never up for 1.5 s, a dead client's pages wait for 64 s of the time that a detector spends in sessions. An eviction loses data

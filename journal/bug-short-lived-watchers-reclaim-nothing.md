@@ -6,7 +6,7 @@
 
 **The cause.** A detector's count outlived it only as the suspected bit, which stands for half a lease. A group's word was aged only after 2 s.
 
-**The fix.** Each seat has a new word, its [tally](../crates/protocol/src/layout/watch_words.rs), in which detectors keep their count. They raise it as they scan, once their session has lasted for a second, and when their client closes.
+**The fix.** Each seat has a new word, its tally, in which detectors keep their count. They raise it as they scan, once their session has lasted for a second, and when their client closes.
 A quarantine is tallied too, at a close, or the dead client's seat would never be free again.
 
 A count that exceeded the real silence could give a page two holders, and the holder never touches the tally. So the tally has a 40-bit digest of the lease word, the sequence number and the holder word, and counts only while those are the same.

@@ -7,7 +7,7 @@
 **The fix.** Such time is now provisional. It is taken back whenever a client gets in that has been away for about as long as the holder has been silent, because the queue is then still that long.
 This ends for a dead holder: each client can show it only once, since a client that has got in has no longer been away since that death. Groups are timed in the same way.
 
-**The tests.** Seed 74 of the suite `leases`, in [`watchers.rs`](../testing/sim/src/suites/watchers.rs). A unit test in [`evidence.rs`](../crates/protocol/src/lease/detector/evidence.rs) has a queue of an hour.
+**The tests.** Seed 74 of the suite `leases`, in [`watchers.rs`](../testing/sim/src/suites/watchers.rs). A unit test in `evidence.rs` has a queue of an hour.
 
 **The cost.** A client that dies as such a queue forms keeps its pages until the queue has ended.
 

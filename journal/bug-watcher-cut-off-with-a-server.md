@@ -6,7 +6,7 @@
 
 **Cause.** A failure detector judged only by how its own server treated it. That warden was served promptly, and saw nobody renew.
 
-**Fix.** A detector also asks [whether its process is on the larger side of any cut](../crates/protocol/src/lease/detector/horizon.rs). If not, it counts time only against the clients that it has seen renew since it last lost a server.
+**Fix.** A detector also asks whether its process is on the larger side of any cut. If not, it counts time only against the clients that it has seen renew since it last lost a server.
 More than half of the servers must answer. With just half, or in a pool of one, the wardens' majority decides. A majority on the warden's own host is no witness.
 
 ## The first fix left four ways to the loss
