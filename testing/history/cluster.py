@@ -125,9 +125,9 @@ class Pool:
         self.must("init", *map(self.address, range(servers)))
         for i in range(servers):
             self.start(f"n{i}")
-        self.until("format", *flags)
         for i in range(wardens):
             self.start(f"w{i}")
+        self.until("format", *flags)
         for i in range(servers if racks else 0):
             self.until("server", "rack", i, self.rack(i))
         if wardens > 1 and not self.voters(wardens - (wardens + 1) % 2, 40):

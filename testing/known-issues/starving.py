@@ -5,7 +5,7 @@ from ctypes import c_size_t
 from time import monotonic, sleep
 
 from harness import (Client, Page, Pool, call, expected_to_fail, in_process, in_threads, microseconds,
-                     once_ready, processes, require, serve, ticks)
+                     once_ready, processes, require, ticks)
 
 def busy_clients(count):
     """Leaves 200 pages in a new pool, which so many clients keep grabbing and returning. Gives the
@@ -23,9 +23,8 @@ def busy_clients(count):
         for _ in range(4):
             threading.Thread(target=churn).start()
 
-    pool, returned = Pool("--pages", 2**16), processes.RawArray("l", count)
+    pool, returned = Pool("--pages", 2**16, has_warden=True), processes.RawArray("l", count)
     round_trip = pool.far_away(0)
-    serve("warden")
     once_ready(lambda: Client().hold(2**16 - 200))
     for number in range(count):
         in_process(be_busy, number)
@@ -80,10 +79,9 @@ def far_caller_misses_seldom_returns():
         for _ in ticks(150, 0.001):
             client.grab_up_to(pages, 0.5)
 
-    pool = Pool("--pages", 2**18, size="2GiB")
+    pool = Pool("--pages", 2**18, size="2GiB", has_warden=True)
     returned, is_exhausted = processes.RawArray("l", 1), processes.Event()
     pool.far_away(0.3)
-    serve("warden")
     in_process(hold_and_return)
     is_exhausted.wait(30)
     in_process(hoard)

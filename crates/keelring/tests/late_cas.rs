@@ -59,7 +59,7 @@ impl Trap {
 #[test]
 fn a_late_pairing_changes_no_byte_of_the_next_holder() {
     let geometry = Geometry::new(1 << 14);
-    let fixture = Fixture::new(2, geometry).governed();
+    let fixture = Fixture::with_warden(2, geometry);
     let trap = Trap { first_page: Layout::new(geometry, 0).page(0), ..Trap::default() };
     let (sealer, other) = (trap.client(&fixture), fixture.client());
     let [group, same_group] = [&sealer, &other].map(|it| it.join_group("job", HOUR).unwrap());

@@ -10,7 +10,7 @@ include!(concat!(env!("OUT_DIR"), "/rust.rs"));
 
 /// Gives an example a client and three pages' worth of rows, and checks that every page comes back.
 fn run(example: impl FnOnce(&Fixture, Arc<Client>, &[u8])) {
-    let fixture = Fixture::new(2, Geometry::new(4096).with_seats(64)).governed();
+    let fixture = Fixture::with_warden(2, Geometry::new(4096).with_seats(64));
     let folder = tempfile::tempdir().unwrap();
     let pool_file = folder.path().join("pool.toml");
     fixture.pool.save(&pool_file).unwrap();

@@ -18,7 +18,7 @@ pub struct Fixture {
     pub pool: Pool,
     /// The shape of each server.
     pub geometry: Geometry,
-    /// The warden that [`governed`](Self::governed) has started.
+    /// The warden that [`with_warden`](Self::with_warden) has started.
     pub warden: Option<Warden>,
     nodes: Launcher<Node>,
 }
@@ -52,7 +52,16 @@ impl Fixture {
         fixture
     }
 
-    /// The same pool with a warden that has adopted it, as groups and commands need.
+    /// A formatted pool with a warden, as groups, commands and reclaims need. The warden starts first.
+    pub fn with_warden(servers: usize, geometry: Geometry) -> Fixture {
+        let mut fixture = Fixture::blank(servers, geometry);
+        fixture.warden = Some(Warden::start(&fixture.pool));
+        (0..servers).for_each(|server| fixture.format(server, false).unwrap());
+        await_adoption(&fixture.pool);
+        fixture
+    }
+
+    /// The same pool with a warden that comes only now, and has adopted it.
     pub fn governed(mut self) -> Fixture {
         self.warden = Some(Warden::start(&self.pool));
         await_adoption(&self.pool);

@@ -17,7 +17,7 @@ pub use keelring_node::local::{Scratch, free_address};
 pub use launcher::{Launcher, Site};
 pub use process::{Process, SERVER_PRIORITY, promote};
 pub use relay::Relay;
-pub use warden::Warden;
+pub use warden::{InstrumentedWarden, VOTERS_MAX, Warden, await_wardens};
 
 /// A file for `--ends-with-pod` that makes each start a new pod, so that a deleted region is known to be gone.
 pub const NEW_POD: &str = "/proc/sys/kernel/random/uuid";

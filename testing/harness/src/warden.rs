@@ -1,12 +1,18 @@
-//! A warden that reclaims and decides, inside the test's own process.
+//! Wardens inside the test's own process.
 
-use std::rc::Rc;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use keelring::Pool;
-use keelring::admin::surroundings;
+use anyhow::{Result, ensure};
+use keelring::admin::{self, WardenReport};
+use keelring::{Options, Pool, Stats};
 use keelring_node::local::Scratch;
-use keelring_protocol::admin::Leader;
 use keelring_warden::{Place, Running};
+
+/// The most wardens that vote.
+pub const VOTERS_MAX: usize = 5;
 
 /// A warden and its directory. Dropping this stops the one and removes the other.
 #[derive(Debug)]
@@ -23,18 +29,6 @@ impl Warden {
         warden
     }
 
-    /// Starts a warden that decides, but reclaims nothing, and so hides no other warden's death.
-    pub fn only_deciding(pool: &Pool) -> Warden {
-        let (dir, followed, file) = (Scratch::new(16 << 20).unwrap(), pool.clone(), pool.clone());
-        let place = Place { dir: Some(dir.path().into()), ..Place::default() };
-        let current = move || {
-            _ = followed.reload_keys();
-            followed.clone()
-        };
-        let open = move |term| Rc::new(Leader::new(term, surroundings(&file))) as _;
-        Warden { running: Some(Running::start(&place, current, drop, open).unwrap()), dir }
-    }
-
     /// Stops the warden. Its directory stays, and the servers go on listing it.
     pub fn stop(&mut self) {
         self.running = None;
@@ -45,4 +39,47 @@ impl Warden {
         self.stop();
         self.running = Some(keelring_warden::start_local(pool, self.dir.path()).unwrap());
     }
+}
+
+/// A warden whose verbs a test can intercept, and whose counters it can read. Dropping this stops it.
+#[derive(Debug)]
+pub struct InstrumentedWarden {
+    _running: Running,
+    reclaimer: Arc<keelring::Warden>,
+}
+
+impl InstrumentedWarden {
+    /// Starts a warden that keeps its log in `dir`. It does not wait for a leader.
+    pub fn start(pool: &Pool, options: Options, dir: PathBuf, listen: SocketAddr) -> Result<Self> {
+        let reclaimer = Arc::new(keelring::Warden::start(pool, options)?);
+        let place = Place { dir: Some(dir), listen: Some(listen), advertise: None };
+        Ok(Self { _running: keelring_warden::enrol(reclaimer.clone(), &place)?, reclaimer })
+    }
+
+    /// What it has done so far.
+    pub fn stats(&self) -> Stats {
+        self.reclaimer.stats()
+    }
+}
+
+/// Waits until every server has the wardens' map, and so many wardens are up and have their roles.
+pub fn await_wardens(pool: &Pool, count: usize) -> Result<()> {
+    let (voters, began) = (count.min(VOTERS_MAX).saturating_sub(1) | 1, Instant::now());
+    let leads_all = |report| match report {
+        Ok(WardenReport::Leads(standings)) => {
+            let up = || standings.iter().filter(|it| it.is_up);
+            up().count() >= count && up().filter(|it| it.votes).count() == voters
+        }
+        _ => false,
+    };
+    let is_adopted = |now: admin::Configuration| {
+        !now.settings.is_fixed() && now.behind.is_empty() && now.missed.is_empty()
+    };
+    while !(admin::wardens(pool).is_ok_and(|all| all.into_iter().any(|it| leads_all(it.1)))
+        && admin::configuration(pool).is_ok_and(is_adopted))
+    {
+        ensure!(began.elapsed().as_secs() < 60, "{count} wardens did not take the pool over");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
 }

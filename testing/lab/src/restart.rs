@@ -67,8 +67,7 @@ struct Outcome {
 
 /// Starts a pool and a fleet, restarts the server, and measures. `program` is `keelring-lab`.
 pub fn run(program: &Path, plan: &Plan) -> Result<Recovery> {
-    let mut cluster = Cluster::start(program, &plan.pool, 1)?;
-    cluster.start_warden()?;
+    let mut cluster = Cluster::with_wardens(program, &plan.pool, 1)?;
     let mut processes = Vec::new();
     for first in (0..plan.clients).step_by(CLIENTS_PER_PROCESS) {
         let count = CLIENTS_PER_PROCESS.min(plan.clients - first);

@@ -75,7 +75,7 @@ impl Fixture {
 }
 
 fn cluster() -> Cluster {
-    Cluster::start(Path::new(LAB), &Workload::parse(SMALL).unwrap().pool, 1).unwrap()
+    Cluster::with_wardens(Path::new(LAB), &Workload::parse(SMALL).unwrap().pool, 1).unwrap()
 }
 
 fn finish(mut share: Process) {

@@ -71,6 +71,7 @@ impl<'a> Fleet<'a> {
         };
         fleet.order_all(Order::Churn)?;
         fleet.nodes = (0..SERVERS).map(|server| fleet.node(server)).collect::<Result<_>>()?;
+        fleet.wardens = vec![fleet.warden(0)?, fleet.warden(1)?];
         share.meet(&[])?;
         thread::scope(|scope| {
             let fleet = &fleet;
@@ -79,7 +80,6 @@ impl<'a> Fleet<'a> {
             formats.into_iter().try_for_each(|format| format.join().expect("a format panicked"))
         })?;
         share.meet(&[])?;
-        fleet.wardens = vec![fleet.warden(0)?, fleet.warden(1)?];
         fleet.clients =
             (0..=fleet.shape.clients).map(|n| fleet.client(n)).collect::<Result<_>>()?;
         share.meet(&[])?;

@@ -20,8 +20,8 @@ fn with_spares(test: impl FnOnce([PathBuf; 2], [&str; 2])) {
         node.arg(&addresses[server]).arg("--region").arg(site.region(server));
         start(node)
     });
-    succeeds(&files[0], "format --seats 16");
     let _warden = Warden::start(&pool);
+    succeeds(&files[0], "format --seats 16");
     await_adoption(&pool);
     test(files, [&addresses[1], &addresses[2]]);
 }

@@ -17,8 +17,10 @@ use crate::fixture::{self, eventually, spec, succeeds};
 const LEN: usize = 300 * PAGE_SIZE + 100;
 
 fn start(servers: usize) -> (Cluster, Warden, Client, Group) {
-    let cluster = fixture::cluster(&PoolSpec { pages_per_server: 8192, ..spec(servers) });
+    let spec = PoolSpec { pages_per_server: 8192, ..spec(servers) };
+    let cluster = Cluster::blank(fixture::KEELRING.as_ref(), &spec, 1).unwrap();
     let warden = Warden::start(cluster.pool());
+    cluster.format_all().unwrap();
     let client = Client::connect(cluster.pool(), Options::default()).unwrap();
     let group = client.join_group("job", Duration::from_secs(600)).unwrap();
     (cluster, warden, client, group)

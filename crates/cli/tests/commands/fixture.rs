@@ -30,12 +30,9 @@ pub fn cluster(spec: &PoolSpec) -> Cluster {
     Cluster::start(KEELRING.as_ref(), spec, 1).unwrap()
 }
 
-/// A cluster with one warden, which has adopted the pool.
+/// A cluster with the wardens of `spec`, by default one. They start before the format.
 pub fn governed(spec: &PoolSpec) -> Cluster {
-    let mut cluster = cluster(spec);
-    cluster.start_warden().unwrap();
-    await_adoption(cluster.pool());
-    cluster
+    Cluster::with_wardens(KEELRING.as_ref(), spec, 1).unwrap()
 }
 
 pub fn command(pool_file: &Path, line: &str) -> Command {

@@ -17,9 +17,9 @@ fn a_server_that_is_paused_again_and_again_fails_only_its_own_parcels() {
         let line = format!("memnode --server {at} --size 16MiB --region {}", region.display());
         start(command(&file, &line)).0
     });
+    let _warden = Warden::start(pool);
     succeeds(&file, "format --pages 1024 --seats 16");
-    let (_warden, writer) =
-        (Warden::start(pool), Client::connect(pool, Options::default()).unwrap());
+    let writer = Client::connect(pool, Options::default()).unwrap();
     let group = writer.join_group("job", Duration::from_secs(600)).unwrap();
     let put = |_| group.put_with(b"", b"precious", StoreOptions::default().with_one_server(true));
     let references = [0, 1, 2]

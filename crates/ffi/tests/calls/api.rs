@@ -15,6 +15,10 @@ pub fn pool_of(servers: usize, pages: u32) -> Fixture {
     Fixture::new(servers, Geometry::new(pages).with_seats(16))
 }
 
+pub fn governed_pool_of(servers: usize, pages: u32) -> Fixture {
+    Fixture::with_warden(servers, Geometry::new(pages).with_seats(16))
+}
+
 pub fn last_error() -> String {
     unsafe { CStr::from_ptr(keelring_last_error()) }.to_string_lossy().into()
 }

@@ -7,7 +7,7 @@ use keelring_ffi::Status::*;
 use keelring_ffi::*;
 use keelring_harness::fixture::eventually;
 
-use crate::api::{C, ok, pool_of, read, write};
+use crate::api::{C, governed_pool_of, ok, read, write};
 
 unsafe extern "C" fn collect(
     to: *mut c_void,
@@ -23,7 +23,7 @@ unsafe extern "C" fn collect(
 
 #[test]
 fn parcels_are_sealed_in_three_ways_and_read_by_another_client() {
-    let fixture = pool_of(2, 1_000).governed();
+    let fixture = governed_pool_of(2, 1_000);
     let (writer, reader) = (C::connect(&fixture), C::connect(&fixture));
     let (mut group, mut begun, mut opened) = (null_mut(), null_mut(), null_mut());
     let [mut a, mut b, mut c] = [ParcelRef::default(); 3];
@@ -85,7 +85,7 @@ fn parcels_are_sealed_in_three_ways_and_read_by_another_client() {
 
 #[test]
 fn a_read_reports_a_lost_lease_once() {
-    let fixture = pool_of(1, 1_000).governed();
+    let fixture = governed_pool_of(1, 1_000);
     let (client, mut group, mut old) = (C::connect(&fixture), null_mut(), ParcelRef::default());
     let mut byte = [1u8];
     unsafe {
@@ -102,7 +102,7 @@ fn a_read_reports_a_lost_lease_once() {
 /// Every call that takes several handles, with one of another client last.
 #[test]
 fn a_call_with_another_clients_handle_changes_nothing() {
-    let fixture = pool_of(1, 1_000).governed();
+    let fixture = governed_pool_of(1, 1_000);
     let (ours, theirs) = (C::connect(&fixture), C::connect(&fixture));
     let pages = [ours.grab(1)[0], theirs.grab(1)[0]];
     pages.iter().for_each(|&page| ok(write(page, 1)));
@@ -137,7 +137,7 @@ fn a_call_with_another_clients_handle_changes_nothing() {
 
 #[test]
 fn options_keep_a_parcel_on_one_server() {
-    let fixture = pool_of(2, 1_000).governed();
+    let fixture = governed_pool_of(2, 1_000);
     let (client, rows) = (C::connect(&fixture), vec![7u8; 600 * 4096]);
     let (mut group, mut begun, mut servers) = (null_mut(), null_mut(), [9; 2]);
     let (mut options, mut reference) = (StoreOptions::default(), ParcelRef::default());
@@ -161,7 +161,7 @@ fn options_keep_a_parcel_on_one_server() {
 
 #[test]
 fn two_copies_outlive_a_server_and_older_options_mean_one() {
-    let mut fixture = pool_of(2, 1_000).governed();
+    let mut fixture = governed_pool_of(2, 1_000);
     let (client, mut group, mut read) = (C::connect(&fixture), null_mut(), [0u8; 4]);
     let put = |group, size, copies| {
         let (options, mut made) =
@@ -189,7 +189,7 @@ fn two_copies_outlive_a_server_and_older_options_mean_one() {
 
 #[test]
 fn many_parcels_are_opened_and_read_together_and_each_has_its_own_code() {
-    let fixture = pool_of(2, 1_000).governed();
+    let fixture = governed_pool_of(2, 1_000);
     let (client, mut group) = (C::connect(&fixture), null_mut());
     let (mut references, mut statuses) = ([ParcelRef::default(); 3], [KEELRING_OK; 3]);
     let (mut parcels, mut copies) = ([null_mut(); 3], [[1u8; 2]; 3]);

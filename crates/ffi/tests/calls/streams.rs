@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use keelring_ffi::Status::*;
 use keelring_ffi::*;
 
-use crate::api::{C, TIMEOUT_US, ok, pool_of};
+use crate::api::{C, TIMEOUT_US, governed_pool_of, ok, pool_of};
 
 fn open(client: &C, overflow: Option<&CStr>) -> Result<*mut Stream, Status> {
     let (overflow, mut stream) = (overflow.map_or(null(), CStr::as_ptr), null_mut());
@@ -88,7 +88,7 @@ fn a_failed_read_keeps_its_position_and_a_stream_may_outlive_its_client() {
 
 #[test]
 fn a_run_is_addressed_by_byte_and_its_holder_is_told_of_a_drain() {
-    let fixture = pool_of(2, 64).governed();
+    let fixture = governed_pool_of(2, 64);
     let (client, bytes, len) = (C::connect(&fixture), noise(300_000), 100 * KEELRING_PAGE_SIZE);
     let (mut run, mut read) = (null_mut(), vec![1_u8; len]);
     let (mut server, mut is_draining) = (0, true);

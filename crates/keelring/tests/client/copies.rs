@@ -62,7 +62,7 @@ fn is_gone(client: &Client, reference: &ParcelRef) -> bool {
 
 #[test]
 fn pairs_are_read_and_listed_while_any_one_server_is_silent() {
-    let mut fixture = Fixture::new(3, small(8_192)).governed();
+    let mut fixture = Fixture::with_warden(3, small(8_192));
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     let (stored, freed) = (fill(&group), Vec::from_iter(fill(&group).into_iter().map(|it| it.0)));
@@ -109,7 +109,7 @@ fn pairs_are_read_and_listed_while_any_one_server_is_silent() {
 
 #[test]
 fn pairs_outlive_a_rack_and_the_wardens_but_are_not_freed_without_that_rack() {
-    let mut fixture = Fixture::new(6, small(8_192)).governed();
+    let mut fixture = Fixture::with_warden(6, small(8_192));
     for server in 0..6 {
         admin::set_rack(&fixture.pool, server, if server < 4 { "large" } else { "small" }).unwrap();
     }
@@ -126,7 +126,7 @@ fn pairs_outlive_a_rack_and_the_wardens_but_are_not_freed_without_that_rack() {
 
 #[test]
 fn a_list_does_not_skip_a_server_that_may_have_the_only_copy() {
-    let mut fixture = Fixture::new(2, small(8_192)).governed();
+    let mut fixture = Fixture::with_warden(2, small(8_192));
     let client = impatient_client(&fixture);
     let group = client.join_group("job", HOUR).unwrap();
     group.put_with(b"", b"twice", twice()).unwrap();
@@ -136,7 +136,7 @@ fn a_list_does_not_skip_a_server_that_may_have_the_only_copy() {
 
 #[test]
 fn a_server_that_loses_its_memory_costs_no_pair() {
-    let fixture = Fixture::new(2, small(8_192)).governed();
+    let fixture = Fixture::with_warden(2, small(8_192));
     let stored = fill(&fixture.client().join_group("job", HOUR).unwrap());
     fixture.format(0, true).unwrap();
     let client = fixture.client();
@@ -148,7 +148,7 @@ fn a_server_that_loses_its_memory_costs_no_pair() {
 
 #[test]
 fn a_put_that_cannot_place_both_copies_fails_and_leaves_nothing() {
-    let mut fixture = Fixture::new(2, small(1_024)).governed();
+    let mut fixture = Fixture::with_warden(2, small(1_024));
     let client = impatient_client(&fixture);
     let group = client.join_group("job", HOUR).unwrap();
     for copies in [0, 3] {
@@ -170,7 +170,7 @@ fn a_put_that_cannot_place_both_copies_fails_and_leaves_nothing() {
 
 #[test]
 fn a_put_that_has_no_time_for_its_second_copy_does_not_call_the_pool_full() {
-    let fixture = Fixture::new(3, small(8_192)).governed();
+    let fixture = Fixture::with_warden(3, small(8_192));
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     for _ in 0..50 {
@@ -182,7 +182,7 @@ fn a_put_that_has_no_time_for_its_second_copy_does_not_call_the_pool_full() {
 
 #[test]
 fn puts_just_after_a_declaration_keep_their_copies_in_two_racks() {
-    let mut fixture = Fixture::new(4, small(8_192)).governed();
+    let mut fixture = Fixture::with_warden(4, small(8_192));
     (0..2).for_each(|server| _ = admin::set_rack(&fixture.pool, server, "large").unwrap());
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
@@ -199,7 +199,7 @@ fn puts_just_after_a_declaration_keep_their_copies_in_two_racks() {
 
 #[test]
 fn a_writer_moves_its_copies_out_of_a_rack_that_is_declared_before_its_seal() {
-    let mut fixture = Fixture::new(4, small(8_192)).governed();
+    let mut fixture = Fixture::with_warden(4, small(8_192));
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     let bytes = Vec::from_iter((0..(5 << 20) + 9).map(|at| (at / 4_093) as u8));
@@ -216,7 +216,7 @@ fn a_writer_moves_its_copies_out_of_a_rack_that_is_declared_before_its_seal() {
 
 #[test]
 fn a_put_that_has_time_only_for_a_full_server_does_not_call_the_pool_full() {
-    let fixture = Fixture::new(3, small(1_024)).governed();
+    let fixture = Fixture::with_warden(3, small(1_024));
     let hog = fixture.client();
     let mut held = drain(&hog);
     held.retain(|page| page.server() == 0);

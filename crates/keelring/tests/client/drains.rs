@@ -13,8 +13,7 @@ use crate::stream::noise;
 /// refusal must ask for patience, and not for an operator.
 #[test]
 fn a_server_that_has_just_stopped_draining_is_not_unusable() {
-    let fixture = Fixture::new(2, small(1_000));
-    let _warden = keelring_harness::Warden::start(&fixture.pool);
+    let fixture = Fixture::with_warden(2, small(1_000));
     let (pool, geometry) = (&fixture.pool, fixture.geometry);
     let client = Client::connect(pool, Options::default()).unwrap();
     for round in 0..4 {
@@ -33,7 +32,7 @@ fn a_server_that_has_just_stopped_draining_is_not_unusable() {
 
 #[test]
 fn an_idle_holder_is_told_of_each_drain_once() {
-    let fixture = Fixture::new(8, small(64)).governed();
+    let fixture = Fixture::with_warden(8, small(64));
     let client = fixture.client();
     let pages = drain(&client);
     assert_eq!(client.next_drain(Duration::ZERO).unwrap(), None);
@@ -48,7 +47,7 @@ fn an_idle_holder_is_told_of_each_drain_once() {
 
 #[test]
 fn the_free_space_is_that_of_all_servers_that_lend_and_answer() {
-    let mut fixture = Fixture::new(12, small(1_000)).governed();
+    let mut fixture = Fixture::with_warden(12, small(1_000));
     let (client, mut pages) = (fixture.client(), Vec::new());
     client.grab_exact(3_000, TIMEOUT, &mut pages).unwrap();
     let is_exact = |space: &keelring::Space| space.free + client.stats().reserved == 9_000;
@@ -63,7 +62,7 @@ fn the_free_space_is_that_of_all_servers_that_lend_and_answer() {
 
 #[test]
 fn a_large_parcel_moves_to_a_plain_ring() {
-    let fixture = Fixture::new(2, small(20_000).with_batch(1).with_lanes(1)).governed();
+    let fixture = Fixture::with_warden(2, small(20_000).with_batch(1).with_lanes(1));
     let (client, bytes) = (fixture.client(), noise(20 << 20));
     let group = client.join_group("job", 10 * TIMEOUT).unwrap();
     let parcel =
@@ -79,7 +78,7 @@ fn a_large_parcel_moves_to_a_plain_ring() {
 fn a_writer_on_one_server_leaves_that_when_it_drains() {
     let bytes = noise((4 << 20) + 100);
     for (copies, before) in [(1, 2 << 20), (2, 2 << 20), (1, bytes.len())] {
-        let fixture = Fixture::new(3, small(4096)).governed();
+        let fixture = Fixture::with_warden(3, small(4096));
         let client = fixture.client();
         let group = client.join_group("job", 10 * TIMEOUT).unwrap();
         let mut writer =
@@ -101,7 +100,7 @@ fn a_writer_on_one_server_leaves_that_when_it_drains() {
 
 #[test]
 fn a_put_waits_for_the_restart_of_the_only_server_with_room() {
-    let mut fixture = Fixture::new(2, small(4096)).governed();
+    let mut fixture = Fixture::with_warden(2, small(4096));
     let client = fixture.client();
     let group = client.join_group("job", 10 * TIMEOUT).unwrap();
     let mut pages = drain(&client);

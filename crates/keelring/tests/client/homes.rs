@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
-use keelring::{Client, Error, Options, Warden};
+use keelring::{Client, Error, Options};
 use keelring_harness::Relay;
 use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
 
@@ -63,8 +63,7 @@ fn the_clients_of_a_small_job_keep_their_pages_on_two_servers() {
 
 #[test]
 fn a_wardens_board_tells_a_client_of_servers_that_it_never_opens() {
-    let fixture = Fixture::new(16, small(64));
-    let _warden = Warden::start(&fixture.pool, Options::default()).unwrap();
+    let fixture = Fixture::with_warden(16, small(64));
     let (hog, asker) = (fixture.client(), fixture.client());
     let mut pages = drain(&hog);
     // A warden that is held up on a busy machine makes the client look for itself, for a moment.

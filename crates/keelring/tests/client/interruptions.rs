@@ -66,7 +66,7 @@ fn only_patient_transfers_wait_out_a_crash() {
 
 #[test]
 fn a_chosen_lease_keeps_pages_that_the_pools_lease_loses() {
-    let fixture = Fixture::new(1, small(1_024)).governed();
+    let fixture = Fixture::with_warden(1, small(1_024));
     let (relay, mut pool) = (Relay::start(&fixture.pool.servers[0]), fixture.pool.clone());
     pool.servers[0] = relay.address().into();
     let [usual, long] = [0, 60].map(|seconds| {
@@ -87,7 +87,7 @@ fn a_chosen_lease_keeps_pages_that_the_pools_lease_loses() {
 
 #[test]
 fn an_eviction_does_not_wait_for_a_chosen_lease() {
-    let fixture = Fixture::new(1, small(1_024)).governed();
+    let fixture = Fixture::with_warden(1, small(1_024));
     let connect = |seconds| {
         Client::connect(&fixture.pool, options().with_lease(Duration::from_secs(seconds)))
     };

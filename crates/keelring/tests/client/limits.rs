@@ -21,7 +21,7 @@ const HOUR: Duration = Duration::from_secs(3_600);
 
 #[test]
 fn a_removed_servers_pages_count_against_no_group() {
-    let mut fixture = Fixture::new(3, small(4_096)).governed();
+    let mut fixture = Fixture::with_warden(3, small(4_096));
     admin::set_limit(&fixture.pool, "job", Some(admin::Limit::Pages(100))).unwrap();
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
@@ -43,7 +43,7 @@ fn a_removed_servers_pages_count_against_no_group() {
 
 #[test]
 fn idle_clients_leave_most_of_their_teams_room() {
-    let fixture = Fixture::new(1, small(262_144)).governed();
+    let fixture = Fixture::with_warden(1, small(262_144));
     admin::set_team_limit(&fixture.pool, "red-*", Some(2_000)).unwrap();
     let options = Options::default().with_name("red-1").with_deadline(TIMEOUT);
     let clients = [(); 8].map(|()| Client::connect(&fixture.pool, options.clone()).unwrap());
@@ -58,7 +58,7 @@ fn idle_clients_leave_most_of_their_teams_room() {
 
 #[test]
 fn an_evicted_members_close_begins_no_keep_time() {
-    let fixture = Fixture::new(1, small(64)).governed();
+    let fixture = Fixture::with_warden(1, small(64));
     let client = fixture.client();
     let _group = client.join_group("job", HOUR).unwrap();
     let seats = admin::Observer::connect(&fixture.pool, 0).unwrap().snapshot().unwrap().seats;
@@ -72,7 +72,7 @@ fn an_evicted_members_close_begins_no_keep_time() {
 
 #[test]
 fn a_draining_server_does_not_call_a_silent_pool_empty() {
-    let mut fixture = Fixture::new(2, small(1_024)).governed();
+    let mut fixture = Fixture::with_warden(2, small(1_024));
     let client = fixture.client();
     let (group, _pages) = (client.join_group("job", HOUR).unwrap(), drain(&client));
     admin::drain_server(&fixture.pool, 0).unwrap();

@@ -40,7 +40,7 @@ impl Interceptor for SlowTable {
 
 #[test]
 fn lists_that_have_timed_out_read_no_more() {
-    let fixture = Fixture::new(1, Geometry::new(64).with_seats(4)).governed();
+    let fixture = Fixture::with_warden(1, Geometry::new(64).with_seats(4));
     let reads = Arc::new(AtomicUsize::new(0));
     let counter = reads.clone();
     let intercept = move |_, fabric| intercepted(fabric, SlowTable(counter.clone()));

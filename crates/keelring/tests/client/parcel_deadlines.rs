@@ -15,7 +15,7 @@ const HOUR: Duration = Duration::from_secs(3_600);
 
 #[test]
 fn an_empty_put_waits_for_a_restart() {
-    let mut fixture = Fixture::new(1, small(100)).governed();
+    let mut fixture = Fixture::with_warden(1, small(100));
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     fixture.stop(0);
@@ -33,7 +33,7 @@ fn an_empty_put_waits_for_a_restart() {
 #[test]
 fn no_call_outlasts_its_deadline_for_a_silent_server() {
     const DEADLINE: Duration = Duration::from_millis(500);
-    let mut fixture = Fixture::new(1, small(100)).governed();
+    let mut fixture = Fixture::with_warden(1, small(100));
     let options = Options::default().with_transfer_deadline(DEADLINE);
     let client = Client::connect(&fixture.pool, options).unwrap();
     let group = eventually(|| client.join_group("job", HOUR).ok());
@@ -43,7 +43,7 @@ fn no_call_outlasts_its_deadline_for_a_silent_server() {
     eventually(|| closing.put(b"", b"rows").ok());
     // A reference to a server that the client does not know makes it ask the servers that it knows.
     let stranger = {
-        let other = Fixture::new(2, small(100)).governed();
+        let other = Fixture::with_warden(2, small(100));
         let client = other.client();
         let group = client.join_group("job", HOUR).unwrap();
         eventually(|| group.put(b"", b"").ok().filter(|at| at.server() == 1))
@@ -75,7 +75,7 @@ fn no_call_outlasts_its_deadline_for_a_silent_server() {
 #[test]
 fn without_a_warden_only_the_calls_that_need_one_fail_and_in_time() {
     const DEADLINE: Duration = Duration::from_secs(1);
-    let mut fixture = Fixture::new(1, small(100)).governed();
+    let mut fixture = Fixture::with_warden(1, small(100));
     let options = Options::default().with_transfer_deadline(DEADLINE);
     let client = Client::connect(&fixture.pool, options).unwrap();
     let [group, empty] = ["job", "empty"].map(|it| eventually(|| client.join_group(it, HOUR).ok()));
@@ -101,7 +101,7 @@ fn without_a_warden_only_the_calls_that_need_one_fail_and_in_time() {
 #[test]
 fn the_first_list_after_a_put_that_has_timed_out_is_final() {
     static IS_HELD: AtomicBool = AtomicBool::new(false);
-    let fixture = Fixture::new(1, small(1_024)).governed();
+    let fixture = Fixture::with_warden(1, small(1_024));
     let options = bad_link::options(Trouble::HeldSeals(&IS_HELD)).with_lease(HOUR);
     let client = Client::connect(&fixture.pool, options).unwrap();
     let group = client.join_group("job", HOUR).unwrap();
@@ -128,7 +128,7 @@ fn the_first_list_after_a_put_that_has_timed_out_is_final() {
 /// Reading these pages for their checksums takes 40 round trips. The link recovers after the deadline.
 #[test]
 fn a_seal_outlasts_its_deadline_while_a_slow_link_delivers_its_pages() {
-    let fixture = Fixture::new(1, small(16_384)).governed();
+    let fixture = Fixture::with_warden(1, small(16_384));
     let (relay, mut pool) = (Relay::start(&fixture.pool.servers[0]), fixture.pool.clone());
     pool.servers[0] = relay.address().into();
     relay.delay(Duration::from_millis(150));
@@ -152,7 +152,7 @@ fn a_seal_outlasts_its_deadline_while_a_slow_link_delivers_its_pages() {
 #[test]
 fn a_server_that_stalls_over_a_freed_pair_fails_no_other_read_of_the_batch() {
     static IS_HELD: AtomicBool = AtomicBool::new(false);
-    let fixture = Fixture::new(2, small(1_024)).governed();
+    let fixture = Fixture::with_warden(2, small(1_024));
     let options = bad_link::options(Trouble::HeldSession(&IS_HELD)).with_lease(HOUR);
     let client = Client::connect(&fixture.pool, options).unwrap();
     let group = client.join_group("job", HOUR).unwrap();

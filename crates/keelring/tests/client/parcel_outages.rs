@@ -24,12 +24,12 @@ fn put_on(group: &Group, server: usize) -> ParcelRef {
 
 /// A reference to a server that a pool of two does not have.
 fn stranger() -> ParcelRef {
-    put_on(&Fixture::new(3, small(100)).governed().client().join_group("job", HOUR).unwrap(), 2)
+    put_on(&Fixture::with_warden(3, small(100)).client().join_group("job", HOUR).unwrap(), 2)
 }
 
 #[test]
 fn a_batch_has_one_deadline_and_fails_only_the_reads_that_need_a_silent_server() {
-    let (mut fixture, stranger) = (Fixture::new(2, small(100)).governed(), stranger());
+    let (mut fixture, stranger) = (Fixture::with_warden(2, small(100)), stranger());
     let client = impatient_client(&fixture);
     let group = eventually(|| client.join_group("job", HOUR).ok());
     let [silent, healthy] = [0, 1].map(|server| put_on(&group, server));
@@ -54,7 +54,7 @@ fn a_batch_has_one_deadline_and_fails_only_the_reads_that_need_a_silent_server()
 /// A server that has been slow is given seconds before it counts as silent, which is beyond this deadline.
 #[test]
 fn a_server_that_falls_silent_in_a_hasty_batch_fails_only_its_own_reads() {
-    let fixture = Fixture::new(2, small(100)).governed();
+    let fixture = Fixture::with_warden(2, small(100));
     let writer = fixture.client();
     let group = writer.join_group("job", HOUR).unwrap();
     let references = [0, 1].map(|server| put_on(&group, server));
@@ -73,7 +73,7 @@ fn a_server_that_falls_silent_in_a_hasty_batch_fails_only_its_own_reads() {
 /// Two of this server's usual round trips are over half of the deadline, as they are after a pause.
 #[test]
 fn a_server_that_was_slow_and_falls_silent_at_any_step_fails_only_its_own_reads() {
-    let fixture = Fixture::new(3, small(1_024)).governed();
+    let fixture = Fixture::with_warden(3, small(1_024));
     let writer = fixture.client();
     let group = writer.join_group("job", HOUR).unwrap();
     let put = |_| group.put_with(b"", b"precious", StoreOptions::default().with_one_server(true));
@@ -111,7 +111,7 @@ fn a_server_that_was_slow_and_falls_silent_at_any_step_fails_only_its_own_reads(
 
 #[test]
 fn an_evicted_client_does_not_wait_to_hear_of_an_unknown_server() {
-    let (fixture, stranger) = (Fixture::new(1, small(100)).governed(), stranger());
+    let (fixture, stranger) = (Fixture::with_warden(1, small(100)), stranger());
     let client = impatient_client(&fixture);
     eventually(|| client.grab().ok());
     let snapshot = admin::Observer::connect(&fixture.pool, 0).unwrap().snapshot().unwrap();
@@ -126,7 +126,7 @@ fn an_evicted_client_does_not_wait_to_hear_of_an_unknown_server() {
 
 #[test]
 fn the_surviving_parcels_lack_those_that_had_any_part_on_a_lost_server() {
-    let fixture = Fixture::new(2, small(100)).governed();
+    let fixture = Fixture::with_warden(2, small(100));
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     let mut pages = drain(&client);
@@ -144,7 +144,7 @@ fn the_surviving_parcels_lack_those_that_had_any_part_on_a_lost_server() {
 
 #[test]
 fn open_pairs_outlive_a_server_after_their_twins_have_moved() {
-    let mut fixture = Fixture::new(3, small(2_048)).governed();
+    let mut fixture = Fixture::with_warden(3, small(2_048));
     let client = fixture.client();
     let (group, twice) =
         (client.join_group("job", HOUR).unwrap(), StoreOptions::default().with_copies(2));

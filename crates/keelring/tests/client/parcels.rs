@@ -38,7 +38,7 @@ fn sealed(fixture: &Fixture) -> u64 {
 
 #[test]
 fn parcels_of_any_size_outlive_their_writer_and_are_found_again() {
-    let fixture = Fixture::new(3, small(4_000)).governed();
+    let fixture = Fixture::with_warden(3, small(4_000));
     let lens = [0, 1, PAGE_SIZE, PAGE_SIZE + 1, 1 << 20, (9 << 20) + 5];
     let writer = fixture.client();
     let group = writer.join_group("job", HOUR).unwrap();
@@ -87,7 +87,7 @@ fn parcels_of_any_size_outlive_their_writer_and_are_found_again() {
 
 #[test]
 fn a_writer_takes_pieces_of_any_size_and_pages_may_lie_in_any_order() {
-    let fixture = Fixture::new(2, small(4_000).with_parcel_slots(1_000)).governed();
+    let fixture = Fixture::with_warden(2, small(4_000).with_parcel_slots(1_000));
     let client = fixture.client();
     let (group, all) = (client.join_group("job", HOUR).unwrap(), bytes(1, 6 << 20));
     let (mut writer, mut rest) = (group.writer(), &all[..]);
@@ -116,7 +116,7 @@ fn a_writer_takes_pieces_of_any_size_and_pages_may_lie_in_any_order() {
 
 #[test]
 fn a_parcel_of_very_many_parts_has_links_in_several_levels() {
-    let fixture = Fixture::new(1, small(40_000)).governed();
+    let fixture = Fixture::with_warden(1, small(40_000));
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     let mut pages = drain(&client);
@@ -132,7 +132,7 @@ fn a_parcel_of_very_many_parts_has_links_in_several_levels() {
 
 #[test]
 fn a_seal_with_another_clients_page_leaves_every_page_with_the_caller() {
-    let fixture = Fixture::new(1, small(2_000)).governed();
+    let fixture = Fixture::with_warden(1, small(2_000));
     let (ours, theirs) = (fixture.client(), fixture.client());
     let group = ours.join_group("job", HOUR).unwrap();
     let mut pages = Vec::new();
@@ -152,7 +152,7 @@ fn a_seal_with_another_clients_page_leaves_every_page_with_the_caller() {
 
 #[test]
 fn bad_input_and_a_full_table_are_refused_and_lose_no_page() {
-    let fixture = Fixture::new(1, small(2_000).with_parcel_slots(4)).governed();
+    let fixture = Fixture::with_warden(1, small(2_000).with_parcel_slots(4));
     let client = fixture.client();
     let is =
         |error: Error, expected: Invalid| matches!(error, Error::Invalid(why) if why == expected);
@@ -201,7 +201,7 @@ fn bad_input_and_a_full_table_are_refused_and_lose_no_page() {
 
 #[test]
 fn a_read_that_races_with_a_free_gives_the_sealed_bytes_or_gone() {
-    let fixture = Fixture::new(1, small(64)).governed();
+    let fixture = Fixture::with_warden(1, small(64));
     let (writer, reader) = (fixture.client(), fixture.client());
     let group = writer.join_group("job", HOUR).unwrap();
     let (newest, is_over) = (std::sync::Mutex::new(None), AtomicBool::new(false));
@@ -227,7 +227,7 @@ fn a_read_that_races_with_a_free_gives_the_sealed_bytes_or_gone() {
 
 #[test]
 fn clients_that_create_one_group_at_once_share_it() {
-    let fixture = Fixture::new(2, small(4_000)).governed();
+    let fixture = Fixture::with_warden(2, small(4_000));
     let clients: Vec<Client> = (0..8).map(|_| fixture.client()).collect();
     for name in ["a", "b", "c"] {
         let join = |client: &Client| {
@@ -251,7 +251,7 @@ fn clients_that_create_one_group_at_once_share_it() {
 
 #[test]
 fn a_group_without_members_ends_and_one_with_a_member_does_not() {
-    let fixture = Fixture::new(1, small(1_000)).governed();
+    let fixture = Fixture::with_warden(1, small(1_000));
     let client = fixture.client();
     let [kept, left] =
         ["kept", "left"].map(|name| client.join_group(name, Duration::ZERO).unwrap());
@@ -263,7 +263,7 @@ fn a_group_without_members_ends_and_one_with_a_member_does_not() {
 
 #[test]
 fn a_lost_server_gives_errors_and_after_a_format_its_groups_say_what_they_have_lost() {
-    let mut fixture = Fixture::new(1, small(1_000)).governed();
+    let mut fixture = Fixture::with_warden(1, small(1_000));
     let options = Options::default().with_transfer_deadline(Duration::from_secs(2));
     let client = Client::connect(&fixture.pool, options).unwrap();
     let group = client.join_group("job", HOUR).unwrap();
@@ -291,7 +291,7 @@ fn a_lost_server_gives_errors_and_after_a_format_its_groups_say_what_they_have_l
 
 #[test]
 fn a_limit_binds_a_group_under_its_own_name() {
-    let fixture = Fixture::new(2, small(1_000)).governed();
+    let fixture = Fixture::with_warden(2, small(1_000));
     admin::set_limit(&fixture.pool, "job-*", Some(Limit::Pages(10))).unwrap();
     let client = fixture.client();
     let (group, six) = (client.join_group("job-1", HOUR).unwrap(), [0; 6 * PAGE_SIZE]);
@@ -305,7 +305,7 @@ fn a_limit_binds_a_group_under_its_own_name() {
 
 #[test]
 fn a_draining_server_serves_its_parcels_and_is_removed_only_without_them() {
-    let fixture = Fixture::new(2, small(300)).governed();
+    let fixture = Fixture::with_warden(2, small(300));
     let writer = fixture.client();
     let group = writer.join_group("job", HOUR).unwrap();
     let mut pages = drain(&writer);
@@ -329,7 +329,7 @@ fn a_draining_server_serves_its_parcels_and_is_removed_only_without_them() {
 
 #[test]
 fn a_parcel_with_a_part_on_a_removed_server_is_gone_and_counts_as_freed() {
-    let mut fixture = Fixture::new(2, small(300)).governed();
+    let mut fixture = Fixture::with_warden(2, small(300));
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     let mut pages = drain(&client);
@@ -362,7 +362,7 @@ fn a_parcel_with_a_part_on_a_removed_server_is_gone_and_counts_as_freed() {
 
 #[test]
 fn a_put_passes_on_the_news_of_a_lost_lease() {
-    let fixture = Fixture::new(1, small(1_000)).governed();
+    let fixture = Fixture::with_warden(1, small(1_000));
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     fixture.format(0, true).unwrap();
@@ -393,7 +393,7 @@ fn calls_report_a_lost_lease(begin_while_cut: bool) {
             client.read_parcels([ParcelRead::of(it, 0, into)]).remove(0)
         }),
     ];
-    let fixture = Fixture::new(1, small(20_000).with_seats(64)).governed();
+    let fixture = Fixture::with_warden(1, small(20_000).with_seats(64));
     let members = calls.map(|(name, call)| {
         let (relay, client) = fixture.relayed_client(None);
         let group = client.join_group(name, HOUR).unwrap();
@@ -454,7 +454,7 @@ fn every_call_reports_a_loss_of_lease_that_comes_to_light_while_it_waits() {
 
 #[test]
 fn parcels_that_stay_on_one_server_fill_each_server_and_then_find_the_pool_full() {
-    let fixture = Fixture::new(3, small(1_000)).governed();
+    let fixture = Fixture::with_warden(3, small(1_000));
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     let (options, all) = (StoreOptions::default().with_one_server(true), bytes(1, 600 * PAGE_SIZE));
@@ -474,7 +474,7 @@ fn parcels_that_stay_on_one_server_fill_each_server_and_then_find_the_pool_full(
 
 #[test]
 fn parcels_that_compete_for_the_last_pages_all_find_the_pool_full() {
-    let fixture = Fixture::new(4, small(1_000)).governed();
+    let fixture = Fixture::with_warden(4, small(1_000));
     let (holder, one) = (fixture.client(), StoreOptions::default().with_one_server(true));
     let (held, most) = (holder.join_group("job", HOUR).unwrap(), bytes(1, 930 * PAGE_SIZE));
     (0..4).for_each(|_| _ = held.put_with(b"", &most, one).unwrap());
@@ -495,7 +495,7 @@ fn parcels_that_compete_for_the_last_pages_all_find_the_pool_full() {
 
 #[test]
 fn a_parcel_that_is_larger_than_the_pool_finds_the_pool_full() {
-    let fixture = Fixture::new(1, small(66)).governed();
+    let fixture = Fixture::with_warden(1, small(66));
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     let hasty = StoreOptions::default().with_full_wait(Duration::ZERO);
@@ -505,7 +505,7 @@ fn a_parcel_that_is_larger_than_the_pool_finds_the_pool_full() {
 
 #[test]
 fn many_ranges_are_read_together_and_each_fails_only_for_its_own_reason() {
-    let mut fixture = Fixture::new(3, small(4_000)).governed();
+    let mut fixture = Fixture::with_warden(3, small(4_000));
     let options = Options::default().with_transfer_deadline(Duration::from_secs(4));
     let (writer, reader) = (fixture.client(), Client::connect(&fixture.pool, options).unwrap());
     let (group, one) = (writer.join_group("job", HOUR).unwrap(), StoreOptions::default());

@@ -15,7 +15,7 @@ const HOUR: Duration = Duration::from_secs(3_600);
 #[test]
 fn small_parcels_fill_half_of_a_server_and_leave_no_page_behind() {
     const PAGES: usize = 1 << 14;
-    let fixture = Fixture::new(1, small(PAGES as u32)).governed();
+    let fixture = Fixture::with_warden(1, small(PAGES as u32));
     let (writer, reader) = (fixture.client(), fixture.client());
     let group = writer.join_group("job", HOUR).unwrap();
     let bytes = |number: u32| number.to_le_bytes().repeat(PAGE_SIZE);
@@ -63,7 +63,7 @@ fn small_parcels_fill_half_of_a_server_and_leave_no_page_behind() {
 fn no_put_fails_at_a_full_table_while_another_has_room() {
     const SLOTS: u32 = 8;
     let geometry = Geometry { parcel_slots: SLOTS, annexes: 0, ..small(4096) };
-    let fixture = Fixture::new(3, geometry).governed();
+    let fixture = Fixture::with_warden(3, geometry);
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     // Each put tries the first server first.
@@ -78,7 +78,7 @@ fn no_put_fails_at_a_full_table_while_another_has_room() {
 fn no_put_fails_at_full_tables_while_an_unused_server_has_room() {
     const SLOTS: u32 = 8;
     let geometry = Geometry { parcel_slots: SLOTS, annexes: 0, ..small(4096) };
-    let fixture = Fixture::new(12, geometry).governed();
+    let fixture = Fixture::with_warden(12, geometry);
     let client = fixture.client();
     let group = client.join_group("job", HOUR).unwrap();
     let mut outcomes = std::iter::repeat_with(|| group.put(b"", b"rows")).zip(0..);
@@ -90,7 +90,7 @@ fn no_put_fails_at_full_tables_while_an_unused_server_has_room() {
 #[test]
 fn no_writer_fails_at_a_full_table_while_another_has_room() {
     let geometry = Geometry { parcel_slots: 8, annexes: 0, ..small(4096) };
-    let fixture = Fixture::new(3, geometry).governed();
+    let fixture = Fixture::with_warden(3, geometry);
     let (client, bytes) = (fixture.client(), noise((2 << 20) + 100));
     let group = client.join_group("job", HOUR).unwrap();
     eventually(|| client.stats().servers.iter().all(|it| it.reachable).then_some(()));

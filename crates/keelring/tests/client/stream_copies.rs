@@ -15,7 +15,7 @@ const CHUNKS: usize = 24;
 const PAGES: u64 = (CHUNKS * CHUNK_LEN / PAGE_SIZE) as u64;
 
 fn pool(racks: &[&str]) -> (Fixture, Arc<Client>) {
-    let fixture = Fixture::new(racks.len(), small(16_384)).governed();
+    let fixture = Fixture::with_warden(racks.len(), small(16_384));
     for (server, rack) in racks.iter().enumerate().filter(|(_, rack)| !rack.is_empty()) {
         admin::set_rack(&fixture.pool, server, rack).unwrap();
     }
@@ -218,7 +218,7 @@ fn streams_are_written_and_read_through_a_drain_and_a_loss() {
 
 #[test]
 fn chunks_that_a_drain_leaves_no_room_for_go_to_the_overflow() {
-    let fixture = Fixture::new(2, small(2_048)).governed();
+    let fixture = Fixture::with_warden(2, small(2_048));
     let folder = tempfile::tempdir().unwrap();
     let (client, overflow) = (Arc::new(fixture.client()), Overflow::directory(&folder).unwrap());
     let stream = Stream::with_overflow(client, StoreOptions::default(), overflow);
@@ -340,7 +340,7 @@ fn a_slow_server_gets_few_of_a_repairs_copies() {
 
 #[test]
 fn a_repair_from_a_distant_server_takes_no_round_trip_for_each_chunk() {
-    let mut fixture = Fixture::new(3, small(16_384)).governed();
+    let mut fixture = Fixture::with_warden(3, small(16_384));
     let (relay, client) = fixture.relayed_client(None);
     let client = Arc::new(client);
     let taken = leave_free(&client, [u64::MAX, u64::MAX, 0]);

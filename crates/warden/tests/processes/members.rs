@@ -69,7 +69,7 @@ async fn hold_seats(fixture: &Fixture, server: usize) {
 #[test]
 #[ignore = "it is a benchmark"]
 fn a_wardens_processor_time() {
-    let fixture = Fixture::new(SERVERS, Geometry::new(4096).with_seats(4096)).governed();
+    let fixture = Fixture::with_warden(SERVERS, Geometry::new(4096).with_seats(4096));
     let pool = &fixture.pool;
     let load = || {
         measure("no group", || std::thread::sleep(SPAN));

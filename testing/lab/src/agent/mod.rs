@@ -25,14 +25,16 @@ mod worker_pool;
 
 use std::fs::File;
 use std::io::{Write, stdin};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use keelring::{Client, Error, Pool, Warden};
+use keelring::{Client, Error, Pool};
 use keelring_check::{ClientId, Fault, FaultKind, Lease, Seen, Span};
+use keelring_harness::InstrumentedWarden;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +80,8 @@ pub(crate) struct Assignment {
     pub(crate) pool_file: PathBuf,
     pub(crate) dir: PathBuf,
     pub(crate) table: PathBuf,
+    /// Where a warden listens. Its replacement has the same address.
+    pub(crate) listen: Option<SocketAddr>,
     pub(crate) clock: Clock,
     /// When the agent was started. The agent takes no part in what was scheduled before then.
     pub(crate) born: f64,
@@ -150,13 +154,9 @@ fn play(agent: &Arc<Agent>) -> Result<()> {
     let options =
         workload.clients.options().with_name(name).with_intercept(injector::intercept(agent)?);
     if let Role::Warden(number) = role {
-        let warden = Arc::new(Warden::start(&pool, options)?);
-        let place = keelring_warden::Place {
-            dir: Some(agent.assignment.dir.join(format!("warden-{number}"))),
-            ..Default::default()
-        };
-        let enrol = || keelring_warden::enrol(warden.clone(), &place);
-        let _decider = workload.pool.has_deciding_wardens().then(enrol).transpose()?;
+        let dir = agent.assignment.dir.join(format!("warden-{number}"));
+        let listen = agent.assignment.listen.context("a warden needs an address")?;
+        let warden = InstrumentedWarden::start(&pool, options, dir, listen)?;
         return watch(agent, &|| warden.stats().into());
     }
     if workload.clients.interface == Interface::C {

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, bail, ensure};
 use keelring::admin::{self, Format, Geometry};
 use keelring::{Pool, Transport};
-use keelring_harness::{Launcher, Process, Site};
+use keelring_harness::{Launcher, Process, Site, await_wardens};
 
 use crate::allocators::redis;
 use crate::local::server_cpu::ServerCpu;
@@ -29,8 +29,22 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts and formats the servers. `program` is `keelring` or `keelring-lab`, and `seed` shuffles the
-    /// ids of an aged pool. It starts no warden; see [`Cluster::start_warden`].
+    /// ids of an aged pool. It starts no warden; see [`Cluster::with_wardens`].
     pub fn start(program: &Path, spec: &PoolSpec, seed: u64) -> Result<Self> {
+        let cluster = Self::blank(program, spec, seed)?;
+        cluster.format_all().map(|()| cluster)
+    }
+
+    /// The same, with the wardens of `spec`. They start first, and this waits until they have taken the pool over.
+    pub fn with_wardens(program: &Path, spec: &PoolSpec, seed: u64) -> Result<Self> {
+        let mut cluster = Self::blank(program, spec, seed)?;
+        (0..spec.wardens).try_for_each(|_| cluster.start_warden())?;
+        cluster.format_all()?;
+        await_wardens(cluster.pool(), spec.wardens as usize).map(|()| cluster)
+    }
+
+    /// Starts the servers, and formats none.
+    pub fn blank(program: &Path, spec: &PoolSpec, seed: u64) -> Result<Self> {
         let transport = spec.transport();
         let bytes_per_server = match &transport {
             Transport::Rdma(device) if !device.on_demand => spec.geometry().region_len(),
@@ -49,17 +63,19 @@ impl Cluster {
             }
         })?;
         let (wardens, may_abort, spec) = (Vec::new(), Vec::new(), spec.clone());
-        let cluster = Self { wardens, nodes, may_abort, program, spec, seed, cpu };
+        Ok(Self { wardens, nodes, may_abort, program, spec, seed, cpu })
+    }
+
+    /// Formats all servers side by side.
+    pub fn format_all(&self) -> Result<()> {
         std::thread::scope(|scope| {
-            let cluster = &cluster;
-            let formats: Vec<_> = (0..cluster.spec.servers)
-                .map(|server| scope.spawn(move || cluster.format(server)))
+            let formats: Vec<_> = (0..self.spec.servers)
+                .map(|server| scope.spawn(move || self.format(server)))
                 .collect();
             formats
                 .into_iter()
                 .try_for_each(|format| format.join().expect("formatting does not panic"))
-        })?;
-        Ok(cluster)
+        })
     }
 
     /// The pool.

@@ -1,6 +1,7 @@
 //! The agents on this machine, seen from the process that starts them.
 
 use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use keelring_check::{ClientId, Fault, FaultKind, Span};
-use keelring_harness::{Process, Scratch};
+use keelring_harness::{Process, Scratch, free_address};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::agent::table::Table;
@@ -38,6 +39,7 @@ pub(crate) struct Fleet {
     /// Pool files in place of the usual one: for one agent, or with `None` for all the others.
     pub(crate) pool_files: HashMap<Option<Role>, PathBuf>,
     program: PathBuf,
+    warden_addresses: Vec<SocketAddr>,
     /// The next agent's assignment, but for its role.
     next: Assignment,
     first: ClientId,
@@ -79,7 +81,8 @@ impl Fleet {
         // Each agent costs us a socket.
         let files = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
-        let (scratch, table) = (Scratch::new(1 << 20)?, Table::create(&workload.pool)?);
+        let (scratch, table) = (Scratch::new(64 << 20)?, Table::create(&workload.pool)?);
+        let warden_addresses = (0..workload.pool.wardens).map(|_| Ok(free_address(None)?.parse()?));
         let next = Assignment {
             client: machine.unwrap_or(0) * IDS_PER_MACHINE,
             role: Role::Drain,
@@ -87,6 +90,7 @@ impl Fleet {
             pool_file: pool_file.into(),
             dir: scratch.path().into(),
             table: table.path(),
+            listen: None,
             clock,
             born: 0.0,
             start: None,
@@ -100,6 +104,7 @@ impl Fleet {
             clock,
             pool_files: HashMap::new(),
             program: program.into(),
+            warden_addresses: warden_addresses.collect::<Result<_>>()?,
             first: next.client,
             next,
             start: None,
@@ -135,7 +140,12 @@ impl Fleet {
         let born = self.clock.now();
         let own_file = self.pool_files.get(&Some(role)).or(self.pool_files.get(&None));
         let pool_file = own_file.unwrap_or(&self.next.pool_file).clone();
-        self.lines.tell(client, &Assignment { role, born, start, pool_file, ..self.next.clone() });
+        let listen = match role {
+            Role::Warden(number) => Some(self.warden_addresses[number as usize]),
+            _ => None,
+        };
+        let assignment = Assignment { role, born, start, pool_file, listen, ..self.next.clone() };
+        self.lines.tell(client, &assignment);
         if let Some(start) = start {
             self.lines.tell(client, &Order::Start(start));
         }

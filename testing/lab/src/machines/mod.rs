@@ -63,14 +63,13 @@ impl Share {
     fn plays(&self, workload: &Workload, role: Role) -> bool {
         self.machine
             == match role {
-                // Wardens that decide are part of the running pool, as its servers are.
-                Role::Warden(_) if workload.pool.has_deciding_wardens() => return false,
+                // The wardens are part of the running pool, as its servers are.
+                Role::Warden(_) => return false,
                 // Each round begins one machine further on, since the clients' sizes repeat every 16.
                 Role::Load(number) if self.spread => {
                     (number + number / self.machines) % self.machines
                 }
                 Role::Load(number) => number * self.machines / workload.clients.count,
-                Role::Warden(number) => number % self.machines,
                 Role::Brief | Role::Hoard | Role::Probe | Role::Drain => 0,
             }
     }
@@ -104,6 +103,10 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
     ensure!(
         !targets_server,
         "a share cannot kill, pause or unplug a server; do that from outside, and declare it when merging"
+    );
+    ensure!(
+        workload.faults.iter().all(|fault| fault.target != Target::Warden),
+        "a share cannot strike a warden; do that from outside"
     );
     // This is the only reading of the wall clock, so it may jump later.
     let ahead_s = share.start_at - SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();

@@ -104,8 +104,7 @@ struct Tally {
 pub fn run(program: &Path, plan: &Plan) -> Result<Report> {
     let threads = plan.clients * plan.threads;
     ensure!(threads > 0 && plan.per_s > 0.0, "give at least one client, one thread and some rate");
-    let mut cluster = Cluster::start(program, &plan.pool, 1)?;
-    cluster.start_warden()?;
+    let cluster = Cluster::with_wardens(program, &plan.pool, 1)?;
     let (parcels, per_s) = (plan.parcels.div_ceil(threads), plan.per_s / threads as f64);
     let Plan { len, seconds, .. } = *plan;
     let role = Role::Bench(Share { threads: plan.threads, parcels, len, per_s, seconds });

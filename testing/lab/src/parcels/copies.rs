@@ -26,8 +26,7 @@ const PAUSES: [(&str, u64, u64); 3] =
 
 /// Starts a pool, and prints the figures. `program` is `keelring-lab`.
 pub fn run(program: &Path, pool: &PoolSpec) -> Result<()> {
-    let mut cluster = Cluster::start(program, pool, 1)?;
-    cluster.start_warden()?;
+    let mut cluster = Cluster::with_wardens(program, pool, 1)?;
     let client = Client::open(cluster.pool_file())?;
     let group = client.join_group("copies", SPAN)?;
     for len in LENS {

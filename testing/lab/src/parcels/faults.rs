@@ -76,8 +76,7 @@ pub(super) struct Orders {
 
 /// Starts a pool and a fleet, strikes them, and judges. `program` is `keelring-lab`.
 pub fn run(program: &Path, plan: &Plan) -> Result<Report> {
-    let mut cluster = Cluster::start(program, &plan.pool, plan.seed)?;
-    cluster.start_warden()?;
+    let mut cluster = Cluster::with_wardens(program, &plan.pool, plan.seed)?;
     let orders = Orders { record: cluster.dir().join("parcels.jsonl"), clock: Clock::zero_in(0.0) };
     let (path, clock) = (orders.record.clone(), orders.clock);
     File::create(&path)?;

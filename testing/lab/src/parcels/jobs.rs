@@ -59,9 +59,10 @@ pub(super) struct Orders {
 
 /// Starts a pool, three wardens and a fleet, strikes them, and judges. `program` is `keelring-lab`.
 pub fn run(program: &Path, plan: &Plan) -> Result<Report> {
-    let mut cluster = Cluster::start(program, &plan.pool, plan.seed)?;
+    let mut cluster = Cluster::blank(program, &plan.pool, plan.seed)?;
     let wardens = (0..3).map(|number| Machine::start(program, cluster.pool_file(), number));
     let mut wardens = wardens.collect::<Result<Vec<_>>>()?;
+    cluster.format_all()?;
     await_adoption(cluster.pool());
     let (records, clock) = (cluster.dir().join("records"), Clock::zero_in(0.0));
     fs::create_dir(&records)?;

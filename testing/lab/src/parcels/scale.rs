@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use keelring::admin::{self, Observer};
 use keelring::{Client, Group, PAGE_SIZE, ParcelRead, ParcelRef};
-use keelring_harness::fixture::await_adoption;
 use serde::Serialize;
 
 use super::bench::{distribution, timed};
@@ -73,9 +72,7 @@ pub struct Report {
 pub fn run(program: &Path, plan: &Plan) -> Result<Report> {
     let has_jobs = plan.jobs_per_s > 0.0 && plan.seconds > 0.0;
     ensure!(plan.clients > 0 && has_jobs, "give at least one client, some rate and some seconds");
-    let mut cluster = Cluster::start(program, &plan.pool, 1)?;
-    cluster.start_warden()?;
-    await_adoption(cluster.pool());
+    let cluster = Cluster::with_wardens(program, &plan.pool, 1)?;
     let clients = in_threads(plan.clients, |_| Ok(Client::open(cluster.pool_file())?))?;
     let standing = in_threads(plan.clients, |at| {
         let jobs = (at..plan.groups).step_by(plan.clients);

@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use keelring_check::terms::{LEASE, RECLAIM};
 use keelring_check::{ClientId, Event, Seen, Span};
+use keelring_harness::await_wardens;
 
 use self::freezes::FreezeDetector;
 use self::recovery::RecoveryTimer;
@@ -54,34 +55,21 @@ pub fn run(
     let spec = PoolSpec { real_time, ..workload.pool.clone() };
     let has_servers = workload.clients.interface != Interface::Nothing;
     let mut cluster =
-        has_servers.then(|| Cluster::start(program, &spec, workload.seed)).transpose()?;
-    if let Some(cluster) = cluster.as_mut().filter(|_| spec.program.is_some()) {
-        (0..spec.wardens).try_for_each(|_| cluster.start_warden())?;
-    }
-    // The workload's own wardens only reclaim, and an operator's commands need one that decides.
-    let has_operator = workload.faults.iter().any(|fault| fault.kind.operation_target().is_some());
-    let undecided = cluster
-        .as_ref()
-        .filter(|_| has_operator && spec.program.is_none() && !spec.has_deciding_wardens());
-    let pool = undecided.map(|it| keelring::Pool::load(it.pool_file())).transpose()?;
-    let _warden = pool.as_ref().map(keelring_harness::Warden::only_deciding);
-    let formatted = clock.now();
+        has_servers.then(|| Cluster::blank(program, &spec, workload.seed)).transpose()?;
     let pool_file = cluster.as_ref().map(Cluster::pool_file).unwrap_or_default();
     let mut fleet = Fleet::new(program, workload, &pool_file, Clock::zero_in(0.0), None)?;
     let relays = cluster.as_ref().map(|it| Relays::start(program, workload, it));
     let relays = relays.transpose()?.unwrap_or_default();
     fleet.pool_files = relays.pool_files.clone();
-    let freezes = FreezeDetector::start(fleet.clock);
-    let is_early = |role: &Role| matches!(role, Role::Warden(_)) && spec.has_deciding_wardens();
-    for role in roles(workload).filter(is_early) {
-        fleet.spawn(role)?;
+    if let Some(cluster) = &mut cluster {
+        set_up(cluster, &mut fleet, &spec)?;
     }
-    cluster.iter().try_for_each(Cluster::declare_racks)?;
+    let (formatted, freezes) = (clock.now(), FreezeDetector::start(fleet.clock));
     if spec.full_servers > 0 {
         fleet.spawn(Role::Hoard)?;
     }
     await_agents(&mut fleet, "filling", progress)?;
-    for role in roles(workload).filter(|role| !is_early(role)) {
+    for role in roles(workload) {
         fleet.spawn(role)?;
     }
     await_agents(&mut fleet, "filling", progress)?;
@@ -138,6 +126,27 @@ pub fn run(
     })
 }
 
+/// Starts the wardens, formats the servers, and waits until the wardens have taken the pool over.
+fn set_up(cluster: &mut Cluster, fleet: &mut Fleet, spec: &PoolSpec) -> Result<()> {
+    if spec.redis {
+        cluster.format_all()?;
+    }
+    for number in 0..spec.wardens {
+        match spec.program {
+            Some(_) => cluster.start_warden()?,
+            None => drop(fleet.spawn(Role::Warden(number))?),
+        }
+    }
+    if !spec.redis {
+        cluster.format_all()?;
+    }
+    // We may not speak another build's protocol.
+    if spec.wardens > 0 && !spec.redis && spec.program.is_none() {
+        await_wardens(cluster.pool(), spec.wardens as usize)?;
+    }
+    cluster.declare_racks()
+}
+
 /// When the brief clients are due to start.
 pub(crate) fn brief_starts(workload: &Workload, start: f64) -> impl Iterator<Item = f64> {
     let per_s = workload.clients.brief.map_or(0.0, |brief| brief.per_s);
@@ -191,11 +200,10 @@ fn time_returns(
     Ok(missing)
 }
 
-/// Every agent that a workload begins with.
+/// Every client that a workload begins with.
 pub(crate) fn roles(workload: &Workload) -> impl Iterator<Item = Role> {
     let probe = (!workload.probes.is_empty()).then_some(Role::Probe);
-    let wardens = if workload.pool.program.is_some() { 0 } else { workload.pool.wardens };
-    (0..workload.clients.count).map(Role::Load).chain((0..wardens).map(Role::Warden)).chain(probe)
+    (0..workload.clients.count).map(Role::Load).chain(probe)
 }
 
 pub(crate) fn load_progress(workload: &Workload, time: f64) -> Progress {

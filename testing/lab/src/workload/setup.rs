@@ -89,11 +89,6 @@ impl PoolSpec {
         self.servers as u64 * u64::from(self.pages_per_server)
     }
 
-    /// Whether the workload's wardens decide too, as the clients of a large pool expect.
-    pub(crate) fn has_deciding_wardens(&self) -> bool {
-        (self.servers > 4 || self.racks > 0) && self.wardens > 0 && !self.redis
-    }
-
     /// How each server is laid out.
     pub fn geometry(&self) -> Geometry {
         let base = if self.plain { Geometry::plain } else { Geometry::new };
@@ -132,12 +127,12 @@ impl PoolSpec {
         within("pool.racks", self.racks, 0.0, self.servers as f64)?;
         within("pool.full_servers", self.full_servers as f64, 0.0, self.servers as f64 - 1.0)?;
         ensure!(
-            self.racks == 0 || self.has_deciding_wardens(),
+            self.racks == 0 || self.wardens > 0 && !self.redis,
             "pool.racks needs a warden of Keelring's"
         );
         within("pool.pages_per_server", self.pages_per_server, 1.0, u32::MAX.into())?;
         within("pool.held_share", self.held_share, 0.0, 1.0)?;
-        within("pool.wardens", self.wardens, 0.0, 64.0)?;
+        within("pool.wardens", self.wardens, 0.0, 16.0)?;
         for (key, value) in
             [("pool.batch", self.batch), ("pool.lanes", self.lanes), ("pool.seats", self.seats)]
         {

@@ -5,13 +5,12 @@ use std::time::{Duration, Instant};
 use keelring_verbs::SHORTAGE_MAX;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
-use crate::commands::cluster;
+use crate::commands::governed;
 use crate::fixture::*;
 
 #[test]
 fn the_clients_take_turns_and_keep_their_leases() {
-    let mut cluster = cluster(&spec(1));
-    cluster.start_warden().unwrap();
+    let mut cluster = governed(&spec(1));
     let mut holders: Vec<_> = (0..3).map(|_| ScriptedClient::holding(&cluster, BATCH)).collect();
     cluster.kill(0);
     holders.iter_mut().for_each(|(holder, _)| holder.process.pause());

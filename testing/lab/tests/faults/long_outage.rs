@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use keelring::{Busy, Error};
 use keelring_check::Violation::{Corrupt, Guessed};
 
-use crate::commands::cluster;
+use crate::commands::governed;
 use crate::fixture::*;
 
 const OUTAGE: Duration = Duration::from_secs(30);
@@ -13,8 +13,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
 fn every_holder_keeps_its_pages_and_their_contents() {
-    let mut cluster = cluster(&spec(1));
-    cluster.start_warden().unwrap();
+    let mut cluster = governed(&spec(1));
     let mut holders: Vec<_> =
         (0..4).map(|_| ScriptedClient::holding(&cluster, 3 * BATCH)).collect();
     // With the shipped policy it has a reserve, whose pages must be refused as well.

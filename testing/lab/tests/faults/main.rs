@@ -4,7 +4,7 @@
 //! a [`fixture::ScriptedClient`] between two verbs. Either way it also shows that the fault struck
 //! where it was aimed. Only that, and the final audit, look at the allocator's own records.
 
-#[allow(dead_code)]
+#[allow(dead_code, unused_imports)]
 #[path = "../../../../crates/cli/tests/commands/fixture.rs"]
 mod commands;
 mod fixture;

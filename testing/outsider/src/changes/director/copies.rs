@@ -13,7 +13,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pid
 
 use super::{DIRECTOR, World, wait};
 use crate::changes::client::stock::Stock;
-use crate::changes::record::{Call, Event, REPAIR, Record, SECOND, Time, What, now};
+use crate::changes::record::{Call, Event, REPAIR, Record, SECOND, SERVERS, Time, What, now};
 use crate::process::Process;
 
 const CLIENTS: usize = 4;
@@ -21,8 +21,9 @@ const DRAINS_MAX: usize = 10;
 const RACKS: [&[usize]; 4] = [&[0, 1], &[2], &[3], &[4]];
 
 pub fn play(directory: &Path, seed: u64) -> Result<Record> {
-    let world = World::start(directory, seed, CLIENTS, true)?;
+    let world = World::blank(directory, seed, CLIENTS, true, ("changes", SERVERS))?;
     let wardens = (0..3).map(|number| warden(world, number)).collect::<Result<_>>()?;
+    world.format(seed)?;
     declare_racks(world)?;
     let client = crate::changes::client::connect(&world.path("pool.toml"), DIRECTOR)?.into();
     let stock = Stock::fill(&client, directory, DIRECTOR)?;

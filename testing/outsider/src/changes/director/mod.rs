@@ -62,8 +62,9 @@ struct World {
 }
 
 pub fn play(directory: &Path, seed: u64) -> Result<Record> {
-    let world = World::start(directory, seed, CLIENTS, false)?;
+    let world = World::blank(directory, seed, CLIENTS, false, ("changes", 4))?;
     let _warden = Process::spawn(&mut world.keelring("warden")?)?;
+    world.format(seed)?;
     world.start_clients()?;
     let own = Client::open(world.path("pool.toml"))?;
     wait(3.0);
@@ -89,11 +90,8 @@ fn hoard(own: &Client) {
 }
 
 impl World {
-    /// Starts and formats the servers.
-    fn start(directory: &Path, seed: u64, clients: usize, copies: bool) -> Result<&'static World> {
-        let first = if copies { SERVERS } else { 4 };
-        let world = World::blank(directory, seed, clients, copies, ("changes", first))?;
-        world.command(&format!("format {} --shuffle {seed}", world.shape())).map(|()| world)
+    fn format(&self, seed: u64) -> Result<()> {
+        self.command(&format!("format {} --shuffle {seed}", self.shape()))
     }
 
     /// Starts the first servers of a pool of this name.
