@@ -108,7 +108,7 @@ class Pool:
         wardens: int = 1,
         racks: int = 0,
         size: str = "96MiB",
-        flags: Any = ("--seats", 256),
+        flags: Any = ("--seats", 256, "--lease-s", 4),
         logs: str | None = None,
     ) -> None:
         self.net, self.size, self.procs, self.all, self.racks = Net(), size, {}, [], racks

@@ -17,16 +17,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 CLIENTS = 96
-SETTINGS = f"""idle_s=24 warm_up_s=0 seconds=1 pool.servers=1 pool.wardens=0 pool.held_share=0.1 pool.seats=256 pool.rdma={{}}
+SETTINGS = f"""idle_s=24 warm_up_s=0 seconds=1 pool.servers=1 pool.lease_s=4 pool.held_share=0.1 pool.seats=256 pool.rdma={{}}
     clients.count={CLIENTS} clients.threads=1 load.pages_per_s=1000 load.run=1 load.sizes={{1=1}} data.token_share=0"""
-# These clients are never paused, so that somebody watches the others.
-WATCHERS = 3
 
 
-def agents(lab: int) -> list[int]:
+def clients(lab: int) -> list[int]:
     lists = Path(f"/proc/{lab}/task").glob("*/children")
     children = [int(child) for path in lists for child in path.read_text().split()]
-    return [child for child in children if b"bench-agent" in Path(f"/proc/{child}/cmdline").read_bytes()]
+    agents = [child for child in children if b"bench-agent" in Path(f"/proc/{child}/cmdline").read_bytes()]
+    return agents[1:]  # The warden starts first.
 
 
 def train(number: int, process: int) -> None:
@@ -43,11 +42,11 @@ def main() -> None:
     command = [sys.argv[1], "bench", "--json", *(f"--set={setting}" for setting in SETTINGS.split())]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as lab:
         time.sleep(2)
-        while lab.poll() is None and len(agents(lab.pid)) < CLIENTS:
+        while lab.poll() is None and len(clients(lab.pid)) < CLIENTS:
             time.sleep(0.5)
         time.sleep(4)
         with ThreadPoolExecutor(CLIENTS) as threads:
-            list(threads.map(train, range(CLIENTS - WATCHERS), agents(lab.pid)))
+            list(threads.map(train, range(CLIENTS), clients(lab.pid)))
         report = json.loads(lab.communicate()[0])
     found = {kind: count for kind, count in report["violations"].items() if count}
     if found != {"evicted": 1} or report["excused"]["evictions"]:

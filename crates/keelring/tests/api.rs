@@ -3,14 +3,14 @@
 use std::fmt::Debug;
 
 use keelring::admin::{self, Geometry, Observer};
-use keelring::{Client, Error, Options, Page, Pool, Stats, Warden};
+use keelring::{Client, Error, Options, Page, Pool, Stats};
 
 use keelring_harness::fixture::{Fixture, TIMEOUT};
 
 const fn can_be_shared<T: Debug + Send + Sync + 'static>() {}
 
 const _: () = {
-    can_be_shared::<(Client, Page, Warden, Observer)>();
+    can_be_shared::<(Client, Page, Observer)>();
     can_be_shared::<(Error, Options, Pool, Stats)>();
 };
 
@@ -25,7 +25,7 @@ fn every_call_works_inside_a_tokio_runtime() {
         assert_eq!(admin::repair(pool, 0).unwrap(), 0);
         assert_eq!(Observer::connect(pool, 0).unwrap().snapshot().unwrap().free, 256);
 
-        let _warden = Warden::start(pool, Options::default()).unwrap();
+        let _warden = keelring_harness::Warden::start(pool);
         let client = fixture.client();
         let (mut page, mut rows) = (client.grab().unwrap(), [0; 4]);
         page.write(0, b"rows").unwrap();

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use keelring::parts::{check_renewed, spend_lease_ids};
 use keelring::{Busy, Error};
-use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
+use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually, short_leased};
 use keelring_protocol::base::timing::SILENT_AFTER;
 use keelring_protocol::layout::Geometry;
 use keelring_verbs::KEEP_ALIVE;
@@ -64,7 +64,7 @@ fn the_last_lease_on_one_server_costs_no_page_on_another() {
 
 #[test]
 fn no_check_passes_a_lease_that_may_have_run_out() {
-    let mut fixture = Fixture::new(1, Geometry::new(4096));
+    let mut fixture = Fixture::new(1, short_leased(4096));
     let client = fixture.client();
     let page = client.grab_within(TIMEOUT).unwrap();
     eventually(|| check_renewed(page.lease()).ok());

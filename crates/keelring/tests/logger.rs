@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use keelring::Client;
 use keelring::parts::LogQueue;
-use keelring_harness::fixture::{Fixture, TIMEOUT, eventually};
+use keelring_harness::fixture::{Fixture, TIMEOUT, eventually, short_leased};
 use keelring_protocol::layout::Geometry;
 
 use bad_link::Trouble;
@@ -50,7 +50,7 @@ fn take_turn() -> MutexGuard<'static, ()> {
 #[test]
 fn a_blocked_logger_costs_no_page_and_no_record() {
     let _turn = take_turn();
-    let mut fixture = Fixture::new(1, Geometry::new(4096));
+    let mut fixture = Fixture::with_warden(1, short_leased(4096));
     let client = fixture.client();
     let mut page = client.grab_within(TIMEOUT).unwrap();
     page.write(0, b"precious").unwrap();
@@ -59,7 +59,6 @@ fn a_blocked_logger_costs_no_page_and_no_record() {
     fixture.stop(0);
     eventually(|| client.stats().servers[0].problem.is_some().then_some(()));
     fixture.restart(0);
-    let _reclaimer = fixture.client();
     // This outlasts a lease.
     std::thread::sleep(Duration::from_secs(8));
     let mut bytes = [0; 8];

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use keelring::admin::Geometry;
-use keelring::{Client, Error, Options, Warden};
+use keelring::{Client, Error, Options};
+use keelring_harness::InstrumentedWarden;
 use keelring_harness::fixture::{Fixture, TIMEOUT, eventually};
 use keelring_verbs::{ConnectError, Fabric, Pending, Session};
 
@@ -101,7 +102,8 @@ fn a_driver_that_dies_at_once_fails_the_connection() {
 #[test]
 fn a_warden_replaces_a_thread_that_has_died() {
     let (fixture, is_set) = (fixture(), Arc::new(AtomicBool::new(true)));
-    let warden = Warden::start(&fixture.pool, with_trap(&is_set)).unwrap();
+    let (dir, listen) = (fixture.region(0).with_file_name("warden"), ([127, 0, 0, 1], 0).into());
+    let warden = InstrumentedWarden::start(&fixture.pool, with_trap(&is_set), dir, listen).unwrap();
     wait_until(|| warden.stats().servers[0].reachable);
     assert!(!is_set.load(SeqCst));
 }

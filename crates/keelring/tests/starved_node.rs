@@ -4,9 +4,9 @@
 
 use std::time::{Duration, Instant};
 
-use keelring::admin::{self, Format, Geometry};
+use keelring::admin::{self, Format};
 use keelring::{Client, Options, Pool};
-use keelring_harness::fixture::{TIMEOUT, eventually};
+use keelring_harness::fixture::{TIMEOUT, eventually, short_leased};
 use keelring_node::{Config, Node};
 
 /// Well over a lease.
@@ -35,13 +35,14 @@ fn stall(name: &str, is_long: bool) {
 }
 
 #[test]
-fn clients_that_the_node_keeps_waiting_are_not_evicted_by_those_that_it_answers() {
-    let (folder, geometry) = (tempfile::tempdir().unwrap(), Geometry::new(65_536));
+fn clients_that_the_node_keeps_waiting_are_not_evicted_by_a_warden_that_it_answers() {
+    let (folder, geometry) = (tempfile::tempdir_in("/dev/shm").unwrap(), short_leased(65_536));
     let mut pool = Pool::new("test", Vec::new());
     let config = Config::new(folder.path().join("region"), geometry.region_len(), pool.key.clone());
     let node =
         Node::start(Config { threads: 2, listen: ([127, 0, 0, 1], 0).into(), ..config }).unwrap();
     pool.servers.push(node.address().to_string());
+    let _warden = keelring_harness::Warden::start(&pool);
     admin::format(&pool, 0, &Format { geometry, shuffle: None, force: false }).unwrap();
 
     // Sessions go to the two workers in turn.

@@ -58,7 +58,8 @@ fn readers_get_each_byte_once_wherever_they_are_when_the_pool_is_full() {
 /// Writes keep off a replaced server, until the other one fails while a chunk is on its way there.
 #[test]
 fn flush_ignores_the_notice_of_a_lease_that_the_file_never_used() {
-    let (folder, geometry) = (tempfile::tempdir().unwrap(), Geometry::new(4096).with_seats(64));
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let geometry = Geometry::new(4096).with_seats(64);
     let key = Key::from_bytes([7; 32]);
     let [replaced, other] = ["replaced", "other"].map(|name| {
         let config = Config::new(folder.path().join(name), geometry.region_len(), key.clone());

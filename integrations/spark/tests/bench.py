@@ -132,7 +132,7 @@ def run(app: Application, args: argparse.Namespace) -> Iterator[Result]:
 
 @contextlib.contextmanager
 def local_pool(args: argparse.Namespace) -> Iterator[Path]:
-    with Pool(args.pool_mib // 4, "/dev/shm") as pool:
+    with Pool(args.pool_mib // 4) as pool:
         # A server that has run for a while has all its memory. Its first page faults are not the job's.
         pool.start("--populate", "--latency-us", args.latency_us)
         yield pool.file

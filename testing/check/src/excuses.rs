@@ -4,11 +4,9 @@
 //! client that stops can have only a page that was free before it stopped: either it had claimed
 //! the page from the ring, or it had not yet sent the page there.
 
-use std::collections::HashSet;
-
 use crate::silences::Silences;
 use crate::terms::{LEASE, OUTAGE, PAUSE, RECLAIM, RETURN};
-use crate::{ClientId, Fault, FaultKind, History, Seen, Span};
+use crate::{Fault, FaultKind, History, Span};
 
 /// How long a process may run on after a signal, plus the coarseness of the table's times.
 const SLACK: f64 = 0.2;
@@ -18,8 +16,13 @@ pub(crate) struct Excuses {
     all: Vec<Excuse>,
     /// When some client may have lost its lease here, until its pages were due back.
     evictions: Vec<Span>,
-    /// When no pages could be recovered here.
-    stoppages: Vec<Span>,
+    stoppages: Stoppages,
+}
+
+/// When no pages could be recovered on one server.
+struct Stoppages {
+    /// In the order of their beginnings, each with the least time for which the wardens may then wait.
+    spans: Vec<(Span, f64)>,
 }
 
 struct Excuse {
@@ -34,21 +37,21 @@ impl Excuses {
     pub(crate) fn on(server: u32, history: &History, silences: &Silences) -> Self {
         let here = Vec::from_iter(history.faults.iter().filter(|it| concerns(it.kind, server)));
         let faults = || here.iter().copied();
-        let stoppages = faults().filter(|fault| stops_recovery(fault, history));
-        let stoppages = Span::union(stoppages.map(|fault| fault.possible), 0.0);
-        let recovery = |from, due| recovery(&stoppages, Span::new(from, due));
+        let (stoppages, lease) = (Stoppages::of(faults(), history), history.lease());
+        let recovery = |from, due, lease| stoppages.recovery(Span::new(from, due), lease);
         let before = |moment: f64| Span::new(f64::MIN, moment + SLACK);
         let excuse = |fault: &Fault| {
             let Span { from, to } = fault.possible;
             let began_by = fault.certain.map_or(to, |certain| certain.from.min(to));
             let (span, freed) = match fault.kind {
-                FaultKind::Crash(_) | FaultKind::Evict(_) => {
-                    (recovery(from, to + LEASE + RECLAIM), before(to))
+                FaultKind::Crash(client) | FaultKind::Evict(client) => {
+                    let left = history.lease_left(client);
+                    (recovery(from, to + left + RECLAIM, left), before(to))
                 }
                 // A client that sleeps through its lease is as good as crashed.
-                FaultKind::Pause(_) if to - from > PAUSE => {
-                    let due = (began_by + LEASE).min(to) + RECLAIM;
-                    (recovery(from, due), before(began_by))
+                FaultKind::Pause(_) if to - from > history.pause() => {
+                    let due = (began_by + lease).min(to) + RECLAIM;
+                    (recovery(from, due, lease), before(began_by))
                 }
                 FaultKind::Pause(_) | FaultKind::Starved(_) | FaultKind::Freeze => {
                     (Span::new(from, to + RETURN), before(began_by))
@@ -56,26 +59,34 @@ impl Excuses {
                 FaultKind::Stall(_) => {
                     (Span::new(from, to + RETURN), Span::new(from - RETURN, from + SLACK))
                 }
-                FaultKind::Wipe(_) => (recovery(from, to + LEASE + RECLAIM), before(f64::MAX)),
+                FaultKind::Wipe(_) => {
+                    (recovery(from, to + LEASE + RECLAIM, LEASE), before(f64::MAX))
+                }
+                // Grabs and returns need no warden.
+                FaultKind::NoWardens => return None,
                 FaultKind::Cut(..)
                 | FaultKind::Outage(_)
                 | FaultKind::Slow(_)
                 | FaultKind::SlowLink(..)
                 | FaultKind::Blind => (Span::new(from, to + OUTAGE), before(f64::MAX)),
             };
-            Excuse { span, freed, is_stall: fault.is_stall() }
+            Some(Excuse { span, freed, is_stall: fault.is_stall() })
         };
-        let mut all: Vec<Excuse> = faults().map(excuse).collect();
+        let mut all: Vec<Excuse> = faults().filter_map(excuse).collect();
 
         // Behind a cut link a client goes on returning pages, and one way it may go on claiming.
         let mut long = silences.long_on(server);
         // All clients of a machine have the same silences.
         long.sort_by(|a, b| a.from.total_cmp(&b.from).then(a.to.total_cmp(&b.to)));
         long.dedup();
-        let evictions: Vec<Span> =
-            long.iter().map(|silence| recovery(silence.from, silence.to + RECLAIM)).collect();
+        let evictions: Vec<Span> = long
+            .iter()
+            .map(|silence| recovery(silence.from, silence.to + RECLAIM, lease))
+            .collect();
         for (silence, &span) in long.iter().zip(&evictions) {
-            let parts = || faults().filter(|fault| fault.possible.overlaps(*silence));
+            let is_part =
+                |it: &&Fault| it.kind != FaultKind::NoWardens && it.possible.overlaps(*silence);
+            let parts = || faults().filter(is_part);
             let is_one_pause = parts().any(|fault| {
                 matches!(fault.kind, FaultKind::Pause(_)) && fault.possible == *silence
             });
@@ -101,8 +112,10 @@ impl Excuses {
     }
 
     /// The times before `until` in which a page had to be grabbable, if its holder had crashed.
-    pub(crate) fn owed_after_crash(&self, crash: Span, until: f64) -> Vec<Span> {
-        let due = recovery(&self.stoppages, Span::new(crash.from, crash.to + LEASE + RECLAIM)).to;
+    /// The holder was live for `lease` seconds more.
+    pub(crate) fn owed_after_crash(&self, crash: Span, lease: f64, until: f64) -> Vec<Span> {
+        let undisturbed = Span::new(crash.from, crash.to + lease + RECLAIM);
+        let due = self.stoppages.recovery(undisturbed, lease).to;
         // Until the lease can have expired, no other client can have claimed the page.
         self.owed(Span::at(crash.from + LEASE - OUTAGE), Span::new(due, until))
     }
@@ -134,38 +147,36 @@ pub(crate) fn share_of(window: Span, spans: impl Iterator<Item = Span>) -> f64 {
     seconds.fold(0.0, |sum, part| sum + part) / window.seconds()
 }
 
-/// Recovery needs a running client and a reachable server, and may start over without them.
-fn recovery(stoppages: &[Span], undisturbed: Span) -> Span {
-    stoppages.iter().fold(undisturbed, |span, stoppage| {
-        let restarted = Span::new(span.from, span.to.max(stoppage.to + LEASE + RECLAIM));
-        if stoppage.overlaps(span) { restarted } else { span }
-    })
-}
-
 fn concerns(kind: FaultKind, server: u32) -> bool {
     kind.server().is_none_or(|only| only == server)
 }
 
-fn stops_recovery(fault: &Fault, history: &History) -> bool {
-    match fault.kind {
-        FaultKind::Outage(_) | FaultKind::Slow(_) | FaultKind::Wipe(_) | FaultKind::Blind => true,
-        // A reclaimer behind a slow link gives way to a prompt one, if there is any.
-        FaultKind::SlowLink(_, server, _) => !has_near_client(history, server, fault.possible),
-        FaultKind::Freeze => fault.possible.seconds() > PAUSE,
-        _ => false,
+impl Stoppages {
+    fn of<'a>(faults: impl Iterator<Item = &'a Fault>, history: &History) -> Self {
+        let stoppage = |fault: &Fault| match fault.kind {
+            FaultKind::Outage(_) | FaultKind::Slow(_) | FaultKind::Wipe(_) | FaultKind::Blind => {
+                Some((fault.possible, 0.0))
+            }
+            FaultKind::Freeze if fault.possible.seconds() > PAUSE => Some((fault.possible, 0.0)),
+            // Wardens that were away may have missed the end of a process.
+            FaultKind::NoWardens => Some((fault.possible, history.lease())),
+            _ => None,
+        };
+        let mut spans = Vec::from_iter(faults.filter_map(stoppage));
+        spans.sort_by(|a, b| a.0.from.total_cmp(&b.0.from));
+        Self { spans }
     }
-}
 
-/// Whether some client used the server before `span` and after it, and had no fault in between.
-fn has_near_client(history: &History, server: u32, span: Span) -> bool {
-    let served_when = |is_then: &dyn Fn(Span) -> bool| -> HashSet<ClientId> {
-        let is_served = |seen| matches!(seen, Seen::Served(lease) if lease.server == server);
-        let events = history.events.iter().filter(|it| is_served(it.seen) && is_then(it.span));
-        events.map(|event| event.client).collect()
-    };
-    let before = served_when(&|call| call.to <= span.from);
-    let after = served_when(&|call| call.from >= span.to);
-    let faults = || history.faults.iter().filter(|fault| fault.possible.overlaps(span));
-    let is_struck = |client| faults().any(|fault| fault.kind.client() == Some(client));
-    before.intersection(&after).any(|&client| !is_struck(client))
+    /// Recovery needs most wardens and a reachable server. Without them, the wait of `lease` seconds
+    /// may start over.
+    fn recovery(&self, undisturbed: Span, mut lease: f64) -> Span {
+        let mut span = undisturbed;
+        for &(stoppage, least) in &self.spans {
+            if stoppage.overlaps(span) {
+                lease = lease.max(least);
+                span.to = span.to.max(stoppage.to + lease + RECLAIM);
+            }
+        }
+        span
+    }
 }

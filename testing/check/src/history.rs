@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::terms::{LEASE, LONG_PAUSE, PAUSE};
 use crate::{ClientId, PageId, Span, Traffic};
 
 /// One client's one lease on one server.
@@ -115,7 +116,7 @@ pub enum FaultKind {
     Stall(ClientId),
     /// No process on the machine ran.
     Freeze,
-    /// The client could not reach the server, though others could.
+    /// The client could reach neither the server nor the wardens, though others could.
     Cut(ClientId, u32),
     /// Nobody could reach the server.
     Outage(u32),
@@ -125,8 +126,10 @@ pub enum FaultKind {
     SlowLink(ClientId, u32, u32),
     /// The server lost its memory, and was formatted again by the span's end.
     Wipe(u32),
-    /// No client was running, or none whose record we have.
+    /// Clients may have been running whose record we do not have.
     Blind,
+    /// Most wardens were not at work, or had not been for a whole lease.
+    NoWardens,
 }
 
 impl FaultKind {
@@ -210,4 +213,27 @@ pub struct History {
     /// The time that [`Excused`](crate::Excused)'s shares refer to.
     #[serde(default)]
     pub measured: Option<Span>,
+    /// The pool's lease in seconds, if it is not the shortest.
+    #[serde(default)]
+    pub lease_s: Option<f64>,
+    /// The crashed clients whose end no warden may have heard of, as when their machine lost its power.
+    #[serde(default)]
+    pub silent_crashes: Vec<ClientId>,
+}
+
+impl History {
+    /// For how long a silent client is live.
+    pub(crate) fn lease(&self) -> f64 {
+        self.lease_s.unwrap_or(LEASE)
+    }
+
+    /// The longest pause or cut that may cost no lease.
+    pub(crate) fn pause(&self) -> f64 {
+        (PAUSE + self.lease() - LEASE).min(LONG_PAUSE)
+    }
+
+    /// For how long a client is live after its crash or its eviction.
+    pub(crate) fn lease_left(&self, client: ClientId) -> f64 {
+        if self.silent_crashes.contains(&client) { self.lease() } else { LEASE }
+    }
 }

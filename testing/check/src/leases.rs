@@ -26,6 +26,7 @@ pub(crate) struct Leases {
     crashes: HashMap<ClientId, Span>,
     evictions: HashMap<ClientId, Span>,
     wipes: Vec<(u32, Span)>,
+    lease_s: f64,
 }
 
 impl Leases {
@@ -57,11 +58,12 @@ impl Leases {
         }
         let only = |counts: fn(&&Fault) -> bool| {
             let faults = history.faults.iter().filter(counts).copied().collect();
-            Silences::of(&History { faults, ..History::default() })
+            Silences::of(&History { faults, lease_s: history.lease_s, ..History::default() })
         };
         let measured = only(|it| it.certain.is_some() || !matches!(it.kind, FaultKind::Cut(..)));
         let blows = only(|it| it.certain.is_some());
-        Self { lives, silences: Silences::of(history), measured, blows, crashes, evictions, wipes }
+        let (silences, lease_s) = (Silences::of(history), history.lease());
+        Self { lives, silences, measured, blows, crashes, evictions, wipes, lease_s }
     }
 
     pub(crate) fn check(&self, ownership: &[Event], verdict: &mut Verdict) {
@@ -119,10 +121,11 @@ impl Leases {
         let Some(&Life { served: Some(served), told }) = self.lives.get(&lease) else {
             return f64::MIN;
         };
-        let may_have_ended = told.is_some()
-            || self.crashes.contains_key(&lease.client)
-            || self.is_excused(lease, f64::MAX);
-        let expiry = if may_have_ended { served.to - OUTAGE + LEASE } else { f64::MAX };
+        let has_crashed = self.crashes.contains_key(&lease.client);
+        let may_have_ended = told.is_some() || has_crashed || self.is_excused(lease, f64::MAX);
+        let is_cut_short = has_crashed || self.evictions.contains_key(&lease.client);
+        let lasts = if is_cut_short { LEASE } else { self.lease_s };
+        let expiry = if may_have_ended { served.to - OUTAGE + lasts } else { f64::MAX };
         let wipes = self.wipes(lease.server).filter(|wipe| served.from <= wipe.to);
         wipes.map(|wipe| wipe.from).fold(expiry, f64::min)
     }

@@ -33,12 +33,15 @@ pub use verdict::{Excused, Verdict, Violation};
 
 /// The numbers in the promises, in seconds.
 pub mod terms {
-    /// A client is live this long after its last renewal.
+    /// The shortest lease. Under any lease, it is what a killed or evicted client has left.
     pub const LEASE: f64 = 4.0;
     /// A crashed client's pages are back this long after its lease expires.
     pub const RECLAIM: f64 = 5.0;
-    /// A pause or a cut this long costs no lease. The promise is 2 s; the rest is for delivering signals.
+    /// A pause or a cut this long costs not even the shortest lease. The promise is 2 s; the rest is
+    /// for delivering signals.
     pub const PAUSE: f64 = 2.25;
+    /// The same for the default lease, whose promise is 20 s.
+    pub const LONG_PAUSE: f64 = 20.25;
     /// A lease survives round trips of this long on its client's own link.
     pub const ROUND_TRIP: f64 = 0.5;
     /// A client whose session lasted needs up to this many round trips before it has renewed.

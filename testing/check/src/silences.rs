@@ -10,6 +10,8 @@ pub(crate) struct Silences {
     /// Each with the server that it concerns, if not all.
     own: HashMap<ClientId, Vec<(Span, Option<u32>)>>,
     freezes: Vec<Span>,
+    /// The longest silence that a lease must survive.
+    survived: f64,
 }
 
 impl Silences {
@@ -57,7 +59,7 @@ impl Silences {
             };
             own.extend(slow.into_iter().map(|span| (span, Some(server))));
         }
-        Self { own, freezes }
+        Self { own, freezes, survived: history.pause() }
     }
 
     /// The silences inside `window` that are longer than a lease must survive.
@@ -65,23 +67,24 @@ impl Silences {
         let own = self.own.get(&client).into_iter().flatten();
         let own = own.filter(|(_, only)| only.is_none_or(|only| only == server));
         let parts = own.map(|(span, _)| span).chain(&self.freezes);
-        long_runs(parts.map(|part| part.intersection(window)).filter(|part| part.seconds() > 0.0))
+        let parts = parts.map(|part| part.intersection(window));
+        long_runs(parts.filter(|part| part.seconds() > 0.0), self.survived)
     }
 
     /// The same for all clients and all time.
     pub(crate) fn long_on(&self, server: u32) -> Vec<Span> {
         let always = Span::new(f64::MIN, f64::MAX);
         let own = self.own.keys().flat_map(|&client| self.long(client, server, always));
-        own.chain(long_runs(self.freezes.iter().copied())).collect()
+        own.chain(long_runs(self.freezes.iter().copied(), self.survived)).collect()
     }
 }
 
 /// A client that runs for the scheduler's allowance, [`HANG`], has had its chance to renew. Parts
 /// with less time between them add up, but the time between them does not count.
-fn long_runs(parts: impl Iterator<Item = Span>) -> Vec<Span> {
+fn long_runs(parts: impl Iterator<Item = Span>, survived: f64) -> Vec<Span> {
     let parts = Span::union(parts, 0.0);
     let runs = parts.chunk_by(|earlier, later| later.from - earlier.to < HANG);
-    runs.filter(|run| run.iter().map(|part| part.seconds()).sum::<f64>() > PAUSE)
+    runs.filter(|run| run.iter().map(|part| part.seconds()).sum::<f64>() > survived)
         .map(|run| Span::new(run[0].from, run[run.len() - 1].to))
         .collect()
 }

@@ -50,7 +50,7 @@ pub(crate) fn check(
         if let FaultKind::Crash(client) = crash.kind
             && let Some(takings) = last_takings.get(&client)
         {
-            checker.check_reclaim(crash, takings, verdict);
+            checker.check_reclaim(crash, history.lease_left(client), takings, verdict);
         }
     }
     if let Some(measured) = history.measured {
@@ -134,9 +134,11 @@ impl Checker<'_> {
     }
 
     /// Judges the time from a crash until workers had the last of the pages that its victim held.
-    fn check_reclaim(&self, crash: &Fault, takings: &Takings, verdict: &mut Verdict) {
-        let expiry = crash.possible.to + LEASE;
-        let owed = |server, until| self.excuses[server].owed_after_crash(crash.possible, until);
+    /// The victim was live for `lease` seconds more.
+    fn check_reclaim(&self, crash: &Fault, lease: f64, takings: &Takings, verdict: &mut Verdict) {
+        let expiry = crash.possible.to + lease;
+        let owed =
+            |server, until| self.excuses[server].owed_after_crash(crash.possible, lease, until);
         let is_late = takings
             .iter()
             .any(|(server, last)| self.witnesses.against(&owed(server, last.from), false).is_any());

@@ -397,7 +397,7 @@ fn a_fault_excuses_only_the_reclaims_that_it_can_have_held_up() {
 }
 
 #[test]
-fn a_slow_link_puts_recovery_off_only_if_no_client_is_near() {
+fn a_slow_link_puts_recovery_off_only_if_it_is_the_wardens() {
     let slow = |client| FaultKind::SlowLink(client, 0, 450);
     let late = |until| {
         let crashed = timeline().fault(10.0, 10.0, FaultKind::Crash(A.client));
@@ -405,7 +405,8 @@ fn a_slow_link_puts_recovery_off_only_if_no_client_is_near() {
         dry.at(until, Seen::Served(B)).suspected(11.0, 20.0, slow(7))
     };
     late(25.0).shows(&[LateReclaim]);
-    late(25.0).suspected(11.0, 20.0, slow(B.client)).shows(&[]);
+    late(25.0).suspected(11.0, 20.0, slow(B.client)).shows(&[LateReclaim]);
+    late(25.0).suspected(11.0, 20.0, FaultKind::NoWardens).shows(&[]);
     // The slow client may have claimed the pages from the ring, which counts as grabbing them.
     late(21.5).shows(&[]);
 }
@@ -504,10 +505,58 @@ fn only_a_fault_between_the_returner_and_the_hungry_client_excuses_starvation() 
     for kind in [Pause(0), Pause(1), Cut(0, 0), Cut(1, 0), Outage(0), Freeze, Blind] {
         starved(kind).shows(&[]);
     }
-    for kind in [Pause(2), Cut(0, 1), Cut(2, 0), Outage(1), Crash(2)] {
+    for kind in [Pause(2), Cut(0, 1), Cut(2, 0), Outage(1), Crash(2), FaultKind::NoWardens] {
         starved(kind).shows(&[Starved]);
     }
     // A client that has crashed may have been asking, and not have said so.
     starved(Crash(2)).suspected(3.0, 3.0, Crash(3)).shows(&[]);
     starved(Pause(2)).with(|history| history.clock_error = 0.3).shows(&[]);
+}
+
+fn with_long_lease() -> Timeline {
+    timeline().with(|history| history.lease_s = Some(30.0))
+}
+
+#[test]
+fn the_default_lease_survives_a_pause_or_a_cut_of_twenty_seconds() {
+    for kind in [FaultKind::Pause(A.client), FaultKind::Cut(A.client, 0)] {
+        let lost = |until| with_long_lease().fault(11.0, until, kind).at(45.0, Seen::LeaseLost(A));
+        lost(31.0).shows(&[Evicted]);
+        lost(32.0).shows(&[]);
+        lost(44.0).at(38.0, B_TOOK_FROM_A).shows(&[DoubleHold]);
+        lost(44.0).at(41.0, B_TOOK_FROM_A).shows(&[]);
+    }
+}
+
+#[test]
+fn only_a_crash_that_the_wardens_may_have_missed_waits_for_the_default_lease() {
+    let back_at = |moment| {
+        let crashed = with_long_lease().fault(10.0, 10.0, FaultKind::Crash(A.client));
+        crashed.during(12.0, 60.0, Seen::Dry).at(moment, B_TOOK_FROM_A)
+    };
+    back_at(15.0).shows(&[]);
+    back_at(21.0).shows(&[LateReclaim]);
+    back_at(24.0).fault(12.0, 13.0, FaultKind::Outage(0)).shows(&[LateReclaim]);
+    let silent = |moment| back_at(moment).with(|history| history.silent_crashes.push(A.client));
+    silent(45.0).shows(&[]);
+    silent(47.0).shows(&[LateReclaim]);
+    let unheard = |moment| back_at(moment).suspected(9.0, 12.0, FaultKind::NoWardens);
+    unheard(47.0).shows(&[]);
+    unheard(49.0).shows(&[LateReclaim]);
+}
+
+#[test]
+fn a_frozen_clients_reserve_is_due_five_seconds_after_the_default_lease() {
+    let absent_until = |moment| {
+        let frozen = with_long_lease().fault(11.0, 70.0, FaultKind::Pause(7));
+        frozen.during(10.5, moment, Seen::Unheld(0)).during(12.0, 60.0, Seen::Dry)
+    };
+    absent_until(46.0).shows(&[]);
+    absent_until(48.0).shows(&[LateReturn]);
+}
+
+#[test]
+fn a_return_needs_no_warden() {
+    let late = timeline().during(3.0, 9.0, Seen::Unheld(0)).during(2.0, 10.0, Seen::Dry);
+    late.suspected(1.0, 10.0, FaultKind::NoWardens).shows(&[LateReturn]);
 }

@@ -11,6 +11,11 @@ use crate::{Launcher, Relay, Site, Warden};
 /// Longer than anything should take, even on a busy machine.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The default geometry with the shortest lease, for a test in which a client is silent.
+pub fn short_leased(pages: u32) -> Geometry {
+    Geometry { lease: Duration::from_secs(4), ..Geometry::new(pages) }
+}
+
 /// A running pool.
 #[derive(Debug)]
 pub struct Fixture {

@@ -21,7 +21,7 @@ const LAB: &str = env!("CARGO_BIN_EXE_keelring-lab");
 const SMALL: &str = "
     seconds = 3
     warm_up_s = 0.5
-    pool = { servers = 2, pages_per_server = 20_000 }
+    pool = { servers = 2, pages_per_server = 20_000, lease_s = 4 }
     clients = { count = 4, threads = 2 }
     load = { pages_per_s = 10_000, run = 32, sizes = { 1 = 9, 4 = 1 }, confirmed_share = 0.05 }
     data = { token_share = 0.02, bulk_share = 0.02, bulk_pages = 4 }
@@ -184,7 +184,8 @@ fn scheduled_faults_strike_and_are_counted() {
         { kind = 'kill', at_s = 1, for_s = 0.5, target = 'server', server = 0 },
         { kind = 'cut', at_s = 0.5, for_s = 2, target = 'server', server = 1 },
     ]";
-    let (report, is_clean) = Fixture::new(faults).report("small.toml --seconds 5");
+    let (report, is_clean) =
+        Fixture::new(faults).report("small.toml --seconds 5 --set pool.wardens=3");
     assert!(is_clean, "{}", report["findings"]);
     assert_checked(&report, "double_hold corrupt lost guessed");
     let faults =
@@ -228,7 +229,7 @@ fn every_page_that_is_lost_among_evictions_is_counted() {
     bench.arg("--json").stdout(Stdio::piped());
     let mut bench = Process::spawn(bench).unwrap();
     let pid = Pid::from_child(bench.child());
-    // The pool has been formatted once there are agents, and only the memory node names its file.
+    // The pool has been formatted once there are clients, and only the memory node names its file.
     let children = eventually(|| Some(children_of(pid)).filter(|children| children.len() > 20));
     let arguments = |child: &PathBuf| fs::read_to_string(child.join("cmdline")).unwrap_or_default();
     let arguments: String = children.iter().map(arguments).collect();
@@ -441,7 +442,7 @@ fn a_double_hold_between_machines_is_caught() {
         "--size",
         &geometry.region_len().to_string(),
     ]);
-    twin.arg("--pool").arg(cluster.pool_file()).arg("--region").arg(fixture.0.path().join("twin"));
+    twin.arg("--pool").arg(cluster.pool_file()).arg("--region").arg(cluster.region(2));
     twin.stdout(Stdio::piped());
     let mut twin = Process::spawn(twin).unwrap();
     let listening =

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Context, Result};
@@ -12,10 +13,14 @@ use keelring::admin::{self, Format, Geometry};
 use tempfile::TempDir;
 
 use crate::client::Order;
-use crate::process::Process;
+use crate::process::{Process, address};
 use crate::proxy::Proxy;
+use crate::record::LEASE;
 use crate::shape::{SERVERS, Shape, Size};
 use crate::spread::{Share, node_port};
+
+/// Faults strike only the first two wardens, so most of them are always at work, as the promises assume.
+const WARDENS: usize = 5;
 
 pub struct Member {
     pub id: u16,
@@ -71,7 +76,7 @@ impl<'a> Fleet<'a> {
         };
         fleet.order_all(Order::Churn)?;
         fleet.nodes = (0..SERVERS).map(|server| fleet.node(server)).collect::<Result<_>>()?;
-        fleet.wardens = vec![fleet.warden(0)?, fleet.warden(1)?];
+        fleet.wardens = (0..WARDENS).map(|place| fleet.warden(place)).collect::<Result<_>>()?;
         share.meet(&[])?;
         thread::scope(|scope| {
             let fleet = &fleet;
@@ -120,7 +125,12 @@ impl<'a> Fleet<'a> {
     }
 
     pub fn warden(&self, place: usize) -> Result<Local> {
-        let start = || Process::spawn(self.keelring("warden")?.stdout(Stdio::null()));
+        let mut command = self.keelring("warden")?;
+        command.arg("--dir").arg(self.directory().join(format!("warden{place}")));
+        if !self.share.is_spread() {
+            command.args(["--listen", &address(20 + place)]);
+        }
+        let start = || Process::spawn(command.stdout(Stdio::null()));
         self.share.has_server(place).then(start).transpose()
     }
 
@@ -150,7 +160,8 @@ impl<'a> Fleet<'a> {
         if !self.share.has_server(server) {
             return Ok(());
         }
-        let geometry = Geometry::new(self.shape.pages);
+        let lease = Duration::from_nanos(LEASE as u64);
+        let geometry = Geometry { lease, ..Geometry::new(self.shape.pages) };
         let format = Format { geometry, shuffle: Some(fastrand::u64(..)), force: false };
         admin::format(&self.pool, server, &format).with_context(|| format!("formatting {server}"))
     }
@@ -159,7 +170,6 @@ impl<'a> Fleet<'a> {
         let log = File::options().create(true).append(true).open(self.directory().join("log"))?;
         let mut command = Command::new(env::current_exe()?.with_file_name("keelring"));
         command.args([subcommand, "--pool"]).arg(self.directory().join("pool.toml")).stderr(log);
-        command.env("STATE_DIRECTORY", self.directory());
         Ok(command)
     }
 }

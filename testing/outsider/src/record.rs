@@ -14,6 +14,8 @@ use crate::shape::{SERVERS, Shape};
 pub type Time = i64;
 pub const MS: Time = 1_000_000;
 pub const SECOND: Time = 1000 * MS;
+/// The lease of a run's pool, which is the shortest.
+pub const LEASE: Time = 4 * SECOND;
 pub const NEVER: Time = Time::MAX / 2;
 
 /// The client that asks for every free page whenever the others are idle.

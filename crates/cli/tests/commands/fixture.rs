@@ -22,8 +22,15 @@ pub use crate::KEELRING;
 pub const PAGES: u32 = 4096;
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Small servers with the shortest lease.
 pub fn spec(servers: usize) -> PoolSpec {
-    PoolSpec { servers, pages_per_server: PAGES, seats: Some(16), ..PoolSpec::default() }
+    PoolSpec {
+        servers,
+        pages_per_server: PAGES,
+        seats: Some(16),
+        lease_s: Some(4),
+        ..PoolSpec::default()
+    }
 }
 
 pub fn cluster(spec: &PoolSpec) -> Cluster {

@@ -28,10 +28,10 @@ use std::time::Duration;
 use bad_link::Trouble;
 use keelring::admin::Geometry;
 use keelring::{Busy, Client, Error, Options, PAGE_SIZE, Page, Policy, Pool, Unusable};
-use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually};
+use keelring_harness::fixture::{Fixture, TIMEOUT, drain, eventually, short_leased};
 
 fn small(pages: u32) -> Geometry {
-    Geometry::new(pages).with_seats(16)
+    short_leased(pages).with_seats(16)
 }
 
 fn ids(pages: &[Page]) -> BTreeSet<(usize, u32)> {

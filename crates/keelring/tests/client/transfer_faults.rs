@@ -33,9 +33,9 @@ fn read(client: &Client, page: &Page, deadline: Duration) -> Result<u8> {
 
 #[test]
 fn a_channel_that_cannot_be_opened_fails_its_transfer_and_not_the_session() {
-    let fixture = Fixture::new(1, small(100));
+    let fixture = Fixture::with_warden(1, small(100));
     let (relay, client) = fixture.relayed_client(None);
-    let (page, _watcher) = (client.grab().unwrap(), fixture.client());
+    let page = client.grab().unwrap();
     // Were the session to end, it could not begin again either.
     relay.refuse(1..usize::MAX);
     let refused = write(&client, &page, 1, TIMEOUT);
@@ -239,14 +239,13 @@ fn once_a_server_is_known_to_be_silent_nothing_more_is_posted_to_it() {
 
 #[test]
 fn a_stalled_worker_holds_up_neither_its_siblings_nor_the_lease_but_a_close_waits() {
-    let fixture = Fixture::new(1, small(100));
+    let fixture = Fixture::with_warden(1, small(100));
     let (gate, is_armed) = (Arc::new(Barrier::new(2)), Arc::new(AtomicBool::new(true)));
     let inside = gate.clone();
     let stall =
         move || (0..2 * u8::from(is_armed.swap(false, SeqCst))).for_each(|_| _ = inside.wait());
     let (_relay, client) = fixture.relayed_client(before_each_list(stall));
-    let (mut stalled, page, _watcher) =
-        (client.grab().unwrap(), client.grab().unwrap(), fixture.client());
+    let (mut stalled, page) = (client.grab().unwrap(), client.grab().unwrap());
     scope(|scope| {
         let writer = scope.spawn(|| stalled.write(0, b"late"));
         gate.wait();

@@ -2,7 +2,7 @@
 {
     use keelring::admin::{self, Format, Geometry};
 
-    let (folder, geometry) = (tempfile::tempdir().unwrap(), Geometry::new(4096).with_seats(64));
+    let (folder, geometry) = (tempfile::tempdir_in("/dev/shm").unwrap(), Geometry::new(4096).with_seats(64));
     let key = keelring::Key::from_bytes([7; 32]);
     let config = keelring_node::Config::new(folder.path().join("region"), geometry.region_len(), key.clone());
     let node = keelring_node::Node::start(keelring_node::Config { threads: 1, ..config }).unwrap();

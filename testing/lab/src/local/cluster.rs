@@ -169,7 +169,13 @@ impl Cluster {
         command.args([format!("--server={server}"), format!("--pages={}", spec.pages_per_server)]);
         command.arg("--force").args(spec.plain.then_some("--plain")).stdout(Stdio::null());
         command.args(format.shuffle.map(|seed| format!("--shuffle={seed}")));
-        for (flag, value) in [("batch", spec.batch), ("lanes", spec.lanes), ("seats", spec.seats)] {
+        for (flag, value) in [
+            ("batch", spec.batch),
+            ("lanes", spec.lanes),
+            ("seats", spec.seats),
+            ("lease-s", spec.lease_s),
+            ("quarantine-s", spec.quarantine_s),
+        ] {
             command.args(value.map(|value| format!("--{flag}={value}")));
         }
         ensure!(

@@ -162,6 +162,10 @@ impl Fleet {
         Ok(client)
     }
 
+    pub(crate) fn workload(&self) -> &Workload {
+        &self.next.workload
+    }
+
     fn log_of(&self, client: ClientId) -> PathBuf {
         self.next.dir.join(format!("log-{client}"))
     }

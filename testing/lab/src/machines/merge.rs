@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use keelring_check::terms::{LEASE, RECLAIM};
+use keelring_check::terms::RECLAIM;
 use keelring_check::{Fault, FaultKind, Span};
 
 use super::declared::{Declaration, Kind};
@@ -31,8 +31,12 @@ pub fn merge(record_files: &[PathBuf], declared: &Declared) -> Result<Report> {
     let uncounted =
         (0..share.machines).filter(|it| parts.get(it).is_none_or(|it| it.census.is_none()));
     let uncounted = Vec::from_iter(uncounted);
-    let mut merged =
-        Merged { record: Record::default(), declared: &declared.faults, start_at: share.start_at };
+    let mut merged = Merged {
+        record: Record::default(),
+        declared: &declared.faults,
+        start_at: share.start_at,
+        lease_s: workload.pool.lease(),
+    };
     merged.record.history.clock_error = align(&mut parts);
     for declaration in &declared.faults {
         merged.declare(declaration, &parts);
@@ -121,6 +125,7 @@ struct Merged<'a> {
     record: Record,
     declared: &'a [Declaration],
     start_at: f64,
+    lease_s: f64,
 }
 
 impl Merged<'_> {
@@ -164,12 +169,12 @@ impl Merged<'_> {
             );
             let crashed: Vec<FaultKind> =
                 faults.iter().filter(|fault| is_crash(fault)).map(|fault| fault.kind).collect();
-            let kinds = part
-                .clients
-                .iter()
-                .map(|&client| FaultKind::Crash(client))
-                .filter(|kind| !crashed.contains(kind));
-            faults.extend(kinds.map(|kind| Fault { kind, possible, certain: killed }));
+            for &client in
+                part.clients.iter().filter(|&&it| !crashed.contains(&FaultKind::Crash(it)))
+            {
+                faults.push(Fault { kind: FaultKind::Crash(client), possible, certain: killed });
+                self.record.history.silent_crashes.push(client);
+            }
             if killed.is_none() {
                 self.mark("machine_kill_inferred", Span::at(part.written_at));
             }
@@ -185,7 +190,8 @@ impl Merged<'_> {
 
     /// A machine that left no record may have held any page at any time, until its pages were due back.
     fn add_lost(&mut self, machine: u32) {
-        let until = self.declared_kill(machine).map_or(AGES, |killed| killed.to + LEASE + RECLAIM);
+        let until =
+            self.declared_kill(machine).map_or(AGES, |killed| killed.to + self.lease_s + RECLAIM);
         self.record
             .history
             .faults

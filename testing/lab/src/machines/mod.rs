@@ -137,7 +137,6 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
             writer.write(Part::take(&mut fleet, &poller, false))?;
         }
     }
-    nemesis.end_blindness(&mut fleet);
     run::reaffirm(&mut fleet, progress)?;
     if let Some(after_s) = share.count_after_s {
         let at = f64::from(workload.seconds) + f64::from(after_s);
@@ -206,6 +205,11 @@ fn begin(job: Job<'_>, clock: Clock, share: Share) -> Result<(Fleet, Writer, Pol
             ensure!(
                 actual == pages,
                 "server {server} has {actual} pages; add --set pool.pages_per_server={actual}"
+            );
+            let lease_s = geometry.lease.as_secs_f64();
+            ensure!(
+                lease_s == workload.pool.lease(),
+                "server {server} has a lease of {lease_s} s; add --set pool.lease_s={lease_s}"
             );
         }
     }

@@ -4,6 +4,7 @@ mod hostile;
 mod limits;
 mod operator;
 pub mod relay;
+mod wardens;
 
 use std::collections::HashMap;
 use std::process::Command;
@@ -17,6 +18,7 @@ use limits::Lowered;
 use operator::Operation;
 pub(crate) use relay::Relays;
 use relay::Slowed;
+use wardens::Majority;
 
 use crate::agent::{Role, client_name};
 use crate::local::fleet::{Fleet, Hit};
@@ -31,8 +33,7 @@ pub(crate) struct Nemesis {
     lasting: Vec<Lasting>,
     /// How many strikes have each paused client in their grip.
     pauses: HashMap<ClientId, u32>,
-    /// Since when no agent has been running.
-    blind_since: Option<f64>,
+    majority: Majority,
     is_cpu_free: bool,
     relays: Relays,
 }
@@ -91,13 +92,15 @@ impl Drop for Unplugged {
 impl Nemesis {
     /// For a run whose measured seconds begin at `start`.
     pub(crate) fn new(workload: &Workload, start: f64, relays: Relays) -> Result<Self> {
+        let strikes_wardens = workload.faults.iter().any(|fault| fault.target == Target::Warden);
+        let wardens = if strikes_wardens { workload.pool.wardens } else { 0 };
         Ok(Self {
             start,
             injections: workload.injections()?,
             begun: 0,
             lasting: Vec::new(),
             pauses: HashMap::new(),
-            blind_since: None,
+            majority: Majority::new(wardens, workload.pool.lease()),
             is_cpu_free: workload.pool.is_cpu_free(),
             relays,
         })
@@ -167,23 +170,23 @@ impl Nemesis {
                 self.inject_into_agent(injection, client, fleet.clock.now(), fleet)?;
             }
         }
-        if fleet.clients().all(|(client, _)| self.pauses.contains_key(&client)) {
-            self.blind_since.get_or_insert(now);
-        } else {
-            self.end_blindness(fleet);
-        }
+        let (start, lasting, injections) = (self.start, &self.lasting, &self.injections);
+        let lack = self.majority.note(now, |number| {
+            let is_its = |it: &Injection| role(it) == Some(Role::Warden(number));
+            let is_cut =
+                |it: &Injection| it.kind == Kind::Cut && it.span().contains(Span::at(now - start));
+            let running = fleet.clients().find(|&(_, role)| role == Role::Warden(number));
+            running.is_none_or(|(client, _)| self.pauses.contains_key(&client))
+                || lasting.iter().any(|it| is_its(&it.injection))
+                || injections.iter().any(|it| is_its(it) && is_cut(it))
+        });
+        record_lack(lack, fleet);
         Ok(())
     }
 
-    /// Records the time in which nobody could have recovered anything, if there was one.
-    pub(crate) fn end_blindness(&mut self, fleet: &mut Fleet) {
-        if let Some(since) = self.blind_since.take() {
-            fleet
-                .record
-                .history
-                .faults
-                .push(Fault::suspected(FaultKind::Blind, Span::new(since, fleet.clock.now())));
-        }
+    /// Records what has lasted to the end of the load.
+    pub(crate) fn finish(&mut self, fleet: &mut Fleet) {
+        record_lack(self.majority.note(fleet.clock.now(), |_| false), fleet);
     }
 
     fn inject_into_agent(
@@ -429,6 +432,12 @@ fn role(injection: &Injection) -> Option<Role> {
 fn behind(injection: &Injection, fleet: &Fleet) -> Vec<ClientId> {
     let named = fleet.clients().filter(|&(_, other)| Some(other) == role(injection));
     named.map(|(client, _)| client).collect()
+}
+
+/// Records a time without a majority of the wardens, if there was one.
+fn record_lack(lack: Option<Span>, fleet: &mut Fleet) {
+    let fault = lack.map(|span| Fault::suspected(FaultKind::NoWardens, span));
+    fleet.record.history.faults.extend(fault);
 }
 
 /// Records that a server may have been out of service at any time from `since` until now.

@@ -224,6 +224,7 @@ pub struct Second {
 impl Report {
     /// Measures and checks a record whose measured seconds begin at zero.
     pub(crate) fn new(workload: &Workload, mut record: Record, cores_servers: Option<f64>) -> Self {
+        record.history.lease_s = Some(workload.pool.lease());
         record.history.late_writes = !workload.pool.keep_alive;
         record.history.measured = Some(Span::new(0.0, workload.seconds.into()));
         record.ticks.sort_by_key(|tick| (tick.client, tick.second));

@@ -6,7 +6,7 @@ mod recovery;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use keelring_check::terms::{LEASE, RECLAIM};
+use keelring_check::terms::RECLAIM;
 use keelring_check::{ClientId, Event, Seen, Span};
 use keelring_harness::await_wardens;
 
@@ -22,8 +22,8 @@ use crate::{Cluster, Report, Workload};
 
 /// How long agents may all stay silent about an order.
 const STUCK_S: f64 = 300.0;
-/// How long the drain goes on without finding a page: longer than any page may take to come back.
-const DRAIN_TIMEOUT_S: f64 = LEASE + RECLAIM + 3.0;
+/// The drain goes on for a lease and this long without finding a page: longer than any page may take to come back.
+const DRAIN_GRACE_S: f64 = RECLAIM + 3.0;
 /// How long it then waits to hear Empty, without which `false_empty` may go unchecked.
 const EMPTY_TIMEOUT_S: f64 = 3.0;
 /// A stream of returns lasts longer than any one of them may take.
@@ -100,7 +100,7 @@ pub fn run(
     }
     let loaded = clock.now();
     await_agents(&mut fleet, "stopping", progress)?;
-    nemesis.end_blindness(&mut fleet);
+    nemesis.finish(&mut fleet);
     if workload.drain {
         account_for_every_page(&mut fleet, workload, progress)?;
     }
@@ -242,14 +242,14 @@ pub(crate) fn await_agents(
 /// Lets the drainer work until every page is accounted for or no more turn up, and the pool has
 /// been dry since. Records how many are missing, and returns that.
 pub(crate) fn drain(fleet: &mut Fleet, drainer: ClientId, progress: OnProgress<'_>) -> Result<u64> {
-    let at_first = fleet.missing();
+    let (at_first, timeout_s) = (fleet.missing(), fleet.workload().pool.lease() + DRAIN_GRACE_S);
     let (mut missing, mut progressed) = (at_first, fleet.clock.now());
     let mut count_at = progressed;
     loop {
         fleet.poll()?;
         let now = fleet.clock.now();
         // However long the last count took, only a fresh one can show that nothing has turned up.
-        if missing > 0 && now > count_at.min(progressed + DRAIN_TIMEOUT_S) {
+        if missing > 0 && now > count_at.min(progressed + timeout_s) {
             let before = std::mem::replace(&mut missing, fleet.missing());
             if missing < before {
                 progressed = fleet.clock.now();
@@ -265,7 +265,7 @@ pub(crate) fn drain(fleet: &mut Fleet, drainer: ClientId, progress: OnProgress<'
         };
         let is_dry =
             has_seen(Seen::Dry) && (has_seen(Seen::Empty) || now - progressed > EMPTY_TIMEOUT_S);
-        if (missing == 0 && is_dry) || now - progressed > DRAIN_TIMEOUT_S {
+        if (missing == 0 && is_dry) || now - progressed > timeout_s {
             fleet.record.history.missing = Some(missing);
             return Ok(missing);
         }

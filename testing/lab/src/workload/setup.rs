@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Error, Result, ensure};
 use keelring::admin::Geometry;
 use keelring::{Options, Policy, Pool, RdmaDevice, Transport};
+use keelring_check::terms;
 use serde::{Deserialize, Serialize};
 
 use super::within;
@@ -35,6 +36,10 @@ pub struct PoolSpec {
     pub lanes: Option<u32>,
     /// Seats a server.
     pub seats: Option<u32>,
+    /// For how many seconds a silent client keeps its pages.
+    pub lease_s: Option<u32>,
+    /// For how many seconds a dead client's seat is left unused.
+    pub quarantine_s: Option<u32>,
     /// The least time for a round trip in the NIC model.
     pub latency_us: Option<u32>,
     /// The NIC model's cap on each server's atomics.
@@ -70,6 +75,8 @@ impl Default for PoolSpec {
             batch: None,
             lanes: None,
             seats: None,
+            lease_s: None,
+            quarantine_s: None,
             latency_us: None,
             atomics_per_s: None,
             keep_alive: true,
@@ -92,10 +99,22 @@ impl PoolSpec {
     /// How each server is laid out.
     pub fn geometry(&self) -> Geometry {
         let base = if self.plain { Geometry::plain } else { Geometry::new };
-        let geometry = Geometry { has_grown_groups: true, ..base(self.pages_per_server) };
+        let shipped = base(self.pages_per_server);
+        let or_s = |shipped, s: Option<u32>| s.map_or(shipped, |s| Duration::from_secs(s.into()));
+        let geometry = Geometry {
+            has_grown_groups: true,
+            lease: or_s(shipped.lease, self.lease_s),
+            quarantine: or_s(shipped.quarantine, self.quarantine_s),
+            ..shipped
+        };
         let geometry = self.batch.into_iter().fold(geometry, Geometry::with_batch);
         let geometry = self.lanes.into_iter().fold(geometry, Geometry::with_lanes);
         self.seats.into_iter().fold(geometry, Geometry::with_seats).with_wardens_seat()
+    }
+
+    /// The lease in seconds. Redis hears of no process's end, so it has the shortest.
+    pub(crate) fn lease(&self) -> f64 {
+        if self.redis { terms::LEASE } else { self.geometry().lease.as_secs_f64() }
     }
 
     /// Whether clients that are connected need nothing from a server's process.

@@ -1,25 +1,21 @@
 //! A batch or a ledger fails its checksum. That is reported, yields no wrong page, and is mended
 //! by `keelring audit --repair`.
 
-use std::time::Duration;
-
-use keelring::admin::{self, Format};
+use keelring::admin;
 use keelring::{Error, Unusable};
 use keelring_lab::Cluster;
 use keelring_lab::workload::PoolSpec;
 use keelring_protocol::layout::{OwnerTag, SeatState, Slot, SlotState};
 
-use crate::commands::{cluster, eventually, fails, succeeds};
+use crate::commands::{KEELRING, eventually, fails, governed, succeeds};
 use crate::fixture::*;
 
 /// A client can corrupt a batch in only one way. Without the keep-alive, it must freeze inside a
 /// commit for longer than the quarantine.
 #[test]
 fn a_very_late_commit_corrupts_the_batches_in_its_old_slots() {
-    let spec = PoolSpec { keep_alive: false, ..spec(1) };
-    let cluster = cluster(&spec);
-    let geometry = spec.geometry().with_quarantine(Duration::from_secs(4));
-    admin::format(cluster.pool(), 0, &Format { geometry, shuffle: Some(1), force: true }).unwrap();
+    let spec = PoolSpec { keep_alive: false, quarantine_s: Some(4), ..spec(1) };
+    let cluster = governed(&spec);
     let (remote_state, (mut sleeper, _)) =
         (RemoteState::of(&cluster), ScriptedClient::holding(&cluster, BATCH));
     sleeper.ask(Failpoint::freeze(Moment::Before, "give.commit")).unwrap();
@@ -66,7 +62,9 @@ fn a_very_late_commit_corrupts_the_batches_in_its_old_slots() {
 
 #[test]
 fn a_dead_clients_ledger_is_corrupt() {
-    let cluster = cluster(&spec(1));
+    let cluster = Cluster::blank(KEELRING.as_ref(), &spec(1), 1).unwrap();
+    let warden = instrumented_warden(&cluster, None);
+    cluster.format_all().unwrap();
     let (remote_state, (mut holder, held)) =
         (RemoteState::of(&cluster), ScriptedClient::holding_alone(&cluster, 4 * BATCH));
     holder.process.kill();
@@ -78,7 +76,7 @@ fn a_dead_clients_ledger_is_corrupt() {
     remote_state.write(address, &[!remote_state.read(address, 1)[0]]);
 
     let client = bystander(cluster.pool());
-    eventually(|| (client.stats().spoiled > 0).then_some(()));
+    eventually(|| (warden.stats().spoiled > 0).then_some(()));
     assert!(
         remote_state.lease_words().iter().any(|lease_word| lease_word.state == SeatState::Corrupt)
     );
@@ -91,15 +89,13 @@ fn a_dead_clients_ledger_is_corrupt() {
 /// is free, and the other has a new client. The repair must free both slots while that client runs.
 #[test]
 fn very_late_claims_are_freed_whoever_has_their_seats() {
-    let spec = PoolSpec { keep_alive: false, ..spec(1) };
-    let cluster = cluster(&spec);
-    let geometry = spec.geometry().with_quarantine(Duration::from_secs(4));
-    admin::format(cluster.pool(), 0, &Format { geometry, shuffle: Some(1), force: true }).unwrap();
+    let spec = PoolSpec { keep_alive: false, quarantine_s: Some(4), ..spec(1) };
+    let cluster = governed(&spec);
     let (remote_state, heir) = (RemoteState::of(&cluster), bystander(cluster.pool()));
     let pages = gather(&heir, PAGES);
     let mut seats = (0..).zip(remote_state.lease_words());
     let (seat, word) = seats.find(|(_, word)| word.state == SeatState::Live).unwrap();
-    let free_seat = (seat + 1) % geometry.seats as u16;
+    let free_seat = (seat + 1) % spec.geometry().seats as u16;
     for (slot, seat) in [(0, seat), (1, free_seat)] {
         let state =
             SlotState::Filling(OwnerTag { seat, generation: word.generation.wrapping_sub(9) });

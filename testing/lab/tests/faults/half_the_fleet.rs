@@ -1,4 +1,4 @@
-//! Half the clients are killed at once, under load and with no warden.
+//! Half the clients are killed at once, under load.
 
 use keelring_check::Violation::{Corrupt, LateReclaim};
 
@@ -8,7 +8,7 @@ use crate::fixture::{check, struck};
 fn the_other_half_gets_every_page_back_in_time() {
     let workload = "
         seconds = 12
-        pool = { servers = 2, pages_per_server = 262_144, wardens = 0 }
+        pool = { servers = 2, pages_per_server = 262_144 }
         clients = { count = 32, threads = 2 }
         load = { pages_per_s = 50_000, run = 64, confirmed_share = 0.02 }
         data = { token_share = 0.002 }

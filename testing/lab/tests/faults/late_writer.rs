@@ -2,7 +2,7 @@
 
 use keelring_lab::workload::PoolSpec;
 
-use crate::commands::{TIMEOUT, cluster};
+use crate::commands::{TIMEOUT, governed};
 use crate::fixture::*;
 
 #[derive(PartialEq)]
@@ -20,7 +20,7 @@ fn overwritten(keep_alive: bool, frozen: Frozen) -> usize {
 
 /// The same, and how many pages were in the list that had passed its check when the sleeper froze.
 fn overwritten_and_checked(keep_alive: bool, frozen: Frozen) -> (usize, usize) {
-    let cluster = cluster(&PoolSpec { keep_alive, ..spec(1) });
+    let cluster = governed(&PoolSpec { keep_alive, ..spec(1) });
     let (mut sleeper, held) = ScriptedClient::holding(&cluster, BATCH);
     let heir = bystander(cluster.pool());
     if frozen == Frozen::InsideTheWrite {

@@ -22,7 +22,7 @@ fn limits_and_a_new_key_cost_no_page() {
 fn an_evicted_clients_pages_wait_out_a_lease_and_then_all_come_back() {
     let workload = "
         seconds = 11
-        pool = { servers = 2, pages_per_server = 65_536, held_share = 0.4 }
+        pool = { servers = 2, pages_per_server = 65_536, held_share = 0.4, wardens = 3 }
         clients = { count = 8, threads = 2 }
         load = { pages_per_s = 5_000, run = 16 }
         data = { token_share = 0.05 }

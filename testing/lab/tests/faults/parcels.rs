@@ -9,8 +9,13 @@ use crate::KEELRING;
 
 #[test]
 fn parcels_are_read_exactly_outlive_their_writers_and_go_with_their_group() {
-    let pool =
-        PoolSpec { servers: 2, pages_per_server: 8_192, seats: Some(256), ..PoolSpec::default() };
+    let pool = PoolSpec {
+        servers: 2,
+        pages_per_server: 8_192,
+        seats: Some(256),
+        lease_s: Some(4),
+        ..PoolSpec::default()
+    };
     let report =
         run(KEELRING.as_ref(), &Plan { pool, clients: 6, seconds: 13.0, seed: 1 }).unwrap();
     assert_eq!(report.violations, Violations::default(), "{report:?}");
@@ -34,8 +39,13 @@ fn a_stream_of_jobs_runs_beside_two_thousand_groups_which_then_end_together() {
 #[test]
 fn jobs_come_and_go_while_wardens_and_servers_fail_and_lose_their_disks() {
     let number = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
-    let pool =
-        PoolSpec { servers: 3, pages_per_server: 8_192, seats: Some(256), ..PoolSpec::default() };
+    let pool = PoolSpec {
+        servers: 3,
+        pages_per_server: 8_192,
+        seats: Some(256),
+        lease_s: Some(4),
+        ..PoolSpec::default()
+    };
     let plan =
         Plan { pool, clients: 6, seconds: number("FAULTS_S", 0) as f64, seed: number("SEED", 1) };
     let report = keelring_lab::parcels::jobs::run(KEELRING.as_ref(), &plan).unwrap();

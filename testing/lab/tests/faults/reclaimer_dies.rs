@@ -2,16 +2,29 @@
 
 use std::sync::{Arc, OnceLock};
 
-use keelring::{Options, Warden};
+use keelring_harness::await_wardens;
+use keelring_lab::Cluster;
 use keelring_protocol::layout::SeatState::{self, Fenced, Reclaiming};
 
-use crate::commands::{cluster, eventually};
+use crate::commands::{KEELRING, eventually};
 use crate::fixture::*;
 
 /// The reclaimer dies behind `step`, which leaves the seat in `state` and may leave claims.
 fn reclaimer_dies(step: &str, state: SeatState, has_claims: bool) {
     const HELD: usize = 4 * BATCH;
-    let cluster = cluster(&spec(1));
+    let cluster = Cluster::blank(KEELRING.as_ref(), &spec(1), 1).unwrap();
+    let mut reclaimer = ScriptedClient::start(&cluster, Order::Watch);
+    reclaimer.ask(Failpoint::kill(Moment::After, step)).unwrap();
+    // Two more wardens watch from the start, but let the doomed one go first.
+    let reclaimer_is_dead = Arc::new(OnceLock::new());
+    let turn = reclaimer_is_dead.clone();
+    let intercept =
+        interceptor(move |_, steps| _ = steps.contains(&"adopt.fence").then(|| turn.wait()));
+    let _heirs = [(); 2].map(|()| instrumented_warden(&cluster, intercept.clone()));
+    let release = Release(&reclaimer_is_dead);
+    cluster.format_all().unwrap();
+    await_wardens(cluster.pool(), 3).unwrap();
+
     let (mut holder, _) = ScriptedClient::holding(&cluster, HELD);
     let remote_state = RemoteState::of(&cluster);
     let seat = remote_state
@@ -19,17 +32,6 @@ fn reclaimer_dies(step: &str, state: SeatState, has_claims: bool) {
         .iter()
         .position(|lease_word| lease_word.state == SeatState::Live)
         .unwrap();
-
-    let mut reclaimer = ScriptedClient::start(&cluster, Order::Watch);
-    reclaimer.ask(Failpoint::kill(Moment::After, step)).unwrap();
-    // A second warden watches from the start, but lets the doomed one go first.
-    let reclaimer_is_dead = Arc::new(OnceLock::new());
-    let turn = reclaimer_is_dead.clone();
-    let intercept =
-        interceptor(move |_, steps| _ = steps.contains(&"adopt.fence").then(|| turn.wait()));
-    let _heir =
-        Warden::start(cluster.pool(), Options::default().with_intercept(intercept)).unwrap();
-    let release = Release(&reclaimer_is_dead);
 
     holder.process.kill();
     let died = holder.await_death();
@@ -49,7 +51,7 @@ fn reclaimer_dies(step: &str, state: SeatState, has_claims: bool) {
     assert_sound(&cluster);
 }
 
-/// Lets the second warden go on, also if the test fails: it could not be stopped otherwise.
+/// Lets the other wardens go on, also if the test fails: they could not be stopped otherwise.
 struct Release<'a>(&'a OnceLock<()>);
 
 impl Drop for Release<'_> {

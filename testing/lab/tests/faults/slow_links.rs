@@ -29,7 +29,7 @@ fn a_slow_link_of_its_own_costs_a_client_no_lease() {
     let report = check_faults("slow-link", 14, faults, &[Corrupt]);
     assert_eq!(struck(&report, "client_slow"), 16);
     assert_eq!(report.verdict.excused.evictions, 0);
-    // The warden is near, so the slow clients must not hold the recovery up.
+    // The wardens are near, so the slow clients must not hold the recovery up.
     let emptied_s = report.seats_emptied_s_max.expect("the client died with pages");
     assert!(emptied_s < RECLAIM, "its seat was emptied {emptied_s} s after its lease");
 }
@@ -59,17 +59,17 @@ fn flapping_servers_and_links_cost_no_lease() {
     assert_eq!(report.verdict.excused.evictions, 0);
 }
 
-/// The dead client's ledger has hundreds of buckets, and each warden could take the seat from the
-/// other. The 5 s do not hold this far away, so the limit allows 50 round trips more.
+/// The dead client's ledger has hundreds of buckets, and each warden could take the seat from
+/// another. The 5 s do not hold this far away, so the limit allows 50 round trips more.
 #[test]
 fn wardens_that_are_far_away_recover_a_client_in_few_round_trips() {
     let workload = "
         seconds = 24
-        pool = { servers = 1, pages_per_server = 400_000, held_share = 0.05, wardens = 2 }
+        pool = { servers = 1, pages_per_server = 400_000, held_share = 0.05, wardens = 3 }
         clients = { count = 1, threads = 1 }
         load = { pages_per_s = 1_000, run = 16 }
         fault = [
-            { kind = 'slow', target = 'warden', at_s = 0, for_s = 24, round_trip_ms = 210, count = 2 },
+            { kind = 'slow', target = 'warden', at_s = 0, for_s = 24, round_trip_ms = 210, count = 3 },
             { kind = 'kill', at_s = 2 },
         ]";
     let report = check("recovery-from-afar", workload, &[]);

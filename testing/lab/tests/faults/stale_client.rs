@@ -3,12 +3,12 @@
 
 use keelring_protocol::layout::{LeaseWord, SeatState};
 
-use crate::commands::{cluster, eventually};
+use crate::commands::{eventually, governed};
 use crate::fixture::*;
 
 /// While the client is frozen, its seat goes on by so many CASes, which end in `later`.
 fn wakes_after(cases: u64, later: impl Fn(LeaseWord) -> LeaseWord) {
-    let mut cluster = cluster(&spec(1));
+    let mut cluster = governed(&spec(1));
     let state = RemoteState::of(&cluster);
     let (mut stale, _) = ScriptedClient::holding(&cluster, BATCH);
     let seat = state.lease_words().iter().position(|word| word.state == SeatState::Live).unwrap();

@@ -8,7 +8,7 @@ use keelring_check::PageId;
 use keelring_lab::Cluster;
 use keelring_protocol::layout::Slot;
 
-use crate::commands::{TIMEOUT, cluster};
+use crate::commands::{TIMEOUT, governed};
 use crate::fixture::*;
 
 const HELD: usize = 4 * BATCH;
@@ -35,7 +35,7 @@ struct Scene {
 impl Scene {
     /// Sends the claimer into the failpoint, just behind its claim.
     fn new(role: Role, failpoint: fn(Moment, &str) -> Order) -> Scene {
-        let cluster = cluster(&spec(1));
+        let cluster = governed(&spec(1));
         let (mut claimer, held) = ScriptedClient::holding_alone(&cluster, HELD);
         let (other, remote_state) = (bystander(cluster.pool()), RemoteState::of(&cluster));
         let (step, order) = match role {

@@ -9,7 +9,7 @@ mod leases;
 
 use std::collections::BTreeMap;
 
-use crate::record::{Event, Kind, Record, SECOND, Time, seconds};
+use crate::record::{Event, Kind, LEASE, Record, SECOND, Time, seconds};
 
 /// The promises' own names, three for what they say but do not name, and one for a void census.
 pub const VIOLATIONS: [&str; 15] = [
@@ -30,7 +30,6 @@ pub const VIOLATIONS: [&str; 15] = [
     "unproven",
 ];
 
-const LEASE: Time = 4 * SECOND;
 const RECLAIM: Time = LEASE + 5 * SECOND;
 const PAUSE_SURVIVED: Time = 2 * SECOND;
 

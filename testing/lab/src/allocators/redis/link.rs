@@ -8,7 +8,8 @@ use futures_util::FutureExt;
 use keelring::Policy;
 use keelring::admin::Geometry;
 use keelring::parts::now;
-use keelring_protocol::base::timing::{LEASE, RENEWAL};
+use keelring_check::terms::LEASE;
+use keelring_protocol::base::timing::RENEWAL;
 use keelring_protocol::client::cache::{Cache, Counter, PageListener, Refiller};
 use keelring_protocol::{Instant, Positions, RingView, ServerId};
 use redis::{Connection, Direction, ErrorKind, Pipeline, RedisResult, Value, from_redis_value};
@@ -88,7 +89,7 @@ impl Link {
     ) -> RedisResult<Self> {
         let holder = Holder(redis::cmd("CLIENT").arg("ID").query(&mut connection)?);
         redis::pipe()
-            .pset_ex(holder.lease(), 1, LEASE.as_millis() as u64)
+            .pset_ex(holder.lease(), 1, (LEASE * 1e3) as u64)
             .sadd(HOLDERS, holder.0)
             .exec(&mut connection)?;
         Ok(Self {
@@ -141,7 +142,7 @@ impl Link {
         for _ in 0..takes {
             pipe.lmove(FREE, &log, Direction::Left, Direction::Right);
         }
-        pipe.pexpire(self.holder.lease(), LEASE.as_millis() as i64).llen(FREE).scard(HOLDERS);
+        pipe.pexpire(self.holder.lease(), (LEASE * 1e3) as i64).llen(FREE).scard(HOLDERS);
         pipe.incr(TAKEN, takes);
         pipe
     }

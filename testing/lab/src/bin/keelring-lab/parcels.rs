@@ -58,7 +58,8 @@ pub fn run(args: Args) -> Result<()> {
         );
     } else if let Some(seed) = args.faults {
         ensure!(clients > 0, "give at least one client");
-        let pool = PoolSpec { pages_per_server: args.pages.unwrap_or(1 << 15), ..pool };
+        let pool =
+            PoolSpec { pages_per_server: args.pages.unwrap_or(1 << 15), lease_s: Some(4), ..pool };
         let report = faults::run(&program, &faults::Plan { pool, clients, seconds, seed })?;
         println!("{}", serde_json::to_string(&report)?);
         ensure!(report.violations == Violations::default(), "promise 6 was broken");

@@ -33,6 +33,7 @@ pub fn run(args: Args) -> Result<()> {
             pages_per_server: PAGES_PER_CLIENT * u32::from(args.clients),
             seats: Some((2 * u32::from(args.clients)).max(64)),
             rdma: args.rdma.then(Default::default),
+            lease_s: Some(4),
             ..PoolSpec::default()
         },
         clients: args.clients.into(),

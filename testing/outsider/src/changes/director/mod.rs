@@ -180,7 +180,7 @@ impl World {
 
     fn shape(&self) -> String {
         let table = if self.copies { String::new() } else { format!(" --parcel-slots {SLOTS}") };
-        format!("--pages {PAGES} --seats {SEATS}{table}")
+        format!("--pages {PAGES} --seats {SEATS} --lease-s 4{table}")
     }
 
     fn path(&self, name: &str) -> PathBuf {
