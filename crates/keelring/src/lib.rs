@@ -72,9 +72,9 @@ pub use keelring_protocol::layout::PAGE_SIZE;
 pub use keelring_protocol::{LeaseId, Policy, ServerSet, Unusable};
 pub use keelring_verbs::RdmaDevice;
 pub use keelring_verbs::{ConnectError, Key};
-#[cfg(feature = "testing")]
-pub use options::Intercept;
 pub use options::Options;
+#[cfg(feature = "testing")]
+pub use options::{Intercept, PleaIntercept};
 pub use os::waits::{interruptible, with_deadline};
 pub use page::Page;
 pub use pool::{Pool, Transport};

@@ -1,11 +1,13 @@
 //! How a client or a warden behaves.
 
 use std::fmt;
+use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_verbs::Fabric;
 
 use keelring_protocol::HeldPage;
+use keelring_protocol::council::pleas::PleaDialer;
 use keelring_protocol::layout::Term;
 
 use crate::{Invalid, LeaseId, Policy};
@@ -16,6 +18,12 @@ use crate::{Invalid, LeaseId, Policy};
 #[doc(hidden)]
 pub type Intercept =
     std::sync::Arc<dyn Fn(usize, Box<dyn Fabric>) -> Box<dyn Fabric> + Send + Sync>;
+
+/// The same for a client's connections to the wardens. Tests use it to keep its pleas from them.
+#[cfg(feature = "testing")]
+#[doc(hidden)]
+pub type PleaIntercept =
+    std::sync::Arc<dyn Fn(Rc<dyn PleaDialer>) -> Rc<dyn PleaDialer> + Send + Sync>;
 
 /// The type of [`Options::on_refill`].
 pub(crate) type OnRefill = std::sync::Arc<dyn Fn(LeaseId, &[HeldPage]) + Send + Sync>;
@@ -66,6 +74,8 @@ pub struct Options {
     pub policy: Policy,
     #[cfg(feature = "testing")]
     intercept: Option<Intercept>,
+    #[cfg(feature = "testing")]
+    plea_intercept: Option<PleaIntercept>,
     /// Not for users: the C library grows its record of handles here, off the workers' path.
     ///
     /// The background thread calls it before pages enter a server's reserve. The arguments are that
@@ -136,6 +146,23 @@ impl Options {
         Options { intercept, ..self }
     }
 
+    /// Sets the hook for tests that sits in front of the connections to the wardens.
+    #[cfg(feature = "testing")]
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_plea_intercept(self, plea_intercept: Option<PleaIntercept>) -> Options {
+        Options { plea_intercept, ..self }
+    }
+
+    /// Puts that hook there, if there is one.
+    pub(crate) fn wrap_pleas(&self, dialer: Rc<dyn PleaDialer>) -> Rc<dyn PleaDialer> {
+        #[cfg(feature = "testing")]
+        if let Some(intercept) = &self.plea_intercept {
+            return intercept(dialer);
+        }
+        dialer
+    }
+
     /// Puts the hook for tests, if there is one, in front of a server's transport.
     pub(crate) fn wrap(&self, _server: usize, fabric: Box<dyn Fabric>) -> Box<dyn Fabric> {
         #[cfg(feature = "testing")]
@@ -178,6 +205,8 @@ impl Default for Options {
             policy: Policy::default(),
             #[cfg(feature = "testing")]
             intercept: None,
+            #[cfg(feature = "testing")]
+            plea_intercept: None,
             on_refill: None,
         }
     }

@@ -6,9 +6,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keelring::{Client, Intercept, Options, StoreOptions};
-use keelring_harness::fixture::{Fixture, TIMEOUT, eventually};
+use keelring_harness::drop_pleas_while;
+use keelring_harness::fixture::{Fixture, TIMEOUT, eventually, short_leased};
 use keelring_harness::intercept::{Interceptor, intercepted};
-use keelring_protocol::layout::{Geometry, Layout};
+use keelring_protocol::layout::Layout;
 use keelring_verbs::{InDoubt, Op, Pending, Replies, Session, Verb, WorkList};
 
 const HOUR: Duration = Duration::from_secs(3_600);
@@ -52,13 +53,16 @@ impl Trap {
         let intercept: Intercept =
             Arc::new(move |server, fabric| intercepted(fabric, Trap { server, ..trap.clone() }));
         let options = Options::default().with_transfer_deadline(Duration::from_secs(3));
+        let caught = self.caught.clone();
+        let options =
+            options.with_plea_intercept(Some(drop_pleas_while(move || caught.get().is_some())));
         Client::connect(&fixture.pool, options.with_intercept(Some(intercept))).unwrap()
     }
 }
 
 #[test]
 fn a_late_pairing_changes_no_byte_of_the_next_holder() {
-    let geometry = Geometry::new(1 << 14);
+    let geometry = short_leased(1 << 14);
     let fixture = Fixture::with_warden(2, geometry);
     let trap = Trap { first_page: Layout::new(geometry, 0).page(0), ..Trap::default() };
     let (sealer, other) = (trap.client(&fixture), fixture.client());

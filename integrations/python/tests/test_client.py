@@ -11,7 +11,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import POOL_SIZE, eventually, is_all_free
+from conftest import COMMAND, POOL_SIZE, eventually, is_all_free
 
 import keelring
 
@@ -165,12 +165,15 @@ def test_other_threads_run_while_a_call_waits():
             server.communicate("\n")
 
 
-def test_the_lease_survives_a_thread_that_keeps_the_gil(client):
-    with client.grab() as pages:
+def test_the_lease_survives_a_thread_that_keeps_the_gil(processes):
+    # The warden has a process of its own, and the pause outlasts this lease.
+    line = [COMMAND, "format", "--pool", processes.pool_file, "--force", "--lease-s", "4"]
+    subprocess.run(line, check=True)
+    with keelring.Client(processes.pool_file) as client, client.grab() as pages:
         pages.write(b"kept")
         ctypes.PyDLL(None).sleep(6)  # A call through PyDLL keeps the GIL.
         assert pages.read(size=4) == b"kept"
-    assert client.stats()["leases_lost"] == 0
+        assert client.stats()["leases_lost"] == 0
 
 
 def test_only_an_explicit_close_reports_a_server_that_is_gone() -> None:

@@ -62,8 +62,7 @@ impl Excuses {
                 FaultKind::Wipe(_) => {
                     (recovery(from, to + LEASE + RECLAIM, LEASE), before(f64::MAX))
                 }
-                // Grabs and returns need no warden.
-                FaultKind::NoWardens => return None,
+                FaultKind::Heard(_) | FaultKind::NoWardens => return None,
                 FaultKind::Cut(..)
                 | FaultKind::Outage(_)
                 | FaultKind::Slow(_)
@@ -84,8 +83,7 @@ impl Excuses {
             .map(|silence| recovery(silence.from, silence.to + RECLAIM, lease))
             .collect();
         for (silence, &span) in long.iter().zip(&evictions) {
-            let is_part =
-                |it: &&Fault| it.kind != FaultKind::NoWardens && it.possible.overlaps(*silence);
+            let is_part = |it: &&Fault| it.kind.hinders_calls() && it.possible.overlaps(*silence);
             let parts = || faults().filter(is_part);
             let is_one_pause = parts().any(|fault| {
                 matches!(fault.kind, FaultKind::Pause(_)) && fault.possible == *silence

@@ -116,7 +116,7 @@ pub enum FaultKind {
     Stall(ClientId),
     /// No process on the machine ran.
     Freeze,
-    /// The client could reach neither the server nor the wardens, though others could.
+    /// The client could not reach the server, though others could. Nor the wardens, unless it was `Heard`.
     Cut(ClientId, u32),
     /// Nobody could reach the server.
     Outage(u32),
@@ -124,6 +124,8 @@ pub enum FaultKind {
     Slow(u32),
     /// The client's own round trips to the server took this many milliseconds more.
     SlowLink(ClientId, u32, u32),
+    /// The client's `Cut` or `SlowLink` of the same span left its way to the wardens alone.
+    Heard(ClientId),
     /// The server lost its memory, and was formatted again by the span's end.
     Wipe(u32),
     /// Clients may have been running whose record we do not have.
@@ -133,6 +135,11 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
+    /// Whether this keeps a grab or a return from working. Those need no warden.
+    pub(crate) fn hinders_calls(self) -> bool {
+        !matches!(self, Self::Heard(_) | Self::NoWardens)
+    }
+
     /// The one client that this strikes, if it does not strike all.
     pub(crate) fn client(self) -> Option<ClientId> {
         match self {

@@ -1,4 +1,4 @@
-//! The times in which a client could not renew a lease, through no fault of the allocator.
+//! The times in which a client could neither renew a lease nor plead for it, through no fault of the allocator.
 
 use std::collections::HashMap;
 
@@ -17,6 +17,9 @@ pub(crate) struct Silences {
 impl Silences {
     pub(crate) fn of(history: &History) -> Self {
         let (mut own, mut freezes) = (HashMap::<_, Vec<_>>::new(), Vec::new());
+        let heard = history.faults.iter().filter(|it| matches!(it.kind, FaultKind::Heard(_)));
+        let heard = Vec::from_iter(heard.map(|it| (it.kind, it.possible)));
+        let is_heard = |client, span| heard.contains(&(FaultKind::Heard(client), span));
         for fault in &history.faults {
             match fault.kind {
                 // Starvation is measured by the second, and a second's many short waits leave many
@@ -25,7 +28,7 @@ impl Silences {
                 FaultKind::Pause(client) | FaultKind::Starved(client) => {
                     own.entry(client).or_default().push((fault.possible, None))
                 }
-                FaultKind::Cut(client, server) => {
+                FaultKind::Cut(client, server) if !is_heard(client, fault.possible) => {
                     own.entry(client).or_default().push((fault.possible, Some(server)))
                 }
                 FaultKind::Freeze => freezes.push(fault.possible),
@@ -34,6 +37,9 @@ impl Silences {
         }
         for fault in &history.faults {
             let FaultKind::SlowLink(client, server, round_trip_ms) = fault.kind else { continue };
+            if is_heard(client, fault.possible) {
+                continue;
+            }
             let (own, round_trip) =
                 (own.entry(client).or_default(), f64::from(round_trip_ms) / 1e3);
             let slow: Vec<Span> = if round_trip > ROUND_TRIP {

@@ -136,7 +136,7 @@ impl Fleet<'_> {
             let faults = [Some(client), None].into_iter().filter_map(|it| self.faults.get(&it));
             !faults
                 .flatten()
-                .filter(|it| it.kind != FaultKind::NoWardens)
+                .filter(|it| it.kind.hinders_calls())
                 .any(|it| it.kind.server().is_none_or(|only| only == server) && is_around(it))
         };
         if !(0..self.servers).any(|server| reaches(client, server)) {

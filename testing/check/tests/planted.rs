@@ -560,3 +560,12 @@ fn a_return_needs_no_warden() {
     let late = timeline().during(3.0, 9.0, Seen::Unheld(0)).during(2.0, 10.0, Seen::Dry);
     late.suspected(1.0, 10.0, FaultKind::NoWardens).shows(&[LateReturn]);
 }
+
+#[test]
+fn no_link_excuses_the_eviction_of_a_client_that_the_wardens_heard() {
+    for kind in [FaultKind::Cut(A.client, 0), FaultKind::SlowLink(A.client, 0, 9_000)] {
+        let lost = || timeline().fault(11.0, 19.0, kind).at(20.0, Seen::LeaseLost(A));
+        lost().shows(&[]);
+        lost().fault(11.0, 19.0, FaultKind::Heard(A.client)).shows(&[Evicted]);
+    }
+}

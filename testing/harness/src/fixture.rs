@@ -6,14 +6,14 @@ use keelring::admin::{self, Audit, Format, Geometry};
 use keelring::{Client, Error, Intercept, Options, Page, Pool, Transport};
 use keelring_node::{Config, Node};
 
-use crate::{Launcher, Relay, Site, Warden};
+use crate::{Launcher, Relay, Site, Warden, drop_pleas_while};
 
 /// Longer than anything should take, even on a busy machine.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The default geometry with the shortest lease, for a test in which a client is silent.
 pub fn short_leased(pages: u32) -> Geometry {
-    Geometry { lease: Duration::from_secs(4), ..Geometry::new(pages) }
+    Geometry::new(pages).with_lease(Duration::from_secs(4))
 }
 
 /// A running pool.
@@ -92,10 +92,11 @@ impl Fixture {
         Client::connect(&self.pool, Options::default().with_deadline(TIMEOUT)).unwrap()
     }
 
-    /// A client that reaches the first server through a relay.
+    /// A client that reaches the first server through a relay. It never pleads, so the relay decides about its lease.
     pub fn relayed_client(&self, intercept: Option<Intercept>) -> (Relay, Client) {
         let (relay, pool) = self.relayed_pool();
         let options = Options::default().with_deadline(TIMEOUT).with_intercept(intercept);
+        let options = options.with_plea_intercept(Some(drop_pleas_while(|| true)));
         (relay, Client::connect(&pool, options).unwrap())
     }
 

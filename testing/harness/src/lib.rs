@@ -9,12 +9,14 @@
 pub mod fixture;
 pub mod intercept;
 mod launcher;
+mod pleas;
 mod process;
 mod relay;
 mod warden;
 
 pub use keelring_node::local::{Scratch, free_address};
 pub use launcher::{Launcher, Site};
+pub use pleas::drop_pleas_while;
 pub use process::{Process, SERVER_PRIORITY, promote};
 pub use relay::Relay;
 pub use warden::{InstrumentedWarden, VOTERS_MAX, Warden, await_wardens};

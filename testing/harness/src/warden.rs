@@ -45,13 +45,13 @@ impl Warden {
 #[derive(Debug)]
 pub struct InstrumentedWarden {
     _running: Running,
-    reclaimer: Arc<keelring::Warden>,
+    reclaimer: Arc<keelring::parts::Warden>,
 }
 
 impl InstrumentedWarden {
     /// Starts a warden that keeps its log in `dir`. It does not wait for a leader.
     pub fn start(pool: &Pool, options: Options, dir: PathBuf, listen: SocketAddr) -> Result<Self> {
-        let reclaimer = Arc::new(keelring::Warden::start(pool, options)?);
+        let reclaimer = Arc::new(keelring::parts::Warden::start(pool, options)?);
         let place = Place { dir: Some(dir), listen: Some(listen), advertise: None };
         Ok(Self { _running: keelring_warden::enrol(reclaimer.clone(), &place)?, reclaimer })
     }

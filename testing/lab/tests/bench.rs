@@ -432,8 +432,9 @@ fn a_machine_that_dies_leaves_a_record_and_loses_no_page() {
 /// own table is then in order, and only the merged holds can show that pages were held twice.
 #[test]
 fn a_double_hold_between_machines_is_caught() {
-    let (fixture, cluster) = (Fixture::new(""), cluster());
-    let geometry = Workload::parse(SMALL).unwrap().pool.geometry();
+    // A warden's map would expose the twin.
+    let (fixture, spec) = (Fixture::new(""), Workload::parse(SMALL).unwrap().pool);
+    let (cluster, geometry) = (Cluster::start(Path::new(LAB), &spec, 1).unwrap(), spec.geometry());
     let mut twin = Command::new(LAB);
     twin.args([
         "memnode",

@@ -16,7 +16,7 @@ use crate::client::{self, Order};
 use crate::fleet::{Fleet, Local};
 use crate::process::{Process, Rank};
 use crate::record::{
-    self, Event, Fault, Harm, Kind, MS, NEVER, PROBE, Record, SECOND, Span, Time, now,
+    self, Event, Fault, Harm, Kind, LEASE, MS, NEVER, PROBE, Record, SECOND, Span, Time, now,
 };
 use crate::script::{Act, Blow, Step};
 use crate::shape::{SERVERS, Size};
@@ -122,8 +122,17 @@ impl Director<'_> {
             }
             Step::Strike(blow, seconds) => {
                 let victims = self.draw(blow);
+                let mut blows = Vec::from_iter(victims.iter().map(|&victim| (blow, victim)));
+                // A client that is only cut off pleads. This one loses its lease while its bytes are held back.
+                let sleeper = Victim::Client(self.fleet.proxied().start);
+                if matches!(blow, Blow::Cut(_))
+                    && seconds * SECOND as f64 > LEASE as f64
+                    && self.wounds.iter().all(|wound| wound.victim != sleeper)
+                {
+                    blows.push((Blow::Pause, sleeper));
+                }
                 let first = self.record.faults.len();
-                for &victim in &victims {
+                for (blow, victim) in blows {
                     let until = self.time() + (seconds * SECOND as f64) as Time;
                     let from = self.record.faults.len();
                     self.strike(blow, victim)?;

@@ -161,7 +161,7 @@ impl<'a> Fleet<'a> {
             return Ok(());
         }
         let lease = Duration::from_nanos(LEASE as u64);
-        let geometry = Geometry { lease, ..Geometry::new(self.shape.pages) };
+        let geometry = Geometry::new(self.shape.pages).with_lease(lease);
         let format = Format { geometry, shuffle: Some(fastrand::u64(..)), force: false };
         admin::format(&self.pool, server, &format).with_context(|| format!("formatting {server}"))
     }

@@ -52,8 +52,8 @@ impl Guests {
         (0..2).for_each(|server| make_vmclock(&Self::vmclock(&site, server), has_counter));
         let node = |site: &Site, at| Ok(start(command(&site.pool_file(), &Self::node(site, at))).0);
         let nodes = Launcher::start(site, node).unwrap();
-        format(&nodes.pool);
         let warden = Warden::start(&nodes.pool);
+        format(&nodes.pool);
         await_adoption(&nodes.pool);
         Self(nodes, warden)
     }

@@ -269,16 +269,21 @@ fn a_warden_refuses_a_directory_or_an_address_that_it_cannot_use() {
 }
 
 #[test]
-fn a_warden_without_a_directory_reclaims_and_enrols_once_it_has_one() {
+fn a_warden_without_a_directory_enrols_and_reclaims_once_it_has_one() {
     let cluster = cluster(&spec(1));
     let file = cluster.pool_file();
     std::fs::write(state(&file), "in the way").unwrap();
     let mut warden = command(&file, "warden");
     warden.stderr(Stdio::null());
     let _warden = start(warden);
-    reclaims(cluster.pool(), 0);
+    // No client can plead with it yet.
+    let holder = Holder::new(cluster.pool(), "stopped", 100);
+    holder.freeze();
+    std::thread::sleep(2 * spec(1).geometry().lease);
+    assert!(admin::audit(cluster.pool(), 0).unwrap().held >= 100);
     std::fs::remove_file(state(&file)).unwrap();
     doctor_says(&file, &["voters up: 1 of 1"]);
+    await_all_free(cluster.pool(), 0);
 }
 
 #[test]
@@ -316,6 +321,10 @@ fn a_new_warden_at_a_dead_ones_address_waits_for_the_operators_word() {
 fn reclaims(pool: &Pool, server: usize) {
     let holder = Holder::new(pool, "stopped", 100);
     holder.freeze();
+    await_all_free(pool, server);
+}
+
+fn await_all_free(pool: &Pool, server: usize) {
     eventually(|| admin::audit(pool, server).ok().filter(|audit| audit.free == audit.pages));
 }
 
@@ -338,9 +347,15 @@ fn a_warden_that_misses_the_replacement_of_its_last_server_follows_its_pool_file
     succeeds(&file, "server drain 0");
     succeeds(&file, "server remove 0");
     cluster.kill(0);
+    // Only an evicted client's pages come back without the voter.
+    let pool = Pool::load(&file).unwrap();
+    let holder = Holder::new(&pool, "stopped", 100);
+    holder.freeze();
+    succeeds(&file, "evict stopped --yes --no-wait");
     leader.pause();
+    assert!(admin::audit(&pool, 1).unwrap().held >= 100, "the leader has done the work");
     warden.resume();
-    reclaims(&Pool::load(&file).unwrap(), 1);
+    await_all_free(&pool, 1);
     leader.resume();
     doctor_says(&file, &["voters up: 1 of 1"]);
 }

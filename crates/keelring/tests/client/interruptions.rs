@@ -4,8 +4,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use keelring::{Busy, Client, Error, Invalid, Options, PAGE_SIZE, admin};
-use keelring_harness::Relay;
 use keelring_harness::fixture::{Fixture, TIMEOUT, eventually};
+use keelring_harness::{Relay, drop_pleas_while};
 
 use crate::small;
 
@@ -71,6 +71,7 @@ fn a_chosen_lease_keeps_pages_that_the_pools_lease_loses() {
     pool.servers[0] = relay.address().into();
     let [usual, long] = [0, 60].map(|seconds| {
         let options = options().with_lease(Duration::from_secs(seconds));
+        let options = options.with_plea_intercept(Some(drop_pleas_while(|| true)));
         let client = Client::connect(&pool, options).unwrap();
         let mut page = client.grab().unwrap();
         page.write(0, b"rows").unwrap();

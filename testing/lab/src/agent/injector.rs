@@ -10,8 +10,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
-use keelring::Intercept;
+use keelring::{Intercept, PleaIntercept};
 use keelring_check::Span;
+use keelring_harness::drop_pleas_while;
 use keelring_harness::intercept::{
     ChannelInterceptor, Interceptor, intercepted, intercepted_channels, step_of,
 };
@@ -59,6 +60,21 @@ pub(super) fn intercept(agent: &Arc<Agent>) -> Result<Option<Intercept>> {
             .collect();
         intercepted(inner, Link { agent: agent.clone(), injections, scheduled: scheduled.clone() })
     })))
+}
+
+/// What cuts this agent off from the wardens, if any of the workload's faults does.
+pub(super) fn plea_intercept(agent: &Arc<Agent>) -> Result<Option<PleaIntercept>> {
+    let Role::Load(number) = agent.assignment.role else { return Ok(None) };
+    let (mut cuts, agent) = (agent.assignment.workload.injections()?, agent.clone());
+    cuts.retain(|injection| !injection.pleads && injection.victim == Victim::Number(number));
+    Ok((!cuts.is_empty()).then(|| {
+        drop_pleas_while(move || {
+            let Some(start) = agent.start.get().copied() else { return false };
+            let now = Span::at(agent.clock().now() - start);
+            cuts.iter()
+                .any(|it| it.cuts_off(start, agent.assignment.born) && it.span().contains(now))
+        })
+    }))
 }
 
 /// The faults on the way to one server.

@@ -153,6 +153,7 @@ fn play(agent: &Arc<Agent>) -> Result<()> {
     let name = client_name(*client);
     let options =
         workload.clients.options().with_name(name).with_intercept(injector::intercept(agent)?);
+    let options = options.with_plea_intercept(injector::plea_intercept(agent)?);
     if let Role::Warden(number) = role {
         let dir = agent.assignment.dir.join(format!("warden-{number}"));
         let listen = agent.assignment.listen.context("a warden needs an address")?;

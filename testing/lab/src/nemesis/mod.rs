@@ -293,6 +293,9 @@ impl Nemesis {
     fn record_cut(&self, injection: &Injection, kind: FaultKind, fleet: &mut Fleet) {
         let span = injection.span().shifted(self.start);
         fleet.record.history.faults.push(Fault::exact(kind, span));
+        if let (FaultKind::Cut(client, _), true) = (kind, injection.pleads) {
+            fleet.record.history.faults.push(Fault::exact(FaultKind::Heard(client), span));
+        }
         fleet.record.marks.push(Mark { kind: injection.name(), span });
     }
 
@@ -330,10 +333,12 @@ impl Nemesis {
                 clients.dedup();
                 let (server, ms) =
                     (injection.server, (injection.round_trip_s * 1e3).round() as u32);
-                let own = clients.into_iter().map(|client| FaultKind::SlowLink(client, server, ms));
+                let own = clients.iter().map(|&client| FaultKind::SlowLink(client, server, ms));
+                let heard =
+                    clients.iter().filter(|_| injection.pleads).map(|&it| FaultKind::Heard(it));
                 let common =
                     (injection.target == Target::Server).then_some(FaultKind::Slow(server));
-                let kinds = own.chain(common);
+                let kinds = own.chain(heard).chain(common);
                 fleet.record.history.faults.extend(kinds.map(|kind| Fault::suspected(kind, span)));
                 None
             }

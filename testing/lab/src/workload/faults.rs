@@ -42,6 +42,8 @@ pub struct FaultSpec {
     /// Whether a cut link still carries verbs, and loses only their replies.
     #[serde(default)]
     pub one_way: bool,
+    /// Whether a client behind a cut or slow link still reaches the wardens. By default, only a slow one does.
+    pub pleads: Option<bool>,
     /// Strike whoever next comes to this step of the protocol, in the middle of it.
     pub step: Option<String>,
     /// Cut a server off for real, by taking this network interface down.
@@ -155,6 +157,7 @@ pub(crate) struct Injection {
     /// The far end of a cut link.
     pub(crate) server: u32,
     pub(crate) one_way: bool,
+    pub(crate) pleads: bool,
     pub(crate) interface: Option<String>,
     pub(crate) round_trip_s: f64,
     /// For how long a crash-looping node is down, and up.
@@ -267,6 +270,7 @@ impl Workload {
                     for_s,
                     server,
                     one_way,
+                    pleads: fault.pleads(),
                     interface,
                     round_trip_s: fault.round_trip_ms.unwrap_or(0.0) / 1e3,
                     cycle: fault.down_s.zip(fault.up_s),
@@ -289,6 +293,11 @@ impl Workload {
 }
 
 impl FaultSpec {
+    /// Whether the fault leaves its victims' pleas alone.
+    pub(super) fn pleads(&self) -> bool {
+        self.pleads.unwrap_or(self.kind != Kind::Cut || self.target != Target::Client)
+    }
+
     /// For each victim of one strike, the server that it must be, if the fault says so.
     fn named_victims(&self, workload: &Workload) -> Vec<Option<u32>> {
         let (servers, racks) = (workload.pool.servers as u32, workload.pool.racks as usize);
@@ -323,6 +332,12 @@ impl FaultSpec {
             "say how far apart the times are, with every_s"
         );
         ensure!(!self.one_way || self.kind == Kind::Cut, "only a cut can be one_way");
+        let is_clients_link =
+            matches!(self.kind, Kind::Cut | Kind::Slow) && self.target == Target::Client;
+        ensure!(
+            self.pleads.is_none() || is_clients_link,
+            "only a client's cut or slow link has pleads"
+        );
         let cuts_server = self.kind == Kind::Cut && self.target == Target::Server && !self.one_way;
         ensure!(
             self.interface.is_none() || (cuts_server && self.server.is_some()),

@@ -112,7 +112,9 @@ impl Workload {
     pub(crate) fn adapted(&self) -> Result<Self> {
         let mut workload = self.clone();
         let needs_link = |fault: &FaultSpec| {
-            fault.step.is_some() || fault.kind == Kind::Cut && fault.interface.is_none()
+            fault.step.is_some()
+                || !fault.pleads()
+                || fault.kind == Kind::Cut && fault.interface.is_none()
         };
         match self.clients.interface {
             Interface::Rust => {}
@@ -136,8 +138,8 @@ impl Workload {
                     ensure!(
                         fault.target == Target::Warden
                             || fault.target == Target::Server && !fault.one_way,
-                        "a client's cut, a one-way cut or a fault with a step needs the Rust \
-                         interface; remove the fault, or run without `--via c`"
+                        "a client's cut, a one-way cut, `pleads = false` or a fault with a step \
+                         needs the Rust interface; remove the fault, or run without `--via c`"
                     );
                     if fault.target == Target::Server {
                         fault.kind = Kind::Pause;

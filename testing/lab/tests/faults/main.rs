@@ -16,6 +16,7 @@ mod few_excuses;
 mod half_the_fleet;
 mod hostile_peers;
 mod kept_out;
+mod kept_pages;
 mod late_writer;
 mod long_outage;
 mod nearly_empty;

@@ -34,13 +34,13 @@ fn a_slow_link_of_its_own_costs_a_client_no_lease() {
     assert!(emptied_s < RECLAIM, "its seat was emptied {emptied_s} s after its lease");
 }
 
-/// These clients cannot be told from dead ones, so they may lose their leases.
+/// The wardens do not hear these clients, and cannot tell them from dead ones, so they may lose their leases.
 #[test]
 fn round_trips_of_seconds_break_no_promise_of_safety() {
     let faults = "
-        { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 900, count = 2 },
-        { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 2800, count = 2 },
-        { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 9000, count = 2, down_s = 3, up_s = 1 },
+        { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 900, count = 2, pleads = false },
+        { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 2800, count = 2, pleads = false },
+        { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 9000, count = 2, pleads = false, down_s = 3, up_s = 1 },
         { kind = 'kill', at_s = 4, for_s = 1 }";
     let report = check_faults("very-slow-link", 14, faults, &[Corrupt]);
     assert!(report.verdict.excused.evictions > 0, "no link was slow enough to matter");

@@ -52,13 +52,13 @@ impl<'a> Leases<'a> {
 
     /// The times in which a client may fairly have lost its lease on a server.
     ///
-    /// Pauses, cuts and stalls add up only if the client had no chance to renew between them, and
-    /// the time between them does not count.
+    /// Pauses and stalls add up only if the client had no chance to renew between them, and the time
+    /// between them does not count. A cut is no cause, since the client still reaches the wardens.
     pub fn causes(&self, client: u16, server: usize) -> Vec<Span> {
         let (mut causes, mut silences) = (vec![], self.record.stalls.clone());
         for fault in &self.record.faults {
             let span = Span { from: fault.began, to: fault.ended };
-            if [Harm::Paused { client }, Harm::Cut { client, server }].contains(&fault.harm) {
+            if fault.harm == (Harm::Paused { client }) {
                 silences.push(span);
             } else if fault.harm == (Harm::Wiped { server }) {
                 causes.push(span);
@@ -177,14 +177,17 @@ mod tests {
 
     #[test]
     fn only_a_recent_unbroken_silence_of_over_two_seconds_excuses_an_eviction() {
-        for harm in [Harm::Paused { client: 3 }, Harm::Cut { client: 3, server: 0 }] {
-            assert!(!is_evicted(harm, &[(11_000, 14_000)]));
-            assert!(!is_evicted(harm, &[(11_000, 12_500), (12_550, 14_000)]));
-            assert!(is_evicted(harm, &[(11_000, 11_001)]), "too short");
-            assert!(is_evicted(harm, &[(1_000, 7_000)]), "the lease outlived it");
-            assert!(is_evicted(harm, &[(11_000, 12_900), (13_100, 15_000)]), "time to renew");
-            let blips: Vec<_> = (0..40).map(|n| (11_000 + 90 * n, 11_001 + 90 * n)).collect();
-            assert!(is_evicted(harm, &blips), "mostly running");
-        }
+        let harm = Harm::Paused { client: 3 };
+        assert!(!is_evicted(harm, &[(11_000, 14_000)]));
+        assert!(!is_evicted(harm, &[(11_000, 12_500), (12_550, 14_000)]));
+        assert!(is_evicted(harm, &[(11_000, 11_001)]), "too short");
+        assert!(is_evicted(harm, &[(1_000, 7_000)]), "the lease outlived it");
+        assert!(is_evicted(harm, &[(11_000, 12_900), (13_100, 15_000)]), "time to renew");
+        let blips: Vec<_> = (0..40).map(|n| (11_000 + 90 * n, 11_001 + 90 * n)).collect();
+        assert!(is_evicted(harm, &blips), "mostly running");
+        assert!(
+            is_evicted(Harm::Cut { client: 3, server: 0 }, &[(11_000, 19_000)]),
+            "it could plead"
+        );
     }
 }

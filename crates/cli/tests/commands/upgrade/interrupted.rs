@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use keelring_conformance::run;
 use keelring_protocol::admin::{ChangeError, Format, Operator, Upgraded, Wardens, audit};
+use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::council::Unanswered;
 use keelring_protocol::layout::{Geometry, HEADER_LEN, Layout, SETTINGS_WORD, Slot, SlotState};
 use keelring_protocol::{Event, Instant, Runtime, Server};
@@ -54,7 +55,7 @@ impl Way {
             Some(0) => world.overtake(),
             left => world.lists_left.set(left.map(|left| left - 1)),
         }
-        if world.now() > self.2.get() + layout().geometry.lease {
+        if world.now() > self.2.get() + LEASE {
             return None;
         }
         let region = &mut world.regions.borrow_mut()[self.1];

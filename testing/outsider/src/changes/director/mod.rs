@@ -316,10 +316,18 @@ impl World {
     }
 
     fn cut(&self, server: usize, seconds: f64) -> Result<()> {
-        let members: Vec<_> = self.clients[..PROXIED].iter().map(|m| m.lock().unwrap()).collect();
+        let mut members: Vec<_> =
+            self.clients[..PROXIED].iter().map(|m| m.lock().unwrap()).collect();
         let from = now();
         self.proxies[server].set(fastrand::choice([Cut::Requests, Cut::Replies, Cut::Both]));
-        wait(seconds);
+        match members[0].as_mut().filter(|_| seconds > 4.0) {
+            // A client that is only cut off pleads. This one loses its lease while its bytes are held back.
+            Some((id, process)) => {
+                pause(process, seconds)?;
+                self.note(What::Paused(*id), from, now());
+            }
+            None => wait(seconds),
+        }
         self.proxies[server].set(None);
         for (id, _) in members.iter().filter_map(|member| member.as_ref()) {
             self.note(What::Cut(*id), from, now());

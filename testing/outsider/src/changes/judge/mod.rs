@@ -138,7 +138,7 @@ impl<'a> Judge<'a> {
     fn may_lose(&self, client: u16, servers: u16, from: Time, to: Time) -> bool {
         self.notes(from - SECOND, to).any(|note| match note.what {
             What::Killed(id) | What::Evicted(id) => id == client,
-            What::Paused(id) | What::Cut(id) => id == client && note.to - note.from > 2 * SECOND,
+            What::Paused(id) => id == client && note.to - note.from > 2 * SECOND,
             What::MemoryLost(server) => servers & 1 << server != 0,
             _ => false,
         })
