@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::terms::{LEASE, LONG_PAUSE, PAUSE};
 use crate::{ClientId, PageId, Span, Traffic};
 
 /// One client's one lease on one server.
@@ -115,7 +116,7 @@ pub enum FaultKind {
     Stall(ClientId),
     /// No process on the machine ran.
     Freeze,
-    /// The client could not reach the server, though others could.
+    /// The client could not reach the server, though others could. Nor the wardens, unless it was `Heard`.
     Cut(ClientId, u32),
     /// Nobody could reach the server.
     Outage(u32),
@@ -123,13 +124,22 @@ pub enum FaultKind {
     Slow(u32),
     /// The client's own round trips to the server took this many milliseconds more.
     SlowLink(ClientId, u32, u32),
+    /// The client's `Cut` or `SlowLink` of the same span left its way to the wardens alone.
+    Heard(ClientId),
     /// The server lost its memory, and was formatted again by the span's end.
     Wipe(u32),
-    /// No client was running, or none whose record we have.
+    /// Clients may have been running whose record we do not have.
     Blind,
+    /// Most wardens were not at work, or had not been for a whole lease.
+    NoWardens,
 }
 
 impl FaultKind {
+    /// Whether this keeps a grab or a return from working. Those need no warden.
+    pub(crate) fn hinders_calls(self) -> bool {
+        !matches!(self, Self::Heard(_) | Self::NoWardens)
+    }
+
     /// The one client that this strikes, if it does not strike all.
     pub(crate) fn client(self) -> Option<ClientId> {
         match self {
@@ -210,4 +220,27 @@ pub struct History {
     /// The time that [`Excused`](crate::Excused)'s shares refer to.
     #[serde(default)]
     pub measured: Option<Span>,
+    /// The pool's lease in seconds, if it is not the shortest.
+    #[serde(default)]
+    pub lease_s: Option<f64>,
+    /// The crashed clients whose end no warden may have heard of, as when their machine lost its power.
+    #[serde(default)]
+    pub silent_crashes: Vec<ClientId>,
+}
+
+impl History {
+    /// For how long a silent client is live.
+    pub(crate) fn lease(&self) -> f64 {
+        self.lease_s.unwrap_or(LEASE)
+    }
+
+    /// The longest pause or cut that may cost no lease.
+    pub(crate) fn pause(&self) -> f64 {
+        (PAUSE + self.lease() - LEASE).min(LONG_PAUSE)
+    }
+
+    /// For how long a client is live after its crash or its eviction.
+    pub(crate) fn lease_left(&self, client: ClientId) -> f64 {
+        if self.silent_crashes.contains(&client) { self.lease() } else { LEASE }
+    }
 }

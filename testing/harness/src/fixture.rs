@@ -6,10 +6,15 @@ use keelring::admin::{self, Audit, Format, Geometry};
 use keelring::{Client, Error, Intercept, Options, Page, Pool, Transport};
 use keelring_node::{Config, Node};
 
-use crate::{Launcher, Relay, Site, Warden};
+use crate::{Launcher, Relay, Site, Warden, drop_pleas_while};
 
 /// Longer than anything should take, even on a busy machine.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The default geometry with the shortest lease, for a test in which a client is silent.
+pub fn short_leased(pages: u32) -> Geometry {
+    Geometry::new(pages).with_lease(Duration::from_secs(4))
+}
 
 /// A running pool.
 #[derive(Debug)]
@@ -18,7 +23,7 @@ pub struct Fixture {
     pub pool: Pool,
     /// The shape of each server.
     pub geometry: Geometry,
-    /// The warden that [`governed`](Self::governed) has started.
+    /// The warden that [`with_warden`](Self::with_warden) has started.
     pub warden: Option<Warden>,
     nodes: Launcher<Node>,
 }
@@ -52,7 +57,16 @@ impl Fixture {
         fixture
     }
 
-    /// The same pool with a warden that has adopted it, as groups and commands need.
+    /// A formatted pool with a warden, as groups, commands and reclaims need. The warden starts first.
+    pub fn with_warden(servers: usize, geometry: Geometry) -> Fixture {
+        let mut fixture = Fixture::blank(servers, geometry);
+        fixture.warden = Some(Warden::start(&fixture.pool));
+        (0..servers).for_each(|server| fixture.format(server, false).unwrap());
+        await_adoption(&fixture.pool);
+        fixture
+    }
+
+    /// The same pool with a warden that comes only now, and has adopted it.
     pub fn governed(mut self) -> Fixture {
         self.warden = Some(Warden::start(&self.pool));
         await_adoption(&self.pool);
@@ -78,10 +92,11 @@ impl Fixture {
         Client::connect(&self.pool, Options::default().with_deadline(TIMEOUT)).unwrap()
     }
 
-    /// A client that reaches the first server through a relay.
+    /// A client that reaches the first server through a relay. It never pleads, so the relay decides about its lease.
     pub fn relayed_client(&self, intercept: Option<Intercept>) -> (Relay, Client) {
         let (relay, pool) = self.relayed_pool();
         let options = Options::default().with_deadline(TIMEOUT).with_intercept(intercept);
+        let options = options.with_plea_intercept(Some(drop_pleas_while(|| true)));
         (relay, Client::connect(&pool, options).unwrap())
     }
 

@@ -22,20 +22,24 @@ pub use crate::KEELRING;
 pub const PAGES: u32 = 4096;
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Small servers with the shortest lease.
 pub fn spec(servers: usize) -> PoolSpec {
-    PoolSpec { servers, pages_per_server: PAGES, seats: Some(16), ..PoolSpec::default() }
+    PoolSpec {
+        servers,
+        pages_per_server: PAGES,
+        seats: Some(16),
+        lease_s: Some(4),
+        ..PoolSpec::default()
+    }
 }
 
 pub fn cluster(spec: &PoolSpec) -> Cluster {
     Cluster::start(KEELRING.as_ref(), spec, 1).unwrap()
 }
 
-/// A cluster with one warden, which has adopted the pool.
+/// A cluster with the wardens of `spec`, by default one. They start before the format.
 pub fn governed(spec: &PoolSpec) -> Cluster {
-    let mut cluster = cluster(spec);
-    cluster.start_warden().unwrap();
-    await_adoption(cluster.pool());
-    cluster
+    Cluster::with_wardens(KEELRING.as_ref(), spec, 1).unwrap()
 }
 
 pub fn command(pool_file: &Path, line: &str) -> Command {

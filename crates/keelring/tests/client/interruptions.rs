@@ -4,8 +4,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use keelring::{Busy, Client, Error, Invalid, Options, PAGE_SIZE, admin};
-use keelring_harness::Relay;
 use keelring_harness::fixture::{Fixture, TIMEOUT, eventually};
+use keelring_harness::{Relay, drop_pleas_while};
 
 use crate::small;
 
@@ -66,11 +66,12 @@ fn only_patient_transfers_wait_out_a_crash() {
 
 #[test]
 fn a_chosen_lease_keeps_pages_that_the_pools_lease_loses() {
-    let fixture = Fixture::new(1, small(1_024)).governed();
+    let fixture = Fixture::with_warden(1, small(1_024));
     let (relay, mut pool) = (Relay::start(&fixture.pool.servers[0]), fixture.pool.clone());
     pool.servers[0] = relay.address().into();
     let [usual, long] = [0, 60].map(|seconds| {
         let options = options().with_lease(Duration::from_secs(seconds));
+        let options = options.with_plea_intercept(Some(drop_pleas_while(|| true)));
         let client = Client::connect(&pool, options).unwrap();
         let mut page = client.grab().unwrap();
         page.write(0, b"rows").unwrap();
@@ -87,7 +88,7 @@ fn a_chosen_lease_keeps_pages_that_the_pools_lease_loses() {
 
 #[test]
 fn an_eviction_does_not_wait_for_a_chosen_lease() {
-    let fixture = Fixture::new(1, small(1_024)).governed();
+    let fixture = Fixture::with_warden(1, small(1_024));
     let connect = |seconds| {
         Client::connect(&fixture.pool, options().with_lease(Duration::from_secs(seconds)))
     };

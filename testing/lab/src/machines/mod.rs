@@ -63,14 +63,13 @@ impl Share {
     fn plays(&self, workload: &Workload, role: Role) -> bool {
         self.machine
             == match role {
-                // Wardens that decide are part of the running pool, as its servers are.
-                Role::Warden(_) if workload.pool.has_deciding_wardens() => return false,
+                // The wardens are part of the running pool, as its servers are.
+                Role::Warden(_) => return false,
                 // Each round begins one machine further on, since the clients' sizes repeat every 16.
                 Role::Load(number) if self.spread => {
                     (number + number / self.machines) % self.machines
                 }
                 Role::Load(number) => number * self.machines / workload.clients.count,
-                Role::Warden(number) => number % self.machines,
                 Role::Brief | Role::Hoard | Role::Probe | Role::Drain => 0,
             }
     }
@@ -105,6 +104,10 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
         !targets_server,
         "a share cannot kill, pause or unplug a server; do that from outside, and declare it when merging"
     );
+    ensure!(
+        workload.faults.iter().all(|fault| fault.target != Target::Warden),
+        "a share cannot strike a warden; do that from outside"
+    );
     // This is the only reading of the wall clock, so it may jump later.
     let ahead_s = share.start_at - SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
     let clock = Clock::zero_in(ahead_s);
@@ -134,7 +137,6 @@ pub fn share(job: Job<'_>, share: Share, progress: &mut dyn FnMut(Progress)) -> 
             writer.write(Part::take(&mut fleet, &poller, false))?;
         }
     }
-    nemesis.end_blindness(&mut fleet);
     run::reaffirm(&mut fleet, progress)?;
     if let Some(after_s) = share.count_after_s {
         let at = f64::from(workload.seconds) + f64::from(after_s);
@@ -203,6 +205,11 @@ fn begin(job: Job<'_>, clock: Clock, share: Share) -> Result<(Fleet, Writer, Pol
             ensure!(
                 actual == pages,
                 "server {server} has {actual} pages; add --set pool.pages_per_server={actual}"
+            );
+            let lease_s = geometry.lease.as_secs_f64();
+            ensure!(
+                lease_s == workload.pool.lease(),
+                "server {server} has a lease of {lease_s} s; add --set pool.lease_s={lease_s}"
             );
         }
     }

@@ -6,8 +6,9 @@ mod recovery;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use keelring_check::terms::{LEASE, RECLAIM};
+use keelring_check::terms::RECLAIM;
 use keelring_check::{ClientId, Event, Seen, Span};
+use keelring_harness::await_wardens;
 
 use self::freezes::FreezeDetector;
 use self::recovery::RecoveryTimer;
@@ -21,8 +22,8 @@ use crate::{Cluster, Report, Workload};
 
 /// How long agents may all stay silent about an order.
 const STUCK_S: f64 = 300.0;
-/// How long the drain goes on without finding a page: longer than any page may take to come back.
-const DRAIN_TIMEOUT_S: f64 = LEASE + RECLAIM + 3.0;
+/// The drain goes on for a lease and this long without finding a page: longer than any page may take to come back.
+const DRAIN_GRACE_S: f64 = RECLAIM + 3.0;
 /// How long it then waits to hear Empty, without which `false_empty` may go unchecked.
 const EMPTY_TIMEOUT_S: f64 = 3.0;
 /// A stream of returns lasts longer than any one of them may take.
@@ -54,34 +55,21 @@ pub fn run(
     let spec = PoolSpec { real_time, ..workload.pool.clone() };
     let has_servers = workload.clients.interface != Interface::Nothing;
     let mut cluster =
-        has_servers.then(|| Cluster::start(program, &spec, workload.seed)).transpose()?;
-    if let Some(cluster) = cluster.as_mut().filter(|_| spec.program.is_some()) {
-        (0..spec.wardens).try_for_each(|_| cluster.start_warden())?;
-    }
-    // The workload's own wardens only reclaim, and an operator's commands need one that decides.
-    let has_operator = workload.faults.iter().any(|fault| fault.kind.operation_target().is_some());
-    let undecided = cluster
-        .as_ref()
-        .filter(|_| has_operator && spec.program.is_none() && !spec.has_deciding_wardens());
-    let pool = undecided.map(|it| keelring::Pool::load(it.pool_file())).transpose()?;
-    let _warden = pool.as_ref().map(keelring_harness::Warden::only_deciding);
-    let formatted = clock.now();
+        has_servers.then(|| Cluster::blank(program, &spec, workload.seed)).transpose()?;
     let pool_file = cluster.as_ref().map(Cluster::pool_file).unwrap_or_default();
     let mut fleet = Fleet::new(program, workload, &pool_file, Clock::zero_in(0.0), None)?;
     let relays = cluster.as_ref().map(|it| Relays::start(program, workload, it));
     let relays = relays.transpose()?.unwrap_or_default();
     fleet.pool_files = relays.pool_files.clone();
-    let freezes = FreezeDetector::start(fleet.clock);
-    let is_early = |role: &Role| matches!(role, Role::Warden(_)) && spec.has_deciding_wardens();
-    for role in roles(workload).filter(is_early) {
-        fleet.spawn(role)?;
+    if let Some(cluster) = &mut cluster {
+        set_up(cluster, &mut fleet, &spec)?;
     }
-    cluster.iter().try_for_each(Cluster::declare_racks)?;
+    let (formatted, freezes) = (clock.now(), FreezeDetector::start(fleet.clock));
     if spec.full_servers > 0 {
         fleet.spawn(Role::Hoard)?;
     }
     await_agents(&mut fleet, "filling", progress)?;
-    for role in roles(workload).filter(|role| !is_early(role)) {
+    for role in roles(workload) {
         fleet.spawn(role)?;
     }
     await_agents(&mut fleet, "filling", progress)?;
@@ -112,7 +100,7 @@ pub fn run(
     }
     let loaded = clock.now();
     await_agents(&mut fleet, "stopping", progress)?;
-    nemesis.end_blindness(&mut fleet);
+    nemesis.finish(&mut fleet);
     if workload.drain {
         account_for_every_page(&mut fleet, workload, progress)?;
     }
@@ -136,6 +124,27 @@ pub fn run(
         wall_s: wall_s.map(|(phase, seconds)| (phase.into(), seconds)).into(),
         ..Report::new(workload, std::mem::take(&mut fleet.record), cores_servers)
     })
+}
+
+/// Starts the wardens, formats the servers, and waits until the wardens have taken the pool over.
+fn set_up(cluster: &mut Cluster, fleet: &mut Fleet, spec: &PoolSpec) -> Result<()> {
+    if spec.redis {
+        cluster.format_all()?;
+    }
+    for number in 0..spec.wardens {
+        match spec.program {
+            Some(_) => cluster.start_warden()?,
+            None => drop(fleet.spawn(Role::Warden(number))?),
+        }
+    }
+    if !spec.redis {
+        cluster.format_all()?;
+    }
+    // We may not speak another build's protocol.
+    if spec.wardens > 0 && !spec.redis && spec.program.is_none() {
+        await_wardens(cluster.pool(), spec.wardens as usize)?;
+    }
+    cluster.declare_racks()
 }
 
 /// When the brief clients are due to start.
@@ -191,11 +200,10 @@ fn time_returns(
     Ok(missing)
 }
 
-/// Every agent that a workload begins with.
+/// Every client that a workload begins with.
 pub(crate) fn roles(workload: &Workload) -> impl Iterator<Item = Role> {
     let probe = (!workload.probes.is_empty()).then_some(Role::Probe);
-    let wardens = if workload.pool.program.is_some() { 0 } else { workload.pool.wardens };
-    (0..workload.clients.count).map(Role::Load).chain((0..wardens).map(Role::Warden)).chain(probe)
+    (0..workload.clients.count).map(Role::Load).chain(probe)
 }
 
 pub(crate) fn load_progress(workload: &Workload, time: f64) -> Progress {
@@ -234,14 +242,14 @@ pub(crate) fn await_agents(
 /// Lets the drainer work until every page is accounted for or no more turn up, and the pool has
 /// been dry since. Records how many are missing, and returns that.
 pub(crate) fn drain(fleet: &mut Fleet, drainer: ClientId, progress: OnProgress<'_>) -> Result<u64> {
-    let at_first = fleet.missing();
+    let (at_first, timeout_s) = (fleet.missing(), fleet.workload().pool.lease() + DRAIN_GRACE_S);
     let (mut missing, mut progressed) = (at_first, fleet.clock.now());
     let mut count_at = progressed;
     loop {
         fleet.poll()?;
         let now = fleet.clock.now();
         // However long the last count took, only a fresh one can show that nothing has turned up.
-        if missing > 0 && now > count_at.min(progressed + DRAIN_TIMEOUT_S) {
+        if missing > 0 && now > count_at.min(progressed + timeout_s) {
             let before = std::mem::replace(&mut missing, fleet.missing());
             if missing < before {
                 progressed = fleet.clock.now();
@@ -257,7 +265,7 @@ pub(crate) fn drain(fleet: &mut Fleet, drainer: ClientId, progress: OnProgress<'
         };
         let is_dry =
             has_seen(Seen::Dry) && (has_seen(Seen::Empty) || now - progressed > EMPTY_TIMEOUT_S);
-        if (missing == 0 && is_dry) || now - progressed > DRAIN_TIMEOUT_S {
+        if (missing == 0 && is_dry) || now - progressed > timeout_s {
             fleet.record.history.missing = Some(missing);
             return Ok(missing);
         }

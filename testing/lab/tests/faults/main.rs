@@ -4,7 +4,7 @@
 //! a [`fixture::ScriptedClient`] between two verbs. Either way it also shows that the fault struck
 //! where it was aimed. Only that, and the final audit, look at the allocator's own records.
 
-#[allow(dead_code)]
+#[allow(dead_code, unused_imports)]
 #[path = "../../../../crates/cli/tests/commands/fixture.rs"]
 mod commands;
 mod fixture;
@@ -16,6 +16,7 @@ mod few_excuses;
 mod half_the_fleet;
 mod hostile_peers;
 mod kept_out;
+mod kept_pages;
 mod late_writer;
 mod long_outage;
 mod nearly_empty;

@@ -62,8 +62,9 @@ struct World {
 }
 
 pub fn play(directory: &Path, seed: u64) -> Result<Record> {
-    let world = World::start(directory, seed, CLIENTS, false)?;
+    let world = World::blank(directory, seed, CLIENTS, false, ("changes", 4))?;
     let _warden = Process::spawn(&mut world.keelring("warden")?)?;
+    world.format(seed)?;
     world.start_clients()?;
     let own = Client::open(world.path("pool.toml"))?;
     wait(3.0);
@@ -89,11 +90,8 @@ fn hoard(own: &Client) {
 }
 
 impl World {
-    /// Starts and formats the servers.
-    fn start(directory: &Path, seed: u64, clients: usize, copies: bool) -> Result<&'static World> {
-        let first = if copies { SERVERS } else { 4 };
-        let world = World::blank(directory, seed, clients, copies, ("changes", first))?;
-        world.command(&format!("format {} --shuffle {seed}", world.shape())).map(|()| world)
+    fn format(&self, seed: u64) -> Result<()> {
+        self.command(&format!("format {} --shuffle {seed}", self.shape()))
     }
 
     /// Starts the first servers of a pool of this name.
@@ -182,7 +180,7 @@ impl World {
 
     fn shape(&self) -> String {
         let table = if self.copies { String::new() } else { format!(" --parcel-slots {SLOTS}") };
-        format!("--pages {PAGES} --seats {SEATS}{table}")
+        format!("--pages {PAGES} --seats {SEATS} --lease-s 4{table}")
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -318,10 +316,18 @@ impl World {
     }
 
     fn cut(&self, server: usize, seconds: f64) -> Result<()> {
-        let members: Vec<_> = self.clients[..PROXIED].iter().map(|m| m.lock().unwrap()).collect();
+        let mut members: Vec<_> =
+            self.clients[..PROXIED].iter().map(|m| m.lock().unwrap()).collect();
         let from = now();
         self.proxies[server].set(fastrand::choice([Cut::Requests, Cut::Replies, Cut::Both]));
-        wait(seconds);
+        match members[0].as_mut().filter(|_| seconds > 4.0) {
+            // A client that is only cut off pleads. This one loses its lease while its bytes are held back.
+            Some((id, process)) => {
+                pause(process, seconds)?;
+                self.note(What::Paused(*id), from, now());
+            }
+            None => wait(seconds),
+        }
         self.proxies[server].set(None);
         for (id, _) in members.iter().filter_map(|member| member.as_ref()) {
             self.note(What::Cut(*id), from, now());
