@@ -83,7 +83,7 @@ async fn run(shared: Arc<Shared>, options: Options) -> Result<()> {
         on_pages: Rc::new(hook),
         on_addresses: Box::new(move |addresses| observer.set_addresses(addresses)),
         wardens: Rc::new(council::Wardens::following(pool.clone())),
-        pleas: Rc::new(council::PoolReach::new(pool)),
+        pleas: options.wrap_pleas(Rc::new(council::PoolReach::new(pool))),
     });
     let parcels = background.parcels().clone();
     let context = Rc::new(Context { parcels, members: RefCell::default() });
