@@ -10,6 +10,8 @@
 
 **The test** is `end_without_a_seat` in `suites/groups/delays.rs`, for a close and an expiry, with and without a warden.
 
+**Later,** [the wardens got a seat of their own for this](730-the-wardens-jobs-share-one-seat.md), and clients stopped lending theirs.
+
 **The cost.** A client that sees an ending group reads that group's word once more. If the ending lasts over 450 ms, it also reads the lease words once in each second or so.
 
 Orphans [no longer wait for a free seat](bug-searchers-waited.md) either.

@@ -371,7 +371,8 @@ impl LeaseWord {
                 (Resuming, Live, 0) | (Fenced, Reclaiming, 0) => true,
                 (Free, Live, rise @ 1..) => rise - 1 <= LeaseWord::SKIP_MAX,
                 (Live | Resuming, Resuming, 1) | (Fenced, Corrupt, 1) => true,
-                (from, Fenced, 1) => from.is_leased() || from == Quarantined,
+                (Quarantined, Live, 1) => true,
+                (from, Fenced, 1) => from.is_leased(),
                 (Live | Reclaiming, Quarantined, 1)
                 | (Live | Reclaiming | Quarantined, Free, 1) => true,
                 _ => false,

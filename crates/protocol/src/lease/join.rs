@@ -3,17 +3,25 @@
 //! A client chooses its seat at random. A join then reads only a few lease words, however large the
 //! fleet is. Two joiners seldom want the same seat, and machines that fail together seldom have
 //! neighbouring seats.
+//!
+//! The wardens' jobs must run while clients have all their seats. They take turns in the *wardens' seat*, and do
+//! not wait for the quarantine in which a warden's crash leaves it.
+
+use std::time::Duration;
 
 use keelring_verbs::WorkList;
 
 use super::seat::Seat;
 use super::word::Lease;
-use crate::base::timing::LEASE;
+use crate::base::timing::{LEASE, PAUSE};
 use crate::layout::{ClientId, ClientInfo, HolderWord, LeaseWord, SeatState, Term};
-use crate::{Branch, Connection, Fault, Unusable};
+use crate::{Branch, Connection, Fault, Unusable, planted};
 
 /// How many seats a joiner reads at first, and by what factor that grows if none of them is free.
 const SEATS_READ: u32 = 16;
+
+/// How often a job looks whether another has left the wardens' seat.
+const LOOK: Duration = Duration::from_millis(10);
 
 impl Seat {
     /// Takes a free seat. A crash or a broken session here leaves an empty seat to be reclaimed:
@@ -32,7 +40,7 @@ impl Seat {
         Seat::take(conn, (name, id, term), false).await
     }
 
-    /// Takes the seat that is kept for the wardens, or else any other.
+    /// Takes the seat that is kept for the wardens, or else any that is free or in quarantine.
     pub(crate) async fn join_as_warden(
         conn: &Connection,
         name: &str,
@@ -47,10 +55,17 @@ impl Seat {
         is_warden: bool,
     ) -> Result<Seat, Fault> {
         loop {
-            let (index, free) = find_free_seat(conn, is_warden).await?;
+            let (index, free) = match is_warden {
+                true => find_seat_for_warden(conn).await?,
+                false => find_free_seat(conn).await?,
+            };
+            // The owner tags of a quarantine stay. So we write only to memory that we claim afresh, skip no
+            // generation, and begin the quarantine anew when we leave.
+            let is_borrowed = free.state == SeatState::Quarantined;
             // After a rollback, the clients of the lost time and of the new time start from the same
             // word. A random generation keeps nearly all their words and owner tags apart.
-            let skip = conn.pick(usize::from(LeaseWord::SKIP_MAX) + 1) as u16;
+            let skips = if is_borrowed { 1 } else { usize::from(LeaseWord::SKIP_MAX) + 1 };
+            let skip = conn.pick(skips) as u16;
             let (live, mut work) = (free.joined(skip), WorkList::labelled("join"));
             // The holder word is read before the seat is ours. So however late our CAS of that word
             // lands, it cannot replace a later client's.
@@ -74,6 +89,10 @@ impl Seat {
                 lease.joined_as(holder, skip);
                 let mut seat = Seat::new(conn, lease);
                 seat.introduction = client_info;
+                if is_borrowed {
+                    conn.took(Branch::QuarantinedSeatBorrowed);
+                    seat.is_inherited = true;
+                }
                 return Ok(seat);
             }
         }
@@ -105,45 +124,57 @@ impl Seat {
     /// Takes a seat under a reclaimer's short lease, to pass pages through it that no worker will
     /// use. Nobody mistakes that seat for a client's, and a crash holds the pages up only briefly.
     pub async fn join_as_reclaimer(conn: &Connection, name: &str) -> Result<Seat, Fault> {
-        let mut seat = match Seat::join(conn, name, ClientId::default()).await {
-            Ok(mut seat) => {
-                let fenced = seat.lease.word().next_generation(SeatState::Fenced);
-                seat.cas_lease_word(conn, WorkList::labelled("adopt.fence"), fenced).await?;
-                seat
-            }
-            Err(Fault::Unusable(Unusable::NoSeat(_))) => Seat::borrow_quarantined(conn).await?,
-            Err(fault) => return Err(fault),
-        };
+        let mut seat = Seat::join_as_warden(conn, name, ClientId::default()).await?;
+        let fenced = seat.lease.word().next_generation(SeatState::Fenced);
+        seat.cas_lease_word(conn, WorkList::labelled("adopt.fence"), fenced).await?;
         let reclaiming = LeaseWord { state: SeatState::Reclaiming, ..seat.lease.word().renewed() };
         seat.cas_lease_word(conn, WorkList::labelled("adopt.close"), reclaiming).await?;
         Ok(seat)
     }
 
-    /// Fences a seat that is in quarantine, as may be the case with all of them after a mass crash.
-    /// We write only to memory that we claim afresh, and its quarantine starts over when we leave.
-    async fn borrow_quarantined(conn: &Connection) -> Result<Seat, Fault> {
-        for (index, word) in (0..).zip(conn.read_lease_words("join").await?) {
-            let (mut lease, work) =
-                (Lease::seen(conn, index, word), WorkList::labelled("adopt.fence"));
-            let fenced = word.next_generation(SeatState::Fenced);
-            if word.state == SeatState::Quarantined && lease.cas(conn, work, fenced).await?.is_ok()
-            {
-                conn.took(Branch::QuarantinedSeatBorrowed);
-                return Ok(Seat::new(conn, lease));
-            }
-        }
-        Err(Unusable::NoSeat(conn.layout.geometry.client_seats()).into())
+    /// Whether this is the wardens' seat, and their other jobs can have no other.
+    pub(crate) async fn is_wardens_only_seat(&mut self, conn: &Connection) -> Result<bool, Fault> {
+        Ok(u32::from(self.index()) >= conn.layout.geometry.client_seats()
+            && !self.keep_during(conn, conn.read_lease_words("join")).await?.iter().any(is_vacant))
     }
 }
 
-async fn find_free_seat(conn: &Connection, is_warden: bool) -> Result<(u16, LeaseWord), Fault> {
-    let (seats, mut count) = (conn.layout.geometry.client_seats(), 0);
-    if is_warden
-        && conn.layout.geometry.has_wardens_seat
-        && let Some(kept) = pick_free_seat(conn, seats as u16, 1).await?
+fn is_vacant(word: &LeaseWord) -> bool {
+    word.state == SeatState::Free
+        || word.state == SeatState::Quarantined && !planted!("warden-waits-for-a-quarantine")
+}
+
+/// A free seat comes before one in quarantine, so that quarantines end.
+async fn find_seat_for_warden(conn: &Connection) -> Result<(u16, LeaseWord), Fault> {
+    let (geometry, until) = (conn.layout.geometry, conn.now() + PAUSE);
+    let kept = (geometry.has_wardens_seat && !planted!("wardens-ignore-their-seat"))
+        .then(|| geometry.client_seats() as u16);
+    if let Some(kept) = kept
+        && let Some(free) = pick_free_seat(conn, kept, 1).await?
     {
-        return Ok(kept);
+        return Ok(free);
     }
+    let refusal = match find_free_seat(conn).await {
+        Err(refusal @ Fault::Unusable(Unusable::NoSeat(_))) => refusal,
+        found => return found,
+    };
+    let mut seats = Vec::from_iter((0..).zip(conn.read_lease_words("join").await?));
+    seats.truncate(geometry.client_seats() as usize + usize::from(kept.is_some()));
+    if let Some(last) = seats.into_iter().rfind(|(_, word)| is_vacant(word)) {
+        return Ok(last);
+    }
+    while let Some(kept) = kept.filter(|_| conn.now() < until) {
+        conn.sleep(LOOK).await;
+        let words = conn.read_words("join", conn.layout.lease_word(kept), 1).await?;
+        if let Some(word) = words.into_iter().map(LeaseWord::from_word).find(is_vacant) {
+            return Ok((kept, word));
+        }
+    }
+    Err(refusal)
+}
+
+async fn find_free_seat(conn: &Connection) -> Result<(u16, LeaseWord), Fault> {
+    let (seats, mut count) = (conn.layout.geometry.client_seats(), 0);
     while count < seats {
         count = seats.min(count.max(1) * SEATS_READ);
         // Aligned stretches give each seat nearly the same chance, the first and last ones too.

@@ -22,6 +22,9 @@ use sources::Source;
 /// For how long a round copies.
 const ROUND: Duration = Duration::from_secs(5);
 
+/// The pause in which another job can take the seat that a porter has left.
+const GIVE_WAY: Duration = Duration::from_millis(50);
+
 /// The most bytes that the leader copies in a second. That is a third of a link of 25 Gbit/s.
 const RATE: f64 = 1e9;
 
@@ -163,8 +166,8 @@ impl Mover<'_> {
         if !planted!("guests-leave-no-trace") {
             self.share(self.group_of_indexes().await?, server, Copies::One).await?;
         }
-        Porter::on(leader, &self.sight.conns[&server], async |porter| {
-            while !host.load.is_empty() {
+        let mut turn = async |porter: &mut Porter| {
+            while !host.load.is_empty() && !porter.must_give_way().await? {
                 let (mut load, taken_at) = (host.load.clone(), leader.now());
                 let shares = porter.during(self.shares(&load, server)).await??;
                 let refused = self.carry(porter, &shares, &mut load, all).await?;
@@ -179,9 +182,12 @@ impl Mover<'_> {
                 all.jobs.borrow_mut().add(load);
                 self.offer(host, until, all);
             }
-            Ok(())
-        })
-        .await
+            Ok(host.load.is_empty())
+        };
+        while !Porter::on(leader, &self.sight.conns[&server], &mut turn).await? {
+            leader.around.runtime.sleep_until(leader.now() + GIVE_WAY).await;
+        }
+        Ok(())
     }
 
     /// The shares on a host that a load needs and can have.

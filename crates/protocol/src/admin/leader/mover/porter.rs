@@ -17,7 +17,7 @@ use crate::layout::{
 };
 use crate::lease::Seat;
 use crate::ring::WantedSlots;
-use crate::{Connection, Fault, HeldPage, Unusable, planted};
+use crate::{Connection, Fault, HeldPage, Instant, Unusable, planted};
 
 /// Every porter has this id.
 const ID: ClientId = ClientId(u64::from_le_bytes(*b"porter\0\0"));
@@ -27,6 +27,9 @@ const RETRY: Duration = Duration::from_millis(5);
 
 /// A copy's steps grow while they take less than this, and otherwise shrink. A renewal may wait behind one.
 const STEP_TIME: Duration = Duration::from_millis(50);
+
+/// For so long at a time a porter keeps a seat that the wardens' other jobs may be waiting for.
+const TURN: Duration = Duration::from_secs(1);
 
 /// Whether a porter's seat can still commit anything.
 pub(super) async fn has_porter(conn: &Connection) -> Result<bool, Fault> {
@@ -46,6 +49,7 @@ pub(super) struct Porter {
     pub backlog: Duration,
     /// Whether it stores an index. A removal that misses those pages loses only one copy of several.
     may_take_from_a_drain: bool,
+    turn_ends_at: Instant,
 }
 
 impl Porter {
@@ -84,8 +88,9 @@ impl Porter {
         // All that we have found was found while we led, so no later leader's guest passes for garbage.
         let leads =
             seat.keep_during(&conn, async { Ok(leader.leadership.confirm().await) }).await?;
+        let (backlog, turn_ends_at) = (Duration::ZERO, conn.now() + TURN);
         let mut porter =
-            Porter { conn, seat, stride: 4, backlog: Duration::ZERO, may_take_from_a_drain: false };
+            Porter { conn, seat, stride: 4, backlog, may_take_from_a_drain: false, turn_ends_at };
         let outcome = match leads {
             Err(deposed) if !planted!("deposed-leader-sweeps") => Err(deposed.into()),
             _ => Ok(work(&mut porter).await?),
@@ -97,6 +102,15 @@ impl Porter {
     /// Keeps the seat during work that does not concern it.
     pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Fault> {
         self.seat.keep_during(&self.conn, async { Ok(work.await) }).await
+    }
+
+    /// Whether it is time to leave the seat for a moment, so that the pages of ended groups come back in time.
+    pub async fn must_give_way(&mut self) -> Result<bool, Fault> {
+        if self.conn.now() < self.turn_ends_at || planted!("porter-keeps-the-only-seat") {
+            return Ok(false);
+        }
+        self.turn_ends_at = self.conn.now() + TURN;
+        self.seat.is_wardens_only_seat(&self.conn).await
     }
 
     /// Whether we may take pages and seal parts. The seat was taken before this word was read, as a removal expects.
