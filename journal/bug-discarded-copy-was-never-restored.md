@@ -14,7 +14,9 @@ It scans twice, and counts only parcels whose roots the first scan saw, so a sea
 
 **Cost.** The heads of such a group's parts are read every 10 s until the group ends, for at most a twentieth of the leader's time. A shelf's index does not shrink while its server has a damaged body.
 
-**What is left.** A new leader can drop the entry of a freed pair before it has met that pair's damaged head. Reads may then say `Corrupt` and not `Gone`, until `audit --repair`. The case `freed_pair_with_a_damaged_head_turns_corrupt` shows that. Before the fix such a pair could not be freed at all. A cure must read every body before it drops an entry.
-A pair whose moved root is damaged cannot be freed before that repair either. By reading, the root stays in the index as a stray, which a free needs.
+**A new leader dropped the entry of a freed pair** before it had met that pair's damaged head, and reads then said `Corrupt` and not `Gone`. Now each leader reads all bodies of a server once, before it first drops an entry of that server's index.
+Waiting for the scrub would have cost no READ, but a pass can take hours, and the index would keep its pages meanwhile. The test is `a_freed_pair_with_a_damaged_nonce_is_gone_under_the_next_leader`.
+
+**What is left.** A pair whose moved root is damaged cannot be freed before `audit --repair`. By reading, the root stays in the index as a stray, which a free needs. That refusal is right: a bit that flipped back would bring a freed parcel back.
 
 **Tests.** `a_copy_that_a_repair_has_discarded_is_replaced` and `a_copy_with_a_damaged_nonce_is_replaced`, with the planted bug `discarded-copy-stays-away`.

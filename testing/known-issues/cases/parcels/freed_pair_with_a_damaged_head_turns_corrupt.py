@@ -1,8 +1,7 @@
 """`Gone` is final.
 
-One root of a pair has a damaged nonce, and is replaced. The pair is freed, and reads say so. After the warden's restart they say `Corrupt`.
+One root of a pair has a damaged nonce, and is replaced. The pair is freed, and reads must say so after the warden's restart too.
 
-Cause: a new leader drops the index's entry before it has met the damage (journal/bug-discarded-copy-was-never-restored.md).
 Control: the warden keeps running.
 """
 

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 
-use super::sight::{Sight, slot_of};
+use super::sight::{PARTS_AT_ONCE, Sight, slot_of, spot_of};
 pub(super) use crate::admin::guests::read_pages;
 use crate::admin::guests::{name_guests, read_index};
 use crate::connection::steps;
 use crate::layout::{Index, IndexCopy, Name, Shelf, SlotState, Spot, Strays};
-use crate::{map, planted};
+use crate::{Connection, Fault, map, planted};
 
 /// One shelf's index.
 #[derive(Clone, Default)]
@@ -48,6 +48,8 @@ pub(super) struct Indexes {
     pub unnamed: BTreeSet<Spot>,
     /// The parts with damaged bodies. Nobody can free them, so only entries hide them. Their names may be damaged too.
     pub wrecks: BTreeSet<Spot>,
+    /// The servers that this leader has searched for those. An earlier leader may have replaced one.
+    searched: BTreeSet<usize>,
 }
 
 /// A shelf's index has only silent copies, or is yet to be rebuilt.
@@ -74,6 +76,17 @@ async fn freed(sight: &Sight, guests: impl Iterator<Item = Spot>) -> BTreeSet<Sp
         freed.extend(gone.map(|(spot, _)| spot));
     }
     freed
+}
+
+/// All parts of a server that have damaged bodies.
+async fn find_wrecks(conn: &Connection) -> Result<Vec<Spot>, Fault> {
+    let (mut table, mut wrecks) = (conn.read_table(steps::ORPHANS).await?, Vec::new());
+    table.retain(|at| !at.word.is_filling());
+    for slots in table.chunks(PARTS_AT_ONCE) {
+        let parts = slots.iter().zip(conn.read_parts(steps::ORPHANS, slots).await?);
+        wrecks.extend(parts.filter(|(_, it)| it.is_none()).map(|(&at, _)| spot_of(conn, at)));
+    }
+    Ok(wrecks)
 }
 
 impl Indexes {
@@ -158,7 +171,7 @@ impl Indexes {
         self.loaded.values().map(|it| it.places.len() + it.strays.len()).sum()
     }
 
-    /// Forgets the guests that have gone. While a stray may bear its name, a freed guest's entry must stay.
+    /// Forgets the guests that have gone. While a stray or a wreck may bear its name, a freed guest's entry must stay.
     pub async fn prune(&mut self, sight: &Sight, keeps_lost: bool) {
         let gone = freed(sight, self.wrecks.iter().copied()).await;
         self.wrecks.retain(|at| {
@@ -177,11 +190,27 @@ impl Indexes {
                 continue;
             }
             let gone = freed(sight, places.values().copied()).await;
-            places.retain(|name, spot| {
+            let is_needed = |name: &Name, spot: &Spot| {
                 strays.contains_key(name)
-                    || wrecks.contains(number)
                     || !gone.contains(spot) && (keeps_lost || !sight.lacks(*spot))
-            });
+            };
+            if wrecks.contains(number) || places.iter().all(|(name, spot)| is_needed(name, spot)) {
+                continue;
+            }
+            if sight.map.lists(*number)
+                && !self.searched.contains(number)
+                && !planted!("new-leader-forgets-a-wreck")
+            {
+                let Some(conn) = sight.conns.get(number) else { continue };
+                let Ok(found) = find_wrecks(conn).await else { continue };
+                self.searched.insert(*number);
+                // The next look tells these from parts that were freed as they were read.
+                if !found.is_empty() {
+                    self.wrecks.extend(found);
+                    continue;
+                }
+            }
+            places.retain(|name, spot| is_needed(name, spot));
         }
     }
 
