@@ -11,6 +11,18 @@ Dropping the shares was rejected. Clients remember them, and would seal into the
 
 **The cost.** A few READs a second for each draining server, and one entry in the log.
 
-**What is left.** A server that goes down before the leader has looked, or while a client still has a seat there, counts as before. The wardens cannot do better there. A client with a seat can seal a page that it already holds, and tells nobody but that server. After the reboot, the run with that seal and the run without it have left the same bytes. The first must be flagged, so both are.
+**A server on which a client had a seat still counted as before.** Such a client can seal a page that it already holds, and told nobody but that server. So one held page made every group of a drained server `PartlyLost` at its reboot.
+Now a seal that finds its server draining tells the wardens before it returns, and seats no longer matter. The sealer reads the settings word after its claim, and the leader reads the table after that word, so one of them sees the other.
+The leader's finding names the count of reports that it had seen before, so a report that overtakes it voids it. The wardens' answer shows the sealer whether the server was formatted in between.
 
-**Tests.** The simulator's `moves/drained-server-reboots` and `moves/drained-server-lends-again` each catch a planted bug.
+| Option | Verdict |
+|---|---|
+| Close the shares, whose words each seal reads | A share that is not live tells a survey that its group has ended, and a list that it is empty. A seal between the last READ of the table and that CAS would be missed. |
+| Count only the seats of members | It needs no change of the clients, but most holders are members. |
+| Trust only the clients that have said that they report | It was built, with a mark in their tickets, and passed the same scenes. It was dropped, since the wire's version keeps earlier clients out. |
+
+That costs each seal on a draining server one entry in the log, and makes it need the wardens.
+
+**What is left.** A server that goes down between its last move and the leader's next look counts as before. Nothing that outlasts it shows whether a part was left.
+
+**Tests.** The simulator's `moves/drained-server-reboots` and `moves/drained-server-lends-again` each catch a planted bug, and so do the scenes about drains in `suites/groups/room.rs`.

@@ -1,9 +1,7 @@
-"""Promise 7: a drain loses no parcel. `PartlyLost` says that a group may have lost one.
+"""Promise 7: a drain loses no parcel, so the reboot of a drained server makes no group `PartlyLost`.
 
-A server is drained of all parcels while a client still holds a page there, and then reboots.
-Every parcel is whole, but the group's lists fail for good.
+A server is drained of all parcels while a client still holds a page there, and then reboots. The group's list must work.
 
-Cause: a client with a seat could still seal there, so the server never counts as emptied (mover/emptied.rs).
 Control: that client closes before the drain.
 """
 

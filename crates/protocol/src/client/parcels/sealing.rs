@@ -8,7 +8,7 @@
 //! With two copies, every part has a twin. The second root is sealed like a leaf, and the first one names it.
 //! The second root is then *paired*: a CAS tells it the first one's slot, so that it can stand in for that.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Weak;
@@ -70,6 +70,8 @@ struct Seal<'a> {
     sealed: Vec<Sought>,
     /// The leaves that wait for the root's commit.
     riders: Cell<Vec<Draft>>,
+    /// The shares on draining servers that have got parts of which the wardens have not heard.
+    unreported: &'a RefCell<BTreeMap<usize, Share>>,
 }
 
 impl Parcels {
@@ -126,7 +128,8 @@ impl Parcels {
         }
         let twins = &if count == 1 { Twins::default() } else { Twins::of(&level) };
         let (sealed, riders) = Default::default();
-        let mut seal = Seal { member, copies, twins, until, sealed, riders };
+        let unreported = &RefCell::default();
+        let mut seal = Seal { member, copies, twins, until, sealed, riders, unreported };
         let shares = self.admit(&seal, &level).await.inspect_err(|_| self.take_back(&level))?;
         let spot = |lease: LeaseId| {
             Spot::on(lease.server() as u16, short_format(shares[&lease.server()].format_id))
@@ -180,12 +183,31 @@ impl Parcels {
             }));
         }
         let reference = self.seal_roots(seal, level).await?;
+        self.report_refills(unreported.take(), until).await?;
         for root in reference.twin.iter().flat_map(|twin| [reference.server(), twin.server()]) {
             if !planted!("one-copy-is-confirmed-as-two") {
                 self.expect_counted((member, twins), root, &shares, until).await?;
             }
         }
         Ok(reference)
+    }
+
+    /// The wardens may have found a draining server empty before our claims landed. Lists then skip it, and its loss
+    /// counts for nothing. A crash here leaves parts that nobody has been promised.
+    async fn report_refills(
+        &self,
+        shares: BTreeMap<usize, Share>,
+        until: Instant,
+    ) -> Result<(), Failure> {
+        for Share { server, format_id, .. } in shares.into_values() {
+            let reply = self.groups.tell(Change::Refilled { server }, until).await?;
+            let is_kept = reply
+                .is_ok_and(|it| it.lists(server) && it.latest_format_id(server) == Some(format_id));
+            if !is_kept && !planted!("late-report-hides-a-loss") {
+                return Err(Failure::unreachable(server));
+            }
+        }
+        Ok(())
     }
 
     /// The wardens may have searched for a server's pairs before ours existed. They tell the other servers first.
@@ -202,7 +224,7 @@ impl Parcels {
         let are_apart = twins.are_apart(newer.as_ref().unwrap_or(&self.sessions.settings()));
         // A list may have shown the parcel, so it stays, and the wardens move a copy.
         if !are_apart && !planted!("late-rack-goes-untold") {
-            self.groups.tell(Change::SharesRack(member.id), until).await?;
+            _ = self.groups.tell(Change::SharesRack(member.id), until).await?;
         }
         for (&server, share) in shares.iter().filter(|_| !planted!("covered-server-gets-a-pair")) {
             let (is_lost, is_silent) = {
@@ -215,7 +237,7 @@ impl Parcels {
             if is_lost {
                 return Err(Failure::unreachable(server));
             } else if is_silent {
-                self.groups.tell(Change::Uncover { server }, until).await?;
+                _ = self.groups.tell(Change::Uncover { server }, until).await?;
             }
         }
         Ok(())
@@ -312,6 +334,12 @@ impl Parcels {
         let has_namesakes =
             !is_last && names() < seal.sealed.len() && !planted!("two-parts-share-a-name");
         let outcome = if has_namesakes { outcome.and(Err(Failure::MOVING)) } else { outcome };
+        let outcome = match outcome {
+            Ok(placed) if !is_last => {
+                self.report_refills(seal.unreported.take(), seal.until).await.map(|()| placed)
+            }
+            outcome => outcome,
+        };
         // A root whose commit is in doubt must not turn up without its parts. They are in the care of the background.
         if outcome.as_ref().is_err_and(|why| !is_last || matches!(why, Failure::Parcel(_))) {
             self.undo(seal).await;
@@ -431,7 +459,7 @@ impl Parcels {
     /// what has become of them. If the part is the last, that also decides about all the others.
     async fn seal_part(
         &self,
-        &Seal { member, copies, until, ref sealed, ref riders, .. }: &Seal<'_>,
+        &Seal { member, copies, until, ref sealed, ref riders, unreported, .. }: &Seal<'_>,
         draft: Draft,
         is_last: bool,
     ) -> Result<Placed, Failure> {
@@ -453,6 +481,15 @@ impl Parcels {
         // A close does not wait for claims. So a part counts only if its share is open once it is FULL.
         if outcome.is_ok() && !request.was_live.get() && !crate::planted!("seal-outlasts-a-close") {
             outcome = self.groups.expect_live(member, share, until).await.and(outcome);
+        }
+        // The commit has read the settings word after our claims. Either that says so, or the wardens see those.
+        let is_lending = |conn: Rc<Connection>| {
+            conn.layout.format_id == share.format_id
+                && conn.settings_word().state() == ServerState::Active
+        };
+        if !self.sessions.conn(server).is_some_and(is_lending) && !planted!("late-seal-goes-untold")
+        {
+            unreported.borrow_mut().insert(server, share);
         }
         if let Err(Failure::Parcel(ParcelError::GroupEnded { .. })) = outcome {
             outcome = Err(self.groups.why_gone(member, share, until).await);

@@ -44,8 +44,13 @@ pub enum Change {
     AcceptLoss,
     /// Notes that a group has a new pair with both copies in one rack.
     SharesRack(GroupId),
-    /// Notes that a server has no part, and can get none in the drain that began at `drained`.
+    /// Notes that a server has no part, and can get none in the drain that began at `drained`. Only older logs have this.
     Emptied { server: usize, format_id: u64, drained: Revision },
+    /// The same for a server that can get a part only if its sealer says so, unless the count of uncoverings has
+    /// changed since it was `seen`.
+    EmptiedSince { server: usize, format_id: u64, drained: Revision, seen: u64 },
+    /// Notes that a draining server may have got a part.
+    Refilled { server: usize },
 }
 
 impl Groups {
@@ -103,7 +108,19 @@ impl Groups {
                 let latest = self.emptied.entry(server).or_default();
                 *latest = drained.max(*latest);
             }
+            Change::EmptiedSince { server, format_id, drained, seen }
+                if has_format(server, format_id)
+                    && (seen == self.uncoverings || planted!("old-look-empties-a-server")) =>
+            {
+                let latest = self.emptied.entry(server).or_default();
+                *latest = drained.max(*latest);
+            }
+            Change::Refilled { server } => {
+                self.uncoverings += 1;
+                self.emptied.remove(&server);
+            }
             Change::Emptied { .. }
+            | Change::EmptiedSince { .. }
             | Change::Enter { .. }
             | Change::Survey(_)
             | Change::Mended { .. } => {}

@@ -1,9 +1,12 @@
 //! Noting which drains are complete. Such a server can be down, or lose its memory, at no cost to any group.
+//!
+//! A client that still holds pages there can seal them. It reads the settings word after its claim, and we read the table
+//! after the word that says "draining". So either we see that claim, or the client tells the wardens before its seal returns.
 
 use futures_util::future::join_all;
 
 use super::Mover;
-use crate::admin::remove::expect_empty;
+use super::porter::has_porter;
 use crate::client::parcels::read_places;
 use crate::layout::ServerState;
 use crate::map::groups::Change;
@@ -26,11 +29,16 @@ impl Mover<'_> {
     async fn note_if_empty(&self, conn: &Connection) -> Result<(), Fault> {
         let (leader, server) = (self.leader, conn.server);
         self.sight.map.admit_run(map::RegionRun::of(conn))?;
+        let seen = leader.read_groups(|it| it.uncoverings);
         let Stored { word, map, .. } = map::publish(conn, &self.sight.map).await?;
-        if word.state() == ServerState::Draining && expect_empty(conn).await?.is_ok() {
+        // An earlier leader's porter would tell nobody.
+        if word.state() == ServerState::Draining
+            && !has_porter(conn).await?
+            && conn.read_table("remove").await?.is_empty()
+        {
             leader.note_repairs(server, &read_places(conn).await?).await?;
             let (format_id, drained) = (conn.layout.format_id, map.revised_at(server));
-            leader.change_groups(Change::Emptied { server, format_id, drained }).await?;
+            leader.change_groups(Change::EmptiedSince { server, format_id, drained, seen }).await?;
         }
         Ok(())
     }

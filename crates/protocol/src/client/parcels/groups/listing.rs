@@ -146,9 +146,9 @@ impl Groups {
     }
 
     /// Has the wardens note what a seal has found.
-    pub async fn tell(&self, change: Change, until: Instant) -> Result<(), Failure> {
+    pub async fn tell(&self, change: Change, until: Instant) -> Result<Reply, Failure> {
         let order = Order { nonce: 0, command: Command::Groups(change) };
-        self.ask::<Reply>(&Request::Commit(order.into()), until).await.map(drop)
+        self.ask::<Reply>(&Request::Commit(order.into()), until).await
     }
 
     /// Whether every root in these shares has a twin in another.
