@@ -325,6 +325,12 @@ impl Report {
         let (used, all) = (grouped(usage.parcel_slots_used), grouped(usage.parcel_slots));
         let finding = format!("{used} of {all} parcel slots are in use");
         self.check(!usage.is_table_nearly_full(), finding, Usage::TABLE_ADVICE);
+        let (used, all) = (usage.group_places_used, usage.group_places);
+        self.check(
+            10 * used <= 9 * all,
+            format!("{} of {} places for groups are in use", grouped(used), grouped(all)),
+            "new groups will be refused, and repairs may find no room; close groups, or add a server",
+        );
         let count = |lease| usage.clients.iter().filter(|client| client.lease == lease).count();
         let stopped = count(LeaseHealth::Silent) + count(LeaseHealth::Expired);
         self.check(

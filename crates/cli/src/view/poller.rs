@@ -101,6 +101,8 @@ impl<'a> Poller<'a> {
             sealed: snapshot.sealed,
             parcel_slots: snapshot.parcel_slots.into(),
             parcel_slots_used: snapshot.parcel_slots_used.into(),
+            group_places: snapshot.groups_max.into(),
+            group_places_used: snapshot.groups.len() as u64,
             groups: snapshot.groups,
             ledger_segments: snapshot.segments.into(),
             ledger_segments_used: snapshot.segments_used.into(),

@@ -195,4 +195,7 @@ fn a_server_holds_a_group_for_every_four_slots_that_status_shows() {
     for number in 0..slots / 4 {
         client.join_group(&format!("job-{number}"), KEEP).unwrap().put(b"", b"rows").unwrap();
     }
+    assert_eq!(json(&file, "status")["servers"][0]["group_places_used"], slots / 4);
+    let said = fixture::command(&file, "doctor").output().unwrap().stdout;
+    assert!(String::from_utf8(said).unwrap().contains("repairs may find no room"));
 }

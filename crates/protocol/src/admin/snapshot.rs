@@ -32,6 +32,8 @@ pub struct Snapshot {
     pub parcel_slots: u32,
     /// Slots of the parcel table that are not empty.
     pub parcel_slots_used: u32,
+    /// The most groups that can have parts on the server, the wardens' own included.
+    pub groups_max: u32,
     /// Slots that a closed generation left tagged.
     #[serde(rename = "slots_set_aside")]
     pub slots_quarantined: u32,
@@ -130,6 +132,7 @@ pub async fn snapshot(conn: &Connection) -> Result<Snapshot, Fault> {
         sealed,
         parcel_slots,
         parcel_slots_used: table.len() as u32,
+        groups_max: layout.groups,
         slots_quarantined: slots.filter_map(Slot::owner_tag).filter(closed).count() as u32,
         segments: layout.segments,
         segments_used: owners.count() as u32,

@@ -3,7 +3,7 @@
 Three servers have as many groups as they can hold, each with one small pair. `status` shows their pages and parcel tables
 mostly free. One server dies, and its copies are never replaced.
 
-Cause: no place for a share is kept for repairs, and `status` does not show the places.
+Cause: the two servers that are left have places for only two thirds of those groups (journal/731-places-for-repairs.md).
 Control: 90 groups.
 """
 

@@ -243,7 +243,7 @@ impl Mover<'_> {
             }
         }
         if !jobs.is_empty() {
-            let advice = "add a server, or free some; the two copies of a parcel need two racks";
+            let advice = "add a server, free some, or close groups; the two copies of a parcel need two racks";
             leader.warn(
                 None,
                 format!(

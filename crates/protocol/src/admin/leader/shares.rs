@@ -1,13 +1,16 @@
 //! What the leader does for the groups on one server: it reads the seats, surveys the shares after a cold
 //! start, and frees the parts of groups that have ended.
 
+mod counts;
+mod places;
+
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{select, try_join, try_join3};
+use futures_util::future::{select, try_join, try_join4};
 use keelring_verbs::{WORK_LIST_VERBS_MAX, WorkList};
 
 use super::Leader;
@@ -34,8 +37,12 @@ pub(super) struct Post {
     pub emptied: RefCell<BTreeSet<GroupId>>,
     /// The places, as last read. They are read only while a limit is set.
     pub places: RefCell<Vec<Place>>,
+    /// Is notified whenever those have been read.
+    counting: Notify,
     /// Is notified when a decision waits for its mark here.
     pub unmarked: Notify,
+    /// The groups for whose parts the mover has found no place here.
+    pub turned_away: RefCell<BTreeSet<GroupId>>,
 }
 
 /// Takes a post off the leader's list when its session ends.
@@ -60,11 +67,20 @@ impl Leader {
         while self.expect_current(conn).is_err() || !conn.has_caught_up() || !self.has_adopted() {
             conn.sleep(RECONNECT).await;
         }
-        let (work, emptied, places, unmarked) = Default::default();
-        let post = Rc::new(Post { conn: conn.clone(), work, emptied, places, unmarked });
+        let (work, emptied, places, counting, unmarked, turned_away) = Default::default();
+        let post = Rc::new(Post {
+            conn: conn.clone(),
+            work,
+            emptied,
+            places,
+            counting,
+            unmarked,
+            turned_away,
+        });
         self.posts.borrow_mut().insert(conn.server, post.clone());
         let _posted = Posted(self, &post);
-        try_join3(self.scan(&post), self.collect(&post), self.keep_mark(&post))
+        let counting = Box::pin(self.keep_counts(&post));
+        try_join4(self.scan(&post), self.collect(&post), self.keep_mark(&post), counting)
             .await
             .map(|(never, ..)| never)
     }
@@ -85,11 +101,12 @@ impl Leader {
         loop {
             self.expect_current(conn)?;
             let has_teams = self.map().teams().next().is_some();
-            let has_limits = has_teams || self.map().limits().next().is_some();
-            let is_counted =
-                has_limits && self.leadership.state().groups().has_shares_on(conn.server);
+            let is_counted = self.is_counted(conn.server);
             let places = if is_counted { read_places(conn).await? } else { Vec::new() };
             post.places.replace(places);
+            if is_counted {
+                post.counting.notify();
+            }
             if self.has_groups() || has_teams {
                 let comebacks = conn.read_words(steps::PRESENCE, Layout::COMEBACKS, 1);
                 let (comebacks, words) =

@@ -306,6 +306,10 @@ impl Mover<'_> {
     ) -> Result<Option<(GroupId, u16)>, Deposed> {
         Ok(match self.leader.enter(group, host, copies).await? {
             Entered::Open(share) => Some((group, share.place)),
+            Entered::Full => {
+                self.leader.post(host).inspect(|it| _ = it.turned_away.borrow_mut().insert(group));
+                None
+            }
             _ => None,
         })
     }
