@@ -80,6 +80,7 @@ pub(super) fn perform(
             "pages" => scenario.geometry.pages = count,
             "to a batch" => scenario.geometry.batch = count,
             "seats" => scenario.geometry.seats = count,
+            "wardens-seat" => scenario.geometry = scenario.geometry.with_wardens_seat(),
             "slots" => scenario.geometry.parcel_slots = count,
             "s to a lease" => scenario.geometry.lease = Duration::from_secs(count.into()),
             "s to a term" => {
@@ -245,7 +246,7 @@ impl Stage {
 async fn make_call(mut runner: Runner, text: &str) {
     let world = runner.stage.world().clone();
     let mut words = Words(text.split_whitespace(), &world.rng);
-    let mood = ["may", "cannot", "too-late", "evicted", "insists", "doubts"]
+    let mood = ["may", "cannot", "too-late", "evicted", "insists", "doubts", "crowded"]
         .into_iter()
         .find(|it| words.has(it));
     runner.deadline = match words.has("within") {
@@ -297,8 +298,8 @@ async fn make_call(mut runner: Runner, text: &str) {
     };
     let outcome = if mood == Some("may") { call().await } else { runner.patiently(call).await };
     let is_right = match (mood, &outcome) {
-        (_, Err(Failure::Parcel(ParcelError::TooManyGroups { .. }))) => false,
-        (None | Some("insists"), Ok(())) | (Some("may"), _) => true,
+        (_, Err(Failure::Parcel(ParcelError::TooManyGroups { .. }))) => mood == Some("crowded"),
+        (None | Some("insists" | "crowded"), Ok(())) | (Some("may"), _) => true,
         (Some("too-late"), Err(Failure::Parcel(ParcelError::GroupEnded { .. }))) => true,
         (Some("doubts"), Err(Failure::Parcel(ParcelError::PartlyLost { .. }))) => true,
         (Some("evicted"), Err(failure)) => *failure == Failure::Refused(Refusal::Evicted),

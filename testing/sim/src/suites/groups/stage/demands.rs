@@ -78,6 +78,16 @@ impl Stage {
                     .sum();
                 self.expect_count("corrupt", "pages are counted", counted, words.number() as u64);
             }
+            "uncounted" => {
+                let counted: u64 = self.pool.iter().filter_map(snapshot).map(|it| it.sealed).sum();
+                let (lack, most) = (self.sealed().saturating_sub(counted), words.number() as u64);
+                self.expect_count("over_limit", "pages are not counted", lack.max(most), most);
+            }
+            "collected" => {
+                let shares = self.pool.iter().filter_map(snapshot).flat_map(|it| it.groups);
+                let left = shares.filter(|it| it.name == "job").count() as u64;
+                self.expect_count("late_reclaim", "shares are left", left, 0);
+            }
             "living" => {
                 let living = world.council.state.borrow().groups().living().count() as u64;
                 self.expect_count("parcel_gone", "groups live", living, words.number() as u64);
