@@ -203,8 +203,17 @@ fn a_copy_that_a_repair_has_discarded_is_replaced() {
 
 #[test]
 fn a_pair_whose_damaged_root_was_replaced_stays_freed() {
+    expect_to_stay_freed(0);
+}
+
+#[test]
+fn a_freed_pair_with_a_damaged_nonce_is_gone_under_the_next_leader() {
+    expect_to_stay_freed(66);
+}
+
+fn expect_to_stay_freed(before_the_key: usize) {
     let (cluster, mut warden, client, job) = start(2);
-    let pair = pair_with_a_damaged_root(&cluster, &job, b"rows");
+    let pair = pair_with_damage(&cluster, &job, b"rows", before_the_key);
     await_a_move(&cluster);
     client.free_parcels(&[pair]).unwrap();
     for _ in 0..2 {

@@ -155,19 +155,18 @@ impl Leader {
         let place = || self.read_groups(|it| it.get(group).map(share));
         self.wait(PATIENCE, || self.post(server).is_some() && is_surveyed()).await;
         let post = self.post(server).filter(|_| is_surveyed());
+        let places = |post: &Post| self.places_for(post, group, copies);
         match (&post, place()) {
             // Enter 1. A crash after this leaves a place that the next request opens, or that the end frees.
-            (Some(post), Some(None)) => {
-                let (format_id, places) = (post.conn.layout.format_id, post.conn.layout.groups);
+            (Some(post), Some(None)) if let Some(places) = places(post) => {
+                let format_id = post.conn.layout.format_id;
                 self.change_groups(Change::Enter { group, server, format_id, places, copies })
                     .await?;
             }
             (Some(_), Some(Some(_))) => {}
             _ => self.leadership.confirm().await?,
         }
-        let has_room = |post: &Post| {
-            self.read_groups(|it| it.holders(server).count()) < post.conn.layout.groups as usize
-        };
+        let has_room = |post: &Post| places(post).is_some();
         let has_ended_shares = || self.read_groups(|it| it.ended_on(server).next().is_some());
         match (post, place()) {
             (Some(post), Some(Some(share))) => {

@@ -46,7 +46,7 @@ async fn free_lot(conn: &Connection, parts: &mut Vec<SlotRef>, brief: bool) -> R
         let _turn = conn.groups.borrowers.take().await;
         let mut seat = match brief {
             true => Seat::join_as_reclaimer(conn, "end of a group").await?,
-            false => Seat::join(conn, "end of a group", ClientId::default()).await?,
+            false => Seat::join_as_warden(conn, "end of a group", ClientId::default()).await?,
         };
         let mut due: Vec<_> = parts.iter().map(SlotRef::as_full).collect();
         // The first round undoes the frees of the dead, and the second frees those parts.
