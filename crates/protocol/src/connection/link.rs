@@ -13,11 +13,11 @@ use std::time::Duration;
 use futures_util::future::{Either, select};
 use keelring_verbs::WorkList;
 
-use super::{ByteWindow, Connection};
-use crate::Instant;
+use super::{ByteWindow, Connection, probe};
 use crate::base::timing::LEASE;
 use crate::base::turns::{Turn, Turns};
 use crate::planted;
+use crate::{Fault, Instant};
 
 /// The allowance is what the link carries in this time.
 const ALLOWANCE_TIME: Duration = Duration::from_millis(200);
@@ -178,7 +178,9 @@ impl Link {
     pub fn turns(&self) -> Option<&Rc<Turns>> {
         let (allowance, shared) = (self.allowance.get(), self.shared.get()?);
         let [last, before] = self.empty.get();
-        let queues = last.min(before).saturating_sub(shared.quickest.get()) > ALLOWANCE_TIME / 4;
+        // Sessions that begin together have all been in that queue, so one sign must do for their first long lists.
+        let waited = if allowance.tried < EMPTY { last } else { last.min(before) };
+        let queues = waited.saturating_sub(shared.quickest.get()) > ALLOWANCE_TIME / 4;
         let may_crawl = !planted!("first-batches-overlap")
             && !allowance.is_cleared
             && (queues || allowance.crawls.0 > 0);
@@ -233,6 +235,14 @@ impl Drop for Link {
 }
 
 impl Connection {
+    /// Makes an empty round trip if the link may have become longer, and not narrower. A warden makes few others.
+    pub(crate) async fn measure_distance(&self) -> Result<(), Fault> {
+        if self.link.lowered.get().is_some() && self.link.allowance.get().is_narrow() {
+            self.post_at_once(probe()).await?;
+        }
+        Ok(())
+    }
+
     /// Waits for this session's turn, if it must take one.
     ///
     /// The wait ends without a turn when all that is on the link has had time to cross, and nothing has

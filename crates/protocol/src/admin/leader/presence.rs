@@ -106,8 +106,8 @@ struct Sighting {
     calls: u64,
     /// By when it last renewed any seat that we can see.
     renewed_at: Instant,
-    /// For how long a seat that it has lost since then was silent.
-    lost_after: Option<Duration>,
+    /// Whether it has lost a seat since then.
+    has_lost_seat: bool,
     /// The last round in which it was hidden, and since when it has been, if it still is.
     hidden_at: Instant,
     hidden_since: Option<Instant>,
@@ -119,7 +119,7 @@ impl Presence {
         let sighting = self.sightings.entry(client).or_default();
         if call > sighting.calls {
             (sighting.calls, sighting.called_at) = (call, Some(now));
-            sighting.lost_after = None;
+            sighting.has_lost_seat = false;
         }
         let seats = sighting.seats;
         seats.iter().filter(|&at| self.fresh_scan(at, now).is_some()).collect()
@@ -198,11 +198,10 @@ impl Presence {
                 sighting.seats |= here;
                 if earlier.map(beat) != Some(beat(word)) {
                     sighting.renewed_at = now;
-                    sighting.lost_after = None;
+                    sighting.has_lost_seat = false;
                 }
             } else if earlier.is_some_and(|word| word.state.is_clients()) {
-                let watched = now - sighting.renewed_at.max(conn.opened_at);
-                sighting.lost_after.get_or_insert(watched.max(LEASE));
+                sighting.has_lost_seat = true;
             }
         }
         self.scans.insert(server, scan);
@@ -252,7 +251,7 @@ impl Presence {
             let called_at = seen.called_at;
             let is_away = client.is_absent() || client.absent_for.is_some();
             let has_seat = !seen.seats.and(answering).is_empty()
-                && (seen.lost_after.is_none() || !planted!("one-lost-seat-outweighs-the-rest"));
+                && (!seen.has_lost_seat || !planted!("one-lost-seat-outweighs-the-rest"));
             if has_seat || called_at.is_some_and(|at| now < at + CALL_AGE_MAX) {
                 // Beside silent servers, a dead member's seat may stay too.
                 let last_sign = seen.renewed_at.max(called_at.unwrap_or_default());
@@ -278,16 +277,18 @@ impl Presence {
                 && hideouts.iter().any(may_hide_on)
                 && !(is_away && planted!("nobody-wakes-up"))
                 && !planted!("silent-homes-are-absence")
-                && !(planted!("lost-seat-is-a-death") && seen.lost_after.is_some());
+                && !(planted!("lost-seat-is-a-death") && seen.has_lost_seat);
             seen.hidden_since = seen.hidden_since.or(Some(now)).filter(|_| is_hidden);
             if is_hidden {
                 seen.hidden_at = now;
                 tick.hidden.extend(client.is_absent().then_some(id));
             } else if !client.is_absent() {
-                // A fence proves at least a lease of silence, which counts towards the keep time.
+                // A fence proves the shortest lease of silence, which counts towards the keep time. Before that, the
+                // member may have been pleading.
                 let unseen_at = self.stood_at.max(seen.hidden_at);
                 let silence = now - seen.renewed_at.max(called_at.unwrap_or(since)).max(unseen_at);
-                let silence = silence.min(seen.lost_after.unwrap_or_default());
+                let proven = if planted!("pleas-count-as-absence") { silence } else { LEASE };
+                let silence = if seen.has_lost_seat { silence.min(proven) } else { Duration::ZERO };
                 let resumed =
                     client.absent_for.filter(|_| !planted!("silence-restarts-a-keep-time"));
                 tick.absent.push((id, resumed.unwrap_or(silence.saturating_sub(RENEWAL_AGE_MAX))));

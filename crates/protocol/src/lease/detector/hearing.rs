@@ -107,6 +107,10 @@ impl Hearing {
         }
     }
 
+    pub fn last_plea(&self, client: u64, seat: SeatId) -> Option<Instant> {
+        self.clients.get(&client)?.pleas.get(&seat).copied()
+    }
+
     pub fn vote(&self, query: Query, now: Instant) -> Vote {
         let Some((since, last)) = self.listened else { return Vote::default() };
         let heard = query.client.and_then(|client| self.clients.get(&client));

@@ -51,7 +51,7 @@ pub(super) struct Observation {
     /// The time that counts against the holder. At least this much has passed since the holder
     /// posted the CAS that wrote `word`.
     pub unrenewed: Duration,
-    /// The part of that time in which a running client could have renewed or pleaded.
+    /// The part of that time in which a running client could have renewed or pleaded, since this warden last heard it.
     pub silence: Duration,
     /// Between which times the holder posted that CAS. The first is zero if we have not seen the word before it.
     pub renewed: (Instant, Instant),
@@ -126,17 +126,20 @@ impl Observation {
 
     /// Whether only a verdict of most wardens ends the lease. An eviction is one. A reclaimer, a warden or a command
     /// keeps nobody's data in its seat, and does not plead.
-    pub fn needs_verdict(&self) -> bool {
+    pub fn needs_verdict(&self, geometry: &Geometry) -> bool {
         let is_spared = match self.word.state {
             SeatState::Evicted => planted!("plea-outweighs-an-eviction"),
             state => state.is_clients() && !planted!("silence-needs-no-poll"),
         };
-        is_spared && !self.own_holder().is_some_and(HolderWord::is_service)
+        is_spared
+            && u32::from(self.seat) < geometry.client_seats()
+            && !self.own_holder().is_some_and(HolderWord::is_service)
     }
 
     /// What the other wardens should be asked about, if anything.
     pub fn suspect(&self, geometry: &Geometry) -> Option<Suspect> {
-        let holder = self.holder.filter(|_| self.needs_verdict() && self.is_stale(geometry))?;
+        let holder =
+            self.holder.filter(|_| self.needs_verdict(geometry) && self.is_stale(geometry))?;
         let lease = match planted!("chosen-lease-is-ignored") {
             true => geometry.lease,
             false => geometry.lease.max(holder.term(self.word).lease()),

@@ -313,6 +313,17 @@ impl Watch<'_> {
         voting_since.retain(|voter, _| servers.values().any(|it| it.voters.contains(voter)));
     }
 
+    /// How long ago this warden last heard a client plead for a seat.
+    pub(super) fn since_plea(
+        &self,
+        seat: u16,
+        client: Option<u64>,
+        now: Instant,
+    ) -> Option<Duration> {
+        let at = self.0.known().hearing.last_plea(client?, SeatId { server: self.1, seat })?;
+        (!planted!("overdue-outlasts-a-plea")).then(|| now - at)
+    }
+
     /// Whether the warden may be on the smaller side of a cut, where no client's plea could reach it. With just half of
     /// the servers it is not, if its majority needs another machine too.
     pub(super) fn may_be_cut_off(&self) -> bool {

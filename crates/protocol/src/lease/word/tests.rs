@@ -2,6 +2,7 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use keelring_verbs::{InDoubt, Op, Pending, ServerHello, Session};
