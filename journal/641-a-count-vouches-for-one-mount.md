@@ -1,6 +1,6 @@
 # 641. The kernel's count vouches for a stop only within one mount
 
-**Status:** adopted, in the node's [`stops.rs`](../crates/node/src/region/stops.rs) and [`mounting.rs`](../crates/node/src/region/mounting.rs).
+**Status:** the check of the receipt's time is in the node's [`stops.rs`](../crates/node/src/region/stops.rs). The check of the mount is deleted, since [no region lies on a disk](720-regions-only-in-memory.md).
 
 ## The problem
 

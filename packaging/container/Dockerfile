@@ -1,6 +1,8 @@
 # The keelring command, for TCP. From the top of the repository:
 #
 #     docker build -f packaging/container/Dockerfile -t keelring:0.1.0 .
+#
+# A memory node needs a tmpfs or a hugetlbfs for its region. See docs/containers.md.
 FROM docker.io/library/rust:1.95-slim-bookworm AS build
 WORKDIR /source
 COPY . .

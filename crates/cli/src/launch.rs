@@ -52,7 +52,7 @@ impl LocalPool {
 
     /// The file that holds a server's memory.
     pub fn region(&self, server: usize) -> PathBuf {
-        self.scratch.path().join(format!("server-{server}"))
+        self.scratch.path().join(region_name(server))
     }
 
     /// Whether another pool file is for this pool, though its key or its servers may have changed.
@@ -79,6 +79,7 @@ impl LocalPool {
     }
 
     fn start_node(&mut self, server: usize, size: u64) -> Result<()> {
+        self.scratch.allow_region(&region_name(server))?;
         let mut command = self.command("memnode")?;
         command.arg("--region").arg(self.region(server)).stdout(Stdio::piped());
         command.args(["--server", &server.to_string(), "--listen", &self.pool.servers[server]]);
@@ -103,6 +104,10 @@ impl LocalPool {
         die_with_this_thread(&mut command);
         Ok(command)
     }
+}
+
+fn region_name(server: usize) -> String {
+    format!("server-{server}")
 }
 
 impl Drop for LocalPool {

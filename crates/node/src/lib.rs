@@ -36,6 +36,7 @@ pub use node::Node;
 pub use region::Origin;
 use region::Region;
 pub use region::logout::mark_temporary;
+pub use region::memory::link_to_memory;
 use region::restores::Executor;
 pub use region::room::Room;
 use region::space::{NoSpace, RangeUse};
@@ -46,7 +47,7 @@ const GOODBYE_POLL: Duration = Duration::from_millis(2);
 /// What a node offers, and to whom.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The file behind the region, best on a tmpfs. It is made if it is missing.
+    /// The file behind the region, on a tmpfs or a hugetlbfs. It is made if it is missing.
     pub region_path: PathBuf,
     /// The region's size in bytes. Only what is touched takes memory.
     pub region_len: u64,
@@ -203,17 +204,20 @@ pub enum Error {
          /dev/shm, or run `loginctl enable-linger`, or start the node as a system user"
     )]
     DeletedAtLogout(PathBuf),
-    /// The region's file system needs new space whenever a page is written again.
+    /// The region was not made, because its directory is on neither a tmpfs nor a hugetlbfs.
     #[error(
-        "{path} is on {kind}, which copies on write, so the node would crash once that is full; \
-         name a region on a tmpfs"
+        "{0} would be on a disk, whose restore could bring old memory back; name a region on a tmpfs \
+         or a hugetlbfs, as after `mount -t tmpfs -o size=SIZE none DIRECTORY`"
     )]
-    CopyOnWrite {
-        /// The region's file.
-        path: PathBuf,
-        /// The file system's name.
-        kind: &'static str,
-    },
+    NoTmpfs(PathBuf),
+    /// The file is on neither a tmpfs nor a hugetlbfs, and was left as it is.
+    #[error(
+        "{0} is on a disk, whose restore could bring old memory back, and was left alone; name a \
+         region on a tmpfs or a hugetlbfs. To keep its pages, unless the machine has rebooted, copy \
+         it to a tmpfs with `cp -p --sparse=always`, start the node there once with \
+         --assume-current, and delete the original"
+    )]
+    OnDisk(PathBuf),
     /// No region can have this size.
     #[error("a region cannot have {0} bytes; ask for a multiple of 8, between 8 bytes and 64 TiB")]
     BadSize(u64),

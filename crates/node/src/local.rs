@@ -2,6 +2,7 @@
 //! behind: addresses, a directory for the regions, and children that end with their parent.
 
 use std::fmt::Display;
+use std::fs::File;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::os::unix::process::CommandExt;
@@ -12,6 +13,7 @@ use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tempfile::TempDir;
 
 use crate::region::logout;
+use crate::region::memory::link_to_memory;
 
 /// Room beyond the allocator's metadata, in bytes, for the pages that get written.
 pub const PAGE_ROOM: u64 = 1 << 30;
@@ -46,6 +48,8 @@ pub fn free_address(host: Option<IpAddr>) -> io::Result<String> {
 pub struct Scratch {
     dir: TempDir,
     janitor: Child,
+    /// The memory of the regions, if the directory is on a disk.
+    regions: Vec<File>,
 }
 
 impl Scratch {
@@ -72,7 +76,14 @@ impl Scratch {
             .process_group(0)
             .spawn()
             .map_err(saying("cannot start sh"))?;
-        Ok(Self { dir, janitor })
+        Ok(Self { dir, janitor, regions: Vec::new() })
+    }
+
+    /// Lets a node make a region of this name here, even if the directory is on a disk.
+    pub fn allow_region(&mut self, name: &str) -> io::Result<()> {
+        let memory = link_to_memory(&self.path().join(name));
+        self.regions.extend(memory.map_err(saying("cannot make a region"))?);
+        Ok(())
     }
 
     /// Where the directory is.

@@ -14,7 +14,7 @@ const FILES: u64 = 160;
 
 #[test]
 fn idle_channels_keep_no_new_one_out() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let config = Config::new(directory.path().join("region"), REGION_LEN, KEY);
     let listen = ([127, 0, 0, 1], 0).into();
     let config = Config { listen, never_restored: true, keep_alive: false, threads: 1, ..config };

@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 
 #[test]
 fn a_node_that_is_out_of_files_tells_its_old_sessions_that_it_is_behind() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let mut config = Config::new(directory.path().join("region"), REGION_LEN, KEY);
     config.listen = ([127, 0, 0, 1], 0).into();
     config.never_restored = true;

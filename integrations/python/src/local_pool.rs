@@ -98,7 +98,9 @@ fn start_node(
     let folder = named.tempdir_in(directory).or_else(|_| named.tempdir());
     let folder = folder.or_else(|_| tempfile::tempdir())?;
     keelring_node::mark_temporary(folder.path())?;
-    let config = Config::new(folder.path().join("region"), geometry.region_len(), pool.key.clone());
+    let region = folder.path().join("region");
+    let _memory = keelring_node::link_to_memory(&region)?;
+    let config = Config::new(region, geometry.region_len(), pool.key.clone());
     // A node that learnt of a restore or a migration would end the user's process.
     Ok(Node::start(Config { listen: listen.unwrap_or(config.listen), vmclock: None, ..config })?)
 }

@@ -30,7 +30,8 @@ impl Site {
         let addresses = (0..servers).map(|_| free_address(hosts.next()));
         let mut pool = Pool::new(name, addresses.collect::<Result<_, _>>()?);
         pool.transport = transport;
-        let site = Site { pool, scratch: Scratch::new(bytes + PAGE_ROOM)? };
+        let mut site = Site { pool, scratch: Scratch::new(bytes + PAGE_ROOM)? };
+        (0..servers).try_for_each(|at| site.scratch.allow_region(&format!("server-{at}")))?;
         site.pool.save(site.pool_file())?;
         Ok(site)
     }

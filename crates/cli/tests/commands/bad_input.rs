@@ -112,7 +112,7 @@ fn a_foreign_region_another_version_or_a_corrupt_header() {
 
 #[test]
 fn a_bad_pool_file() {
-    let directory = TempDir::new().unwrap();
+    let directory = TempDir::new_in("/dev/shm").unwrap();
     let file = directory.path().join("pool.toml");
     let memnode = format!("memnode --server 0 --size 8 --region {}.region", file.display());
     let all_fail = |hint| {

@@ -40,7 +40,7 @@ pub fn lone_node(directory: &TempDir, prefix: &[&str], script: &str) -> (Process
 /// is larger than the node's limit on files.
 #[test]
 fn a_flood_of_strangers_does_not_displace_a_distant_client_or_flood_the_log() {
-    let directory = TempDir::new().unwrap();
+    let directory = TempDir::new_in("/dev/shm").unwrap();
     let script = "ulimit -n 64
                   exec $0 memnode --server 0 --region r --size 8 --threads 2 --never-restored 2> log";
     let (_node, pool, _) = lone_node(&directory, &[], script);

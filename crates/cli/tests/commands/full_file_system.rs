@@ -35,7 +35,7 @@ impl Cramped {
             eprintln!("SKIPPED: this machine allows no private mount for a small file system");
             return None;
         }
-        let directory = TempDir::new().unwrap();
+        let directory = TempDir::new_in("/dev/shm").unwrap();
         let script = "mkdir small && mount -t tmpfs -o size=16m small small && \
                       exec $0 memnode --server 0 --region small/r --size 64MiB";
         let (node, pool, file) = lone_node(&directory, &["unshare", "-Urm"], script);

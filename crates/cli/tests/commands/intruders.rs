@@ -26,7 +26,7 @@ const PAUSE: Duration = Duration::from_millis(10);
 
 /// A pool file whose one server is not running.
 fn pool_file(name: &str) -> (TempDir, PathBuf, Pool) {
-    let directory = TempDir::new().unwrap();
+    let directory = TempDir::new_in("/dev/shm").unwrap();
     let file = directory.path().join("pool.toml");
     let pool = Pool::new(name, vec![free_address(None).unwrap()]);
     pool.save(&file).unwrap();

@@ -6,6 +6,7 @@ mod changing;
 mod cold_starts;
 mod cuts;
 mod damaged_pages;
+mod disks;
 mod exhaustion;
 mod fixture;
 mod full_file_system;

@@ -80,7 +80,7 @@ fn the_channels_of_greedy_clients_leave_files_for_another_client() {
 
 #[test]
 fn more_strangers_than_descriptors_keep_no_client_out() {
-    let directory = TempDir::new().unwrap();
+    let directory = TempDir::new_in("/dev/shm").unwrap();
     let mut pool = Pool::new("tide", vec!["127.0.0.1:0".into()]);
     pool.save(directory.path().join("pool.toml")).unwrap();
     let mut command = Command::new("sh");

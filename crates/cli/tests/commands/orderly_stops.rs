@@ -274,7 +274,7 @@ fn return_on_a_snapshot(region: &Path, snapshot: impl FnOnce(), restore: impl Fn
     let node = start(command(&file, &line)).0;
     succeeds(&file, "format --seats 16");
     stop(node);
-    // A plain restart needs no warden, even with mounts of its own.
+    // A plain restart raises no doubt, even with mounts of its own.
     serve_apart("--mount", &[]);
 
     snapshot();
@@ -307,42 +307,9 @@ fn a_receipt_that_a_hard_link_brings_back_is_doubted() {
 }
 
 #[test]
-fn a_receipt_that_its_block_device_brings_back_is_doubted() {
-    struct Volume(tempfile::TempDir);
-    impl Drop for Volume {
-        fn drop(&mut self) {
-            try_script(self.0.path(), "umount -l volume || true; losetup -d $(cat device)");
-        }
-    }
-    // Another test's namespace would otherwise inherit the mount, and keep it through the restore.
-    if std::env::var_os("HAS_OWN_MOUNTS").is_none() {
-        if !try_script("/".as_ref(), "unshare --mount true") {
-            return eprintln!("skipped: this user cannot mount");
-        }
-        let mut again = Command::new("unshare");
-        again.arg("--mount").arg(std::env::current_exe().unwrap()).env("HAS_OWN_MOUNTS", "1");
-        let run = again.args(["--exact", std::thread::current().name().unwrap()]).output().unwrap();
-        let said = String::from_utf8([run.stdout, run.stderr].concat()).unwrap();
-        return assert!(said.contains("ok. 1 passed"), "{said}");
-    }
-    let volume = Volume(tempfile::tempdir().unwrap());
-    let make = "mkdir volume; truncate -s 64M image; mkfs.ext4 -q -I 256 image
-        losetup -f --show image > device; mount $(cat device) volume";
-    if !(has_namespaces() && try_script(volume.0.path(), make)) {
-        return eprintln!("skipped: this user cannot mount a loop device");
-    }
-    let run = |script| assert!(try_script(volume.0.path(), script));
-    return_on_a_snapshot(
-        &volume.0.path().join("volume/region"),
-        || run("fsfreeze -f volume; cp image snapshot; fsfreeze -u volume"),
-        || run("umount volume; cat snapshot > $(cat device); mount $(cat device) volume"),
-    );
-}
-
-#[test]
 fn doctor_advises_no_stop_that_would_lose_the_region() {
     let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
-    let folder = tempfile::tempdir().unwrap();
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
     let (file, region) = (site.pool_file(), folder.path().join("region"));
     let line = format!("memnode --server 0 --size 8MiB --region {}", region.display());
     let node = start(command(&file, &line)).0;

@@ -42,7 +42,7 @@ fn in_new_namespace(directory: &TempDir, script: &str) -> Option<String> {
 
 #[test]
 fn a_region_of_unknown_age_is_left_alone_until_an_operator_vouches_for_it() {
-    let directory = TempDir::new().unwrap();
+    let directory = TempDir::new_in("/dev/shm").unwrap();
     let Some(_) = in_new_namespace(&directory, "node --region r") else { return };
     let region = File::options().read(true).write(true).open(directory.path().join("r")).unwrap();
     let (at, mut kept) = (64 << 10, [0; 8]);
@@ -63,7 +63,7 @@ fn a_kernel_that_removes_idle_segments_still_tells_a_restart_from_a_restore() {
         restart() { node --region r; at if=r skip=8192 | tr '\\0' 0; echo; }
         node --region r; printf precious | at of=r seek=8192; cp r old; cp r.witness old.witness
         restart; cat old > r; cat old.witness > r.witness; KEELRING_LOG=error restart";
-    let said = in_new_namespace(&TempDir::new().unwrap(), script).unwrap_or_default();
+    let said = in_new_namespace(&TempDir::new_in("/dev/shm").unwrap(), script).unwrap_or_default();
     if said.is_empty() {
         return keelring_harness::skip("this user cannot set kernel.shm_rmid_forced");
     }
@@ -73,7 +73,7 @@ fn a_kernel_that_removes_idle_segments_still_tells_a_restart_from_a_restore() {
 
 #[test]
 fn a_deleted_region_fails_the_doctor_and_outlives_an_orderly_restart() {
-    let directory = TempDir::new().unwrap();
+    let directory = TempDir::new_in("/dev/shm").unwrap();
     let [file, region, witness] =
         ["pool.toml", "r", "r.witness"].map(|it| directory.path().join(it));
     let pool = Pool::new("tide", vec![free_address(None).unwrap()]);
@@ -108,7 +108,9 @@ fn a_deleted_region_is_written_back_on_a_full_file_system() {
         start; printf precious | at of=r seek=8192; cat /dev/zero > filler
         rm r; kill $!; wait; rm filler
         start; at if=r skip=8192; kill $!; wait' $0"#;
-    let Some(said) = in_new_namespace(&TempDir::new().unwrap(), script) else { return };
+    let Some(said) = in_new_namespace(&TempDir::new_in("/dev/shm").unwrap(), script) else {
+        return;
+    };
     let words = Vec::from_iter(said.lines().flat_map(|line| line.split(' ').next()));
     assert_eq!(words, ["listening", "listening", "precious"], "{said}");
 }
@@ -145,7 +147,9 @@ fn deleted_regions_of_killed_nodes_do_not_use_up_the_segments() {
         for n in $(seq 270); do mkdir $n; node --region $n/r > /dev/null; rm -r $n; done
         node --region last > /dev/null; node --region last
         node --region kept; segments";
-    let Some(said) = in_new_namespace(&TempDir::new().unwrap(), script) else { return };
+    let Some(said) = in_new_namespace(&TempDir::new_in("/dev/shm").unwrap(), script) else {
+        return;
+    };
     let [_, last, again, segments] = Vec::from_iter(said.lines())[..] else { panic!("{said}") };
     assert!(last.starts_with("listening on"), "{said}");
     assert!(again.starts_with("listening on") && segments.parse::<u32>().unwrap() <= 257, "{said}");

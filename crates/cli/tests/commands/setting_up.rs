@@ -84,7 +84,7 @@ fn up_outlives_a_node_and_can_follow_an_up_that_was_killed() {
 
 #[test]
 fn a_pool_set_up_by_hand_survives_a_restart() {
-    let directory = TempDir::new().unwrap();
+    let directory = TempDir::new_in("/dev/shm").unwrap();
     let (file, region) = (directory.path().join("pool.toml"), directory.path().join("region"));
     let address = TcpListener::bind("127.7.4.0:0").unwrap().local_addr().unwrap();
     succeeds(&file, &format!("init --name tide {address}"));
@@ -109,7 +109,7 @@ fn a_pool_set_up_by_hand_survives_a_restart() {
 
 #[test]
 fn only_a_new_pool_file_founds_a_pool_without_force() {
-    let directory = TempDir::new().unwrap();
+    let directory = TempDir::new_in("/dev/shm").unwrap();
     let [file, copy, by_hand] =
         ["pool.toml", "copy.toml", "by-hand.toml"].map(|name| directory.path().join(name));
     let address = TcpListener::bind("127.7.4.0:0").unwrap().local_addr().unwrap();

@@ -3,10 +3,10 @@
 //! The ring lends every page in turn, so a small program that keeps running writes to all of them.
 //! A pool on one machine must therefore fit as a whole.
 
-use std::fs::{File, read_to_string};
+use std::fs::read_to_string;
 use std::path::{Path, PathBuf};
 
-use crate::region::space::copies_on_write;
+use crate::region::memory::is_on_a_disk;
 
 /// With less room than this in `/dev/shm`, as in a container, the temporary directory may be better.
 const AMPLE: u64 = 1 << 30;
@@ -14,9 +14,9 @@ const AMPLE: u64 = 1 << 30;
 /// A directory for regions, and the bytes that they can take there.
 #[derive(Clone, Debug)]
 pub struct Room {
-    /// `/dev/shm`, or else the temporary directory.
+    /// `/dev/shm`, or else the temporary directory, where a region may need [a link](crate::link_to_memory).
     pub directory: PathBuf,
-    /// The lesser of the directory's free space and the memory that this process may use.
+    /// The memory that this process may use, or the free space of a tmpfs if that is less.
     pub bytes: u64,
 }
 
@@ -27,13 +27,12 @@ impl Room {
         let [shared, temporary] = ["/dev/shm".into(), std::env::temp_dir()].map(|directory| {
             let free = rustix::fs::statvfs::<&PathBuf>(&directory).map_or(0, |system| {
                 // A tmpfs without a size limit reports no blocks at all.
-                if system.f_blocks == 0 { u64::MAX } else { system.f_bavail * system.f_frsize }
+                let is_unlimited = system.f_blocks == 0 || is_on_a_disk(&directory);
+                if is_unlimited { u64::MAX } else { system.f_bavail * system.f_frsize }
             });
             Room { directory, bytes: free.min(memory) }
         });
-        let is_unfit =
-            File::open(&temporary.directory).is_ok_and(|it| copies_on_write(it).is_some());
-        if is_unfit || shared.bytes >= temporary.bytes.min(AMPLE) { shared } else { temporary }
+        if shared.bytes >= temporary.bytes.min(AMPLE) { shared } else { temporary }
     }
 
     /// The most that a pool takes unless it is told otherwise. The rest is for its clients.

@@ -13,8 +13,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{PoisonError, RwLock};
 
 use memmap2::{Advice, MmapOptions, MmapRaw};
-use rustix::fd::AsFd;
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, fstatfs, fstatvfs, seek};
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, fstatvfs, seek};
 use rustix::io::Errno;
 
 use crate::region::huge_pages::hugetlb_page_len;
@@ -181,32 +180,6 @@ impl Space {
     }
 }
 
-/// The name of a file's file system, if that needs new space whenever a page is written again.
-/// Asking for a page once is then not enough, and any later write could raise SIGBUS.
-pub(crate) fn copies_on_write(file: impl AsFd) -> Option<&'static str> {
-    let system = fstatfs(file).ok()?;
-    match system.f_type as u32 == libc::OVERLAYFS_SUPER_MAGIC as u32 {
-        true => copying_upper_layer(system.f_files, system.f_bsize as u64),
-        false => copying_file_system(system.f_type as u32),
-    }
-}
-
-/// An overlay hides its upper layer's type, but passes its figures on. Btrfs counts no inodes, and ZFS
-/// gives its record size, which is 128 KiB unless somebody has changed it.
-fn copying_upper_layer(inodes: u64, block_len: u64) -> Option<&'static str> {
-    (inodes == 0 || block_len > 64 << 10).then_some("an overlay over btrfs or ZFS")
-}
-
-fn copying_file_system(magic: u32) -> Option<&'static str> {
-    match magic {
-        0x9123_683e => Some("btrfs"),
-        0x2fc1_2fc1 => Some("ZFS"),
-        0xca45_1a4e => Some("bcachefs"),
-        0x3434 => Some("NILFS"),
-        _ => None,
-    }
-}
-
 fn available(file: &File) -> io::Result<u64> {
     let system = fstatvfs(file)?;
     // A tmpfs without a size limit reports no blocks at all.
@@ -218,17 +191,6 @@ mod tests {
     use std::os::unix::fs::FileExt;
 
     use super::*;
-
-    #[test]
-    fn only_file_systems_that_copy_on_write_are_refused() {
-        assert_eq!(copying_file_system(libc::BTRFS_SUPER_MAGIC as u32), Some("btrfs"));
-        for magic in [libc::TMPFS_MAGIC, libc::HUGETLBFS_MAGIC, libc::EXT4_SUPER_MAGIC] {
-            assert_eq!(copying_file_system(magic as u32), None);
-        }
-        let [btrfs, zfs, ext4] = [(0, 4096), (1 << 30, 128 << 10), (1 << 20, 4096)]
-            .map(|(inodes, block_len)| copying_upper_layer(inodes, block_len).is_some());
-        assert!(btrfs && zfs && !ext4);
-    }
 
     #[test]
     fn a_hole_is_what_was_never_written() {

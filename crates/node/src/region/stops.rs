@@ -4,8 +4,8 @@
 //! its hello, and nobody uses the region until the wardens have found it to be the last run that they saw. Wardens can
 //! miss a run. So a stop also makes an empty file, the *receipt*, which each start deletes and no copy can stand in for.
 //!
-//! A snapshot of the block device does bring the receipt back, and the kernel's count misses a run in another IPC
-//! namespace. So the count spares the wardens only while the receipt is untouched, and its file system has stayed mounted.
+//! A hard link does bring the receipt back, and the kernel's count misses a run in another IPC namespace. So the
+//! count spares the wardens only while the receipt is untouched.
 //! See entries 531 and 641 of the journal.
 //!
 //! A copy that was taken after a crash names no stop. So each start also replaces another empty file, the *token*, and
@@ -26,7 +26,6 @@ use std::time::UNIX_EPOCH;
 use keelring_verbs::planted;
 
 use super::logout::is_temporary;
-use super::mounting::mounting;
 
 /// These words of the label hold the run that has stopped or else zero, its receipt, the stop that is in doubt,
 /// and the condition in which the receipt was left.
@@ -150,11 +149,10 @@ impl Run {
         Ok(())
     }
 
-    /// Changes whenever the receipt may have been deleted and brought back, by a hard link or with its device.
+    /// Changes whenever the receipt may have been deleted and brought back by a hard link.
     fn condition(&self) -> io::Result<u64> {
         let meta = self.receipt.symlink_metadata()?;
-        let changed_at = (meta.ctime() as u64) << 32 | meta.ctime_nsec() as u64;
-        Ok(changed_at ^ mounting(&self.receipt)?)
+        Ok((meta.ctime() as u64) << 32 | meta.ctime_nsec() as u64)
     }
 }
 

@@ -33,7 +33,8 @@ impl Fixture for RdmaFixture {
     /// The node listens on `$NODE_IP`, which also chooses both ends' devices.
     fn start(keep_alive: bool) -> Self {
         let ip = std::env::var("NODE_IP").map(|ip| ip.parse::<IpAddr>().unwrap());
-        let directory = TempDir::new().unwrap();
+        let folder = std::env::var_os("NODE_FOLDER").unwrap_or("/dev/shm".into());
+        let directory = TempDir::new_in(folder).unwrap();
         let config = Config {
             listen: (ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), 0).into(),
             keep_alive,

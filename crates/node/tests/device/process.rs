@@ -94,8 +94,9 @@ fn node_between_slow_devices() {
 
 #[test]
 fn a_killed_nodes_region_stays_locked_until_its_device_has_closed() {
-    let folder = tempfile::tempdir().unwrap();
-    let environment = ["NODE_PROBES", "TMPDIR"].map(|name| (name, folder.path().to_str().unwrap()));
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let environment =
+        ["NODE_PROBES", "NODE_FOLDER"].map(|name| (name, folder.path().to_str().unwrap()));
     let (node, region) = Process::start("process::node_between_slow_devices", &environment);
     let (mut node, region) = (ManuallyDrop::new(node), File::open(region).unwrap());
     node.0.kill().unwrap();

@@ -25,7 +25,7 @@ struct TcpFixture {
 
 impl TcpFixture {
     fn with(adjust: impl FnOnce(&mut Config)) -> Self {
-        let directory = TempDir::new().unwrap();
+        let directory = TempDir::new_in("/dev/shm").unwrap();
         let mut config = Config::new(directory.path().join("region"), REGION_LEN, KEY);
         // An address of its own, so that no other test can take its port while it is stopped.
         config.listen =

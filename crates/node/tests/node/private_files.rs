@@ -10,7 +10,7 @@ use keelring_node::{Config, Error, Node};
 fn a_file_that_is_not_private_is_refused_and_nothing_changes() {
     for name in ["region", "region.witness"] {
         for (mode, owner) in [(0o666, None), (0o640, None), (0o602, None), (0o600, Some(65_534))] {
-            let folder = tempfile::tempdir().unwrap();
+            let folder = tempfile::tempdir_in("/dev/shm").unwrap();
             let planted = folder.path().join(name);
             fs::write(&planted, "").unwrap();
             fs::set_permissions(&planted, Permissions::from_mode(mode)).unwrap();

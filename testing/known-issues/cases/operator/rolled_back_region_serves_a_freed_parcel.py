@@ -1,9 +1,9 @@
 """Promise 7: a freed parcel never comes back.
 
-The block devices of a node and its warden are saved after an orderly stop. Both run again, and a parcel is freed.
-The devices are rolled back, and the node serves that parcel from another IPC namespace.
+A node must refuse a region on a block device. If it does not, its device and its warden's are saved after an orderly
+stop. Both run again, a parcel is freed, the devices are rolled back, and that parcel must stay gone.
 
-Cause: the wardens know of no later run, so they confirm the old stop (journal/531-an-orderly-stop-is-confirmed.md).
+See journal/720-regions-only-in-memory.md.
 Control: the devices are not rolled back.
 """
 
@@ -24,6 +24,11 @@ def test() -> tuple[bool, str]:
         time.sleep(2)
         pool.stop(pool.nodes[0], signal.SIGTERM), pool.stop(pool.wardens[0])
 
+    if not pool.start_node(0, region=disks[0].folder / "region", may_refuse=True):
+        said = pool.log("node0")
+        assert "tmpfs" in said, said
+        return False, said
+    pool.stop(pool.nodes[0], signal.SIGTERM)
     start(), pool.must("format", "--seats", 16), pool.await_wardens(1)
     with keelring.Client(pool.file) as client:
         parcel = client.join_group("job", keep=600).put(b"rows")
