@@ -43,7 +43,8 @@ spec:
       containers:
         - name: node
           image: keelring
-          args: [memnode, --region=/var/lib/keelring/region, --size=4GiB, "--listen=0.0.0.0:7400"]
+          # The local volume binds the pod to its machine, as --unique-machine promises.
+          args: [memnode, --region=/var/lib/keelring/region, --size=4GiB, "--listen=0.0.0.0:7400", --unique-machine]
           env:
             - name: KEELRING_NEVER_RESTORED
               valueFrom:

@@ -81,6 +81,13 @@ pub struct Config {
     /// names the file, because a volume that outlives its pod and is mounted late would lose its pages. See
     /// `journal/bug-late-volume-was-formatted.md`.
     pub ends_with_pod: Option<PathBuf>,
+    /// The operator's word that no other machine ever runs this node under the same host name. Without that, the wardens
+    /// do not format a rebooted server whose node sees no network card, as in a container with a network of its own.
+    ///
+    /// It spares such a server a `keelring format`, and is no gain in speed. It is off by default, because a
+    /// container that has moved to another machine would pass for a reboot, and its intact region would be given up.
+    /// Turn it on if the node is bound to its machine. See `journal/bug-cloned-machine-passed-for-a-reboot.md`.
+    pub unique_machine: bool,
     /// Clients must prove one of these keys. A session ends when its key is taken off the ring.
     pub keyring: Keyring,
     /// Where to listen. The default is a free port on loopback.
@@ -119,6 +126,7 @@ impl Config {
             ends_with_pod: std::env::var_os("KEELRING_ENDS_WITH_POD")
                 .filter(|it| !it.is_empty())
                 .map(Into::into),
+            unique_machine: false,
             keyring: keyring.into(),
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             number: ServerNumber::default(),
