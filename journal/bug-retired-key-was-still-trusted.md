@@ -8,7 +8,7 @@
 
 We considered committing the retired key's hash, so that every warden refuses it. That would not have covered the clients.
 
-**What no fix can cover.** The command [cannot tell a paused client from one that has exited](bug-key-retired-while-a-client-was-away.md). Nor can the client protect itself. It wakes with both keys in its file, and meets a node that has only the old one. That is just what it meets if the node has yet to get the new key, and then it must go on. Whoever has the retired key can also forge any map or warden that the client could ask.
+**What no fix can cover.** The command [cannot tell a paused client from one that has exited](bug-key-retired-while-a-client-was-away.md). Nor can the client protect itself. It wakes with both keys in its file, and meets a node that has only the old one. That is just what it meets if the node has yet to get the new key, and then it must go on. Whoever has the retired key can also forge any map or warden that the client could ask. So `key status` and `key retire` say whom they have not seen.
 
 **Cost.** `key status` takes 0.6 s longer, and fails while a listed warden is down. During a change, each client starts a short thread every second.
 

@@ -20,6 +20,10 @@ const RENEWAL_TIME: Duration = Duration::from_millis(600);
 /// How long we wait for a client that is away. By then a warden has ended a dead client's usual lease.
 const ABSENCE_TIME: Duration = Duration::from_secs(6);
 
+/// What a passing check leaves open. Such a client looks just like one that has exited.
+const UNSEEN: &str = "A client that is paused or cut off, and has no lease, cannot be seen from here. \
+    It keeps the keys of its own pool file.";
+
 #[derive(clap::Args)]
 #[command(after_help = "To change the key, run `add`, copy the pool file to every machine, run \
     `retire`, and copy the file again. Nothing needs a restart.")]
@@ -35,12 +39,12 @@ enum KeyAction {
         #[command(flatten)]
         pool: PoolFile,
     },
-    /// Show who lacks the pool file's newest key, or still accepts a key that the file has retired
+    /// Show which nodes, wardens and connected clients lack the newest key, or accept a retired one
     Status {
         #[command(flatten)]
         pool: PoolFile,
     },
-    /// Take the old key out of the pool file, once nobody needs it
+    /// Take the old key out of the pool file, once no node, warden or connected client needs it
     Retire {
         #[command(flatten)]
         pool: PoolFile,
@@ -60,6 +64,7 @@ pub fn run(args: Args) -> Result<()> {
             let (lines, is_ready) = examine(&pool.load()?)?;
             say(lines);
             ensure!(is_ready, "not everybody has the keys of this pool file");
+            say(UNSEEN);
             Ok(())
         }
         KeyAction::Retire { pool, wait_s, force } => {
@@ -102,7 +107,8 @@ fn retire(pool_file: &PoolFile, wait: Duration, force: bool) -> Result<()> {
     pool_file.update(|now| _ = now.old_key.take_if(|old| Some(&*old) == pool.old_key.as_ref()))?;
     say(format!(
         "{file} now has only the new key. Copy it to every machine again: a process accepts the old \
-         key until it has this file. `keelring key status` shows when none does."
+         key until it has this file. `keelring key status` shows when no node, warden or connected \
+         client does. {UNSEEN}"
     ));
     Ok(())
 }
@@ -211,7 +217,7 @@ fn describe(report: &NodeReport) -> (String, bool) {
         users if !report.has_old_key => {
             (format!("{users} wardens or clients still accept the old key, at {from}"), false)
         }
-        0 => ("accepts both keys, and nobody needs the old one".into(), true),
+        0 => ("accepts both keys, and no connected process needs the old one".into(), true),
         users => {
             (format!("accepts both keys, and {users} processes need the old one, at {from}"), false)
         }
