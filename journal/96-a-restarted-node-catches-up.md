@@ -2,6 +2,7 @@
 
 **Status:** adopted, in `crates/protocol/src/client/driver/catch_up.rs`. It closes the defect that [decision 59](59-evicting-and-removing.md#after-a-removal) left open.
 One server's word later [proved to be too little](bug-one-server-vouched-alone.md), so a node now needs more than half of the other servers.
+Nodes that have all restarted [no longer vouch for each other](721-restarted-nodes-vouch-for-nobody.md).
 
 ## The problem
 

@@ -10,7 +10,7 @@
 
 Marking at each start lost, since a blank stand-in would shut the real region out. The path alone lost, since containers that share an IPC namespace may all have one path.
 
-**What is left.** The mark is missed in another IPC namespace, under `kernel.shm_rmid_forced=1`, if the key, address or number changed between the two formats, and by a node that knows neither its number nor its address.
+**What is left.** The mark is missed in another IPC namespace, under `kernel.shm_rmid_forced=1`, if the key, address or number changed between the two formats, and by a node that knows neither its number nor its address. Such a node [still needs another server or a leader](721-restarted-nodes-vouch-for-nobody.md) before it lends.
 
 **Cost.** One relaxed load for each list of verbs that changes the region, which we did not time, and one `lseek` while the region is blank. If a stand-in was formatted by mistake, the real region needs `--assume-current` once.
 

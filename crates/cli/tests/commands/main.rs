@@ -25,6 +25,7 @@ mod setting_up;
 mod stand_ins;
 mod strays;
 mod unread_logs;
+mod unvouched;
 mod upgrade;
 mod wardens;
 mod watching;

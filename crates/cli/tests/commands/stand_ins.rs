@@ -125,7 +125,10 @@ fn a_node_refuses_the_older_region_that_its_volume_has_hidden() {
         fails(&file, line, "has missed a later run");
     });
     volumes.serve("blank", || command(&file, "doctor").output().unwrap());
-    volumes.serve("real", || Holder::new(&volumes.0.pool, "holder", 1));
+    volumes.serve("real", || {
+        let _warden = volumes.warden();
+        Holder::new(&volumes.0.pool, "holder", 1)
+    });
 }
 
 #[test]
@@ -265,6 +268,38 @@ fn a_machine_with_the_same_machine_id_is_another_place() {
     std::thread::sleep(Duration::from_secs(18));
     eventually(|| admin::geometry(pool, 1).ok());
     assert!(admin::geometry(pool, 0).is_err(), "the clone was formatted");
+}
+
+#[test]
+fn a_node_without_a_card_is_formatted_in_another_boot_only_if_its_machine_is_unique() {
+    if !allows_private_mounts() {
+        return keelring_harness::skip("this machine allows no private mount for another boot id");
+    }
+    let site = Site::new("tide", 2, &[], Transport::Tcp, 0).unwrap();
+    let (pool, file) = (&site.pool, site.pool_file());
+    let serve_all = |boot: u128| {
+        fs::write(site.dir().join("boot"), format!("{boot:032x}")).unwrap();
+        [(0, ""), (1, "--unique-machine")].map(|(server, flag)| {
+            let script = format!(
+                "mount -t tmpfs none /sys && mount --bind boot /proc/sys/kernel/random/boot_id && \
+                 exec $0 memnode --server {server} --size 8MiB --region r{server} --never-restored {flag}"
+            );
+            start(shell(&["unshare", "-Urmi"], &script, &file)).0
+        })
+    };
+    let nodes = serve_all(1);
+    succeeds(&file, "format --seats 16");
+    let _warden = Warden::start(pool);
+    eventually(|| command(&file, "doctor").output().unwrap().status.success().then_some(()));
+    drop(nodes);
+
+    ["r0", "r1"].into_iter().for_each(|it| fs::remove_file(site.dir().join(it)).unwrap());
+    let _nodes = serve_all(2);
+    // The wardens wait for four leases.
+    std::thread::sleep(Duration::from_secs(18));
+    eventually(|| admin::geometry(pool, 1).ok());
+    assert!(admin::geometry(pool, 0).is_err(), "the clone was formatted");
+    succeeds(&file, "format --server 0");
 }
 
 #[test]

@@ -1,9 +1,9 @@
 """A node on the wrong region costs time, but no right answer.
 
-Symptom: a pool is formatted before its volumes are mounted, gets a new key, and is founded again on them.
-Later every node starts without its volume, and a new client gets pages of the hidden pool.
+A pool is formatted before its volumes are mounted, gets a new key, and is founded again on them.
+Later every node starts without its volume, and a new client must get no page of the hidden pool.
 
-Cause: the node knows its server by the key too. See journal/bug-late-volumes-showed-an-older-pool.md.
+The node cannot tell, so it needs another server or a leader. See journal/721-restarted-nodes-vouch-for-nobody.md.
 
 --control hides a blank region.
 """

@@ -1,11 +1,10 @@
 """Promise: a freed parcel never comes back.
 
-Symptom: a copy of a region is served with `--assume-current` in another IPC namespace, and a parcel is freed there.
+A copy of a region is served with `--assume-current` in another IPC namespace, and a parcel is freed there.
 That node cannot see the original's folder, as on another machine.
-The pool has one server. Its warden stops, and the original starts with no flag, and serves that parcel.
+The pool has one server. Its warden stops, and the original starts with no flag. It must not serve that parcel.
 
-Cause: the marks that supersede the original reach only the copy's own IPC namespace and mounts.
-The map shuts the original out, but nobody who has that map runs.
+Only the wardens know of the copy, so the node waits for them. See journal/721-restarted-nodes-vouch-for-nobody.md.
 
 --control serves the copy in the original's namespace.
 """

@@ -99,14 +99,15 @@ fn a_member_that_restarts_alone_serves_its_holders_and_newcomers_wait_for_a_ward
 }
 
 #[test]
-fn after_every_node_has_restarted_one_client_catches_them_up_for_all() {
-    let mut cluster = cluster(&spec(2));
+fn after_all_nodes_but_one_have_restarted_one_client_catches_them_up_for_all() {
+    let mut cluster = cluster(&spec(3));
     for server in [0, 1] {
         cluster.restart(server).unwrap();
     }
     let first = connect(&cluster.pool_file());
     eventually(|| first.stats().servers.iter().all(|server| server.reachable).then_some(()));
     cluster.kill(1);
+    cluster.kill(2);
     assert_eq!(grab(&connect(&cluster.pool_file())).server(), 0);
 }
 
