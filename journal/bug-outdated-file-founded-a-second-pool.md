@@ -22,6 +22,7 @@
 **What is left.** `--new` and `--force` are the operator's word. If a copy has founded the pool with one of them, the original keeps its note until a command uses it. Any file finishes a format that was cut short.
 
 No rule can take the note from the original. In one run, `init` is followed by the first `format`. In the other, a copy on another machine has founded the pool and added a server in between, and the first servers have lost their memory. The original's machine took no part in that, and every server that it knows is blank in both runs. The first format must succeed, so the second does too. Demanding `--new` in both would break the guide's steps, and the operator who types it knows no more. The case is `original_file_founds_a_second_pool`.
+[A patch](first-format-needs-new.patch) makes that demand, and the case then holds. It also stops every script that runs `init` and a plain `format`, so it is not applied.
 
 **Cost.** `format` needs `--new` with a copy of the file or one that was written by hand, and after all servers have lost their memory with no warden to format them. A moved region whose node restarts before the wardens return is refused, whatever the clocks say.
 
