@@ -256,6 +256,8 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 530 | [An upgrade is a format around the parts](530-an-upgrade-is-a-format-around-the-parts.md) | stands |
 | 531 | [The wardens confirm an orderly stop](531-an-orderly-stop-is-confirmed.md) | stands |
 | 710 | [An old log keeps its code](710-an-old-log-keeps-its-code.md) | stands |
+| 720 | [A region lies only in memory](720-regions-only-in-memory.md) | stands |
+| 721 | [Restarted nodes vouch for nobody](721-restarted-nodes-vouch-for-nobody.md) | stands |
 
 ## C and Python
 

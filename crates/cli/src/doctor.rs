@@ -243,9 +243,11 @@ impl Report {
 
     fn judge_restores(&mut self, guard: RestoreGuard, address: &str) {
         let finding = match guard {
-            RestoreGuard::BareMetal => "runs on bare metal, which nothing restores",
+            RestoreGuard::BareMetal => {
+                "runs on bare metal, or under a hypervisor that hides itself"
+            }
             RestoreGuard::GenerationCounter => {
-                "watches VMClock's generation counter, and stops at a restore"
+                "watches VMClock's generation counter, and stops at a restore of its machine"
             }
             RestoreGuard::DisruptionMarker => {
                 "watches VMClock's disruption marker, and stops at a restore or a live migration"

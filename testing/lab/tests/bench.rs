@@ -32,7 +32,7 @@ struct Fixture(TempDir);
 
 impl Fixture {
     fn new(more: &str) -> Self {
-        let fixture = Self(TempDir::new().unwrap());
+        let fixture = Self(TempDir::new_in("/dev/shm").unwrap());
         fs::write(fixture.0.path().join("small.toml"), format!("{SMALL}{more}")).unwrap();
         fixture
     }

@@ -26,6 +26,9 @@ const BY_ANNEXES: [&str; 3] = ["AnnexClosed", "AnnexClosedOnSealer", "BodyAwaite
 /// Those that only an operator brings about.
 const BY_OPERATOR: [&str; 2] = ["JoinedTooLate", "FormatCalledOff"];
 
+/// Those that need a second server. The suite of removals must reach them.
+const BY_REMOVALS: [&str; 1] = ["CaughtUp"];
+
 /// Those that need groups and parcels.
 const BY_PARCELS: [&str; 8] = [
     "QuarantinedSeatBorrowed",
@@ -102,7 +105,8 @@ fn storms_break_no_promise_and_take_every_rare_path() {
             [&BY_ORDEAL[..], &BY_CROWD, &BY_LEASES, &BY_PARCELS, &BY_ERRANDS, &BY_ANNEXES]
                 .concat()
                 .contains(&&**branch)
-                || BY_OPERATOR.contains(&&**branch);
+                || BY_OPERATOR.contains(&&**branch)
+                || BY_REMOVALS.contains(&&**branch);
         assert!(*count > 0 || is_left, "no seed reached {branch}");
     }
     let rare =

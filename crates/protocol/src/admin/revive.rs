@@ -24,7 +24,8 @@ pub(super) enum Revival {
     #[error("no warden has seen it formatted, so it waits for `keelring format --server N`")]
     Unknown,
     #[error(
-        "its node has another machine or another --region, so it waits for `keelring format --server N`"
+        "its node has another machine or another --region, or has neither a network card nor \
+         --unique-machine, so it waits for `keelring format --server N`"
     )]
     Moved,
     #[error(

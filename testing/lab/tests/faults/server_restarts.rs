@@ -7,14 +7,14 @@ use keelring::{Client, Error, Unusable};
 use keelring_check::PageId;
 use keelring_lab::Cluster;
 
-use crate::commands::{cluster, command, eventually, fails, start};
+use crate::commands::{cluster, command, eventually, fails, governed, start};
 use crate::fixture::*;
 
 const HELD: usize = 4 * BATCH;
 
 #[test]
 fn intact_it_carries_on() {
-    let mut cluster = cluster(&spec(1));
+    let mut cluster = governed(&spec(1));
     let (mut holder, held) = ScriptedClient::holding(&cluster, HELD);
     let remote_state = RemoteState::of(&cluster);
     let generations = || {

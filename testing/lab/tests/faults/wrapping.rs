@@ -3,12 +3,12 @@
 
 use keelring_protocol::layout::SeatState;
 
-use crate::commands::cluster;
+use crate::commands::governed;
 use crate::fixture::*;
 
 #[test]
 fn a_holder_keeps_its_pages_while_every_counter_wraps() {
-    let mut cluster = cluster(&spec(1));
+    let mut cluster = governed(&spec(1));
     let state = RemoteState::of(&cluster);
     let (formatted, first_stamp) = (state.lease_words()[0], state.slot(0).stamp);
     let (mut holder, held) = ScriptedClient::holding(&cluster, BATCH);

@@ -9,7 +9,8 @@ use std::time::Duration;
 use keelring_protocol::Server;
 use keelring_protocol::admin::{Leader, Surroundings};
 use keelring_protocol::council::{Deposed, Leadership, Office, Replicated, Unanswered, Wardens};
-use keelring_protocol::map::{Map, Order, State};
+use keelring_protocol::layout::CaughtUpWord;
+use keelring_protocol::map::{self, Map, Order, State};
 use keelring_verbs::Pending;
 
 use crate::base::executor::ms;
@@ -229,6 +230,43 @@ pub(crate) fn harass(world: &Rc<World>, span: Duration) {
 /// Whether a server is formatted, and its node has yet to be stamped.
 pub(crate) fn is_unstamped(world: &World) -> bool {
     at_once(Direct(world.env.clone()).server().open()).is_ok_and(|it| !it.has_caught_up())
+}
+
+/// Sees to restarted nodes for which no other server can vouch. A scene that has had no leader is spared one,
+/// if the simulator can write the first stamp itself.
+pub(crate) async fn vouch_if_nobody_can(pool: Vec<Rc<World>>) {
+    let word = |it: &Rc<World>| CaughtUpWord(it.node.word(it.node.layout.caught_up()));
+    let world = &pool[0];
+    loop {
+        world.sleep(ms(50)).await;
+        if pool.iter().any(|it| word(it).is_for(it.node.incarnation.get()))
+            || pool.iter().all(|it| word(it) == CaughtUpWord::NEVER)
+            || pool.len() > 1 && pool.iter().any(|it| it.now() < it.node.closed_until())
+        {
+            continue;
+        } else if world.council.term.get() > 0 {
+            start(world);
+        } else if let Some(node) = most_current(&pool).map(|it| &it.node) {
+            let uptime = world.now().saturating_sub(node.started_at.get());
+            let stamp = CaughtUpWord::new(node.incarnation.get(), uptime);
+            node.set_word(node.layout.caught_up(), stamp.0);
+        }
+    }
+}
+
+/// A server that has its latest format and the newest map, if all can be read.
+fn most_current(pool: &[Rc<World>]) -> Option<&World> {
+    let read = |world: &Rc<World>| {
+        let conn = at_once(Direct(world.env.clone()).server().open()).ok()?;
+        Some((conn.layout.format_id, at_once(map::load(&conn)).ok()?.map))
+    };
+    let copies = pool.iter().map(read).collect::<Option<Vec<_>>>()?;
+    let is_current = |&server: &usize| {
+        let (format_id, own) = &copies[server];
+        own.latest_format_id(server).is_none_or(|latest| latest == *format_id)
+            && !copies.iter().any(|(_, other)| own.clone().advance(other))
+    };
+    (0..pool.len()).find(is_current).map(|server| &*pool[server])
 }
 
 /// Waits until the leader has stamped a restarted node.

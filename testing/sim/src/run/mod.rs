@@ -10,6 +10,7 @@ use std::rc::Rc;
 use futures_util::future::LocalBoxFuture;
 
 use self::lifecycle::format_at_once;
+use crate::actors::wardens;
 use crate::base::outcome::Outcome;
 use crate::base::scenario::Scenario;
 use crate::world::World;
@@ -48,6 +49,7 @@ impl World {
             lifecycle(&stages).await;
             stages[0].is_over.set(true);
         });
+        world.spawn(wardens::vouch_if_nobody_can(pool.clone()));
         if let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.turn())) {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             let text = text.or(panic.downcast_ref::<&str>().copied());

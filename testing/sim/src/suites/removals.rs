@@ -1,6 +1,7 @@
 //! Servers are removed by force while their nodes are down, and the nodes come back with their old
 //! memory. Clients have the old pool file, and the remaining servers restart and fall silent at
-//! random. No client may get a seat on a removed server, and all must get one on the others.
+//! random. No client may get a seat on a removed server, and all must get one on the others,
+//! without a warden unless all of those have restarted.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -120,6 +121,17 @@ async fn tempt(pool: &[Rc<World>], lost: &[Rc<World>], kept: &[Rc<World>]) {
         }
         kept.iter().all(has_seat)
     };
+    // Nodes that have all restarted need a leader.
+    let needs_wardens = world.now() < world.council.down_until.get()
+        && kept.iter().all(|it| wardens::is_unstamped(it));
+    if needs_wardens {
+        world.sleep(outage + ms(2_000)).await;
+        if pool.iter().any(has_seat) {
+            world.fail("guessed", "a client has a seat where nobody could vouch".into());
+        }
+        world.council.down_until.take();
+        wardens::start(world);
+    }
     lifecycle::expect(
         world,
         "a client uses every remaining server",
@@ -129,4 +141,7 @@ async fn tempt(pool: &[Rc<World>], lost: &[Rc<World>], kept: &[Rc<World>]) {
     .await;
     trace!(world, "checker", "the client has its seats");
     facets.iter().for_each(|facet| facet.process.kill());
+    if needs_wardens {
+        wardens::kill(world, 10 * DOWNTIME);
+    }
 }

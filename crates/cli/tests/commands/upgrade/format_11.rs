@@ -68,7 +68,7 @@ fn expect_everything(pool: &Pool) {
 }
 
 /// Finishes the drain, and frees everything.
-fn check_and_empty(nodes: &mut Launcher<Node>) {
+pub fn check_and_empty(nodes: &mut Launcher<Node>) {
     let _warden = start_warden(nodes);
     expect_everything(&nodes.pool);
     succeeds(&nodes.pool_file(), "server remove 2 --wait-s 60");

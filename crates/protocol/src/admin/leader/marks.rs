@@ -90,6 +90,8 @@ impl Leader {
         let needs_marks = match order.command {
             // The servers themselves show these.
             Command::Adopt { .. } | Command::Annex { .. } | Command::Formatted { .. } => false,
+            // A mark needs a stamped node, and the stamp waits for this.
+            Command::Supersede { .. } => false,
             // Every member gets the reservation, and a cold start that finds one waits for them all.
             Command::Reserve { .. } | Command::Add { .. } => false,
             // This precedes a dead server's removal, after which fewer marks are needed.

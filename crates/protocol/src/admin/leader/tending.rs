@@ -106,6 +106,8 @@ impl Leader {
             }
             map.admit_run(RegionRun::of(conn))?;
             let recorded_by = *recorded_by.get_or_insert(map.revision());
+            // A copy must not lend before its original is shut out.
+            self.note_run(conn).await;
             if !conn.has_caught_up()
                 && (conn.was_ever_stamped() || self.is_told(server, recorded_by))
             {
@@ -114,7 +116,6 @@ impl Leader {
                     map::stamp(conn, &self.map()).await?;
                 }
             }
-            self.note_run(conn).await;
             self.sleep(RENEWAL).await;
         }
     }
