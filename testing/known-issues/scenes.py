@@ -15,12 +15,6 @@ def require_scene(scene: str, seeds: int) -> None:
     require(not failures, next(iter(failures.values()), ""))
 
 
-@expected_to_fail(r"a list reports a loss that never was")
-def cold_start_reports_the_loss_of_an_unused_server() -> None:
-    """The wardens restart on their own disks while a server is blank. A group that had nothing there must be whole."""
-    require_scene("groups/cold-start-beside-an-unused-server", 2)
-
-
 @expected_to_fail(r"1 shares and 1 pages are left")
 def failovers_stretch_a_keep_time() -> None:
     """Twenty leaders die during a keep time. The pages must be back 5 s after it, plus the time without a leader."""

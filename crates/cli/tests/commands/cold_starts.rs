@@ -354,3 +354,34 @@ fn is_first_directory_free(machines: &Machines) -> bool {
     let parent = machines.site.dir().join("state").read_dir().unwrap().next().unwrap().unwrap();
     fs::File::open(parent.path().join("warden-0")).unwrap().try_lock().is_ok()
 }
+
+#[test]
+fn a_log_that_is_copied_right_after_a_format_is_proved_by_the_new_region_too() {
+    let machines = Machines::new(2);
+    let warden = machines.lone_warden();
+    let client = machines.client();
+    let _group = eventually(|| client.join_group("job", KEEP).ok());
+    succeeds(&machines.file, "format --server 1 --seats 16 --force");
+    drop(warden);
+    replace(&machines.log(), fs::read(machines.log()).unwrap());
+    let _warden = machines.lone_warden();
+    assert!(!machines.is_partly_lost("job") && !machines.is_partly_lost("later"));
+}
+
+#[test]
+fn nodes_that_have_swapped_their_addresses_count_for_no_mark() {
+    let mut machines = Machines::new(3);
+    let _warden = machines.lone_warden();
+    machines.put("job");
+    machines.nodes.drain(1..).for_each(|mut node| node.kill());
+    let mut swapped = machines.site.pool.clone();
+    swapped.servers.swap(1, 2);
+    swapped.save(&machines.file).unwrap();
+    let _nodes = [1, 2].map(|server| machines.node(server));
+    // The leader dials each server about twice a second.
+    std::thread::sleep(Duration::from_secs(2));
+    let options = Options::default().with_transfer_deadline(Duration::from_secs(2));
+    let client = eventually(|| Client::connect(&swapped, options.clone()).ok());
+    assert!(client.join_group("later", KEEP).is_err());
+    fails(&machines.file, "doctor", "servers [1, 2]");
+}

@@ -119,7 +119,11 @@ pub fn format(pool: &Pool, server: usize, format: &Format) -> Result<()> {
     run(pool, async |operator| {
         outrank_for_format();
         check_founding(operator, pool, format).await?;
-        operator.format_with_teams(server, format, &pool.limits, &pool.teams).await.map(drop)
+        let now = operator.format_with_teams(server, format, &pool.limits, &pool.teams).await?;
+        if !now.map.is_fixed() {
+            operator.await_mark(&now, &now.addresses[server]).await;
+        }
+        Ok(())
     })?;
     pool.note_founding();
     Ok(())

@@ -75,8 +75,18 @@ pub enum Command {
     /// Names the servers whose copies of pairs are replaced. No other stays covered.
     Silent { servers: BTreeSet<usize> },
     /// Adopts the pool after a cold start, at which `mark` was the highest on any server that answered.
-    /// It `is_proven` if no confirmed decision can have a higher one.
-    Resume { found: Map, era: u32, mark: u64, is_provisional: bool, is_proven: bool },
+    Resume { found: Map, era: u32, mark: u64, is_provisional: bool, proof: Proof },
     /// Shuts out a region whose place a copy has taken.
     Supersede { original: super::RegionRun },
+}
+
+/// What cannot have a higher mark than those that a cold start has read. Earlier releases stored a `bool` here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Proof {
+    /// Too few marks were read.
+    Nothing,
+    /// A confirmed decision. Only earlier releases commit this, which opened a share before it was marked.
+    Decisions,
+    /// A confirmed decision, or an open share.
+    Shares,
 }

@@ -39,7 +39,7 @@ mod toll;
 mod tolling;
 mod view;
 
-pub use command::{Command, Order};
+pub use command::{Command, Order, Proof};
 pub use region_run::RegionRun;
 pub(crate) use request::Reply;
 pub use request::Request;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use keelring_verbs::Lifetime;
 use serde::{Deserialize, Serialize};
 
-use super::command::{Command, Order};
-use super::groups::Groups;
+use super::command::{Command, Order, Proof};
+use super::groups::{Groups, Trust};
 use super::servers::{Entry, Revision, check_rack, forget_a_machine};
 use super::view::Map;
 use crate::base::timing::LEASE;
@@ -110,9 +110,9 @@ impl State {
         self.groups.follow(&self.map, &next, is_orderly);
         let is_cold = self.era != era_before;
         match &command {
-            Command::Adopt { found, .. } => self.resume(found, &next, (0, false), is_cold),
-            Command::Resume { found, mark, is_proven, .. } => {
-                self.resume(found, &next, (*mark, *is_proven), is_cold)
+            Command::Adopt { found, .. } => self.resume(found, &next, (0, Proof::Nothing), is_cold),
+            Command::Resume { found, mark, proof, .. } => {
+                self.resume(found, &next, (*mark, *proof), is_cold)
             }
             _ if is_orderly => {}
             _ => next.note_unknown_toll(&self.map),
@@ -124,10 +124,10 @@ impl State {
     }
 
     /// Tells the groups of an adoption, which has `found` one map and makes the `next`.
-    fn resume(&mut self, found: &Map, next: &Map, (mark, is_proven): (u64, bool), is_cold: bool) {
+    fn resume(&mut self, found: &Map, next: &Map, (mark, proof): (u64, Proof), is_cold: bool) {
         let may_have_forgotten = !next.is_provisional()
             && std::mem::take(&mut self.may_be_old)
-            && !is_proven
+            && proof == Proof::Nothing
             && !planted!("doubted-log-passes-for-current");
         let State { map, groups, .. } = self;
         if !(map.is_fixed() && found.is_fixed()) {
@@ -137,7 +137,13 @@ impl State {
             if is_cold {
                 groups.demand_proofs(map, next);
             }
-            groups.start_cold(next, mark, has_forgotten);
+            let trust = match proof {
+                _ if has_forgotten => Trust::Behind,
+                _ if next.is_provisional() => Trust::Pending,
+                Proof::Shares => Trust::Proven,
+                Proof::Nothing | Proof::Decisions => Trust::Unproven,
+            };
+            groups.start_cold(next, mark, trust);
             if found.is_inherited() && (map.is_fixed() || map.is_foreign_to(found)) {
                 groups.begin_to_inherit();
                 found.disinherited().into_iter().for_each(|server| groups.doubt_names(server));

@@ -1,4 +1,5 @@
 use super::codec::Index;
+use super::groups::{Attendance, Change, Stay};
 use super::servers::{EARLIER_MACHINES_MAX, SERVERS_WITH_HISTORY};
 use super::*;
 use crate::SERVERS_MAX;
@@ -196,7 +197,7 @@ fn a_provisional_map_gives_way_to_a_forgotten_one_and_keeps_its_own_changes() {
     let mut forgotten = old.clone();
     apply(&mut forgotten, limit.clone()).unwrap();
     let resume = |found: &Map, is_provisional| Command::Resume {
-        is_proven: false,
+        proof: Proof::Nothing,
         found: found.clone(),
         era: 1 << 17,
         mark: 0,
@@ -215,4 +216,42 @@ fn a_provisional_map_gives_way_to_a_forgotten_one_and_keeps_its_own_changes() {
     assert_eq!(old.map().limit_of("job"), Some(5));
     assert!(!old.map().lists(2) && old.map().is_evicted(ClientId(7)));
     assert_eq!(old.groups().forgotten_loss(), Some(2));
+}
+
+/// Whether a group without shares is flagged if an unsurveyed server is lost after these cold starts.
+fn is_flagged_after(cold_starts: &[(Proof, bool)]) -> bool {
+    let mut state = adopted(&["a:1", "b:1", "c:1"]);
+    let (name, homes, renews) = Default::default();
+    let (stay, joins) = (Stay::Only(Vec::new()), vec![("job".into(), Default::default())]);
+    let attendance = Attendance { client: 1, name, ticket: 1, call: 1, stay, joins, homes, renews };
+    apply(&mut state, Command::Groups(Change::Attend { attendance, random: 7 })).unwrap();
+    for (era, &(proof, is_provisional)) in (1 << 17..).zip(cold_starts) {
+        let found = state.map().clone();
+        apply(&mut state, Command::Resume { found, era, mark: 0, is_provisional, proof }).unwrap();
+        state = decode(&encode(&state)).unwrap();
+    }
+    let added = state.map().added_at(2);
+    apply(&mut state, Command::Drain { server: 2, added, is_draining: true }).unwrap();
+    let drained = state.map().revised_at(2);
+    apply(&mut state, Command::Remove { server: 2, drained, is_lost: true }).unwrap();
+    state.groups().living().next().unwrap().1.lost_on.is_some()
+}
+
+#[test]
+fn only_a_proven_log_knows_what_an_unsurveyed_server_had() {
+    let (proven, unproven) = ((Proof::Shares, false), (Proof::Nothing, false));
+    let provisional = (Proof::Nothing, true);
+    assert!(!is_flagged_after(&[proven]) && !is_flagged_after(&[provisional, proven, proven]));
+    assert!(is_flagged_after(&[unproven]) && is_flagged_after(&[proven, provisional]));
+    assert!(is_flagged_after(&[proven, unproven]) && is_flagged_after(&[unproven, proven]));
+    assert!(is_flagged_after(&[unproven, provisional, proven]));
+}
+
+#[test]
+fn the_cold_start_in_an_earlier_releases_log_has_its_old_outcome() {
+    let [unproven, proven] = [false, true].map(|it| decode::<Proof>(&encode(&it)).unwrap());
+    assert_eq!((unproven, proven), (Proof::Nothing, Proof::Decisions));
+    assert!(is_flagged_after(&[(proven, false)]));
+    let trust = [false, true].map(|it| decode::<groups::Trust>(&encode(&it)));
+    assert_eq!(trust, [groups::Trust::Unproven, groups::Trust::Behind].map(Some));
 }

@@ -1,8 +1,8 @@
 """`doctor` fails if the wardens' leader cannot use a server.
 
-Two nodes swap their addresses, and the pool file is edited. The warden runs on with the old routes, and `doctor` passes.
+Two nodes swap their addresses, and the pool file is edited. The warden runs on with the old routes, so another server answers
+at each. That must not count as reaching either (journal/bug-doctor-missed-the-leaders-cut.md).
 
-Cause: the leader counts any answer as reaching a server (journal/bug-doctor-missed-the-leaders-cut.md).
 Control: the nodes get new addresses.
 """
 

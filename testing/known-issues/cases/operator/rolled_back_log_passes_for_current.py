@@ -1,8 +1,8 @@
 """A list is complete, or comes with an error.
 
-Symptom: the warden's file system goes back to a snapshot, and the only server loses its memory. A job finds its group empty.
-
-Cause: nothing tells this from a power cut at the time of the snapshot. See journal/bug-restored-log-passed-for-current.md.
+The warden's file system goes back to a snapshot, and the only server loses its memory. Nothing tells the warden that from a
+power cut at the time of the snapshot (journal/bug-restored-log-passed-for-current.md). A member that has kept running must
+still get an error, and never an empty group.
 
 --control keeps the log.
 """
@@ -16,8 +16,9 @@ def test() -> tuple[bool, str]:
     pool.stop(pool.wardens[0])
     snapshot = log.read_bytes()
     pool.start_warden(0)
-    with keelring.Client(pool.file) as client:
-        client.join_group("job", keep=600).put(b"rows")
+    client = keelring.Client(pool.file)
+    group = client.join_group("job", keep=600)
+    group.put(b"rows")
     pool.stop(pool.wardens[0])
     pool.stop(pool.nodes[0])
     pool.wipe(0)
@@ -31,7 +32,7 @@ def test() -> tuple[bool, str]:
 
     def verdict() -> tuple[bool, str] | None:
         try:
-            return True, f"the job lists {len(keelring.Client(pool.file).join_group('job').parcels())} parcels"
+            return True, f"the job lists {len(group.parcels())} parcels"
         except keelring.LostError as error:
             return False, f"the job is told: {error}"
         except keelring.KeelringError:

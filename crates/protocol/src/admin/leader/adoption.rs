@@ -2,7 +2,7 @@
 //!
 //! | The servers' maps and [marks](super::marks) show | The wardens |
 //! |---|---|
-//! | Most were read, and none is ahead. | go on. |
+//! | Most were read, and none is ahead. | go on, and believe their record of the other servers' shares. |
 //! | One is ahead, or too few were read, and another is silent. | keep a provisional map. They format rebooted servers, and let an operator remove dead ones. They decide nothing about groups, and move nothing. |
 //! | One is ahead, and none is silent. | take the newest map, and rebuild the groups from all shares before anybody joins one. |
 //! | Too few were read, and none is silent. | go on, and flag the groups that they know when a blank server is given up. If their log is a copy, or lacks most voters' word, they rebuild instead. |
@@ -15,7 +15,7 @@ use crate::base::timing::{PAUSE, RENEWAL};
 use crate::council::Deposed;
 use crate::layout::{Layout, ServerState};
 use crate::map::groups::Groups;
-use crate::map::{Command, Map, Order, Troubles, load, machine_at};
+use crate::map::{Command, Map, Order, Proof, Troubles, load, machine_at};
 use crate::{Connection, Fault, Unusable, planted};
 
 /// What the servers say of the wardens' log.
@@ -24,7 +24,7 @@ struct Weight {
     mark: u64,
     /// The servers to wait for.
     awaited: Vec<usize>,
-    /// Whether no confirmed decision can have a higher mark.
+    /// Whether no confirmed decision or open share can have a higher mark.
     is_proven: bool,
 }
 
@@ -75,8 +75,8 @@ impl Leader {
         }
         if is_due {
             let (era, nonce) = (self.leadership.era(), self.around.runtime.random(u64::MAX));
-            let command =
-                Command::Resume { found: found.map, era, mark, is_provisional, is_proven };
+            let proof = if is_proven { Proof::Shares } else { Proof::Nothing };
+            let command = Command::Resume { found: found.map, era, mark, is_provisional, proof };
             _ = self.leadership.commit(Order { nonce, command }).await;
         }
     }
@@ -256,11 +256,15 @@ impl Leader {
     }
 }
 
-/// Whether the region that a node has answered with may stand in for one that comes back.
+/// Whether a node's answer leaves open that the server's region comes back, with its marks.
 pub(super) fn may_stand_in(fault: &Fault) -> bool {
-    *fault == Unusable::Blank.into()
-        || matches!(fault, Fault::Unusable(Unusable::OtherFounding | Unusable::Replaced))
-            && !planted!("other-region-vouches-for-a-disk")
+    use Unusable::*;
+    match fault {
+        Fault::Unusable(OtherFounding | Replaced) => !planted!("other-region-vouches-for-a-disk"),
+        Fault::Unusable(Foreign { .. }) => !planted!("other-server-counts-as-marked"),
+        Fault::Unusable(Unfinished | Contested | Reformatted | Poisoned | Removed) => false,
+        _ => !is_silence(fault),
+    }
 }
 
 const WAY_OUT: &str = "start their nodes on the right regions. For one that stays blank or on another \

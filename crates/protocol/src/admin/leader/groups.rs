@@ -175,6 +175,10 @@ impl Leader {
                     // A deposed leader must not keep its caller from the next.
                     Ok(false) | Err(_) => self.leadership.confirm().await?,
                 }
+                let unmarked = self.unmarked(self.mark_of_groups());
+                if let Some(silent) = unmarked.into_iter().find(|&at| self.post(at).is_none()) {
+                    return Ok(Entered::Waits(silent));
+                }
             }
             (_, None) => {
                 let unsurveyed = self.read_groups(|it| it.unsurveyed().first().copied());
@@ -212,6 +216,7 @@ impl Leader {
     ///
     /// The word is read before our majority says that the group lives. Its end comes after that, and changes
     /// the word before it is confirmed. So however late our CAS lands, it opens no share of a closed group.
+    /// The marks come before our majority's word too, so no cold start can prove a log that lacks the share.
     async fn open(
         &self,
         conn: &Connection,
@@ -227,8 +232,15 @@ impl Leader {
         let (layout, seen) = (&conn.layout, read_place(conn, place).await?);
         let opening = seen.change(conn, "share.open", seen.word.opened(group, copies));
         let has_place = |it: &&Group| it.shares.get(&conn.server) == Some(&place);
-        if seen.word.is(group, GroupState::Live) {
-            return Ok(opening.from == opening.to || conn.cas_all(&[opening]).await? == 1);
+        let is_live = seen.word.is(group, GroupState::Live);
+        if is_live && opening.from == opening.to {
+            return Ok(true);
+        } else if !planted!("share-leaves-no-trace") {
+            self.await_marks(self.mark_of_groups()).await?;
+        }
+        if is_live {
+            self.leadership.confirm().await?;
+            return Ok(conn.cas_all(&[opening]).await? == 1);
         }
         // A cold start fences only the places that are in use.
         while conn.groups_used() <= place.into() {

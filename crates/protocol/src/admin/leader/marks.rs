@@ -5,7 +5,7 @@
 //! reads more than half of the marks finds it. A server that has lost its memory counts as written. It never
 //! counts as read, because its next format leaves it without a mark. `testing/models/marks.pml` checks this.
 //!
-//! A new share waits for no mark. It is its own trace, since no list is given until its server is surveyed or lost.
+//! A share is opened only once it is marked. So a log that the marks prove knows what a lost server had.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -56,10 +56,15 @@ impl Leader {
         if are_most && !planted!("decision-leaves-no-trace") { lacking } else { Vec::new() }
     }
 
+    /// Waits a while until half of the servers have this mark.
+    pub(super) async fn await_marks(&self, due: Mark) -> Result<(), Deposed> {
+        self.wait(MARKING_MAX, || self.unmarked(due).is_empty()).await;
+        self.unmarked(due).is_empty().then_some(()).ok_or(Deposed)
+    }
+
     /// Waits a while until a decision would outlast the wardens' disks.
     pub(super) async fn secure(&self, due: Mark) -> Result<(), Deposed> {
-        self.wait(MARKING_MAX, || self.unmarked(due).is_empty()).await;
-        self.unmarked(due).is_empty().then_some(()).ok_or(Deposed)?;
+        self.await_marks(due).await?;
         // A cold start may have read the marks before ours landed.
         self.leadership.confirm().await
     }

@@ -60,9 +60,11 @@ impl Leader {
             } else if !self.map().lists(server) {
                 return;
             } else {
+                // Another server's machine has another boot, which says nothing of this one's.
+                let is_foreign = matches!(fault, Fault::Unusable(Unusable::Foreign { .. }));
                 let is_gone = self
                     .last_format(server)
-                    .zip(found.hello)
+                    .zip(found.hello.filter(|_| !is_foreign))
                     .is_some_and(|(last, hello)| last.is_gone(hello));
                 // A region that comes back vouches by an old map.
                 let may_return =

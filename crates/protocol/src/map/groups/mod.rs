@@ -24,8 +24,8 @@ pub use exposure::Exposure;
 pub use messages::{Attendance, GroupRecord, Share, Stay};
 pub(crate) use messages::{Attended, Closed, Entered, Records, digest};
 pub use names::Closing;
-pub(super) use recovery::LONG_GRACE;
 pub use recovery::{Found, Survey};
+pub(super) use recovery::{LONG_GRACE, Trust};
 
 use crate::layout::{Bygones, GroupId, Label};
 
@@ -63,9 +63,9 @@ pub struct Groups {
     /// The servers whose shares nobody has read since the last cold start, and the serial of that.
     unsurveyed: BTreeSet<usize>,
     started_at: u64,
-    /// The serial of the last change that must outlast the disks, and whether a server has shown those to be old.
+    /// The serial of the last change that must outlast the disks, and what the servers have shown of those.
     decided: u64,
-    has_forgotten: bool,
+    trust: Trust,
     /// The groups on those disks of which no live share has been found yet, and whether a loss could explain that.
     unproven: BTreeMap<GroupId, bool>,
     /// Until an upgraded pool has been surveyed, the groups that were found so far.

@@ -7,6 +7,8 @@
 //! A group of theirs that has no live share may have been closed, so it ends. If it may have lost its shares
 //! instead, an empty group that is partly lost takes its name. If a server was lost too, a group of any name may
 //! have lain there. Each new group is then partly lost, until its name is closed or an operator accepts the loss.
+//!
+//! A server that is lost before its survey may have had a share of any group, unless the marks have proved the log current.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -29,6 +31,20 @@ const UNKNOWN_KEEP: Duration = Duration::from_secs(3600);
 
 /// A serial from a server counts modulo this, so that garbage leaves room above it.
 const SERIALS: u64 = 1 << 62;
+
+/// What the marks say of the log, while a server is unsurveyed. Earlier releases stored a `bool` for the first two.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::map) enum Trust {
+    /// It may lack a share.
+    #[default]
+    Unproven,
+    /// It lacks a decision.
+    Behind,
+    /// The map is provisional, and a silent server may yet prove the log.
+    Pending,
+    /// It has every share that was opened.
+    Proven,
+}
 
 /// A place whose word is not what the wardens have on record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,15 +84,17 @@ impl Groups {
             if was_unsurveyed && self.inherited.is_some() {
                 self.doubt_all(server);
             }
-            if was_unsurveyed && (self.has_forgotten || self.inherited.is_some()) && !is_orderly {
+            if was_unsurveyed && (self.has_forgotten() || self.inherited.is_some()) && !is_orderly {
                 self.doubt_names(server);
             }
             let was_empty = self.is_emptied(server, before)
                 && (self.is_emptied(server, after) || !after.lists(server))
-                && !self.has_forgotten;
+                && !self.has_forgotten();
+            let may_hide_shares = was_unsurveyed
+                && (self.trust != Trust::Proven || planted!("proven-log-is-doubted"));
             self.emptied.remove(&server);
             for (id, group) in &mut self.living {
-                let is_unknown = was_unsurveyed && group.label.born <= self.started_at;
+                let is_unknown = may_hide_shares && group.label.born <= self.started_at;
                 let is_lost = !is_orderly && !was_empty || planted!("retired-is-lost");
                 if is_lost
                     && (group.exposure.lose(server, before) || is_unknown)
@@ -116,7 +134,14 @@ impl Groups {
     }
 
     /// Hears that the wardens have adopted a pool that has had wardens before.
-    pub(in crate::map) fn start_cold(&mut self, map: &Map, mark: u64, has_forgotten: bool) {
+    pub(in crate::map) fn start_cold(&mut self, map: &Map, mark: u64, trust: Trust) {
+        // The marks of one adoption say nothing of the shares that it has yet to find.
+        let was_in_doubt = self.trust == Trust::Unproven
+            && !self.unsurveyed.is_empty()
+            && !planted!("second-cold-start-clears-a-doubt");
+        if trust != Trust::Behind && !self.has_forgotten() && !was_in_doubt {
+            self.trust = trust;
+        }
         self.outdo(mark);
         self.outdo(map.revision().0);
         (self.started_at, self.grace) = (self.serial, self.grace.max(millis(GRACE)));
@@ -127,8 +152,8 @@ impl Groups {
         self.unsurveyed =
             map.members().filter(|_| !planted!("cold-start-surveys-nothing")).collect();
         map.bygones.iter().for_each(|(&id, &has_ended)| self.make_bygone(id, has_ended));
-        if let Some(server) = map.members().next().filter(|_| has_forgotten) {
-            (self.grace, self.has_forgotten) = (millis(LONG_GRACE), true);
+        if let Some(server) = map.members().next().filter(|_| trust == Trust::Behind) {
+            (self.grace, self.trust) = (millis(LONG_GRACE), trust);
             self.doubt_all(server);
         }
     }
@@ -137,14 +162,18 @@ impl Groups {
     pub(in crate::map) fn note_adoption(&mut self) {
         self.serial += 1;
         self.decided = self.serial;
-        if !self.has_forgotten {
+        if !self.has_forgotten() {
             self.unproven.clear();
         }
     }
 
+    fn has_forgotten(&self) -> bool {
+        self.trust == Trust::Behind
+    }
+
     /// Whether a server's mark, or anything before, has shown that the wardens have forgotten something.
     pub(crate) fn is_behind(&self, mark: u64) -> bool {
-        self.has_forgotten && self.inherited.is_none()
+        self.has_forgotten() && self.inherited.is_none()
             || mark % SERIALS > self.decided && !planted!("close-leaves-no-trace")
     }
 
@@ -181,7 +210,9 @@ impl Groups {
     fn settle(&mut self) {
         if self.unsurveyed.is_empty() {
             let unproven = std::mem::take(&mut self.unproven);
-            if std::mem::take(&mut self.has_forgotten) && !planted!("closed-group-lives-again") {
+            if std::mem::take(&mut self.trust) == Trust::Behind
+                && !planted!("closed-group-lives-again")
+            {
                 unproven.into_iter().for_each(|(id, may_be_lost)| self.give_up(id, may_be_lost));
             }
         }

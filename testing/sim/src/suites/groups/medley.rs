@@ -114,8 +114,8 @@ play!(
     leader cut 1 30s; a cut 0 25s; wait 35s; a list"
 );
 
-// A known issue. The wardens restart while a server is blank, on which the group has never had a share.
-scene!("groups/cold-start-beside-an-unused-server", 0..0, |seed, traced| {
+// The wardens restart while a server is blank, on which the group has never had a share.
+scene!("groups/cold-start-beside-an-unused-server", 0..2, |seed, traced| {
     let text = "3 servers, steady: a join 1h; a seal 0; blank 2 1s; wait 3s; wardens restarted 1s; wait 40s";
     perform(text.into(), seed, traced, false, async |stage| {
         stage.oracle().is_in_doubt = false;
