@@ -27,6 +27,7 @@ Three bugs came from one mismatch between what the marks proved and what the war
 | Doubt every log that is not proven | Every power cut would need `group accept-loss`. |
 
 **The cost.** A group's first seal on a server waits for one more round trip to half of the servers, and fails while most of them are silent. We did not time it.
+Two scenes had made such a seal, and were changed: `groups/most-servers-down` and `foundings/successor-beside-a-reservation`. No design has both. If that seal succeeds, and its server and the disks' last writes are lost, all that is left equals a pool in which it was never made.
 
 ## What is left
 
@@ -44,5 +45,5 @@ A member that has kept running is different, because it names its group by an id
 
 ## Tests
 
-The scenes are `groups/pairs-outlast-a-cold-start`, `groups/cold-start-beside-an-unused-server`, `groups/unmarked-share` and `groups/member-outlives-all-proof`. The last one passed before this change too.
+The scenes are `groups/pairs-outlast-a-cold-start`, `groups/cold-start-beside-an-unused-server`, `groups/unmarked-share`, `groups/half-is-no-proof` and `groups/member-outlives-all-proof`. The last two guard what held before this change too.
 `only_a_proven_log_knows_what_an_unsurveyed_server_had` checks the order of cold starts, and `cold_starts.rs` has the swapped nodes and the copied log.

@@ -49,7 +49,7 @@ One case still needs the absent server or an operator: the wardens restart again
 | 3 | 2 | 296,880 | `testing/models/run` |
 | 2 | 3 | 464,688 | `testing/models/run` |
 | 2 | 4 | 3,856,782 | `testing/models/run rebuild N=2 COMMITS=4` |
-| 3 | 3 | BIG3 | `testing/models/run rebuild COMMITS=3` |
+| 3 | 3 | 5,392,860 | `testing/models/run rebuild COMMITS=3` |
 
 The two that are always run and the 16 variants took about 14 s of processor time together.
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use keelring::{Client, Error, Options, ParcelError, Transport, admin};
+use keelring::{Client, Error, Options, ParcelError, StoreOptions, Transport, admin};
 use keelring_harness::{NEW_POD, Process, Relay, Site, free_address};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -357,10 +357,16 @@ fn is_first_directory_free(machines: &Machines) -> bool {
 
 #[test]
 fn a_log_that_is_copied_right_after_a_format_is_proved_by_the_new_region_too() {
-    let machines = Machines::new(2);
+    let mut machines = Machines::new(2);
     let warden = machines.lone_warden();
     let client = machines.client();
-    let _group = eventually(|| client.join_group("job", KEEP).ok());
+    let group = eventually(|| client.join_group("job", KEEP).ok());
+    eventually(|| group.put_with(b"", b"rows", StoreOptions::default().with_copies(2)).ok());
+    // The leader formats no region on another path by itself.
+    machines.nodes[1].kill();
+    let mut node = command(&machines.file, "memnode --server 1 --size 8MiB");
+    node.arg("--region").arg(machines.site.region(2));
+    let _node = start(node).0;
     succeeds(&machines.file, "format --server 1 --seats 16 --force");
     drop(warden);
     replace(&machines.log(), fs::read(machines.log()).unwrap());

@@ -113,8 +113,8 @@ async fn ask_a_paused_predecessor(pool: &[Rc<World>], is_drained: bool) {
     }
 }
 
-/// Replaces server 1. The `paused` servers hear only of its reservation. Gives server 2's memory of that time.
-async fn add_unheard(pool: &[Rc<World>], paused: &'static [usize]) -> Vec<u8> {
+/// Replaces server 1. The `paused` servers hear only of its reservation. Gives the memories of servers 0 and 2 of that time.
+async fn add_unheard(pool: &[Rc<World>], paused: &'static [usize]) -> [Vec<u8>; 2] {
     remove(pool, 1).await;
     restart_blank(&pool[1], ms(0));
     let (address, shape, worlds) = (address(&pool[1]), lifecycle::shape(&pool[1]), pool.to_vec());
@@ -123,7 +123,7 @@ async fn add_unheard(pool: &[Rc<World>], paused: &'static [usize]) -> Vec<u8> {
         // The command reads the map, reserves the number, asks for the roll, and then adds the server.
         let wardens = &Tapped::new(it.wardens, 6, async {
             paused.iter().for_each(|&server| pause(&worlds[server]));
-            earlier.set(memory(&worlds[2]));
+            earlier.set([0, 2].map(|server| memory(&worlds[server])));
         });
         Operator { wardens, ..*it }.add(&address, &shape).await.map(|_| earlier.take())
     };
@@ -132,18 +132,19 @@ async fn add_unheard(pool: &[Rc<World>], paused: &'static [usize]) -> Vec<u8> {
 
 /// Only server 1 knows that it has joined, and it falls silent.
 async fn ask_for_a_reserved_number(pool: &[Rc<World>]) {
-    // A new group needs half of the servers.
-    seal_on(pool, &[0]).await;
-    add_unheard(pool, &[0, 2]).await;
-    let parcel = seal_by(&Client::start_on(pool, Policy::PLAIN), pool, &[1]).await;
+    // A first seal needs half of the servers, so the script takes their news away afterwards.
+    let earlier = add_unheard(pool, &[]).await;
+    let parcel = seal_on(pool, &[1]).await;
     wardens::kill(&pool[1], FOR_GOOD);
+    pool[1].sleep(NOTICE).await;
+    [0, 2].into_iter().zip(earlier).for_each(|(at, copy)| restore_settings(&pool[at], &copy));
     expect_no_denial(pool, parcel).await;
 }
 
 /// Only server 1 hears that server 2 has moved to another machine. So all the servers that the old machine lists
 /// can answer, and none knows of the move.
 async fn ask_beside_a_reservation(pool: &[Rc<World>]) {
-    let earlier = add_unheard(pool, &[0]).await;
+    let [_, earlier] = add_unheard(pool, &[0]).await;
     restart_blank(&pool[2], ms(0));
     until_done(pool, format(&pool[2], false)).await;
     let parcel = seal_by(&Client::start_on(pool, Policy::PLAIN), pool, &[2]).await;

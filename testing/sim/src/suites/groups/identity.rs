@@ -44,8 +44,8 @@ play!("groups/stranded-close", "3 servers:
 play!(
     "groups/most-servers-down",
     "4 servers, steady:
-    down 3 20s; a join 1h; a seal 2; down 2 20s; a:other join 4s; down 1 20s; a join 1h; a seal 0;
-    a cannot list; wait 22s; a list; a:other list"
+    down 3 20s; a join 1h; a seal 2; down 2 20s; a seal 0; a:other join 4s; down 1 20s; a join 1h;
+    b join 1h; b seal 0; a seal 0; a:other cannot seal 0; a cannot list; wait 22s; a list; a:other list"
 );
 
 // Every server but the one with the parcel is wiped, replaced or new, and that one is silent when the job

@@ -19,6 +19,13 @@ scene!("groups/pairs-outlast-a-cold-start", 0..4, |seed, traced| {
 play!("groups/unmarked-share", "3 servers, steady: a join 1h; a seal 0; [wait 0s|a pair 1,2]; a grab 2; wait 2s; wardens saved;
     leader cut 0,1 10s; wait 2s; a may within 3s seal; leader killed 12s; blank 2 1s; wardens restored 10s; wait 40s; a list");
 
+// Only one server of two has a share's mark, and loses it. The other cannot prove the old disks, so the group is flagged.
+play!(
+    "groups/half-is-no-proof",
+    "2 servers, steady: a join 1h; a seal 0; wait 2s; wardens saved; down 0 8s; a seal 1; wait 2s;
+    leader killed 12s; blank 1 1s; wardens restored 10s; wait 40s; a list"
+);
+
 // The disks go back unnoticed, and every server loses its memory. A running member gets no empty list.
 play!("groups/member-outlives-all-proof", "[1 server, steady: let L 0|3 servers, steady: let L 0,1,2]; [wait 0s|b:other join 1h];
     wardens saved; a join 1h; a seal 0; leader killed 5s; blank $L 1s; wardens restored 2s; wait 40s; a too-late list");

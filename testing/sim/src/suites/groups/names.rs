@@ -38,7 +38,7 @@ play!(
 play!("groups/leaf-of-a-forgotten-move", "3 servers, steady: a join 1h; a seal 0,1; a exit; wait 3s; wardens saved; down 1 28s; & drain 0; wait 19s;
     down 2 90s; blank 0 100ms; wardens restored 1s; wait 30s; b start; b cannot within 3s read 0; wait 90s; sealed 2");
 
-// A share is opened while most servers are silent, so the marks let disks pass that have forgotten it.
+// A first seal begins while most servers are silent, and the disks then forget its share.
 play!("groups/share-without-a-mark", "3 servers, steady: a join 1h; a seal 0; wait 2s; wardens saved; down 0,1 8s; a seal 2; wait 4s;
     down 2 20s; wardens restored 5s; wait 9s; a cannot within 1s list; [wait 12s|abandon 2]; a list");
 
