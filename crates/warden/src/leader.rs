@@ -5,16 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use keelring_protocol::council::roll::{self, Cards, Change, Role, Rolls};
 use keelring_protocol::council::{Deposed, PATIENCE, Standing};
 use keelring_protocol::{Instant, planted};
 use keelring_verbs::Pending;
 use openraft::{ChangeMembers, ReadPolicy};
 
-use crate::host::{host, now, sleep, within};
+use crate::host::{host, now, random, sleep, within};
 use crate::machine::Term;
 use crate::member::Member;
+use crate::pace::{Pace, SLOW};
 use crate::peers::{Message, Stage, ask, survey};
 use crate::plan::{Plan, Seen, plan};
 use crate::raft::{Command, RunId};
@@ -24,6 +25,12 @@ const ROUND: Duration = Duration::from_millis(200);
 
 /// How often it reads the rolls while it has nothing new for them.
 const ROLL_PERIOD: Duration = Duration::from_millis(500);
+
+/// A voter must beat a slow leader in so many trials in a row, since a lossy server gives everybody bad luck at times.
+const TRIALS: usize = 3;
+
+/// The pause after a search for a quicker voter.
+const TRIAL_PAUSE: Duration = Duration::from_secs(3);
 
 pub struct Leader {
     member: Member,
@@ -36,6 +43,8 @@ pub struct Leader {
     pub has_posted: Cell<bool>,
     /// When the last reading of the rolls began, and how many servers it reached, if it missed any.
     shortfall: Cell<Option<(Instant, usize)>>,
+    /// Whether a reading of the rolls has been slow since the last trial.
+    has_lagged: Cell<bool>,
 }
 
 /// The rolls show that another era has begun. Only an operator's removal of a live warden, or the
@@ -44,8 +53,8 @@ pub struct Superseded;
 
 impl Leader {
     pub fn new(member: Member, term: u64) -> Leader {
-        let (cards, heard, has_posted, shortfall) = Default::default();
-        let leader = Leader { member, term, cards, heard, has_posted, shortfall };
+        let (cards, heard, has_posted, shortfall, has_lagged) = Default::default();
+        let leader = Leader { member, term, cards, heard, has_posted, shortfall, has_lagged };
         leader.cards.replace(leader.cards_for(&BTreeSet::new()));
         leader
     }
@@ -83,6 +92,7 @@ impl Leader {
             if self.cards.replace(cards.clone()) != cards || now() >= due {
                 let began = now();
                 rolls = Rolls::read(host().reach()).await;
+                self.has_lagged.update(|it| it || now() > began + 2 * SLOW);
                 let reached = rolls.reached();
                 self.shortfall.set((reached < rolls.servers).then_some((began, reached)));
                 if rolls.era() > self.member.store.era.word
@@ -134,6 +144,58 @@ impl Leader {
                 _ = self.member.raft.trigger().transfer_leader(heir).await;
             }
         }
+    }
+
+    /// Hands the lead to a voter whose link to the servers is much better, and notes when in `outpaced_at`.
+    pub async fn give_way_if_slow(
+        &self,
+        copied: impl Fn() -> u64,
+        outpaced_at: &Cell<Option<Instant>>,
+    ) -> Infallible {
+        loop {
+            sleep(ROUND).await;
+            if !self.has_lagged.take() || planted!("slow-leader-stays") {
+                continue;
+            }
+            if let Some(heir) = self.find_quicker(&copied).await {
+                log::warn!(
+                    "another warden has a much better link to the servers, and takes the lead"
+                );
+                outpaced_at.set(Some(now()));
+                _ = self.member.raft.trigger().transfer_leader(heir).await;
+            }
+            sleep(TRIAL_PAUSE).await;
+        }
+    }
+
+    async fn find_quicker(&self, copied: &impl Fn() -> u64) -> Option<RunId> {
+        let (membership, own) = (self.member.membership(), self.member.raft.node_id());
+        let others = membership.voter_ids().filter(|run| run != own);
+        let others = others.filter_map(|run| Some((run, &*membership.get_node(&run)?.address)));
+        let (mut rivals, first) = (Vec::from_iter(others), random() as usize);
+        if rivals.is_empty() || !Pace::measure(first, copied).await.is_slow() {
+            return None;
+        }
+        for _ in 0..TRIALS {
+            let asking = rivals.iter().map(async |&(run, address)| {
+                Some((ask::<Pace>(address, &Message::Pace(first)).await?, (run, address)))
+            });
+            let (pace, answers) = join(Pace::measure(first, copied), join_all(asking)).await;
+            let mut winners = Vec::from_iter(answers.into_iter().flatten());
+            winners.retain(|it| it.0.beats(&pace));
+            winners.sort_by_key(|it| it.0.total());
+            rivals = winners.into_iter().map(|it| it.1).collect();
+            rivals.first()?;
+        }
+        // One that reaches fewer servers would hand the lead back.
+        let reached = Rolls::read(host().reach()).await.reached();
+        for (run, address) in rivals {
+            let reaches_all = ask::<usize>(address, &Message::Reach).await >= Some(reached);
+            if reaches_all && self.heard.borrow().get(&run).is_some_and(|it| it.1) {
+                return Some(run);
+            }
+        }
+        None
     }
 
     /// Waits until every member that is up has the whole log. No commit waits for a standby.

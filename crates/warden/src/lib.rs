@@ -10,7 +10,7 @@
 //! | `disk`, `record`, `store` | the log, and what survives a restart |
 //! | `peers`, `member`, `run` | one start of one warden, as a member of Raft |
 //! | `census`, `seeker` | enrolment and the cold start |
-//! | `plan`, `leader` | who votes |
+//! | `plan`, `pace`, `leader` | who votes, and who leads |
 //! | `replica` | all of that together |
 //! | `os` | the real directory, sockets and threads |
 //! | `office`, `service` | the pool's own state, beside a warden that reclaims |
@@ -25,6 +25,7 @@ mod machine;
 mod member;
 mod office;
 mod os;
+mod pace;
 mod peers;
 mod plan;
 mod raft;

@@ -36,6 +36,8 @@ pub enum Message {
     Raft(RunId, Era, RaftMessage),
     /// Asks how many servers the warden reaches. It tries them all before it answers.
     Reach,
+    /// Asks for a [`Pace`](crate::pace::Pace), of the servers from this one on.
+    Pace(usize),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,7 +76,7 @@ pub struct Status {
 pub async fn ask<T: DeserializeOwned>(address: &str, message: &Message) -> Option<T> {
     let request = encode(&Request::Peer(&encode(message)));
     let patience = match message {
-        Message::Reach => SNAPSHOT_PATIENCE,
+        Message::Reach | Message::Pace(_) => SNAPSHOT_PATIENCE,
         _ => PATIENCE * (1 + request.len() / BYTES_PER_PATIENCE) as u32,
     };
     let host = host();

@@ -203,7 +203,7 @@ impl Replica {
             match member.leads() {
                 None => sleep(TICK).await,
                 Some(term) => {
-                    if let Err(Superseded) = self.lead(member, term).await {
+                    if let Err(Superseded) = self.lead(run, member, term).await {
                         log::warn!("other wardens have gone on without this one, which joins them");
                         return Ok(());
                     }
@@ -226,7 +226,7 @@ impl Replica {
     }
 
     /// Ends with the term.
-    async fn lead(&self, member: &Member, term: u64) -> Result<(), Superseded> {
+    async fn lead(&self, run: &Run, member: &Member, term: u64) -> Result<(), Superseded> {
         let leader = Rc::new(Leader::new(member.clone(), term));
         self.leader.replace(Rc::downgrade(&leader));
         let deposed = async {
@@ -254,7 +254,11 @@ impl Replica {
             race(async { _ = self.in_service.acquire().await }, serving).await;
             std::future::pending().await
         };
-        let governing = race(leader.govern(), async { match leader.give_way().await {} });
+        let copied = || self.office.borrow().as_ref().map_or(0, |(office, _)| office.copied());
+        let yielding = race(leader.give_way(), leader.give_way_if_slow(copied, &run.outpaced_at));
+        // Each race doubles the size of its futures, which are built on the stack.
+        let yielding = Box::pin(yielding);
+        let governing = race(leader.govern(), async { match yielding.await {} });
         let outcome = race(deposed, race(async { Err(governing.await) }, serving)).await;
         self.close_office();
         outcome

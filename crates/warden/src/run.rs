@@ -8,20 +8,25 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keelring_protocol::council::roll::{Card, Rolls, WARDENS_MAX};
 use keelring_protocol::council::{PATIENCE, encode};
-use keelring_protocol::planted;
+use keelring_protocol::{Instant, planted};
 use openraft::Config;
 
 use crate::disk::{Change, Disk, File};
-use crate::host::{host, random, within};
+use crate::host::{host, now, random, within};
 use crate::machine::Machine;
 use crate::member::Member;
+use crate::pace::Pace;
 use crate::peers::{Message, Stage, Status};
 use crate::raft::{Membership, RunId};
 use crate::record::{CANDIDATES, Era, PROMISED, Record};
 use crate::store::Store;
+
+/// For so long a warden that was a slow leader is not chosen for its pace. So the lead cannot go round and round.
+const REST: Duration = Duration::from_secs(120);
 
 /// What a cold start begins with.
 pub struct Founding {
@@ -41,6 +46,8 @@ pub struct Run {
     /// This is set a moment before `member`.
     era: OnceCell<Era>,
     member: OnceCell<Member>,
+    /// When it last handed the lead to a quicker voter.
+    pub outpaced_at: Cell<Option<Instant>>,
 }
 
 impl Run {
@@ -63,6 +70,7 @@ impl Run {
             record: Rc::new(record.into()),
             era: OnceCell::new(),
             member: OnceCell::new(),
+            outpaced_at: Cell::default(),
         })
     }
 
@@ -116,6 +124,8 @@ impl Run {
             }
             Message::Enrol(card, run) => self.admit(card, run).await.map(|it| encode(&it)),
             Message::Reach => Some(encode(&Rolls::read(host().reach()).await.reached())),
+            Message::Pace(_) if self.rests() => None,
+            Message::Pace(first) => Some(encode(&Box::pin(Pace::measure(first, || 0)).await)),
             Message::Raft(run, era, message) => {
                 if planted!("run-takes-its-predecessors-place") && self.era.get().is_none() {
                     self.id.set(run);
@@ -129,6 +139,10 @@ impl Run {
                 self.member().filter(|member| member.store.era == era)?.receive(message).await
             }
         }
+    }
+
+    fn rests(&self) -> bool {
+        self.outpaced_at.get().is_some_and(|at| now() < at + REST) && !planted!("lead-goes-round")
     }
 
     /// Cold start 3. The run takes a new id, so nothing that an earlier leader has sent can change

@@ -1,5 +1,6 @@
 //! A list that the wardens replicate, and the check of what its clients see.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use keelring_protocol::council::{Deposed, Leadership, Office, Replicated, decode, encode};
@@ -33,11 +34,16 @@ type Answer = (u64, usize, Vec<u32>);
 pub struct Clerk {
     pub leadership: Rc<dyn Leadership<Ledger>>,
     pub duties: Box<dyn Fn() -> Pending<'static, Deposed>>,
+    pub copied: Rc<Cell<u64>>,
 }
 
 impl Office for Clerk {
     fn run(&self) -> Pending<'_, Deposed> {
         (self.duties)()
+    }
+
+    fn copied(&self) -> u64 {
+        self.copied.get()
     }
 
     fn answer<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Deposed>> {

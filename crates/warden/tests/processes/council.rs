@@ -25,7 +25,7 @@ pub fn clerk(pool: &Pool, dir: &Path, address: &str) -> Running {
         &place,
         move || pool.clone(),
         drop,
-        move |leadership| Rc::new(Clerk { leadership, duties: duties() }),
+        move |leadership| Rc::new(Clerk { leadership, duties: duties(), copied: Rc::default() }),
     )
     .unwrap()
 }

@@ -5,6 +5,7 @@
 mod disk;
 #[path = "../ledger/mod.rs"]
 mod ledger;
+mod links;
 mod network;
 mod scenes;
 mod storm;
@@ -76,6 +77,21 @@ scenes! {
     a_frozen_leader_that_was_removed_gives_way_when_it_wakes: 8,
     the_leader_mends_rolls_that_are_garbage: 8,
     a_leader_gives_way_only_to_a_voter_that_reaches_more_servers: 8,
+}
+
+#[test]
+fn a_leader_with_a_bad_link_hands_over_once() {
+    play_all(8, links::a_bad_link);
+}
+
+#[test]
+fn a_leader_stays_if_the_others_would_do_no_better() {
+    play_all(4, links::no_better_link);
+}
+
+#[test]
+fn a_slowness_that_follows_the_lead_does_not_send_it_round() {
+    play_all(2, links::a_slow_office);
 }
 
 #[test]

@@ -53,6 +53,12 @@ pub struct World {
     pub is_rough: Cell<bool>,
     /// What each message takes at least.
     pub distance: Cell<Duration>,
+    /// One in so many messages of this party waits for a timeout of TCP.
+    pub lossy: Cell<Option<(Party, u64)>>,
+    /// How long the messages of this party to the servers wait in a queue.
+    pub queue: Cell<Option<(Party, Duration)>>,
+    /// What a leader says that it has copied.
+    pub copied: Rc<Cell<u64>>,
     pub clients_rest: Cell<bool>,
     pub witness: RefCell<Witness>,
     chance: RefCell<fastrand::Rng>,
@@ -146,6 +152,18 @@ impl World {
         self.trace((from, to));
         let luck = if self.is_rough.get() { self.below(200) } else { 2 };
         let is_lost = luck == 1 || self.cuts.borrow().contains(&(from, to));
+        if self
+            .lossy
+            .get()
+            .is_some_and(|(at, odds)| [from, to].contains(&at) && self.below(odds) == 0)
+        {
+            self.sleep(ms(200)).await;
+        }
+        if let (Some((_, wait)), Party::Server(_)) =
+            (self.queue.get().filter(|it| it.0 == from), to)
+        {
+            self.sleep(wait).await;
+        }
         self.sleep(
             self.distance.get() + us(100 + self.below(if luck == 0 { 3_000_000 } else { 3000 })),
         )
@@ -236,7 +254,8 @@ impl World {
         let replica = Replica::new(setup, move |leadership: Rc<dyn Leadership<Ledger>>| {
             let (process, term) = (formatter.clone(), leadership.clone());
             let duties = move || Box::pin(format_blank_servers(process.clone(), term.clone())) as _;
-            Rc::new(Clerk { leadership, duties: Box::new(duties) })
+            let copied = formatter.world.copied.clone();
+            Rc::new(Clerk { leadership, duties: Box::new(duties), copied })
         });
         let taking_part = hosted(process.clone(), replica.clone().take_part());
         process.spawn(Box::pin(async { match taking_part.await {} }));
