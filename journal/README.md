@@ -255,6 +255,9 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 603 | [Probes, pods and a dashboard](603-probes-pods-and-a-dashboard.md) | stands |
 | 530 | [An upgrade is a format around the parts](530-an-upgrade-is-a-format-around-the-parts.md) | stands |
 | 531 | [The wardens confirm an orderly stop](531-an-orderly-stop-is-confirmed.md) | stands |
+| 710 | [The wardens believe their log exactly when the marks prove it](710-the-log-is-believed-when-the-marks-prove-it.md) | stands |
+| 711 | [A leader with a bad link hands over](711-a-slow-leader-hands-over.md) | stands |
+| 712 | [A model of the plain cold start and the rebuild](712-a-model-of-the-plain-cold-start.md) | open |
 | 710 | [An old log keeps its code](710-an-old-log-keeps-its-code.md) | stands |
 | 720 | [A region lies only in memory](720-regions-only-in-memory.md) | stands |
 | 721 | [Restarted nodes vouch for nobody](721-restarted-nodes-vouch-for-nobody.md) | stands |

@@ -86,6 +86,11 @@ pub trait Office {
 
     /// Answers a [`Caller`], which repeats its request after [`Deposed`]. Many run at once.
     fn answer<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Deposed>>;
+
+    /// How many bytes it has copied between servers.
+    fn copied(&self) -> u64 {
+        0
+    }
 }
 
 /// The way to whichever warden leads.

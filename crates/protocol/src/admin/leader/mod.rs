@@ -87,6 +87,8 @@ pub struct Leader {
     team_counts: RefCell<BTreeMap<usize, teams::Count>>,
     /// How many parcels of each group are known to lack a copy.
     lacking: RefCell<BTreeMap<GroupId, u64>>,
+    /// How many bytes it has read for moves.
+    copied: Cell<u64>,
 }
 
 impl Leader {
@@ -99,6 +101,7 @@ impl Leader {
             presence,
             team_counts,
             lacking: RefCell::default(),
+            copied: Cell::default(),
             awaited: RefCell::default(),
             marks: RefCell::default(),
             leadership,
@@ -181,6 +184,10 @@ impl Office for Leader {
             self.adopt_until(Leader::has_a_map).await;
             select(pin!(self.tend_all()), pin!(self.govern())).await.factor_first().0
         })
+    }
+
+    fn copied(&self) -> u64 {
+        self.copied.get()
     }
 
     fn answer<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Deposed>> {

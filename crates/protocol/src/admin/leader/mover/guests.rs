@@ -215,7 +215,7 @@ impl Mover<'_> {
         let found = porter.during(fetch(from, &wanted)).await?.unwrap_or_default();
         let pages = found.iter().flatten().map(|it| it.pages.len()).sum::<usize>().min(LOAD);
         let most = porter.stock(pages + all.reserve).await?.saturating_sub(all.reserve).min(pages);
-        let (mut copies, mut count) = (Vec::new(), 0);
+        let (mut copies, mut ends, mut count) = (Vec::new(), Vec::new(), 0);
         for ((kind, job), part) in jobs.into_iter().zip(found) {
             let make = if kind.replaces_source { Part::as_guest } else { Part::as_twin };
             let Some(part) = part else { continue };
@@ -225,6 +225,7 @@ impl Mover<'_> {
                 continue;
             }
             count += part.pages.len();
+            ends.push(count);
             copies.push(((kind, job), guest, Source::new(kind, job.source, part)));
         }
         let sources = Vec::from_iter(copies.iter().flat_map(|(.., source)| source.pages()));
@@ -233,9 +234,12 @@ impl Mover<'_> {
             all.next_at
                 .set(start + Duration::from_secs_f64((pages.len() * PAGE_SIZE) as f64 / RATE));
             from.runtime.sleep_until(start).await;
+            self.leader.copied.update(|bytes| bytes + (pages.len() * PAGE_SIZE) as u64);
             self.read_sources(&sources[pages]).await
         };
-        let Some(filled) = porter.fill(count, source).await? else { return Ok(refused) };
+        let Some(filled) = porter.fill(&ends, source).await? else { return Ok(refused) };
+        let unfilled = copies.drain(ends.partition_point(|&end| end <= filled.len())..);
+        load.extend(unfilled.map(|(job, ..)| job));
         let (mut filled, mut sound) = (&filled[..], BTreeMap::<_, Filled>::new());
         for ((kind, job), mut guest, source) in copies {
             let own = filled.split_off(..guest.pages.len()).filter(|_| !source.has_failed.get());

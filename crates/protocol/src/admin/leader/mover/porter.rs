@@ -31,6 +31,10 @@ const STEP_TIME: Duration = Duration::from_millis(50);
 /// For so long at a time a porter keeps a seat that the wardens' other jobs may be waiting for.
 const TURN: Duration = Duration::from_secs(1);
 
+/// A copy ends with the first whole part after so long. A lossy link breaks its sessions every few seconds, and each
+/// break loses all that is not sealed.
+const FILL_TIME: Duration = Duration::from_secs(2);
+
 /// Whether a porter's seat can still commit anything.
 pub(super) async fn has_porter(conn: &Connection) -> Result<bool, Fault> {
     let words = conn.read_lease_words(steps::ORPHANS).await?;
@@ -155,13 +159,15 @@ impl Porter {
         Ok(())
     }
 
-    /// Fills so many of the pages in hand with the bytes that `source` gives for each range of them, unless that fails.
+    /// Fills the pages in hand with the bytes that `source` gives for each range of them, unless that fails. It goes on
+    /// to the last of the parts' `ends`, or to an earlier one if it is slow.
     pub async fn fill(
         &mut self,
-        count: usize,
+        ends: &[usize],
         source: impl AsyncFn(Range<usize>) -> Option<Vec<u8>>,
     ) -> Result<Option<Vec<HeldPage>>, Fault> {
         let (Porter { conn, seat, stride, backlog, .. }, mut done) = (self, 0);
+        let (mut count, until) = (ends.last().copied().unwrap_or(0), conn.now() + FILL_TIME);
         while done < count {
             let range = done..count.min(done + *stride);
             // Without the keep-alive, only renewals keep the WRITEs of a leader that has slept from other holders' pages.
@@ -188,6 +194,9 @@ impl Porter {
             *stride = if is_prompt { (*stride).max(2 * range.len()) } else { *stride / 2 }
                 .clamp(1, Part::PAGES_MAX);
             done = range.end;
+            if conn.now() > until && !planted!("slow-load-is-sealed-whole") {
+                count = ends[ends.partition_point(|&end| end < done)];
+            }
         }
         Ok(Some(seat.arrived.drain(..count).collect()))
     }
@@ -252,7 +261,7 @@ impl Porter {
         let source = async |pages: Range<usize>| {
             Some(bytes[pages.start * PAGE_SIZE..bytes.len().min(pages.end * PAGE_SIZE)].to_vec())
         };
-        let pages = self.fill(count, source).await?.expect("that source does not fail");
+        let pages = self.fill(&[count], source).await?.expect("that source does not fail");
         let part = |links: &[_]| Part::new(nonce, bytes.len() as u64, links);
         let mut level = vec![part(&[])];
         for (position, page) in (0..).zip(&pages) {
