@@ -1,6 +1,6 @@
 # 642. Reads keep off a server whose loss is untold
 
-**Status:** adopted, in the streams' [`chunk.rs`](../crates/keelring/src/data/stream/chunk.rs). It replaces the last part of [entry 590](590-appends-keep-off-an-untold-loss.md).
+**Status:** replaced by [entry 741](741-a-read-takes-any-held-copy.md). It had replaced the last part of [entry 590](590-appends-keep-off-an-untold-loss.md).
 
 ## The problem
 

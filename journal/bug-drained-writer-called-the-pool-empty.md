@@ -9,6 +9,6 @@ Letting only the later bytes go elsewhere was rejected, since the parcel would t
 
 **Cost.** That one call reads and writes all earlier bytes within its deadline, and they count twice towards a limit meanwhile.
 
-**What is left.** The first MiB chooses the new server. If that cannot take the rest, the call still says that the pool is empty. An independent test of this fix found that, and the case `drained_writer_moves_to_a_full_server` shows it.
+**What that left.** The first MiB chose the new server, even one that could not take the rest. [Entry 740](740-full-means-every-server.md) fixes that.
 
 **Test.** `a_writer_on_one_server_leaves_that_when_it_drains`, with the planted bug `writer-stays-on-a-draining-server`.

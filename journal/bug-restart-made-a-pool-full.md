@@ -9,6 +9,6 @@ And a server that had just begun to drain said `Empty`, which then spoke for the
 
 **Cost.** For that long after a node's death, a put into an otherwise full pool waits before it fails.
 
-**What is left.** A node that is back needs about 0.7 s more before it lends. So an outage of 1.7 s or more can still give the false answer. With [a wait of 3 s](wait-for-a-restart.patch), three restarts of 2 s passed. That patch is not applied.
+**What that left.** A node that is back needs about 0.7 s more before it lends. So an outage of 1.7 s or more still gave the false answer. With [a wait of 3 s](wait-for-a-restart.patch), three restarts of 2 s passed. That patch is not applied, and [entry 740](740-full-means-every-server.md) changes the answer instead.
 
 **Test.** `a_put_waits_for_the_restart_of_the_only_server_with_room`, with the planted bug `restarting-server-counts-as-full`. The second cause needs a race, and has no test of its own.

@@ -102,12 +102,15 @@ fn run(lane: &Lane, goals: &[Goal], shared: &Weak<Shared>, mut tended: Option<Ne
         let (cache, now) = (&shared.cache, clock::now());
         let used = || cache.server_numbers().filter(|&server| cache.levels(server).held > 0);
         let silent = used().filter(|&server| !cache.is_valid(server, now));
+        // A move may also be waiting for room on a server that has none of our pages.
+        let silent = silent.chain(cache.silent_lenders(now).ids());
         silent_since = silent.map(|at| (at, *silent_since.get(&at).unwrap_or(&now))).collect();
         let failed = silent_since.iter().filter(|&(_, &since)| now >= since + SILENCE_MAX);
         let failed = ServerSet::from_iter(failed.map(|(&server, _)| server));
 
         let news = Some(news(&shared));
-        if news != tended || !failed.is_empty() || used().any(|at| cache.sites().is_draining(at)) {
+        let must_leave = |at: ServerId| failed.contains(at.get()) || cache.sites().is_draining(at);
+        if news != tended || used().any(must_leave) {
             let (streams, mut is_done) = (lock(&lane.0).streams.clone(), true);
             for &goal in goals {
                 let mut pass = Pass::new(goal, failed);

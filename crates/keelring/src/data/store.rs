@@ -8,14 +8,14 @@ use keelring_protocol::client::cache::{Cache, Grab, Handle, Notices, Refusal};
 use keelring_protocol::client::store::{self, Announce, Delays, StoreError, StoreHost};
 use keelring_protocol::client::transfer::JobError;
 use keelring_protocol::council::Unanswered;
-use keelring_protocol::{Instant, ServerId, ServerSet};
+use keelring_protocol::{Instant, ServerId, ServerSet, planted};
 use keelring_verbs::channel::Direction;
 
 use crate::data::transfer::{TransferPlan, attempt, attempt_in_parallel};
 use crate::os::platform::{Os, block_on};
 use crate::os::{clock, waits};
 use crate::shared::Shared;
-use crate::{Busy, Error, Invalid, PAGE_SIZE, Page, Result, StoreOptions, io};
+use crate::{Busy, Error, Invalid, PAGE_SIZE, Page, ParcelError, Result, StoreOptions, io};
 
 /// Two copies of so many bytes are written by several threads. One thread cannot reach half of one copy's rate.
 const PARALLEL_LEN_MIN: usize = 2 << 20;
@@ -27,6 +27,8 @@ pub(crate) type Attempt<T> = Result<T, StoreError<Error>>;
 pub(crate) struct BlockingStore<'a> {
     shared: &'a Shared,
     inner: store::Store<&'a Shared>,
+    /// Why the call has first turned from a server, which may have had free pages.
+    first_refusal: Option<ParcelError>,
 }
 
 impl<'a> BlockingStore<'a> {
@@ -34,7 +36,7 @@ impl<'a> BlockingStore<'a> {
     pub fn new(shared: &'a Shared, options: StoreOptions, first_server: Option<usize>) -> Self {
         let inner = store::Store::new(shared, options, shared.io.deadline())
             .after(first_server.map(ServerId::new));
-        BlockingStore { shared, inner }
+        BlockingStore { shared, inner, first_refusal: None }
     }
 
     /// Says what becomes of the notice of a lost lease.
@@ -64,7 +66,8 @@ impl<'a> BlockingStore<'a> {
     }
 
     pub fn grab_apart(&mut self, count: usize, others: ServerSet) -> Result<Vec<Page>> {
-        finish(self.shared, self.inner.grab_apart(count, others)).map(own)
+        let pages = finish(self.shared, self.inner.grab_apart(count, others));
+        pages.map(own).map_err(|why| self.true_reason(why))
     }
 
     pub fn may_grab_apart(&self, others: ServerSet) -> bool {
@@ -82,11 +85,19 @@ impl<'a> BlockingStore<'a> {
         let [first, second] = earlier.each_ref().map(|copy| Some(copy.first()?.0.server()));
         check_copies(self.shared, copies)?;
         if copies == 1 {
-            let pages = finish(self.shared, self.inner.write_once(bytes, announce))?;
-            return Ok([own(pages), Vec::new()]);
+            let pages = finish(self.shared, self.inner.write_once(bytes, announce));
+            return Ok([own(pages.map_err(|why| self.true_reason(why))?), Vec::new()]);
         }
         let write = self.inner.write_twice(bytes, first.zip(second).map(Into::into), announce);
-        finish(self.shared, write).map(|copies| copies.map(own))
+        let copies = finish(self.shared, write);
+        copies.map(|copies| copies.map(own)).map_err(|why| self.true_reason(why))
+    }
+
+    /// Writes the bytes to each copy's pages, which the call has grabbed. It gives up on a silent server, if there is another.
+    pub fn write_to(&self, pages: &[Handle], bytes: &[u8]) -> Attempt<()> {
+        let waits = self.shared.cache.lenders().count() == 1;
+        let write = self.shared.write(pages, bytes, self.time_left(), waits);
+        write.now_or_never().expect("a blocking call never yields")
     }
 
     pub fn recover(&mut self, error: StoreError<Error>) -> Result<()> {
@@ -97,8 +108,22 @@ impl<'a> BlockingStore<'a> {
         self.inner.leave_home();
     }
 
-    pub fn turn_from(&mut self, server: usize, copies: u8) -> bool {
+    /// Says whether a put that was refused in this way should begin again on other servers.
+    pub fn turn_from(&mut self, why: ParcelError, copies: u8) -> bool {
+        let (ParcelError::TableFull { server } | ParcelError::TooManyGroups { server }) = why
+        else {
+            return false;
+        };
+        self.first_refusal.get_or_insert(why);
         self.inner.turn_from(server, copies)
+    }
+
+    /// The pool does not lack pages just because the servers that the call has left itself do.
+    fn true_reason(&self, why: Error) -> Error {
+        match (&why, self.first_refusal.filter(|_| !planted!("full-table-passes-for-few-pages"))) {
+            (Error::Empty | Error::Busy(Busy::TooFew), Some(first)) => first.into(),
+            _ => why,
+        }
     }
 
     pub fn persist<T>(&mut self, attempt: impl AsyncFnMut(Duration) -> Attempt<T>) -> Result<T> {

@@ -138,6 +138,12 @@ impl SharedServerSet {
         self.words[server.get() / 64].fetch_and(!(1 << (server.get() % 64)), SeqCst);
     }
 
+    /// Changes the set server by server. One that is in both sets is never missing.
+    pub fn replace(&self, servers: ServerSet) {
+        servers.ids().for_each(|server| self.insert(server));
+        self.ids().filter(|at| !servers.contains(at.get())).for_each(|server| self.remove(server));
+    }
+
     #[inline]
     pub fn contains(&self, server: ServerId) -> bool {
         self.words[server.get() / 64].load(Acquire) >> (server.get() % 64) & 1 == 1

@@ -1,8 +1,7 @@
 """An error is true: a pool with an empty server is not full.
 
-A `one_server` writer leaves a draining server for one that is nearly full. Its seal calls the pool empty, beside an empty server.
+A `one_server` writer leaves a draining server, while one of the others is nearly full. It must choose one with room for all its bytes.
 
-Cause: the first MiB chooses the server, and no other is tried (journal/bug-drained-writer-called-the-pool-empty.md).
 Control: no server is nearly full.
 """
 

@@ -1,8 +1,8 @@
 """Promise 7: a stream with two copies outlives any one server, and can be read meanwhile.
 
-One server of two reboots, and the stream's copies there are restored. Then the other dies. The next read fails, and the one after it works.
+One server of two reboots, and the stream's copies there are restored. Then the other dies. The next read must give the bytes,
+although no call has reported the lease that the reboot has cost.
 
-Cause: promise 1 lets no call succeed on a server before a caller has heard of the lease lost there (journal/642-reads-keep-off-an-untold-loss.md).
 Control: another call has had that notice.
 """
 

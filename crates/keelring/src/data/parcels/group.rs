@@ -173,9 +173,7 @@ impl Group {
                 Err(crate::Error::Busy(crate::Busy::Contention)) => {
                     store.recover(Failure::MOVING.into())?
                 }
-                Err(crate::Error::Parcel(
-                    ParcelError::TableFull { server } | ParcelError::TooManyGroups { server },
-                )) if store.turn_from(server, options.copies) => {}
+                Err(crate::Error::Parcel(why)) if store.turn_from(why, options.copies) => {}
                 outcome => return outcome,
             }
         }

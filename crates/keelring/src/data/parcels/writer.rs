@@ -1,6 +1,5 @@
 //! A parcel whose bytes come bit by bit.
 
-use std::borrow::Borrow;
 use std::{fmt, io};
 
 use keelring_protocol::client::cache::Handle;
@@ -13,7 +12,7 @@ use super::group::{Group, check_key};
 use crate::data::store::{BlockingStore, check_copies, plan};
 use crate::data::transfer::run;
 use crate::shared::Shared;
-use crate::{PAGE_SIZE, Page, ParcelRef, Result, StoreOptions};
+use crate::{PAGE_SIZE, Page, ParcelError, ParcelRef, Result, ServerSet, StoreOptions};
 
 /// Small appends are gathered until they fill two parts.
 const BUFFER_LEN: usize = Part::PAGES_MAX * PAGE_SIZE;
@@ -137,6 +136,7 @@ impl ParcelWriter {
         }
         check_key(key)?;
         let (mut store, whole) = (self.begin_call(shared), self.pages[0].len());
+        let mut unstored = &self.buffer[..];
         // A seal that fails has given its pages back, so their servers are checked first.
         let _put = loop {
             if self.group.shares_a_rack(&self.pages, store.until()) {
@@ -148,18 +148,24 @@ impl ParcelWriter {
                     shared,
                     &mut self.pages,
                     &mut store,
-                    &[&self.buffer],
+                    &[unstored],
                     self.options,
                     &announce,
                 )?;
                 let full = self.group.find_full_table(&self.pages, store.until());
-                if !full.is_some_and(|server| store.turn_from(server, self.options.copies)) {
+                let why = full.map(|server| ParcelError::TableFull { server });
+                if !why.is_some_and(|why| store.turn_from(why, self.options.copies)) {
                     break put;
                 }
             }
             let [mut old, _] = std::mem::take(&mut self.pages);
             old.truncate(whole);
-            self.pages = rewrite(shared, old.into_iter(), &mut store, self.options)?;
+            if self.options.one_server {
+                self.pages = place(shared, &old, &[&self.buffer], &mut store, self.options)?;
+                unstored = &[];
+            } else {
+                self.pages = rewrite(shared, old, &mut store, self.options)?;
+            }
         };
         self.sums.extend(Part::sums(&self.buffer));
         self.group.seal_until(
@@ -210,39 +216,86 @@ fn extend_or_move(
             && pages.iter().filter_map(|copy| copy.first()).any(Page::is_draining)
             && !planted!("writer-stays-on-a-draining-server")
     };
-    loop {
-        if must_move(pages) {
-            // The client's lenders may follow the map a moment later.
-            store.recover(Failure::MOVING.into())?;
-            store.leave_home();
-            *pages = rewrite(shared, pages[0].iter(), store, options)?;
+    if !must_move(pages) {
+        // The first piece alone must not choose the server.
+        let is_split =
+            pieces.iter().all(|it| !it.is_empty()) && !planted!("first-piece-chooses-the-server");
+        if options.one_server && pages[0].is_empty() && is_split {
+            return place(shared, &[], pieces, store, options).map(|all| *pages = all);
         }
         match extend(pages, store, pieces, options, announce) {
             Err(error) if error.is_full() && must_move(pages) => {}
             outcome => return outcome,
         }
     }
+    // The client's lenders may follow the map a moment later.
+    store.recover(Failure::MOVING.into())?;
+    *pages = place(shared, &pages[0], pieces, store, options)?;
+    Ok(())
+}
+
+/// Writes the bytes of some full pages, and then the pieces, to one new server for each copy.
+/// It grabs all the pages first, so that a server without room for them all is passed over.
+fn place(
+    shared: &Shared,
+    old: &[Page],
+    pieces: &[&[u8]],
+    store: &mut BlockingStore,
+    options: StoreOptions,
+) -> Result<[Vec<Page>; 2]> {
+    check_copies(shared, options.copies)?;
+    let count = old.len() + pieces.iter().map(|it| it.len().div_ceil(PAGE_SIZE)).sum::<usize>();
+    store.leave_home();
+    loop {
+        let (mut pages, mut others) = (<[Vec<Page>; 2]>::default(), ServerSet::default());
+        for copy in &mut pages[..options.copies.into()] {
+            *copy = store.grab_apart(count, others)?;
+            others |= copy[0].0.server();
+        }
+        let (mut outcome, mut done, mut bytes) = (Ok(()), 0, Vec::new());
+        let mut write = |bytes: &[u8]| {
+            let count = bytes.len().div_ceil(PAGE_SIZE);
+            let some = pages.iter().flat_map(|copy| copy.iter().skip(done).take(count));
+            let some = Vec::from_iter(some.map(|page| page.0));
+            done += count;
+            store.write_to(&some, bytes)
+        };
+        for some in old.chunks(Part::PAGES_MAX) {
+            if outcome.is_ok() {
+                read(shared, some, &mut bytes, store)?;
+                outcome = write(&bytes);
+            }
+        }
+        let mut pieces = pieces.iter().copied().filter(|it| !it.is_empty());
+        let Err(error) = outcome.and_then(|()| pieces.try_for_each(write)) else {
+            return Ok(pages);
+        };
+        drop(pages);
+        store.recover(error)?;
+    }
 }
 
 /// Writes each copy of some full pages to pages that are chosen anew. It drops the `old` ones as it goes.
 fn rewrite(
     shared: &Shared,
-    mut old: impl ExactSizeIterator<Item: Borrow<Page>>,
+    old: Vec<Page>,
     store: &mut BlockingStore,
     options: StoreOptions,
 ) -> Result<[Vec<Page>; 2]> {
-    let (mut pages, mut bytes) = (Default::default(), Vec::new());
+    let (mut old, mut pages, mut bytes) = (old.into_iter(), Default::default(), Vec::new());
     while old.len() > 0 {
-        let some = Vec::from_iter(old.by_ref().take(Part::PAGES_MAX));
-        bytes.resize(some.len() * PAGE_SIZE, 0);
-        let sources = some.iter().map(Borrow::borrow);
-        let read = plan(Direction::Read, sources, &raw mut bytes[..], store.time_left(), true)?;
-        // SAFETY: nothing else uses `bytes` during the call.
-        unsafe { run(shared, read) }?;
-        drop(some);
+        read(shared, &Vec::from_iter(old.by_ref().take(Part::PAGES_MAX)), &mut bytes, store)?;
         extend(&mut pages, store, &[&bytes], options, &|_, _| {})?;
     }
     Ok(pages)
+}
+
+/// Replaces `bytes` with those of some full pages.
+fn read(shared: &Shared, pages: &[Page], bytes: &mut Vec<u8>, store: &BlockingStore) -> Result<()> {
+    bytes.resize(pages.len() * PAGE_SIZE, 0);
+    let read = plan(Direction::Read, pages, &raw mut bytes[..], store.time_left(), true)?;
+    // SAFETY: nothing else uses `bytes` during the call.
+    unsafe { run(shared, read) }
 }
 
 impl io::Write for ParcelWriter {

@@ -4,8 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use keelring_protocol::client::cache::Notices;
-
 use super::Overflow;
 use super::chunk::{Chunk, Chunks};
 use super::contents::Contents;
@@ -42,9 +40,9 @@ impl Body {
         }
     }
 
-    /// Starts a read for a user.
+    /// Starts to read a chunk.
     pub fn fetch(&self, chunk: &Arc<Chunk>, buffer: Vec<u8>, deadline: Duration) -> Fetch {
         let stream = (&self.target.shared, &self.pace);
-        Fetch::start(stream, chunk.clone(), buffer, deadline, Notices::Avoided)
+        Fetch::start(stream, chunk.clone(), buffer, deadline)
     }
 }

@@ -4,9 +4,8 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 
-use keelring_protocol::client::cache::Refusal;
+use keelring_protocol::ServerId;
 use keelring_protocol::client::store::StoreError;
-use keelring_protocol::{ServerId, planted};
 use keelring_verbs::channel::Direction;
 use smallvec::SmallVec;
 
@@ -41,13 +40,6 @@ impl Replica {
 
     pub fn is_held(&self, shared: &Shared) -> bool {
         self.leases.iter().all(|&lease| shared.holds(lease))
-    }
-
-    /// Whether a user's call may succeed on this copy. The keeper can have put it on a server whose
-    /// earlier lease was lost, before any caller was told of that.
-    pub fn is_open(&self, shared: &Shared) -> bool {
-        !self.servers().any(|server| shared.cache.owes_notice(server))
-            || planted!("read-ignores-the-notice")
     }
 }
 
@@ -96,6 +88,8 @@ impl Chunk {
     }
 
     /// Reads the chunk and checks it, and waits for its servers. The error must reach the user.
+    ///
+    /// Any copy that is held will do. The notice of an earlier lease on its server stays for a call that uses pages.
     pub fn read(&self, shared: &Shared, mut store: BlockingStore<'_>) -> Result<Vec<u8>> {
         let (mut bytes, corrupt) = (vec![0; self.len], || Error::Corrupt { offset: self.start });
         store.persist(async |deadline| {
@@ -119,19 +113,9 @@ impl Chunk {
             };
             // The call goes on for as long as waiting may help any copy.
             let mut failure = None;
-            let (open, shut): (Vec<&Arc<_>>, Vec<_>) =
-                held.iter().partition(|it| it.is_open(shared));
-            for replica in open {
+            for replica in &held {
                 let Err(error) = read(replica) else { return Ok(()) };
                 failure = failure.filter(|it| !matches!(it, StoreError::Final(_))).or(Some(error));
-            }
-            if let Some(replica) = shut.first() {
-                // The notice opens that copy to the next call. If another thread has just had it, we go on.
-                let lost =
-                    shared.cache.report_loss_among(|at| replica.servers().any(|it| it == at));
-                return Err(StoreError::Refused(
-                    lost.map_or(Refusal::Contention, Refusal::LeaseLost),
-                ));
             }
             Err(failure.unwrap_or_else(|| {
                 let lost = replicas[0].leases.iter().find_map(|&lease| shared.check(lease).err());

@@ -4,7 +4,6 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
-use keelring_protocol::client::cache::Notices;
 use keelring_protocol::{Instant, ServerId, planted};
 use keelring_verbs::channel::Direction;
 use smallvec::SmallVec;
@@ -59,7 +58,6 @@ pub(super) struct Fetch {
     shared: Arc<Shared>,
     pace: Arc<Pace>,
     deadline: Duration,
-    notices: Notices,
     reads: SmallVec<[(ServerId, Read); 2]>,
     tried: SmallVec<[ServerId; 2]>,
     ends: Arc<EventCount>,
@@ -72,11 +70,10 @@ impl Fetch {
         chunk: Arc<Chunk>,
         buffer: Vec<u8>,
         deadline: Duration,
-        notices: Notices,
     ) -> Fetch {
         let (shared, pace, (reads, tried, ends)) =
             (shared.clone(), pace.clone(), Default::default());
-        let mut fetch = Fetch { chunk, shared, pace, deadline, notices, reads, tried, ends };
+        let mut fetch = Fetch { chunk, shared, pace, deadline, reads, tried, ends };
         fetch.read_another(buffer);
         fetch
     }
@@ -87,7 +84,6 @@ impl Fetch {
         let mut replicas = self.chunk.replicas();
         replicas.retain(|replica| replica.is_held(&self.shared));
         let waits = replicas.len() == 1;
-        replicas.retain(|it| self.notices == Notices::Ignored || it.is_open(&self.shared));
         let doubts = |replica: &Arc<Replica>| {
             let server = replica.server();
             (!cache.is_valid(server, now), cache.is_suspect(server), slow.contains(server.get()))

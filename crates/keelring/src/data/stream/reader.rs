@@ -78,9 +78,7 @@ impl Reader {
     ///
     /// # Errors
     ///
-    /// These bytes are lost or corrupt, or their server was silent until the deadline. A
-    /// [`LeaseLost`](crate::Error::LeaseLost) may be only the notice of an earlier loss, unless the
-    /// next call names the same lease.
+    /// These bytes are lost or corrupt, or their server was silent until the deadline.
     pub fn next_chunk(&mut self) -> Result<Option<Vec<u8>>> {
         if self.unread().is_empty() {
             self.fetch()?;

@@ -10,7 +10,6 @@ use keelring_protocol::{ServerId, planted};
 
 use super::body::Body;
 use super::chunk::{Chunk, Place, Replica, Replicas};
-use super::fetch::Fetch;
 use super::target::{Writes, have_succeeded};
 use crate::data::store::BlockingStore;
 use crate::keeper::{Goal, Pass, Tended, Wish};
@@ -76,7 +75,7 @@ impl Body {
             let is_stored = have_succeeded(writes);
             let wish = Wish { home: self.target.home(), apart_from: ServerSet::default() };
             let mut settle = || contents.settle_first(&mut self.store());
-            let may_spill = pass.refusal(wish, len).is_some_and(|why| self.spills_after(why));
+            let may_spill = pass.refusal(wish, len).is_some_and(|why| self.spills_after(why, pass));
             let outcome =
                 if is_stored || may_spill { settle() } else { pass.write(wish, len, |_| settle()) };
             if outcome.is_err() {
@@ -99,7 +98,7 @@ impl Body {
         let apart_from = kept.iter().map(|replica| replica.server()).collect();
         let wish = Wish { home: target.home(), apart_from };
         let is_refused = match pass.refusal(wish, chunk.len) {
-            Some(why) => !self.spills_after(why),
+            Some(why) => !self.spills_after(why, pass),
             None => target.has_racks_for(&kept) && !self.store().may_grab_apart(apart_from),
         };
         if !is_refused {
@@ -113,7 +112,7 @@ impl Body {
                 false => finish(&mut self.store()),
             };
             let place = match pass.write(wish, chunk.len, write) {
-                Err(why) if self.spills_after(&why) => target.spill(&bytes, why),
+                Err(why) if self.spills_after(&why, pass) => target.spill(&bytes, why),
                 outcome => outcome,
             };
             if let Ok(place) = place {
@@ -155,9 +154,15 @@ impl Body {
         kept
     }
 
-    /// Whether a chunk that the pool has refused in this way goes to the overflow. Silence is waited out.
-    fn spills_after(&self, why: &Error) -> bool {
-        let has_no_place = why.is_full() || matches!(why, Error::Invalid(Invalid::OneRack));
+    /// Whether a chunk that the pool has refused in this way goes to the overflow. A short silence is waited out.
+    fn spills_after(&self, why: &Error, pass: &Pass) -> bool {
+        let has_no_place = match why {
+            Error::Busy(Busy::Unreachable(silent)) => {
+                silent.iter().all(|at| pass.failed.contains(at))
+                    && !planted!("failed-server-keeps-a-chunk-from-its-overflow")
+            }
+            _ => why.is_full() || matches!(why, Error::Invalid(Invalid::OneRack)),
+        };
         has_no_place && self.target.has_overflow()
     }
 
@@ -168,9 +173,7 @@ impl Body {
         if !held.iter().any(answers) || pass.stalled.contains(&servers) {
             return None;
         }
-        let stream = (shared, &self.pace);
-        let read = Fetch::start(stream, chunk.clone(), Vec::new(), MOVE_DEADLINE, Notices::Ignored);
-        let bytes = read.finish(began + 2 * MOVE_DEADLINE);
+        let bytes = self.fetch(chunk, Vec::new(), MOVE_DEADLINE).finish(began + 2 * MOVE_DEADLINE);
         if bytes.is_none() && clock::now() >= began + STALL {
             pass.stalled.push(servers);
         }

@@ -29,6 +29,10 @@ pub(super) struct Elsewhere {
     pub asked_for: SharedServerSet,
     pub is_awaited: AtomicBool,
     pub sites: Sites,
+    /// The servers that should lend, and that the client has tried in vain.
+    pub down: SharedServerSet,
+    /// The silent servers whose old counts keep the client's team at its limit.
+    pub uncounted: SharedServerSet,
 }
 
 impl Elsewhere {

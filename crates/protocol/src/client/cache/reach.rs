@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use super::platform::Platform;
 use super::sites::Sites;
 use super::state::Cache;
-use crate::{Instant, ServerId};
+use crate::{Instant, ServerId, ServerSet};
 
 impl<P: Platform + ?Sized> Cache<P> {
     /// Has the client take a seat on a server, and keep it for about two seconds more. A worker that reads
@@ -38,6 +38,27 @@ impl<P: Platform + ?Sized> Cache<P> {
     /// Whether a server from which the client does not borrow may have a batch for it.
     pub(crate) fn has_room_elsewhere(&self) -> bool {
         self.elsewhere.has_room.load(SeqCst) && !crate::planted!("store-sees-only-its-homes")
+    }
+
+    /// Hears which servers should lend, and have been tried in vain.
+    pub(crate) fn set_down(&self, servers: ServerSet) {
+        self.elsewhere.down.replace(servers);
+    }
+
+    /// The servers that should lend and do not answer, including those that the client has turned away from.
+    pub fn silent_lenders(&self, now: Instant) -> ServerSet {
+        let down = self.elsewhere.down.ids().filter(|&at| !self.is_valid(at, now));
+        down.chain(self.unreachable_lenders(now).ids()).collect()
+    }
+
+    /// Hears which silent servers count against the client's team with pages that it may no longer have.
+    pub(crate) fn set_uncounted(&self, servers: ServerSet) {
+        self.elsewhere.uncounted.replace(servers);
+    }
+
+    /// Those servers. While there are any, a refusal at the limit is due to their silence.
+    pub fn uncounted(&self) -> ServerSet {
+        self.elsewhere.uncounted.ids().collect()
     }
 
     /// Extends the finding of the `lenders` to the whole pool, or to the `only` server that a grab asks.

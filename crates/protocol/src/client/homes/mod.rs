@@ -324,6 +324,8 @@ impl Homes {
         let is_opening =
             self.is_large.get() && state.hosts.lenders(now).any(|it| it.is_pending(now));
         let has_others = lenders < state.choice.order.len();
+        let down = state.hosts.0.iter().filter(|(at, it)| it.is_down && self.pool.lends(**at));
+        refiller.cache().set_down(down.map(|(&at, _)| at).collect());
         refiller.set_elsewhere(
             has_others,
             findings.empty_at,

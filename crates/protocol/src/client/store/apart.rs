@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Outcome, Store, StoreError, StoreHost};
+use super::{Outcome, Store, StoreError, StoreHost, full_unless};
 use crate::client::cache::{Handle, Refusal};
 use crate::{ServerId, ServerSet, planted};
 
@@ -23,7 +23,7 @@ impl<H: StoreHost> Store<H> {
     ///
     /// # Errors
     ///
-    /// The same as for [`write`](Self::write). The pool is full if each such server has said so, or is silent and not just pausing.
+    /// The same as for [`write`](Self::write). The pool is full if each such server has said so.
     pub async fn grab_apart(&mut self, count: usize, others: ServerSet) -> Outcome<Vec<Handle>, H> {
         if !others.is_empty() {
             return self.grab_afar(count, others).await;
@@ -60,11 +60,13 @@ impl<H: StoreHost> Store<H> {
                 let sites = self.host.cache().sites();
                 let is_apart = |server| others.ids().all(|other| sites.are_apart(server, other));
                 self.give_notice(is_apart).map_err(StoreError::Refused)?;
-                let apart = sites.lending().filter(|&server| is_apart(server)).collect();
+                let apart = ServerSet::from_iter(sites.lending().filter(|&at| is_apart(at)));
                 turns.full |= self.given_up();
-                verdict = Some(self.judge(std::mem::take(&mut turns), apart));
+                let rest = apart.without(turns.full);
+                let doubt = self.doubt(std::mem::take(&mut turns), apart);
+                verdict = Some(doubt.unwrap_or_else(|| full_unless(rest, Refusal::TooFew)));
                 let has_waited = !apart.is_empty() && self.now() >= full_at;
-                if verdict == Some(Refusal::TooFew) && has_waited || self.now() >= until {
+                if doubt.is_none() && has_waited || self.now() >= until {
                     break;
                 }
                 // Every server has had its turn, so each gets another.
@@ -100,17 +102,19 @@ impl<H: StoreHost> Store<H> {
         self.afar_until.map_or_else(ServerSet::default, |_| self.cramped)
     }
 
-    /// Why none of the servers that are `apart` has given pages, now that each has had its turn.
-    fn judge(&self, Turns { full, doubt }: Turns, apart: ServerSet) -> Refusal {
+    /// Why another turn may yet get pages from the servers that are `apart`, now that each has had one.
+    fn doubt(&self, Turns { full, doubt }: Turns, apart: ServerSet) -> Option<Refusal> {
         let (cache, now, rest) = (self.host.cache(), self.now(), apart.without(full));
         let is_pausing = !rest.and(cache.may_have_room(now)).is_empty();
         // A server that has begun to drain says that it is empty, which shows nothing of the pool.
         let full = full.and(apart);
         match doubt {
-            Some(refusal) => refusal,
-            None if rest.ids().any(|server| cache.is_valid(server, now)) => Refusal::Contention,
-            None if is_pausing || full.is_empty() && !rest.is_empty() => Refusal::Unreachable(rest),
-            None => Refusal::TooFew,
+            Some(refusal) => Some(refusal),
+            None if rest.ids().any(|at| cache.is_valid(at, now)) => Some(Refusal::Contention),
+            None if is_pausing || full.is_empty() && !rest.is_empty() => {
+                Some(Refusal::Unreachable(rest))
+            }
+            None => None,
         }
     }
 

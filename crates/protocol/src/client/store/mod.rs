@@ -5,6 +5,7 @@
 //! 2. Stored data waits. A call that needs a silent server is repeated until its deadline.
 //! 3. A full pool is waited for only as long as the caller has chosen. A server is full once a
 //!    search of its ring has found no batch for this client. No proof is needed that it is empty.
+//!    The pool is full only once every server that could take the bytes is. A silent one is not.
 //! 4. A grab that reports a lost lease ends the call, since only one caller is given that notice. A call
 //!    that can do without the server keeps off it instead, and gives the notice only if no other will do.
 //!
@@ -332,7 +333,7 @@ impl<H: StoreHost> Store<H> {
             }
             if self.now() >= self.until {
                 let is_partial = is_partial && !planted!("one-server-speaks-for-the-pool");
-                return Err(if is_partial { verdict } else { refusal });
+                return Err(self.for_the_caller(if is_partial { verdict } else { refusal }));
             }
             let left = server.filter(|_| may_move && is_servers_fault);
             // A call that has no pages to let others have does all its waiting in grabs. The policy
@@ -362,7 +363,7 @@ impl<H: StoreHost> Store<H> {
                     // The pool is not full while a server that had room may be about to answer.
                     self.pause(Duration::MAX).await;
                 } else {
-                    return Err(refusal);
+                    return Err(self.for_the_caller(refusal));
                 }
                 (findings_from, has_waited) = (self.now(), true);
             } else if self.now() < began + deadline {
@@ -376,6 +377,18 @@ impl<H: StoreHost> Store<H> {
             self.full_wait = full_at - self.now();
         }
         Ok(())
+    }
+
+    /// What a caller may be told, once the servers that answer and could take its bytes have refused them.
+    fn for_the_caller(&self, refusal: Refusal) -> Refusal {
+        match refusal {
+            // One server does not speak for the pool.
+            Refusal::Empty | Refusal::TooFew if self.home.is_some() => Refusal::TooFew,
+            Refusal::Empty | Refusal::TooFew => {
+                full_unless(self.host.cache().silent_lenders(self.now()), refusal)
+            }
+            _ => refusal,
+        }
     }
 
     /// Returns the pages of a chunk that could not get all it needs.
@@ -450,5 +463,13 @@ impl<H: StoreHost> Store<H> {
 
     fn now(&self) -> Instant {
         if self.host.is_interrupted() { Instant::NEVER } else { self.host.cache().platform().now() }
+    }
+}
+
+/// The one way to call the pool full. A silent server may have any amount of room, whatever it had when it last answered.
+fn full_unless(silent: ServerSet, full: Refusal) -> Refusal {
+    match silent.is_empty() || planted!("silent-server-counts-as-full") {
+        true => full,
+        false => Refusal::Unreachable(silent),
     }
 }

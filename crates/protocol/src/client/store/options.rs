@@ -7,8 +7,9 @@ use std::time::Duration;
 #[non_exhaustive]
 pub struct StoreOptions {
     /// How long one call waits for a full pool, or for room under the client's limit. The pool is
-    /// full when every server that answers has too few pages in its ring. A server that had room and
-    /// has fallen silent is waited for even with zero, until it has been silent for about 3 s.
+    /// full when every server has too few pages in its ring. If that holds only for those that answer, the
+    /// call says that the others are unreachable. A server that had room and has fallen silent is waited
+    /// for even with zero, until it has been silent for about 3 s.
     ///
     /// The default is 1.5 s, because a returned page can take a second to become free. With zero,
     /// the call fails as soon as the client knows that the pool is full.

@@ -7,7 +7,7 @@ use keelring_protocol::client::cache::Notices;
 use keelring_protocol::{ServerId, planted};
 use smallvec::smallvec;
 
-use super::{Body, Chunk, Fetch, MOVE_DEADLINE, Pass, Place, Replica};
+use super::{Body, Chunk, MOVE_DEADLINE, Pass, Place, Replica};
 use crate::PAGE_SIZE;
 use crate::data::store::BlockingStore;
 use crate::os::clock;
@@ -74,15 +74,9 @@ impl Body {
         let mut pages = store().repair(&mut Default::default(), |it| it.grab(count)).ok()?;
         let is_apart = shared.cache.sites().are_apart(host, batch[0].1.server());
         (is_apart && pages.iter().all(|it| it.server() == host.get())).then_some(())?;
-        let reads = Vec::from_iter(batch.iter().map(|(chunk, _)| {
-            Fetch::start(
-                (shared, &self.pace),
-                chunk.clone(),
-                Vec::new(),
-                MOVE_DEADLINE,
-                Notices::Ignored,
-            )
-        }));
+        let reads = Vec::from_iter(
+            batch.iter().map(|(chunk, _)| self.fetch(chunk, Vec::new(), MOVE_DEADLINE)),
+        );
         let (until, mut writes) = (clock::now() + MOVE_DEADLINE, Vec::new());
         for bytes in reads.into_iter().map_while(|it| it.finish(until)) {
             let fresh = Replica::new(pages.split_off(pages.len() - bytes.len() / PAGE_SIZE));
