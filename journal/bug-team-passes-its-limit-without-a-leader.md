@@ -1,6 +1,6 @@
 # A team passes its limit without a leader
 
-**Status:** open.
+**Status:** fixed by [entry 742](742-only-a-count-renews-a-teams-room.md).
 
 **Found by** reading. On real processes, one client then sealed 41 MiB in 20 s under a limit of 4 MiB.
 

@@ -195,7 +195,10 @@ impl Shared {
             }
             Refusal::TooFew => Busy::TooFew.into(),
             Refusal::TooLarge(pool) => crate::Invalid::LargerThanPool { pool }.into(),
-            Refusal::OverLimit => Busy::OverLimit.into(),
+            Refusal::OverLimit => match self.cache.uncounted() {
+                none if none.is_empty() => Busy::OverLimit.into(),
+                servers => Busy::Unreachable(servers).into(),
+            },
             Refusal::Contention => Busy::Contention.into(),
             Refusal::Unreachable(servers) => {
                 let is_all = self.cache.lenders().all(|server| servers.contains(server.get()));

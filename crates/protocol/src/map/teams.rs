@@ -39,7 +39,10 @@ impl Team {
     /// Whether a new count is worth a new map, which every client has to read.
     pub(crate) fn is_outdated_by(self, used: u64) -> bool {
         let room = Team { used, ..self }.room();
-        (room == 0) != (self.room() == 0) || room.abs_diff(self.room()) > self.room() / 8
+        // A count that is far over the limit matters too, since clients start from it if the leader goes.
+        (room == 0) != (self.room() == 0)
+            || room.abs_diff(self.room()) > self.room() / 8
+            || used.abs_diff(self.used) > self.limit.max(self.used) / 8
     }
 }
 
@@ -60,5 +63,19 @@ impl Teams {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_count_over_the_limit_follows_large_changes() {
+        let team = Team { limit: 1_000, used: 2_400 };
+        assert_eq!(
+            [1_000, 2_300, 3_000].map(|used| team.is_outdated_by(used)),
+            [true, false, true]
+        );
     }
 }

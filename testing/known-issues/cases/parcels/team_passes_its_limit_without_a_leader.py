@@ -1,8 +1,7 @@
 """A limit with `--together` bounds a team's pages and parcels, but for a lag of two seconds.
 
-The warden dies, and a client of a team keeps putting parcels. It gets several times the limit.
+The warden dies, and a client of a team keeps putting parcels. It must count the team itself, and stop.
 
-Cause: a client counts for itself only once it is refused, and may seal the room in the map anew every two seconds.
 Control: the warden runs.
 """
 

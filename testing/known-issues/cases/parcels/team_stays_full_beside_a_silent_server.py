@@ -1,8 +1,7 @@
 """An error is true: a team that holds nothing is not at its limit.
 
-A team fills its limit. The warden and one server die, and the team returns all its pages. Its grabs are still refused.
+A team fills its limit. The warden and one server die, and the team returns all its pages. Its grabs must be served again.
 
-Cause: a client's own count needs every server (journal/bug-silent-server-kept-a-team-full.md).
 Control: only the warden dies.
 """
 

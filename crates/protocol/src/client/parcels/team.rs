@@ -2,8 +2,10 @@
 //!
 //! The map says how much room the team had at the leader's last count. Until the next count, each of its
 //! clients may have that much more than it had then. So the team can pass its limit for about two seconds.
+//! A client that has sealed that much seals more only after a fresh count, and never because time has passed.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::base::notify::Notify;
@@ -11,16 +13,43 @@ use crate::base::timing::TICK;
 use crate::client::cache::Refiller;
 use crate::layout::PAGE_SIZE;
 use crate::map::{Map, Team};
-use crate::{Instant, Runtime, planted};
+use crate::{Instant, Runtime, ServerSet, planted};
 
 /// Within so long, the map shows what a client has sealed, unless that changes little.
 pub(super) const LAG: Duration = Duration::from_secs(2);
 
+/// What a client has counted for a team, since the count in the map stopped changing.
+struct OwnCount {
+    pattern: String,
+    /// The team as the map has it.
+    team: Team,
+    /// The team's pages on each server, when that last answered.
+    servers: BTreeMap<usize, u64>,
+    /// The pages of the map's count that may lie on the servers that have never answered.
+    unseen: u64,
+    /// The servers that did not answer the last count.
+    silent: ServerSet,
+}
+
+impl OwnCount {
+    fn used(&self) -> u64 {
+        self.servers.values().fold(self.unseen, |sum, &pages| sum.saturating_add(pages))
+    }
+
+    /// The silent servers, if the team would have more room without their pages.
+    fn doubts(&self) -> ServerSet {
+        let fresh = self.servers.iter().filter(|(at, _)| !self.silent.contains(**at));
+        let fresh = fresh.fold(0, |sum, (_, &pages)| pages.saturating_add(sum));
+        if fresh < self.used().min(self.team.limit) { self.silent } else { ServerSet::default() }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Allowance {
     name: String,
-    /// Teams of the map, each with the pages that we have counted for it since, for lack of a leader.
-    pub(super) own_counts: RefCell<Vec<(String, Team, u64)>>,
+    own_counts: RefCell<Vec<OwnCount>>,
+    /// Is notified when a seal needs a fresh count, and the map has had time to show one.
+    pub(super) is_spent: Notify,
     /// Is notified while the client is in a team.
     pub(super) is_bound: Notify,
     /// The client's fullest team, and the pages that we had when we heard of that count.
@@ -44,14 +73,15 @@ impl Allowance {
     pub fn impose(&self, map: &Map, refiller: &Refiller) {
         let (cache, own_counts) = (refiller.cache(), self.own_counts.borrow());
         let teams = self.teams(map).into_iter().map(|(pattern, team)| {
-            let own = own_counts.iter().find(|it| it.0 == pattern && it.1 == team);
-            own.map_or(team, |&(.., used)| Team { used, ..team })
+            let own = own_counts.iter().find(|it| it.pattern == pattern && it.team == team);
+            own.map_or((team, ServerSet::default()), |own| {
+                (Team { used: own.used(), ..team }, own.doubts())
+            })
         });
-        let team = teams.min_by_key(|team| team.room()).inspect(|_| self.is_bound.notify());
+        let (team, doubts) = teams.min_by_key(|(team, _)| team.room()).unzip();
+        team.inspect(|_| self.is_bound.notify());
         if team != self.count.get().map(|(team, _)| team) {
-            let levels = cache.server_numbers().map(|server| cache.levels(server));
-            let had = levels.map(|it| it.held + it.reserved).sum();
-            self.count.set(team.map(|team| (team, had)));
+            self.count.set(team.map(|team| (team, pages_in_hand(refiller))));
             self.sealed.take();
         }
         let by_team = self.count.get().map(|(team, had)| match team.room() {
@@ -60,7 +90,54 @@ impl Allowance {
         });
         let room = team.map(Team::room).filter(|_| !planted!("reserves-fill-a-team"));
         refiller.share_room(room);
-        refiller.set_limit(map.limit_of(&self.name).into_iter().chain(by_team).min());
+        let limit = map.limit_of(&self.name).into_iter().chain(by_team).min();
+        let doubts = doubts.filter(|_| limit == by_team && !planted!("uncounted-team-is-full"));
+        cache.set_uncounted(doubts.unwrap_or_default());
+        refiller.set_limit(limit);
+    }
+
+    /// Whether we go by counts of our own.
+    pub(super) fn has_own_counts(&self) -> bool {
+        !self.own_counts.borrow().is_empty()
+    }
+
+    /// Hears that the counts in the map are current.
+    pub(super) fn trust_the_map(&self) {
+        self.own_counts.take();
+        self.sealed.take();
+    }
+
+    /// Hears of our own count. `pages_of` gives a team's pages on each server that has answered.
+    pub(super) fn note_count(
+        &self,
+        (map, refiller): (&Map, &Refiller),
+        silent: ServerSet,
+        pages_of: impl Fn(&str) -> BTreeMap<usize, u64>,
+    ) {
+        let (mut earlier, (sealed, _)) = (self.own_counts.take(), self.sealed.take());
+        let counts = self.teams(map).into_iter().map(|(pattern, team)| {
+            let own = earlier.extract_if(.., |it| it.pattern == pattern && it.team == team).next();
+            let mut own = own.unwrap_or_else(|| {
+                // What we have returned since the map's count lies on no silent server.
+                let had = self.count.get().filter(|it| it.0 == team).map_or(0, |(_, had)| had);
+                let returned = had.saturating_sub(pages_in_hand(refiller) + sealed);
+                let unseen = team.used.saturating_sub(returned);
+                OwnCount { pattern, team, servers: BTreeMap::new(), unseen, silent }
+            });
+            own.servers.retain(|&server, _| map.lists(server));
+            for (server, pages) in pages_of(&own.pattern) {
+                if own.servers.insert(server, pages).is_none() {
+                    own.unseen = own.unseen.saturating_sub(pages);
+                }
+            }
+            if silent.iter().all(|at| own.servers.contains_key(&at))
+                || planted!("silent-server-counts-for-no-team")
+            {
+                own.unseen = 0;
+            }
+            OwnCount { silent, ..own }
+        });
+        self.own_counts.replace(counts.collect());
     }
 
     /// Sealed pages leave room for new grabs. So a client that has sealed all its allowance waits for the next count.
@@ -68,9 +145,13 @@ impl Allowance {
     pub async fn seal(&self, pages: usize, runtime: &dyn Runtime, until: Instant) -> bool {
         while let Some((team, had)) = self.count.get() {
             let (now, (sealed, since)) = (runtime.now(), self.sealed.get());
-            let (sealed, since) =
-                if sealed == 0 || now > since + LAG { (0, now) } else { (sealed, since) };
+            let is_renewed =
+                sealed == 0 || now > since + LAG && planted!("time-renews-an-allowance");
+            let (sealed, since) = if is_renewed { (0, now) } else { (sealed, since) };
             let fits = sealed == 0 || sealed + pages as u64 <= had.saturating_add(team.room());
+            if !fits && now > since + LAG {
+                self.is_spent.notify();
+            }
             if fits || now + TICK >= until || planted!("seals-outrun-the-count") {
                 self.sealed.set((sealed + pages as u64, since));
                 return fits || planted!("seals-outrun-the-count");
@@ -85,4 +166,10 @@ impl Allowance {
         let pages = lens.map(|len| len.div_ceil(PAGE_SIZE as u64)).sum();
         self.sealed.update(|(sealed, since)| (sealed.saturating_sub(pages), since));
     }
+}
+
+/// The pages that the client holds or has in reserve.
+fn pages_in_hand(refiller: &Refiller) -> u64 {
+    let levels = refiller.cache().server_numbers().map(|server| refiller.cache().levels(server));
+    levels.map(|it| it.held + it.reserved).sum()
 }

@@ -2,20 +2,22 @@
 
 use std::convert::Infallible;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 
 use super::sessions::SILENCE_MAX;
 use super::shares::{read_labels, read_places};
 use super::team::LAG;
 use super::{Failure, Parcels};
+use crate::base::timing::TICK;
 use crate::client::cache::Refusal;
 use crate::connection::steps;
 use crate::council::within;
 use crate::layout::{ClientInfo, GroupState, LeaseWord};
 use crate::map::Team;
-use crate::{Connection, Fault, Instant, planted};
+use crate::{Connection, Fault, Instant, ServerSet, planted};
 
 /// On how many servers a client counts at once. It may have to open a session with each.
 const COUNTED_AT_ONCE: usize = 4;
@@ -52,12 +54,7 @@ async fn read_sealed(conn: &Connection) -> Result<Vec<Holding>, Fault> {
 impl Parcels {
     /// Fails if the servers with which we have sessions prove that a team has no room for so many more sealed pages.
     pub(super) async fn check_teams(&self, pages: u64, until: Instant) -> Result<(), Failure> {
-        let patience = (until - self.runtime.now()) / 2;
-        let read = async |conn: Rc<Connection>| {
-            within(&*self.runtime, patience, read_sealed(&conn)).await?.ok()
-        };
-        let sealed = join_all(self.sessions.known.sessions().map(read)).await;
-        let sealed = Vec::from_iter(sealed.into_iter().flatten().flatten());
+        let sealed = self.read_nearby((until - self.runtime.now()) / 2).await;
         let teams = self.team.teams(&self.sessions.settings());
         match teams
             .iter()
@@ -68,7 +65,7 @@ impl Parcels {
         }
     }
 
-    /// Only a leader changes the count in the map. Without one, a client that its limit refuses counts for itself, and goes on
+    /// Only a leader changes the count in the map. Without one, a client that its limit holds back counts for itself, and goes on
     /// until a leader is back. A client that is in no team sets no timer.
     pub(super) async fn count_without_a_leader(&self) -> Infallible {
         let (team, refusals) = (&self.team, &self.refiller.cache().counters().refused_over_limit);
@@ -81,34 +78,58 @@ impl Parcels {
             let before = refusals.get();
             // Each of a fleet's clients reads every seat, so a large pool is counted seldom.
             let rounds = self.sessions.pool().count().div_ceil(4 * COUNTED_AT_ONCE).max(1);
-            self.runtime.sleep_until(self.runtime.now() + LAG * rounds as u32).await;
-            let is_held_back =
-                refusals.get() != before || self.refiller.cache().waits_beyond_limit();
-            if !is_held_back && team.own_counts.borrow().is_empty() {
+            let spent = within(&*self.runtime, LAG * rounds as u32, team.is_spent.notified()).await;
+            let is_held_back = spent.is_some()
+                || refusals.get() != before
+                || self.refiller.cache().waits_beyond_limit();
+            if !is_held_back && !team.has_own_counts() {
                 continue;
-            } else if self.groups.has_leader(self.runtime.now() + LAG).await {
-                team.own_counts.take();
-            } else if let Ok(all) = self.read_all_holdings().await {
-                let teams = team.teams(&self.sessions.settings()).into_iter();
-                let counts =
-                    teams.map(|(pattern, team)| (pattern.clone(), team, pages_of(&pattern, &all)));
-                team.own_counts.replace(counts.collect());
+            } else if self.is_map_current().await {
+                team.trust_the_map();
+            } else {
+                let (answers, silent) = self.read_all_holdings().await;
+                team.note_count((&self.sessions.settings(), &self.refiller), silent, |pattern| {
+                    answers.iter().map(|(at, all)| (*at, pages_of(pattern, all))).collect()
+                });
             }
+            team.is_spent.clear();
             team.impose(&self.sessions.settings(), &self.refiller);
         }
     }
 
-    async fn read_all_holdings(&self) -> Result<Vec<Holding>, Failure> {
+    /// Whether there is a leader, and we see no more sealed pages than it has counted. It may not reach our servers.
+    async fn is_map_current(&self) -> bool {
+        if !self.groups.has_leader(self.runtime.now() + LAG).await {
+            return false;
+        }
+        let sealed = self.read_nearby(TICK).await;
+        self.team.teams(&self.sessions.settings()).iter().all(|(pattern, team)| {
+            let pages = pages_of(pattern, &sealed);
+            pages <= team.used || !team.is_outdated_by(pages)
+        })
+    }
+
+    /// The groups' pages on the servers with which we have sessions, and which answer in time.
+    async fn read_nearby(&self, patience: Duration) -> Vec<Holding> {
+        let read = async |conn: Rc<Connection>| {
+            within(&*self.runtime, patience, read_sealed(&conn)).await?.ok()
+        };
+        let sealed = join_all(self.sessions.known.sessions().map(read)).await;
+        sealed.into_iter().flatten().flatten().collect()
+    }
+
+    /// Gives the holdings on each server that answers, and the servers that do not.
+    async fn read_all_holdings(&self) -> (Vec<(usize, Vec<Holding>)>, ServerSet) {
         let read = async |conn: &Rc<Connection>| {
             let seats = conn.read_lease_words(steps::PRESENCE).await?;
             let held = read_holdings(conn, &seats).await?.into_iter().map(|it| (it.name, it.held));
             Ok(Vec::from_iter(held.chain(read_sealed(conn).await?)))
         };
-        let servers = stream::iter(Vec::from_iter(self.sessions.pool()));
-        servers
-            .map(|at| self.sessions.on_server(at, SILENCE_MAX, read))
-            .buffered(COUNTED_AT_ONCE)
-            .try_concat()
-            .await
+        let ask = async |at| Some((at, self.sessions.on_server(at, SILENCE_MAX, read).await.ok()?));
+        let pool = ServerSet::from_iter(self.sessions.pool());
+        let answers = stream::iter(pool.iter()).map(ask).buffer_unordered(COUNTED_AT_ONCE);
+        let answers: Vec<_> = answers.filter_map(std::future::ready).collect().await;
+        let silent = pool.without(answers.iter().map(|&(at, _)| at).collect());
+        (answers, silent)
     }
 }

@@ -151,3 +151,10 @@ play!(
     "2 servers, steady: a join 1h; a grab 0*8; team 8; wait 5s; down 0 30s;
     [wait 0s|wait 10s; used 8]; a exit; wait 9s; used 0"
 );
+
+// Time alone gives a team no more room to seal, when no leader counts.
+play!(
+    "groups/runaway-team-without-a-leader",
+    "1 server, 96 slots, checked, steady: team 8; wait 1s; a join 1h; a seal 0; wait 3s; leader killed 90s;
+    20 times a may within 3s seal 0*2; at-most 16"
+);
