@@ -10,6 +10,6 @@
 
 **Cost.** The driver keeps a sum for each run. After an unlike run, each reader sends one more message. The job fails, although the output that was read may still exist.
 
-**Not covered.** With `spark.shuffle.useOldFetchProtocol`, all runs of a task have one id, so a reader cannot tell them apart.
+**The old fetch protocol.** With `spark.shuffle.useOldFetchProtocol`, all runs of a task have one id, so a reader cannot tell them apart. The plug-in refuses that setting, which exists only for shuffle services of Spark 2. The check `settings` tests that.
 
 **Test.** `scripts/spark check stragglers`, which registers the late output as the scheduler would.

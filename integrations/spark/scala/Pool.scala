@@ -12,13 +12,13 @@ import scala.util.Success
 import scala.util.control.NonFatal
 
 import org.apache.spark.SparkConf
-import org.apache.spark.internal.Logging
+import org.apache.spark.internal.{config, Logging}
 import org.apache.spark.storage.BlockManagerId
 import org.apache.spark.util.ThreadUtils
 
 /** The functions of src/lib.rs. */
 private class Native {
-  @native def open(poolFile: String, group: String, keepMs: Long, readMs: Long, writeMs: Long, copies: Int): Long
+  @native def open(poolFile: String, group: String, application: String, keepMs: Long, readMs: Long, writeMs: Long, copies: Int): Long
   @native def join(id: Long): Unit
   @native def expectRoom(id: Long): Unit
   @native def putFile(id: Long, shuffle: Int, task: Long, path: String, index: Array[Byte]): Array[Byte]
@@ -95,6 +95,7 @@ private class Pool(conf: SparkConf, group: String) extends Logging {
   private val id = Native.open(
     conf.get(Pool.FileKey),
     group,
+    conf.get("spark.app.name", ""),
     millis("spark.keelring.keepTime", "60s"),
     millis("spark.keelring.readTimeout", "15s"),
     millis("spark.keelring.writeTimeout", "15s"),
@@ -209,6 +210,8 @@ private object Pool {
   /** Either class without the other would lose map outputs with executors, so all settings must be there. */
   def checkSettings(conf: SparkConf): Unit = {
     require(conf.contains(FileKey), s"Set $FileKey to the path of the pool file on every node")
+    // All runs of a map task would have one id, so a reader could mix the outputs of two.
+    require(!conf.get(config.SHUFFLE_USE_OLD_FETCH_PROTOCOL), s"Keelring needs ${config.SHUFFLE_USE_OLD_FETCH_PROTOCOL.key}=false")
     val classes = Seq(
       "spark.shuffle.manager" -> classOf[KeelringShuffleManager],
       "spark.shuffle.sort.io.plugin.class" -> classOf[KeelringShuffleDataIO])

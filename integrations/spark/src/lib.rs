@@ -74,6 +74,7 @@ extern "system" fn open(
     _: JObject,
     pool_file: JString,
     group: JString,
+    application: JString,
     keep_ms: i64,
     read_ms: i64,
     write_ms: i64,
@@ -84,6 +85,7 @@ extern "system" fn open(
         let session = Session::new(Settings {
             pool_file: pool_file.try_to_string(env)?,
             group: group.try_to_string(env)?,
+            application: application.try_to_string(env)?,
             keep: Duration::from_millis(keep_ms.try_into()?),
             read_timeout: Duration::from_millis(read_ms.try_into()?),
             write_timeout: Duration::from_millis(write_ms.try_into()?),

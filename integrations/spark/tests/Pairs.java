@@ -20,8 +20,8 @@ import scala.Tuple2;
 
 /** Pairs of runs of one map task, each with what must become of the second run. It needs local mode. */
 public class Pairs {
-  /** `KNOWN_ISSUE` marks the same rows that are refused all the same. */
-  private enum Verdict { ADMITTED, REFUSED, KNOWN_ISSUE }
+  /** `UNPROVEN` marks the same rows that are refused, since nothing proves them the same. */
+  private enum Verdict { ADMITTED, REFUSED, UNPROVEN }
 
   public record Pair(String name, String verdict, JavaPairRDD<Object, Object> shuffle) {}
 
@@ -89,10 +89,10 @@ public class Pairs {
     Partitioner two = new HashPartitioner(2);
     add("combined short vectors", Verdict.ADMITTED, firsts(swapped(() -> new double[9], () -> new double[8]), two));
 
-    add("combined long vectors", Verdict.KNOWN_ISSUE, firsts(swapped(() -> new double[9000], () -> new double[8000]), two));
-    add("a combine to another result for a job's partitioner", Verdict.KNOWN_ISSUE, firsts(swapped(() -> 1, () -> 2), new Own(false)));
-    add("combined objects", Verdict.KNOWN_ISSUE, firsts(swapped(() -> chain(1), () -> chain(2)), two));
-    add("a set of objects without hashCode", Verdict.KNOWN_ISSUE, hashed(values(() -> List.of(new HashSet<>(chain(1))))));
+    add("combined long vectors", Verdict.UNPROVEN, firsts(swapped(() -> new double[9000], () -> new double[8000]), two));
+    add("a combine to another result for a job's partitioner", Verdict.UNPROVEN, firsts(swapped(() -> 1, () -> 2), new Own(false)));
+    add("combined objects", Verdict.UNPROVEN, firsts(swapped(() -> chain(1), () -> chain(2)), two));
+    add("a set of objects without hashCode", Verdict.UNPROVEN, hashed(values(() -> List.of(new HashSet<>(chain(1))))));
     return PAIRS;
   }
 

@@ -531,7 +531,31 @@ def settings() -> None:
                 assert key in str(error), error
             else:
                 raise AssertionError(f"Spark started without {key}")
-    say("a missing pool file falls back to files, and a missing setting is named")
+        say("a missing pool file falls back to files, and a missing setting is named")
+        key = "spark.shuffle.useOldFetchProtocol"
+        try:
+            pyspark.SparkContext(conf=pyspark.SparkConf().set(key, "true")).stop()
+        except Exception as error:
+            assert f"Keelring needs {key}=false" in str(error), error
+        else:
+            raise AssertionError(f"Spark started with {key}")
+        say("the old fetch protocol is refused")
+
+
+def team() -> None:
+    with Pool(64) as pool:
+        pool.start()
+        ours = keelring_settings(BUILT / "keelring-spark.jar", pool.file)
+        with application("local[2]", ours | BRIEF | KEEP_SHUFFLES) as app:
+            eventually(lambda: is_used(app), "the pool is used")
+            limit = 8 << 20
+            pool.run("limit", "8MiB", "--client", f"spark-{app.sc.appName}*", "--together")
+            time.sleep(2)
+            for _ in range(3):
+                Shuffle(app, 16).run()
+            assert 0 < pool.sealed_bytes() <= 3 * limit, pool.sealed_bytes()
+            assert None in app.servers()
+    say("a team's limit binds an application by its name, and the other outputs go to files")
 
 
 def run_apart(name: str) -> bool:
@@ -559,7 +583,7 @@ def run_apart(name: str) -> bool:
 
 def main(names: list[str]) -> None:
     every = [queries, examples, servers, copies, executors, fallback, *row_checks.SCENARIOS]
-    every += [cut_checks.cut, room, stall, wide, order, pause, damage, early, settings]
+    every += [cut_checks.cut, room, stall, wide, order, pause, damage, early, settings, team]
     every += rerun_checks.SCENARIOS
     scenarios = {each.__name__: each for each in every}
     if names == ["--list"]:

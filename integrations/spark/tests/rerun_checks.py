@@ -134,7 +134,7 @@ def digests() -> None:
             pair.shuffle().count()
         except Exception as error:
             assert REFUSAL in str(error), (pair.name(), error)
-            return "KNOWN_ISSUE" if pair.verdict() == "KNOWN_ISSUE" else "REFUSED"
+            return "UNPROVEN" if pair.verdict() == "UNPROVEN" else "REFUSED"
         return "ADMITTED"
 
     with Pool(64, servers=1) as pool, sql_on(pool, "local[1]", KEEP_SHUFFLES) as app:
@@ -153,10 +153,8 @@ def digests() -> None:
         wrong = {it.name(): found for it in pairs if (found := verdict(it)) != it.verdict()}
         assert not wrong, wrong
         say(f"of {len(pairs)} repeated map tasks, none with other rows is admitted")
-        known = [pair.name() for pair in pairs if pair.verdict() == "KNOWN_ISSUE"]
-        say(f"failed as expected, since the same rows are refused: {', '.join(known)}")
-        expect_refusal("a known issue has gone", batched)
-        say("failed as expected: PySpark's batches of the same rows in another order are refused")
+        expect_refusal("PySpark's batches in another order", batched)
+        say("runs that cannot be proved the same are refused, such as PySpark's reordered batches")
 
 
 def plans() -> None:
