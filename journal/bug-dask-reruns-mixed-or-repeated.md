@@ -17,3 +17,6 @@ Each transfer task reports a sum over its rows, from its first run on. The barri
 **Not covered.** A lost shuffle's inputs run again, with their effects. A worker's death can repeat a source for an input that has no digest yet, after its other consumers have finished. Plain Dask mixes those runs too, as it does in persisted frames that no shuffle made, or whose shuffle a later query has run again.
 
 **Tests.** The second half of `dask_tests/test_reruns.py`, and `test_digests.py`. A test that looked inside the old rule was replaced by one that counts the writes.
+
+**Why the inputs may run again.** Plain Dask runs every input of a shuffle again when it loses one worker, including those that ran on the others. A lost server repeats exactly the same tasks, so the plug-in asks nothing new of a job, and one copy stays the default.
+`test_a_loss_during_a_shuffle_runs_every_input_again` in `test_plain_dask.py` shows both.

@@ -1,6 +1,8 @@
-"""Wrong answers that Dask gives with no plug-in, as the guide warns, each with its cure."""
+"""What Dask does with no plug-in, as the guide warns. Each wrong answer has its cure."""
 
+import tempfile
 from collections.abc import Iterator
+from pathlib import Path
 
 import dask
 import dask.dataframe as dd
@@ -8,7 +10,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from distributed import Client
-from rig import ALL, cluster, drawn, mix
+from rig import ALL, META, PARTS, Gate, cluster, drawn, ids, mix, remove, seeded, wipe
 
 import keelring
 
@@ -59,3 +61,28 @@ def test_a_join_without_its_first_partition_is_refused(client: Client) -> None:
     joined = joined.persist()
     halves = joined.partitions[:1], joined.partitions[1:]
     assert sorted(pd.concat([half.compute() for half in halves]).id) == ALL
+
+
+@pytest.mark.parametrize("lost", ["a worker of plain Dask", "a server of the pool"])
+def test_a_loss_during_a_shuffle_runs_every_input_again(lost: str) -> None:
+    def note(rows: pd.DataFrame) -> pd.DataFrame:
+        with open(log, "a") as file:
+            print(rows.id.iloc[0], file=file)
+        return rows
+
+    is_plain = lost == "a worker of plain Dask"
+    with keelring.LocalPool(2**25) as pool, tempfile.TemporaryDirectory() as folder:
+        log = Path(folder, "log")
+        with cluster(None if is_plain else pool.pool_file, threads_per_worker=1) as client:
+            inputs = seeded().map_partitions(note, meta=META)
+            job = client.compute(mix(inputs).map_partitions(reading := Gate(0), meta=META))
+            with reading.holding(1):
+                first_runs = log.read_text().split()
+                assert len(set(first_runs)) == len(first_runs) == PARTS
+                if is_plain:
+                    remove(client, reading.runs[0])
+                else:
+                    wipe(pool)
+            assert ids(job) == ALL
+        # That includes the inputs that ran on the other workers.
+        assert sorted(log.read_text().split()) == sorted(2 * first_runs)

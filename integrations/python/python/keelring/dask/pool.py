@@ -6,6 +6,7 @@ import dataclasses
 import functools
 import math
 import os
+import socket
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -76,7 +77,9 @@ async def close_apart(close: Callable[[], None]) -> None:
 
 @functools.lru_cache(maxsize=4)
 def _connect(pool: Pool, contents: bytes, process: int) -> keelring.Client:
-    return keelring.Client(pool.file, timeout=pool.timeout)
+    # A team's limit counts the groups that its clients have made, so both names begin alike.
+    name = f"dask-{process}@{socket.gethostname()}"
+    return keelring.Client(pool.file, name=name, timeout=pool.timeout)
 
 
 def _seconds(name: str, default: str) -> float:

@@ -5,6 +5,7 @@ import contextlib
 import errno
 import shutil
 import threading
+import time
 import uuid
 from collections.abc import Sequence
 from pathlib import Path
@@ -102,10 +103,13 @@ class Store:
             return self._group
 
     def _put_in_pool(self, data: bytes | np.ndarray) -> keelring.ParcelRef:
-        group = self._join()
+        group, until = self._join(), time.monotonic() + self._pool.timeout
         try:
             return past_losses(group.put, data, full_wait=0, copies=self._pool.copies)
-        except keelring.PoolFullError:
+        except (keelring.PoolFullError, keelring.UnreachableError) as error:
+            # A put gives up on a silent server before its timeout only if the others are full.
+            if isinstance(error, keelring.UnreachableError) and time.monotonic() >= until:
+                raise
             self.ask("make_room")
             return past_losses(group.put, data, copies=self._pool.copies)
 
