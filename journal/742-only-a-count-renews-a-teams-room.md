@@ -27,6 +27,7 @@ A refusal that depends on those pages is `Unreachable`, and names the servers. T
 
 The first version served the empty team in only 6 of 12 runs. The leader published no new count while a team had no room, so a first count that included a large reserve stayed in the map, and that excess passed for pages on the silent server.
 We guessed that at once, and dropped the guess because `status` showed the right sum. The leader now also publishes a count over the limit that has changed by an eighth.
+The opposite error showed in 7 of 16 runs of the new test, where a full team got a page. A reserve that was filled after the leader's count had passed for counted pages that were returned. Now only pages that workers held both before and after that count are taken off, and 32 of 32 runs pass.
 
 ## A pattern matched the groups, and not their clients
 

@@ -66,6 +66,24 @@ fn a_pool_whose_only_room_is_on_a_silent_server_is_not_full() {
 }
 
 #[test]
+fn a_draining_server_does_not_end_the_wait_for_a_silent_pool() {
+    let mut fixture = Fixture::new(2, small(1_024)).governed();
+    let client = fixture.client();
+    let (group, _pages) = (client.join_group("job", HOUR).unwrap(), drain(&client));
+    admin::drain_server(&fixture.pool, 0).unwrap();
+    eventually(|| client.stats().servers[0].draining.then_some(()));
+    fixture.stop(1);
+    sleep(Duration::from_secs(4));
+    let options = StoreOptions::default().with_one_server(true).with_full_wait(Duration::ZERO);
+    for turn in 0..4 {
+        let (began, options) = (Instant::now(), options.with_turn(turn));
+        let outcome =
+            group.put_with(b"", b"rows", options.with_deadline(Duration::from_millis(500)));
+        assert!(!outcome.unwrap_err().is_full() && began.elapsed() > Duration::from_millis(450));
+    }
+}
+
+#[test]
 fn a_chunk_leaves_a_drain_for_its_overflow_if_the_only_room_is_on_a_failed_server() {
     let mut fixture = Fixture::new(3, small(512)).governed();
     let (client, folder) = (Arc::new(fixture.client()), tempfile::tempdir().unwrap());
@@ -148,8 +166,11 @@ fn a_team_that_cannot_be_counted_is_neither_called_full_nor_let_past_its_limit()
     });
     let grab = || client.grab_within(Duration::from_millis(200));
     admin::set_team_limit(&fixture.pool, "red-*", Some(1_000)).unwrap();
-    eventually(|| matches!(grab(), Err(Error::Busy(Busy::OverLimit))).then_some(()));
+    let is_full =
+        |it: &Client| matches!(it.grab_within(Duration::ZERO), Err(Error::Busy(Busy::OverLimit)));
+    eventually(|| is_full(&idle).then_some(()));
     sleep(Duration::from_secs(2));
+    assert!(is_full(&client));
     drop(warden);
     fixture.stop(1);
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use crate::base::notify::Notify;
 use crate::base::timing::TICK;
-use crate::client::cache::Refiller;
+use crate::client::cache::{Refiller, ServerLevels};
 use crate::layout::PAGE_SIZE;
 use crate::map::{Map, Team};
 use crate::{Instant, Runtime, ServerSet, planted};
@@ -54,6 +54,8 @@ pub(crate) struct Allowance {
     pub(super) is_bound: Notify,
     /// The client's fullest team, and the pages that we had when we heard of that count.
     count: Cell<Option<(Team, u64)>>,
+    /// What our workers held when we heard of the count before that, and of that one. The leader counted in between.
+    held: Cell<[u64; 2]>,
     /// The pages that we have sealed and not freed, since this time.
     sealed: Cell<(u64, Instant)>,
 }
@@ -81,7 +83,9 @@ impl Allowance {
         let (team, doubts) = teams.min_by_key(|(team, _)| team.room()).unzip();
         team.inspect(|_| self.is_bound.notify());
         if team != self.count.get().map(|(team, _)| team) {
-            self.count.set(team.map(|team| (team, pages_in_hand(refiller))));
+            let had = sum_of(refiller, |it| it.held + it.reserved);
+            self.count.set(team.map(|team| (team, had)));
+            self.held.update(|[_, before]| [before, sum_of(refiller, |it| it.held)]);
             self.sealed.take();
         }
         let by_team = self.count.get().map(|(team, had)| match team.room() {
@@ -118,9 +122,11 @@ impl Allowance {
         let counts = self.teams(map).into_iter().map(|(pattern, team)| {
             let own = earlier.extract_if(.., |it| it.pattern == pattern && it.team == team).next();
             let mut own = own.unwrap_or_else(|| {
-                // What we have returned since the map's count lies on no silent server.
-                let had = self.count.get().filter(|it| it.0 == team).map_or(0, |(_, had)| had);
-                let returned = had.saturating_sub(pages_in_hand(refiller) + sealed);
+                // What the map has counted of our pages, and we have returned since, lies on no silent server.
+                let [before, after] = self.held.get();
+                let counted =
+                    self.count.get().filter(|it| it.0 == team).map_or(0, |_| before.min(after));
+                let returned = counted.saturating_sub(sum_of(refiller, |it| it.held) + sealed);
                 let unseen = team.used.saturating_sub(returned);
                 OwnCount { pattern, team, servers: BTreeMap::new(), unseen, silent }
             });
@@ -168,8 +174,7 @@ impl Allowance {
     }
 }
 
-/// The pages that the client holds or has in reserve.
-fn pages_in_hand(refiller: &Refiller) -> u64 {
-    let levels = refiller.cache().server_numbers().map(|server| refiller.cache().levels(server));
-    levels.map(|it| it.held + it.reserved).sum()
+/// Adds up some of the client's pages over all servers.
+fn sum_of(refiller: &Refiller, pages: impl Fn(ServerLevels) -> u64) -> u64 {
+    refiller.cache().server_numbers().map(|server| pages(refiller.cache().levels(server))).sum()
 }
