@@ -177,7 +177,10 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 92 | [A waiting transfer wakes ten times a second](92-a-waiting-transfer-wakes-seldom.md) | stands |
 | 331 | [Unwritten bytes read as zeros](331-unwritten-bytes-read-as-zeros.md) | stands |
 | 341 | [All of a client's transfers share one window of bytes](341-one-window-for-all-transfers.md) | stands |
-| 642 | [Reads keep off a server whose loss is untold](642-reads-keep-off-an-untold-loss.md) | stands |
+| 642 | [Reads keep off a server whose loss is untold](642-reads-keep-off-an-untold-loss.md) | replaced by 741 |
+| 740 | [A pool is full only if every server is](740-full-means-every-server.md) | stands |
+| 741 | [A stream's read takes any copy that is held](741-a-read-takes-any-held-copy.md) | stands |
+| 742 | [Only a count renews a team's room](742-only-a-count-renews-a-teams-room.md) | stands |
 
 ## Sharing pages between clients
 

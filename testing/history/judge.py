@@ -278,7 +278,18 @@ class Judge:
                 c,
             )
             if s["copies"] == 2:
-                self.verdict("pair_unreadable", c["r"] in BUSY + ("UnusableError",), lambda: self.two_out(c), s, c)
+                self.verdict(
+                    "pair_unreadable",
+                    c["r"] in BUSY + ("UnusableError",),
+                    lambda: self.two_out(c) or self.expired_in_an_outage(c, s["t0"]),
+                    s,
+                    c,
+                )
+
+    def expired_in_an_outage(self, c: Record, since: float) -> bool:
+        """Whether the caller's own silence has cost it its leases, except on a server that has been out ever since."""
+        outages = [f for f in self.during(None, c["t0"] - 2, c["t1"]) if any(h[0] == "n" for h in f["hosts"])]
+        return any(f["t0"] < end for f in outages for _, end in self.silences(c, since, c["t1"]))
 
     def two_out(self, c: Record) -> bool:
         """Whether the caller was struck itself, or lacked two racks in the call or the 2 s before it."""

@@ -66,8 +66,3 @@ def return_waits_for_a_paused_servers_turn():
 def distant_client_comes_back_late() -> None:
     """A client that is 40 or 45 ms away loses some of 20 servers. It must use one within a second of its return."""
     require_seed("homes/distant-comeback", 2000000000)
-
-@expected_to_fail(r"a failed put turns up after a list")
-def list_misses_another_clients_failed_put() -> None:
-    """A put times out while its commit is held up. Another client's next list must be final."""
-    require_seed("groups/list-beside-anothers-doubt", 2000000000)

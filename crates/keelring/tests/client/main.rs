@@ -11,6 +11,7 @@ mod overload;
 mod parcel_deadlines;
 mod parcel_outages;
 mod parcels;
+mod refusals;
 mod small_parcels;
 mod stream;
 mod stream_copies;

@@ -512,7 +512,7 @@ fn an_append_that_needs_such_a_server_gives_the_notice() {
 }
 
 #[test]
-fn a_read_that_needs_such_a_server_gives_the_notice() {
+fn a_read_that_needs_such_a_server_gives_the_bytes_and_leaves_the_notice() {
     let (mut fixture, client) = pool(&[""; 2]);
     let stream = filled(&client, twice());
     lose_first_lease(&fixture, &client);
@@ -520,8 +520,23 @@ fn a_read_that_needs_such_a_server_gives_the_notice() {
     assert_whole(&stream);
 
     fixture.stop(1);
-    let (mut reader, mut read) = (stream.reader(), Vec::new());
-    assert!(matches!(reader.next_chunk(), Err(Error::LeaseLost { server: 0, .. })));
-    reader.read_to_end(&mut read).unwrap();
-    assert!(read == noise(CHUNKS * CHUNK_LEN));
+    assert_whole(&stream);
+    assert!(matches!(client.grab(), Err(Error::LeaseLost { server: 0, .. })));
+}
+
+/// The client cannot tell whether the silent server still has the other copy, so the bytes are neither given nor called lost.
+#[test]
+fn a_read_waits_for_a_silent_copy_once_the_other_is_lost() {
+    let (mut fixture, client) = pool(&[""; 2]);
+    let stream = filled(&client, twice().with_deadline(Duration::from_secs(3)));
+    fixture.stop(1);
+    lose_first_lease(&fixture, &client);
+    let error = stream.reader().next_chunk().unwrap_err();
+    assert!(
+        matches!(error, Error::Busy(Busy::Unreachable(servers)) if servers == [1]),
+        "{error:?}"
+    );
+    fixture.restart(1);
+    eventually(|| contents(&stream).ok());
+    assert_whole(&stream);
 }

@@ -158,3 +158,10 @@ play!(
     "1 server, 96 slots, checked, steady: team 8; wait 1s; a join 1h; a seal 0; wait 3s; leader killed 90s;
     20 times a may within 3s seal 0*2; at-most 16"
 );
+
+// A seal times out while its commit is on its way. Another client's lists are true, whether or not they have that parcel yet.
+play!(
+    "groups/list-beside-anothers-doubt",
+    "1 server, steady: a join 1h; b join 1h; a seal 0; & at verb a 0 0 cut_requests 1s seal.commit;
+    a may within 200ms seal 0; b list; wait 5s; b list"
+);
