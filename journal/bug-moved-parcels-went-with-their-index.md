@@ -19,6 +19,8 @@ The rebuild relies on [frees that leave no replaced root](bug-replaced-copy-outl
 
 **The cost.** A round takes three more round trips for each 512 guests, and a new leader reads every guest's body once. A rebuild waits until each server answers or is removed. Calls that need that index give `Busy` meanwhile.
 
-**What is left.** A copy that format 11 left on a silent server, of a parcel that it freed, counts again if its index is lost before the first sweep.
+**Copies that format 11 has missed.** Its frees left a replaced root on a silent server, and only the index said so. That root counted again if the index was lost before the first sweep.
+The upgrade now marks such a root as abandoned, as today's freer would have, if it sees that the root's guest is gone. It spares a pair in a share that a repair has touched, since the mark would free the twin.
+Freeing the root outright needs a seat, which nobody can take during an upgrade. Rewriting its body could tear. The test is `a_copy_that_a_free_of_format_11_has_missed_does_not_outlive_its_index`.
 
 **Tests.** The simulator's `moves/lost-index*` and `moves/forgotten-index` catch five planted bugs.

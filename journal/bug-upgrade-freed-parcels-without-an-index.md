@@ -6,6 +6,9 @@
 
 **Fix.** If no copy of a shelf's index can be read, the upgrade marks every guest of that shelf. A later run, for a server that has returned, also reads the indexes on the servers that are converted already.
 
-**What is left.** Nothing tells such a guest from one that an old leader sealed in a round which it never finished. If its parcel was freed during that round, it can come back.
+**A second fix.** Nothing tells such a guest from one that an old leader sealed in a round which it never finished. If its parcel was freed during that round, it came back.
+So the upgrade now reads the indexes before it claims any server, and refuses if one cannot be read and any part depends on it. The message names the servers that had the copies.
 
-**Test.** `an_upgrade_that_can_read_no_index_keeps_the_moved_parts`, with the planted bug `upgrade-needs-the-index`.
+A refusal alone would have left no way on: the previous release frees all guests of a lost index. So `--without-indexes` keeps them, for an operator who prefers a freed parcel's return to that loss.
+
+**Test.** `an_upgrade_that_can_read_no_index_refuses_or_keeps_the_moved_parts`, with the planted bugs `upgrade-guesses` and `upgrade-needs-the-index`.

@@ -70,10 +70,14 @@ impl Shape {
         let tight =
             Geometry { has_wardens_seat: false, ..geometry }.with_seats(geometry.client_seats());
         if (tight.region_len()..geometry.region_len()).contains(&offered) {
-            eprintln!(
-                "warning: server {server} has no room for the wardens' own seat; leave one free for repairs, or use fewer --pages"
+            ensure!(
+                tight.seats > 1,
+                "server {server} has no room for the wardens' own seat; use fewer --pages"
             );
-            geometry = tight;
+            eprintln!(
+                "warning: server {server} has no room for the wardens' own seat, so its clients get one fewer; use fewer --pages"
+            );
+            geometry = Geometry { has_wardens_seat: true, ..tight };
         }
         for difference in
             reference.map_or(Vec::new(), |other| differences((server, geometry), other))

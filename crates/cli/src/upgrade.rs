@@ -19,11 +19,16 @@ pub struct Args {
     /// Give this server and its parcels up, since its memory is gone for good. May be repeated
     #[arg(long, value_name = "N")]
     lost: Vec<usize>,
+    /// Keep the moved parcels whose index is gone for good, although a freed one may come back
+    #[arg(long)]
+    without_indexes: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let pool = args.pool.load()?;
-    let done = admin::upgrade(&pool, &args.lost)?;
+    let upgrade =
+        if args.without_indexes { admin::upgrade_without_indexes } else { admin::upgrade };
+    let done = upgrade(&pool, &args.lost)?;
     for name in &done.partly_lost {
         eprintln!(
             "warning: group {name:?} may have lost parcels before, and its lists will say so"

@@ -141,6 +141,12 @@ pub fn upgrade(pool: &Pool, lost: &[usize]) -> Result<protocol::Upgraded> {
     configuration::run(pool, async |operator| operator.upgrade(lost).await)
 }
 
+/// The same, but keeps the moved parcels whose index cannot be read. Some of those may have been freed.
+#[cfg(feature = "upgrade")]
+pub fn upgrade_without_indexes(pool: &Pool, lost: &[usize]) -> Result<protocol::Upgraded> {
+    configuration::run(pool, async |operator| operator.upgrade_without_indexes(lost).await)
+}
+
 /// The groups that live, as the wardens have them.
 pub fn groups(pool: &Pool) -> Result<Vec<GroupRecord>> {
     configuration::run(pool, async |operator| operator.groups().await)

@@ -1,9 +1,9 @@
 """Promise 7: a second copy is back within 60 s, while there is room.
 
-A client has the only seat of a server that keeps none for the wardens, as an upgraded server does. No copy is restored there.
+The leader seals copies through a seat, so `format` must keep one for the wardens even in a region that is full of pages.
+A client has the only other seat, and the copy must be restored all the same.
 
-Cause: the leader seals copies through a seat, and an upgrade cannot add one without moving every page.
-Control: the servers have room for the wardens' seat.
+Control: the servers have room to spare.
 """
 
 import bisect

@@ -111,8 +111,8 @@ fn an_upgrade_keeps_pairs_moved_parcels_a_drain_and_the_wardens_log() {
     check_and_empty(&mut nodes);
 }
 
-/// Each part in the pool, with its server and the address of its first page.
-fn parts(pool: &Pool) -> Vec<(Part, usize, Option<u64>)> {
+/// Each part in the pool, with its server and the addresses of its first page and of its slot's word.
+pub fn parts(pool: &Pool) -> Vec<(Part, usize, Option<u64>, u64)> {
     let on_server = |server| {
         let read = |address, len| tamper(pool, server, |work| work.read(address, len));
         let header = Header::decode(&read(0, HEADER_LEN)).unwrap();
@@ -124,7 +124,7 @@ fn parts(pool: &Pool) -> Vec<(Part, usize, Option<u64>)> {
                 (word.state == SlotState::Full).then(|| read(layout.part(slot), Part::LEN))?;
             let part = layout.decode_part(slot, word.stamp, &body)?;
             let page = part.pages.first().map(|&it| layout.page(it));
-            Some((part, server, page))
+            Some((part, server, page, layout.slot(slot)))
         }))
     };
     (0..4).flat_map(on_server).collect()
@@ -135,24 +135,29 @@ fn an_upgrade_marks_the_moved_parts_before_any_warden_runs() {
     let (_turn, nodes) = nodes();
     succeeds(&nodes.pool_file(), "upgrade");
     // The drain of server 2 was under way, so no index has some of its guests.
-    let mark = |(part, ..): (Part, _, _)| (part.birth?.server() == 4).then_some(part.is_named);
+    let mark = |(part, ..): (Part, _, _, _)| (part.birth?.server() == 4).then_some(part.is_named);
     let marks = Vec::from_iter(parts(&nodes.pool).into_iter().filter_map(mark));
     assert!(!marks.is_empty() && !marks.contains(&false), "{marks:?}");
 }
 
 #[test]
-fn an_upgrade_that_can_read_no_index_keeps_the_moved_parts() {
+fn an_upgrade_that_can_read_no_index_refuses_or_keeps_the_moved_parts() {
     let indexes = {
         let (_turn, nodes) = nodes();
         succeeds(&nodes.pool_file(), "upgrade");
         parts(&nodes.pool).into_iter().filter(|(part, ..)| part.key == Some(Vec::new()))
     };
     let (_turn, mut nodes) = nodes();
-    for (_, server, page) in indexes {
+    for (_, server, page, _) in indexes {
         let file = File::options().write(true).open(nodes.region(server)).unwrap();
         file.write_all_at(&[7; 8], (64 << 10) + page.unwrap()).unwrap();
     }
-    succeeds(&nodes.pool_file(), "upgrade");
+    let regions =
+        || [0, 1, 2, 3].map(|it| std::fs::read(nodes.region(it)).unwrap().split_off(64 << 10));
+    let before = regions();
+    fails(&nodes.pool_file(), "upgrade", "--without-indexes");
+    assert!(regions() == before);
+    succeeds(&nodes.pool_file(), "upgrade --without-indexes");
     check_and_empty(&mut nodes);
 }
 

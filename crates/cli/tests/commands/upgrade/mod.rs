@@ -3,6 +3,7 @@
 mod format_11;
 mod interrupted;
 mod old_pool;
+mod repairs;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;

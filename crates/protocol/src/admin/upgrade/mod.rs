@@ -35,16 +35,41 @@ pub struct Upgraded {
     pub partly_lost: BTreeSet<String>,
 }
 
+/// What an upgrade does with the moved parts of format 11 whose index cannot be read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Unindexed {
+    Refuse,
+    Keep,
+}
+
 impl Operator<'_> {
     /// Upgrades every server of the pool, or finishes that. The `lost` servers are removed from the pool.
     ///
     /// # Errors
     ///
-    /// Fails if any other server cannot be used, or if another upgrade is running. Running this again is safe.
+    /// Fails if any other server cannot be used, if the index of some moved parcels cannot be read, or if another
+    /// upgrade is running. Running this again is safe.
     pub async fn upgrade(&self, lost: &[usize]) -> Result<Upgraded, ChangeError> {
+        self.upgrade_with(lost, Unindexed::Refuse).await
+    }
+
+    /// The same, but keeps all moved parcels whose index cannot be read. Some of those may have been freed.
+    ///
+    /// # Errors
+    ///
+    /// Fails if any other server cannot be used, or if another upgrade is running.
+    pub async fn upgrade_without_indexes(&self, lost: &[usize]) -> Result<Upgraded, ChangeError> {
+        self.upgrade_with(lost, Unindexed::Keep).await
+    }
+
+    async fn upgrade_with(
+        &self,
+        lost: &[usize],
+        unindexed: Unindexed,
+    ) -> Result<Upgraded, ChangeError> {
         let (mut survey, mut done) = (Survey::take(self, lost).await?, Upgraded::default());
         if survey.members.iter().any(|it| matches!(it.stage, Stage::Converting(_))) {
-            return convert(survey).await;
+            return convert(survey, unindexed).await;
         }
         let plans =
             if survey.is_decided() { None } else { Some(plans(&mut survey, &mut done).await?) };
@@ -67,7 +92,10 @@ impl Operator<'_> {
 }
 
 /// Upgrades a pool of format 11.
-async fn convert(Survey { members, map, .. }: Survey) -> Result<Upgraded, ChangeError> {
+async fn convert(
+    Survey { members, map, .. }: Survey,
+    unindexed: Unindexed,
+) -> Result<Upgraded, ChangeError> {
     let (mut done, mut due): (Vec<_>, Vec<_>) =
         members.into_iter().partition(|it| matches!(it.stage, Stage::Done(_)));
     if let Some(older) = due.iter().find(|it| !matches!(it.stage, Stage::Converting(_))) {
@@ -76,7 +104,7 @@ async fn convert(Survey { members, map, .. }: Survey) -> Result<Upgraded, Change
              node's --region, or give the server up with --lost",
         ));
     }
-    format_11::convert(&mut due, &mut done, &map).await?;
+    format_11::convert(&mut due, &mut done, &map, unindexed).await?;
     Ok(Upgraded { servers: due.iter().map(Member::number).collect(), ..Upgraded::default() })
 }
 

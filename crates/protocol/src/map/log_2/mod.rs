@@ -33,8 +33,9 @@ pub(super) fn fold(saved: Option<&[u8]>, commands: &[Vec<u8>]) -> Option<Vec<u8>
 fn convert(state: &State) -> Vec<u8> {
     let State { map, groups, geometries, runs, era, done } = state;
     let lifetimes = BTreeMap::<usize, keelring_verbs::Lifetime>::new();
-    let (has_wardens_seat, has_grown_groups) = (false, false);
     let geometries = geometries.iter().map(|(at, it)| {
+        // An upgrade sets the last seat aside.
+        let (has_wardens_seat, has_grown_groups) = (it.counts[3] > 1, false);
         (at, (it.counts, has_wardens_seat, has_grown_groups, it.areas, it.periods))
     });
     let geometries = BTreeMap::from_iter(geometries);

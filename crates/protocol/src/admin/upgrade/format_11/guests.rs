@@ -1,60 +1,163 @@
-//! Format 11 did not mark the guests that its indexes lead to.
+//! In format 11, only an index said which copies of a moved part count. Today the parts say that themselves, so that
+//! a lost index can be rebuilt. So an upgrade marks the guests that the indexes lead to, and the roots that a free
+//! has left behind on a silent server.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::admin::guests::{PARTS_AT_ONCE, name_guests, read_index, spot_of};
+use crate::admin::guests::{PARTS_AT_ONCE, name_guests, read_index, slot_of, spot_of};
 use crate::admin::upgrade::survey::Member;
-use crate::admin::upgrade::{ChangeError, on_each};
-use crate::connection::steps;
-use crate::layout::{Spot, short_format};
-use crate::map::Map;
-use crate::{Connection, Fault, planted};
+use crate::admin::upgrade::{ChangeError, Unindexed, on_each};
+use crate::client::parcels::read_place;
+use crate::connection::{CasOp, steps};
+use crate::layout::{Index, Part, SlotState, Spot, short_format};
+use crate::map::{self, Map};
+use crate::{Connection, Fault, Unusable, planted};
+
+/// The parts that are to be marked.
+pub(super) struct Marks {
+    guests: Vec<Spot>,
+    /// Roots that still lie where they were sealed, although their parcels have been freed.
+    freed: Vec<Spot>,
+}
 
 fn has(conn: &Connection, spot: Spot) -> bool {
     spot.server() == conn.server && spot.format == short_format(conn.layout.format_id)
 }
 
-/// A server's guests from some shelves.
-async fn guests_from(conn: &Connection, shelves: &BTreeSet<usize>) -> Result<Vec<Spot>, Fault> {
-    let (mut table, mut guests) = (conn.read_table(steps::ORPHANS).await?, Vec::new());
+/// Those of a server's parts that are wanted.
+async fn scan(
+    conn: &Connection,
+    is_wanted: impl Fn(Spot, &Part) -> bool,
+) -> Result<Vec<(Spot, Part)>, Fault> {
+    let (mut table, mut found) = (conn.read_table(steps::ORPHANS).await?, Vec::new());
     table.retain(|at| !at.word.is_filling());
     for slots in table.chunks(PARTS_AT_ONCE) {
-        for (&at, part) in slots.iter().zip(conn.read_parts(steps::ORPHANS, slots).await?) {
-            let birth = part.and_then(|it| it.birth).filter(|it| shelves.contains(&it.server()));
-            guests.extend(birth.map(|_| spot_of(conn, at)));
-        }
+        let parts = slots.iter().zip(conn.read_parts(steps::ORPHANS, slots).await?);
+        let parts = parts.filter_map(|(&at, part)| Some((spot_of(conn, at), part?)));
+        found.extend(parts.filter(|(spot, part)| is_wanted(*spot, part)));
     }
-    Ok(guests)
+    Ok(found)
 }
 
-/// Marks them, so that they outlast a loss of their index before the first leader has read it.
-/// If an index cannot be read, nothing proves that any guest of its shelf is garbage. So all those are marked.
-pub(super) async fn mark(
-    due: &mut [Member],
-    done: &mut [Member],
-    map: &Map,
-) -> Result<(), ChangeError> {
-    let read = async |it: &mut Member| {
-        let (conn, mut indexes) = (it.reader().await?, Vec::new());
-        for (&number, shelf) in map.shelves() {
-            for &copy in shelf.latest().iter().filter(|it| has(&conn, it.root)) {
-                indexes.extend(read_index(&conn, number, copy).await?.map(|it| (number, it.0)));
+/// Runs a step on the servers of both kinds, and gathers what it finds.
+async fn gather<T>(
+    servers: [&mut [Member]; 2],
+    step: impl AsyncFn(&Connection) -> Result<Vec<T>, Fault>,
+) -> Result<Vec<T>, ChangeError> {
+    let mut found = Vec::new();
+    for members in servers {
+        let each = on_each(members, usize::MAX, async |it| step(&it.reader().await?).await);
+        found.extend(each.await?.into_iter().flatten());
+    }
+    Ok(found)
+}
+
+impl Marks {
+    /// Finds them on the servers that are `due`, and changes nothing.
+    pub async fn find(
+        (due, done): (&mut [Member], &mut [Member]),
+        map: &Map,
+        unindexed: Unindexed,
+    ) -> Result<Marks, ChangeError> {
+        let indexes = gather([due, done], async |conn| {
+            let mut indexes = Vec::new();
+            for (&number, shelf) in map.shelves() {
+                for &copy in shelf.latest().iter().filter(|it| has(conn, it.root)) {
+                    indexes.extend(read_index(conn, number, copy).await?.map(|it| (number, it.0)));
+                }
             }
+            Ok(indexes)
+        });
+        let indexes = BTreeMap::from_iter(indexes.await?);
+        let is_unread =
+            |at: &usize| !map.shelves()[at].index.is_empty() && !indexes.contains_key(at);
+        let unread = BTreeSet::from_iter(map.shelves().keys().copied().filter(is_unread));
+        let places = Index::from_iter(indexes.into_values().flatten());
+
+        // Without its index, nothing tells a guest from garbage, nor a root from one that was replaced and freed.
+        let is_doubtful = |spot: Spot, part: &Part| match part.birth {
+            Some(birth) => unread.contains(&birth.server()),
+            None => unread.contains(&spot.server()) && map.shelves()[&spot.server()].has_strays,
+        };
+        let is_replaced = |spot: Spot, part: &Part| {
+            part.birth.is_none()
+                && part.key.is_some()
+                && places.contains_key(&part.head().name(spot))
+        };
+        let parts = gather([due, &mut []], async |conn| match map.shelves().is_empty() {
+            true => Ok(Vec::new()),
+            false => scan(conn, |at, it| is_doubtful(at, it) || is_replaced(at, it)).await,
+        });
+        let (doubtful, replaced): (Vec<_>, Vec<_>) =
+            parts.await?.into_iter().partition(|(spot, part)| is_doubtful(*spot, part));
+        if !doubtful.is_empty() && unindexed == Unindexed::Refuse && !planted!("upgrade-guesses") {
+            return Err(refusal(map, &unread));
         }
-        Ok(indexes)
-    };
-    let indexes = [on_each(due, usize::MAX, &read).await?, on_each(done, usize::MAX, &read).await?];
-    let indexes = BTreeMap::from_iter(indexes.into_iter().flatten().flatten());
-    let unread =
-        map.shelves().iter().filter(|(at, it)| !it.index.is_empty() && !indexes.contains_key(at));
-    let unread = BTreeSet::from_iter(unread.map(|(&at, _)| at));
-    let name = async |it: &mut Member| {
-        let (conn, guests) = (it.reader().await?, indexes.values().flat_map(BTreeMap::values));
-        let mut guests = Vec::from_iter(guests.copied().filter(|&it| has(&conn, it)));
-        if !unread.is_empty() && !planted!("upgrade-needs-the-index") {
-            guests.extend(guests_from(&conn, &unread).await?);
+        let kept = doubtful.iter().filter(|_| !planted!("upgrade-needs-the-index"));
+        let guests = kept.map(|(spot, _)| spot).chain(places.values()).copied().collect();
+        let freed = gather([due, done], async |conn| freed(conn, map, &places, &replaced).await);
+        Ok(Marks { guests, freed: freed.await? })
+    }
+
+    /// Marks those of one server.
+    pub async fn make(&self, conn: &Connection) -> Result<(), Fault> {
+        let own = |all: &[Spot]| Vec::from_iter(all.iter().copied().filter(|&it| has(conn, it)));
+        name_guests(conn, &own(&self.guests)).await?;
+        for roots in own(&self.freed).chunks(PARTS_AT_ONCE) {
+            let slots = Vec::from_iter(roots.iter().copied().map(slot_of));
+            let addresses = conn.locate_parts(steps::ORPHANS, &slots).await?;
+            let parts = slots.iter().zip(conn.read_parts(steps::ORPHANS, &slots).await?);
+            let marks = parts.zip(addresses).filter_map(|((at, part), address)| {
+                let part = part.filter(|it| !it.is_abandoned)?;
+                let body = conn.layout.encode_part(at.slot, at.word.stamp, &part);
+                let from = u64::from_le_bytes(*body.first_chunk()?);
+                Some(CasOp { step: "root.mark", address, from, to: Part::abandoned(from) })
+            });
+            conn.cas_all(&Vec::from_iter(marks)).await?;
         }
-        name_guests(&conn, &guests).await
-    };
-    on_each(due, usize::MAX, name).await.map(drop)
+        Ok(())
+    }
+}
+
+/// Those of the `replaced` roots whose guests have been freed on this server.
+async fn freed(
+    conn: &Connection,
+    map: &Map,
+    places: &Index,
+    replaced: &[(Spot, Part)],
+) -> Result<Vec<Spot>, Fault> {
+    let guest = |(root, part): &(Spot, Part)| places[&part.head().name(*root)];
+    let replaced = Vec::from_iter(replaced.iter().filter(|it| has(conn, guest(it))));
+    if replaced.is_empty() || planted!("upgrade-leaves-freed-roots") {
+        return Ok(Vec::new());
+    }
+    let slots = Vec::from_iter(replaced.iter().map(|it| slot_of(guest(it))));
+    let (now, mut freed) = (conn.reread_slots(steps::ORPHANS, &slots).await?, Vec::new());
+    for ((&(root, part), then), now) in replaced.iter().zip(slots).zip(now) {
+        let is_gone = now.word.stamp != then.word.stamp || now.word.state == SlotState::Empty;
+        // A repair may have discarded the guest. A mark would then free its twin.
+        let place = then.word.stamp.group();
+        if is_gone && (part.pair.is_none() || !read_place(conn, place).await?.word.is_damaged) {
+            freed.push(*root);
+        }
+    }
+    // Today's wardens may be at work here. They publish a new index before they free a guest that they have moved.
+    conn.read_counters().await?;
+    let now = map::load(conn).await?.map;
+    match now.revision() > map.revision() && now.shelves() != map.shelves() {
+        true => Err(Unusable::Contested.into()),
+        false => Ok(freed),
+    }
+}
+
+fn refusal(map: &Map, unread: &BTreeSet<usize>) -> ChangeError {
+    let copies = unread.iter().flat_map(|at| map.shelves()[at].latest());
+    let hosts = BTreeSet::from_iter(copies.map(|it| it.root.server()));
+    let [unread, hosts] = [unread, &hosts].map(Vec::from_iter);
+    ChangeError::Refused(format!(
+        "no copy can be read of the index of the parcels that were moved off servers {unread:?}, so \
+         nothing says which of those were freed. Nothing was changed. The copies were on servers \
+         {hosts:?}; start their nodes, and leave out --lost. If the copies are gone for good, add \
+         --without-indexes, which keeps every moved parcel and may bring back a freed one"
+    ))
 }

@@ -1,7 +1,7 @@
 //! Converting servers of format 11. Today's format has every area in the same place, so the ring, the ledgers,
 //! the parts and the map stay as they are, and the wardens reclaim what the stopped clients held.
 //!
-//! 1. Claim every server. A crash leaves regions that everybody but the next run refuses.
+//! 1. Read the indexes of moved parts, and claim every server. A crash leaves regions that everybody but the next run refuses.
 //! 2. Mark the moved parts, and shorten the clients' leases. After a crash it is simply done again.
 //! 3. Give each server today's header. A crash leaves a mix of both headers, which the next run reads.
 //! 4. Publish each server under its old format id.
@@ -9,7 +9,7 @@
 mod guests;
 
 use super::survey::Member;
-use super::{ChangeError, on_each};
+use super::{ChangeError, Unindexed, on_each};
 use crate::admin::claim::FormatClaim;
 use crate::connection::steps;
 use crate::layout::Term;
@@ -21,9 +21,11 @@ pub(super) async fn convert(
     due: &mut [Member],
     done: &mut [Member],
     map: &Map,
+    unindexed: Unindexed,
 ) -> Result<(), ChangeError> {
+    let marks = guests::Marks::find((due, done), map, unindexed).await?;
     on_each(due, usize::MAX, Member::claim).await?;
-    guests::mark(due, done, map).await?;
+    on_each(due, usize::MAX, async |it| marks.make(&it.reader().await?).await).await?;
     on_each(due, usize::MAX, Member::shorten_leases).await?;
     on_each(due, usize::MAX, Member::write_header).await?;
     on_each(due, usize::MAX, Member::release).await.map(drop)

@@ -7,6 +7,7 @@ use std::time::Duration;
 use keelring_verbs::{Session, WorkList};
 
 use crate::Fault;
+use crate::admin::upgrade::header_11::with_seat_set_aside;
 use crate::connection::CHUNK;
 use crate::layout::{ByteReader, Geometry, Header, checksum};
 
@@ -40,6 +41,7 @@ pub(crate) fn decode_header(bytes: &[u8]) -> Option<Header> {
     if header.geometry.parcel_slots == Geometry::new(header.geometry.pages).parcel_slots {
         header.geometry = header.geometry.with_usual_annexes();
     }
+    header.geometry = with_seat_set_aside(header.geometry);
     let is_possible = header.server < 32 && header.geometry.check().is_ok();
     (checksum([], fields).to_le_bytes() == *sum && is_possible).then_some(header)
 }
