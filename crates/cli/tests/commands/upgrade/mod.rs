@@ -1,6 +1,7 @@
 //! `keelring upgrade`, on regions that commits 325c1a76 and e47feb22 have left in the middle of their work.
 
 mod format_11;
+mod format_12;
 mod interrupted;
 mod old_pool;
 mod repairs;

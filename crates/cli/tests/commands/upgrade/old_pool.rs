@@ -53,7 +53,7 @@ pub struct OldParcel {
     pub is_live: bool,
     pub group: String,
     pub key: String,
-    len: usize,
+    pub len: usize,
     pub reference: Option<ParcelRef>,
 }
 
