@@ -8,6 +8,7 @@ mod error;
 mod evict;
 mod format;
 mod found;
+mod garbled;
 mod groups;
 mod guests;
 mod leader;

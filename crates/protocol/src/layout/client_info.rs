@@ -40,7 +40,18 @@ impl HolderWord {
 
     /// Whether this word names the client before the joiner that has written `lease`.
     pub fn is_inherited(self, lease: LeaseWord) -> bool {
-        lease.may_be_new() && (self.0 as u16 ^ lease.generation) & 0xfff != 0
+        lease.may_be_new() && !self.joined_with(lease.generation)
+    }
+
+    /// Whether this word's client joined with this generation.
+    pub(crate) fn joined_with(self, generation: u16) -> bool {
+        (self.0 as u16 ^ generation) & 0xfff == 0
+    }
+
+    /// Whether this word's client, whose seat has `lease` now, had joined by an earlier generation.
+    pub(crate) fn has_had(self, generation: u16, lease: LeaseWord) -> bool {
+        let resumes = lease.generation.wrapping_sub(self.0 as u16) & 0xfff;
+        lease.generation.wrapping_sub(generation) <= resumes && !self.is_inherited(lease)
     }
 
     /// The lease of a seat that has this word and `lease`. A joiner that has yet to set this word has the pool's.

@@ -34,6 +34,9 @@ impl Seat {
         kept: &[HeldPage],
         rest: &[u32],
     ) {
+        let ids = Vec::from_iter(kept.iter().map(|page| page.index()).chain(rest.iter().copied()));
+        let body = conn.layout.encode_body(claim.slot, claim.word.stamp, &ids);
+        self.transaction.claims.deface_after_commit(&conn.layout, claim, &body);
         self.ledger.place_at(kept);
         self.adopt(conn, claim, rest);
         self.transaction.claims.pages_handed_over += kept.len();

@@ -10,8 +10,8 @@ use std::ops::Range;
 
 use keelring_verbs::WorkList;
 
-use super::SlotRef;
 use super::scan_start::{SharedStart, wins_long_sweep};
+use super::{SlotRef, closed_claims};
 use crate::base::tuning::{BACKOFF_MAX, BARE_SCAN_AGE, HOLE_AGE, LONG_SWEEP};
 use crate::connection::{CHUNK, CasOp, Lane};
 use crate::layout::{LeaseWord, MOVES_MAX, SeatState, Slot, SlotState};
@@ -318,34 +318,4 @@ impl Sweeper {
         self.bare_scan = clean.then_some((now + BARE_SCAN_AGE, lanes));
         Ok(clean)
     }
-}
-
-/// Reads the claimers' lease words, and gives the claims whose generations are closed.
-pub(crate) async fn closed_claims(
-    conn: &Connection,
-    tagged: &[SlotRef],
-) -> Result<Vec<SlotRef>, Fault> {
-    let mut closed = Vec::new();
-    for tagged in tagged.chunks(NOTES_MAX) {
-        let mut work = WorkList::new();
-        work.label("sweep");
-        let mut reads = Vec::new();
-        for &slot_ref in tagged {
-            let known = |owner_tag: &_| conn.layout.has_seat_of(*owner_tag);
-            if let Some(owner_tag) = slot_ref.word.owner_tag().filter(known) {
-                reads.push((
-                    slot_ref,
-                    owner_tag,
-                    work.read_word(conn.layout.lease_word(owner_tag.seat)),
-                ));
-            }
-        }
-        let replies = conn.post_and_read_counters(work).await?;
-        closed.extend(reads.into_iter().filter_map(|(slot_ref, owner_tag, lease_word)| {
-            LeaseWord::from_word(replies.word(lease_word))
-                .has_closed(owner_tag.generation)
-                .then_some(slot_ref)
-        }));
-    }
-    Ok(closed)
 }

@@ -15,6 +15,7 @@ mod crowds;
 mod deep_rings;
 mod errands;
 mod fleets;
+mod flips;
 mod foundings;
 mod garbage;
 mod grabs;

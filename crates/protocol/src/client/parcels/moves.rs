@@ -174,7 +174,8 @@ pub(crate) async fn free(
         let part = layout.decode_part(parts[index].slot, parts[index].word.stamp, body)?;
         let mut pages = part.pages.clone();
         pages.extend(annexed.filter(|_| !planted!("free-forgets-the-body")).map(|it| it.0.0));
-        Some((pages, annexed.map(|((page, _), _)| (page, part))))
+        let in_page = annexed.map(|((page, _), _)| layout.page(page));
+        Some((pages, in_page.unwrap_or_else(|| layout.part(parts[index].slot)), part))
     };
 
     // The groups' counts fall along with the commit. If that loses, whoever undoes our claims counts anew.
@@ -187,10 +188,8 @@ pub(crate) async fn free(
         } else if found.state != SlotState::Full {
             contenders.push(SlotRef { word: found, ..claim });
             Some(Ok(false))
-        } else if let Some((pages, in_page)) = pages_of(index) {
-            if let Some((page, part)) = in_page {
-                seat.deface_after_commit(layout, claim, page, &part);
-            }
+        } else if let Some((pages, address, part)) = pages_of(index) {
+            seat.deface_after_commit(layout, claim, address, &part);
             work.faa(layout.group_pages(stamp.group()), (pages.len() as u64).wrapping_neg());
             seat.claims().taking.push((claim, pages));
             None

@@ -1,0 +1,60 @@
+//! One flipped bit in a word of the parcel table. The simulator's scenes `flips` have the other words.
+
+use std::time::Duration;
+
+use keelring::{Client, Options, Pool, admin};
+use keelring_lab::workload::PoolSpec;
+use keelring_protocol::layout::{Layout, Slot, SlotState};
+
+use crate::fixture::{self, eventually, spec, succeeds, tamper};
+
+fn word(pool: &Pool, address: u64) -> u64 {
+    u64::from_le_bytes(tamper(pool, 0, |work| work.read(address, 8)).try_into().unwrap())
+}
+
+fn flip(pool: &Pool, address: u64, bit: u32) {
+    let found = word(pool, address);
+    tamper(pool, 0, |work| work.cas(address, found, found ^ 1 << bit));
+}
+
+#[test]
+fn no_flipped_bit_in_the_parcel_table_puts_a_page_in_two_places() {
+    let cluster = fixture::governed(&PoolSpec { pages_per_server: 4096, ..spec(1) });
+    let pool = cluster.pool();
+    let layout = Layout::new(admin::geometry(pool, 0).unwrap(), 0);
+    let client = Client::connect(pool, Options::default()).unwrap();
+    let job = client.join_group("job", Duration::from_secs(600)).unwrap();
+    // So many parcels make the table grow.
+    let count = layout.geometry.parcel_slots + 40;
+    let stored = Vec::from_iter((0..count).map(|_| job.put(b"", &[7; 9]).unwrap()));
+    let annexed = layout.annexed_slots(0..layout.geometry.annexes);
+    let slots = Vec::from_iter(layout.direct_slots().chain(annexed).map(|at| layout.slot(at)));
+    let is_full = |at: &u64| Slot::from_word(word(pool, *at)).state == SlotState::Full;
+    let sealed = Vec::from_iter(slots.into_iter().filter(is_full));
+    let (freed, kept): (Vec<_>, Vec<_>) = stored.chunks_exact(2).map(|it| (it[0], it[1])).unzip();
+    client.free_parcels(&freed).unwrap();
+    drop(job);
+    client.close().unwrap();
+    let before = eventually(|| admin::audit(pool, 0).ok().filter(|it| it.quiet && it.held == 0));
+
+    // The first of each kind is a slot of the table itself, and the last is one of an annex.
+    let (full, emptied): (Vec<_>, Vec<_>) = sealed.into_iter().partition(is_full);
+    for address in [&full, &emptied].into_iter().flat_map(|it| [it[0], it[it.len() - 1]]) {
+        for bit in 0..64 {
+            flip(pool, address, bit);
+            assert_eq!(admin::audit(pool, 0).unwrap().doubled, [0; 0], "bit {bit} at {address}");
+            flip(pool, address, bit);
+        }
+    }
+
+    // A repair does not free the parts of an annex whose mark is garbled.
+    for bit in [0, 7, 31] {
+        flip(pool, layout.slot(layout.host(0)), bit);
+        assert!(!admin::audit(pool, 0).unwrap().is_sound());
+        succeeds(&cluster.pool_file(), "audit --repair");
+        let after = admin::audit(pool, 0).unwrap();
+        assert!(after.is_sound() && after.sealed == before.sealed, "{after:?}");
+    }
+    let client = Client::connect(pool, Options::default()).unwrap();
+    kept.iter().for_each(|it| client.read_parcel(it, 0, &mut [0; 9]).unwrap());
+}
