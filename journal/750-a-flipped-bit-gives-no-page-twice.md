@@ -35,7 +35,8 @@ The slot was FULL again, its old body still passed its checksum, and a second cl
 ## The cost
 
 This is by count, and was not timed. A take has one more CAS, in the list that finishes it, and so has the free of a part. No client makes a further round trip.
-With full batches, Tidewell's peak adds about 6,000 atomics a second to a server that can do 2 million. A record skips at most 128 bytes. A reclaim makes up to three more round trips, and one that takes over a FENCED seat waits for 0.2 s.
+With full batches, Tidewell's peak adds about 6,000 atomics a second to a server that can do 2 million. A record skips at most 128 bytes. A reclaim makes up to three more round trips, and one that takes over a FENCED seat waits for up to 0.2 s.
+At first each such seat waited anew, and `leases/recoveries` missed its 5 s with about 80 of them. The silence that has passed now counts.
 A joiner chooses a tag with an even number of ones, so a dead client's take waits for a neighbour only if one of the two has resumed.
 
 ## What is left

@@ -29,7 +29,8 @@ pub(super) const SKIPPED_MAX: usize = 2 * FRAGMENT_ALIGN;
 /// The first offset from the given one at which a record's last fragment may begin, if so many bytes fit there.
 pub(super) fn last_offset(layout: &Layout, from: (Segment, usize), len: usize) -> Option<usize> {
     let last = (layout.geometry.segment_len as usize - HEADER_LEN).checked_sub(len)?;
-    let is_even = |&offset: &usize| pointer(layout, from.0.index, offset).count_ones() % 2 == 0;
+    let is_even =
+        |&offset: &usize| pointer(layout, from.0.index, offset).count_ones().is_multiple_of(2);
     (from.1..=last).step_by(FRAGMENT_ALIGN).find(|it| is_even(it) || planted!("any-log-tail"))
 }
 
