@@ -38,6 +38,8 @@ This is by count, and was not timed. A take has one more CAS, in the list that f
 With full batches, Tidewell's peak adds about 6,000 atomics a second to a server that can do 2 million. A record skips at most 128 bytes. A reclaim makes up to three more round trips, and one that takes over a FENCED seat waits for up to 0.2 s.
 At first each such seat waited anew, and `leases/recoveries` missed its 5 s with about 80 of them. The silence that has passed now counts.
 A joiner chooses a tag with an even number of ones, so a dead client's take waits for a neighbour only if one of the two has resumed.
+A claim that lands after its client's resume waits for three of that client's renewals, which take up to 1.4 s. Seed 168 of `storms/errands` showed that a worker's claim in doubt
+was forgotten with its session, and only a sweep found it. The resume now undoes it.
 
 ## What is left
 

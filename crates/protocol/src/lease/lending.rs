@@ -72,6 +72,11 @@ impl Seat {
         self.keep_during(conn, conn.cas_all(&[claim.undo(&conn.layout)])).await.map(drop)
     }
 
+    /// Leaves such a claim to the next resume. A sweep would first wait for some of our renewals.
+    pub fn undo_lent_on_resume(&mut self, claim: SlotRef) {
+        self.transaction.lent_in_doubt.push(claim);
+    }
+
     /// Takes over a ticket that a worker has not used, so that its batch is not skipped.
     pub fn keep_ticket(&mut self, conn: &Connection, ticket: Ticket) {
         self.transaction.tickets.keep(ticket, conn.now());

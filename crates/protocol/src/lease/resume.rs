@@ -34,6 +34,7 @@ impl Seat {
         if self.transaction.is_staged() {
             conn.took(Branch::DoubtfulCommitLost);
         }
+        self.transaction.claims.in_doubt.append(&mut self.transaction.lent_in_doubt);
         let quarantine_ends = conn.now() + conn.layout.geometry.quarantine;
         self.withdraw(conn, (!old_verbs_ended).then_some(quarantine_ends));
         self.transaction.let_go_of_room(&conn.layout, Instant::NEVER);

@@ -26,6 +26,8 @@ pub(super) struct Transaction {
     pub tickets: Tickets,
     pub claims: Claims,
     pub room: Room,
+    /// Workers' claims that were in doubt when a session ended.
+    pub lent_in_doubt: Vec<SlotRef>,
     /// The slots of the parcel table that are claimed for seals which are about to come.
     pub stock: Vec<(ShareKey, SlotRef)>,
     /// When the oldest take that is still open was handed over.

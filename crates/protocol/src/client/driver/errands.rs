@@ -223,6 +223,9 @@ impl<'a> Errands<'a> {
         if !planted!("session-ends-with-its-kit-lent") {
             self.recall(seat);
         }
+        if let Some(doubt) = self.doubt.take() {
+            seat.undo_lent_on_resume(doubt.claim);
+        }
         if self.is_home {
             *self.depot.kit() = None;
         }
