@@ -34,6 +34,9 @@ impl Seat {
         kept: &[HeldPage],
         rest: &[u32],
     ) {
+        let ids = Vec::from_iter(kept.iter().map(|page| page.index()).chain(rest.iter().copied()));
+        let body = conn.layout.encode_body(claim.slot, claim.word.stamp, &ids);
+        self.transaction.claims.deface_after_commit(&conn.layout, claim, &body);
         self.ledger.place_at(kept);
         self.adopt(conn, claim, rest);
         self.transaction.claims.pages_handed_over += kept.len();
@@ -67,6 +70,11 @@ impl Seat {
         }
         // The CAS goes alone, so that it cannot overtake a claim or a finish of the seat's.
         self.keep_during(conn, conn.cas_all(&[claim.undo(&conn.layout)])).await.map(drop)
+    }
+
+    /// Leaves such a claim to the next resume. A sweep would first wait for some of our renewals.
+    pub fn undo_lent_on_resume(&mut self, claim: SlotRef) {
+        self.transaction.lent_in_doubt.push(claim);
     }
 
     /// Takes over a ticket that a worker has not used, so that its batch is not skipped.

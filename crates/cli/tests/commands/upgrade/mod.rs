@@ -2,8 +2,10 @@
 
 mod format_11;
 mod from_a_disk;
+mod format_12;
 mod interrupted;
 mod old_pool;
+mod repairs;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
