@@ -147,6 +147,8 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 630 | [A close outlasts the wardens' disks](630-a-close-outlasts-the-wardens-disks.md) | stands |
 | 631 | [Strays without an index are doubted](631-strays-without-an-index-are-doubted.md) | stands |
 | 692 | [A pair never hangs on one copy of an index](692-a-pair-never-hangs-on-one-index.md) | stands |
+| 750 | [A flipped bit gives no page twice](750-a-flipped-bit-gives-no-page-twice.md) | stands |
+| 751 | [An upgrade sets a seat aside](751-an-upgrade-sets-a-seat-aside.md) | stands |
 | 632 | [A dead job's pairs wait for an operator](632-a-dead-jobs-pairs-wait-for-an-operator.md) | stands |
 
 ## Reading and writing pages

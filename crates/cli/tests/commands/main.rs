@@ -9,6 +9,7 @@ mod damaged_pages;
 mod disks;
 mod exhaustion;
 mod fixture;
+mod flipped_bits;
 mod full_file_system;
 mod groups;
 mod hasty_reads;

@@ -11,6 +11,8 @@
 //! | sequence number | 56 | 1,100 years of a NIC's atomics | |
 //! | head, tail | 64 | 290,000 years of a NIC's atomics | |
 //!
+//! No word has a checksum. `journal/750-a-flipped-bit-gives-no-page-twice.md` lists what guards each.
+//!
 //! A holder that comes back learns from the seat's sequence number whether the lease word could
 //! have wrapped meanwhile. If so, the holder trusts neither its lease word nor its owner tags. The
 //! one remaining danger is a verb that is late by exactly one lap of generations, and the keep-alive
@@ -22,8 +24,7 @@ use serde::Serialize;
 
 use crate::base::timing::HEARTBEAT_STEP;
 
-/// The lap in which a slot was last filled, or in which a sweep closed it as a hole. A slot's stamp
-/// only rises.
+/// The lap in which a slot was last filled, or for which it was closed. A slot's stamp only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp(pub u32);
 
@@ -137,11 +138,12 @@ impl Slot {
     }
 
     /// Whether a client may replace this word of a ring's slot by `next`. This function lists every
-    /// transition. A stamp rises when a slot is claimed for filling or closed as a hole, and only then.
+    /// transition. A stamp rises when a slot is claimed for filling, closed as a hole or discarded, and only then.
     pub fn may_become(self, next: Slot) -> bool {
         use SlotState::*;
         match (self.state, next.state) {
             (Empty, Filling(_) | Empty) => self.stamp.is_before(next.stamp),
+            (Filling(_), Empty) if self.stamp.is_before(next.stamp) => true,
             (Full, Taking(_)) | (Filling(_) | Taking(_), Full | Empty) => self.stamp == next.stamp,
             (Taking(old), Taking(new)) => self.stamp == next.stamp && old.seat == new.seat,
             _ => false,

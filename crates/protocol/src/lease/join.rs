@@ -64,8 +64,12 @@ impl Seat {
             let is_borrowed = free.state == SeatState::Quarantined;
             // After a rollback, the clients of the lost time and of the new time start from the same
             // word. A random generation keeps nearly all their words and owner tags apart.
-            let skips = if is_borrowed { 1 } else { usize::from(LeaseWord::SKIP_MAX) + 1 };
-            let skip = conn.pick(skips) as u16;
+            let skip = match is_borrowed {
+                true => 0,
+                false => {
+                    even_skip(index, free, conn.pick(usize::from(LeaseWord::SKIP_MAX) + 1) as u16)
+                }
+            };
             let (live, mut work) = (free.joined(skip), WorkList::labelled("join"));
             // The holder word is read before the seat is ours. So however late our CAS of that word
             // lands, it cannot replace a later client's.
@@ -137,6 +141,14 @@ impl Seat {
         Ok(u32::from(self.index()) >= conn.layout.geometry.client_seats()
             && !self.keep_during(conn, conn.read_lease_words("join")).await?.iter().any(is_vacant))
     }
+}
+
+/// The first skip from `random` on with which a joiner's owner tag has an even number of ones. No two such tags
+/// are one bit apart, so a dead client's take seldom has to wait for a running one.
+fn even_skip(seat: u16, free: LeaseWord, random: u16) -> u16 {
+    let is_even =
+        |skip: &u16| (free.joined(*skip).generation ^ seat).count_ones().is_multiple_of(2);
+    (random..=LeaseWord::SKIP_MAX).chain(0..random).find(is_even).unwrap_or(random)
 }
 
 fn is_vacant(word: &LeaseWord) -> bool {

@@ -1,8 +1,8 @@
 //! `keelring upgrade`, on regions that commits 325c1a76 and e47feb22 have left in the middle of their work.
 
 mod format_11;
-mod from_a_disk;
 mod format_12;
+mod from_a_disk;
 mod interrupted;
 mod old_pool;
 mod repairs;
