@@ -55,6 +55,16 @@ The policy got its estimate of the clients from the detector's window. The warde
 - **Our first property was too strong.** It demanded that most wardens had been *running* for a whole lease since the last plea that most had heard. But one voter may have counted its lease before that plea, which it missed, and then be paused. A whole lease has still passed since that plea, which is what the promise says.
 - The first version had 50 million states and took four minutes. Choosing outages and pauses within each step, and a lease of two steps, brought that down.
 
+## What the simulator and an independent test found in the first code
+
+| What happened | The cause | The fix |
+|---|---|---|
+| Wardens that came back from a cut fenced a pleading client at once. | A detector's own count of silence outlived the pleas. | A plea cuts that count back. |
+| A member that had pleaded for long and then died lost its group early. | The whole time since its last renewal counted against the keep time. | A fence proves only 4 s. |
+| A client that was cut off from its servers lost its pages 30 s after one warden had grown to three. | It knew only the first warden. We had foreseen this, and wrongly thought it too rare. | It asks the wardens that it knows. |
+| A member whose seats had gone with their servers lost its group in a pause of 20 s. | Without a seat it had only 2.5 s after its last call. | It gets its lease. |
+| After pleas of over 2.3 hours, a client that renewed again stayed a suspect. | A heartbeat tells no longer silence, and no word had ever stood still for so long. | Such a renewal begins the count anew. |
+
 ## What stays of the old rules
 
 | Rule | Why |
@@ -72,7 +82,7 @@ The tallies, the relay word, the sum of absences, the published distances, the c
 - A silent machine's pages, reserve and half-done moves wait for 30 s. So do a killed process's if it reaches the wardens through a NAT.
 - Without most wardens nothing is reclaimed. Restarting most of them can add a lease.
 - A client has one more idle connection for each warden.
-- A client that is cut off from *all* its servers does not learn of new wardens. If most voters are replaced at new addresses meanwhile, it is no longer heard.
+- A client that is cut off from *all* its servers learns of new wardens only from those that it knows. If all of those go at once, it is no longer heard.
 
 ## Two lengths
 

@@ -1,5 +1,6 @@
 //! Cuts a running client off from the wardens.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -20,6 +21,10 @@ struct Cuttable<T: ?Sized> {
 }
 
 impl PleaDialer for Cuttable<dyn PleaDialer> {
+    fn voters<'a>(&'a self, address: &'a str) -> Pending<'a, Option<BTreeSet<String>>> {
+        self.inner.voters(address)
+    }
+
     fn dial<'a>(&'a self, address: &'a str, hello: Hello) -> Pending<'a, Option<Rc<dyn PleaLine>>> {
         Box::pin(async move {
             let inner = self.inner.dial(address, hello).await?;

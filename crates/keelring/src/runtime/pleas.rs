@@ -1,9 +1,10 @@
 //! The real connections on which a client pleads with the wardens.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use keelring_protocol::council::pleas::{Hello, Plea, PleaDialer, PleaLine};
-use keelring_protocol::council::{Request, encode};
+use keelring_protocol::council::{Reach, Request, decode, encode};
 use keelring_verbs::Pending;
 use keelring_verbs::rpc::OneWay;
 
@@ -24,6 +25,10 @@ impl PleaDialer for PoolReach {
             line.send(&encode(&Request::Plead(hello, line.ends())));
             Some(Rc::new(Connection { _closed_in_children, line }) as Rc<dyn PleaLine>)
         })
+    }
+
+    fn voters<'a>(&'a self, address: &'a str) -> Pending<'a, Option<BTreeSet<String>>> {
+        Box::pin(async { decode(&self.send(address, &encode(&Request::Voters)).await.ok()?)? })
     }
 }
 

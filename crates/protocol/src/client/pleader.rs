@@ -2,10 +2,13 @@
 //!
 //! This runs on the thread that renews, so a client that cannot renew because that thread is stuck does not plead either.
 //! No other work of the client waits for any of this.
+//!
+//! A client finds the wardens on its servers' rolls. While it can read none of those, it asks the wardens that it knows.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -24,6 +27,9 @@ use crate::{Runtime, planted};
 /// The pause between two attempts to connect doubles up to this.
 const REDIAL_MAX: Duration = Duration::from_secs(1);
 
+/// How often a client that reads no roll asks for the voters. A new voter's silence counts only a lease later.
+const INQUIRY_PERIOD: Duration = RENEWAL.saturating_mul(3);
+
 pub(crate) struct Pleader {
     client: u64,
     pool: Rc<KnownPool>,
@@ -31,6 +37,8 @@ pub(crate) struct Pleader {
     dialer: Rc<dyn PleaDialer>,
     /// Our latest seat on each server, and the wardens that the server has listed.
     seats: RefCell<BTreeMap<usize, (u16, BTreeSet<String>)>>,
+    /// The voters that a warden has named since we last read a roll.
+    named: RefCell<BTreeSet<String>>,
     /// Each warden that a task attends to, and its connection while that stands.
     lines: RefCell<BTreeMap<String, Option<Rc<dyn PleaLine>>>>,
     serial: Cell<u64>,
@@ -45,9 +53,9 @@ impl Pleader {
         runtime: Rc<dyn Runtime>,
         dialer: Rc<dyn PleaDialer>,
     ) -> Pleader {
-        let (seats, lines, serial, has_finished, listed) = Default::default();
+        let (seats, named, lines, serial, has_finished, listed) = Default::default();
         let client = HolderWord::new(id, 0).client();
-        Pleader { client, pool, runtime, dialer, seats, lines, serial, has_finished, listed }
+        Pleader { client, pool, runtime, dialer, seats, named, lines, serial, has_finished, listed }
     }
 
     /// Hears that we have joined a server.
@@ -63,12 +71,17 @@ impl Pleader {
 
     /// Keeps the connections, and pleads on them.
     pub async fn run(&self) -> Infallible {
+        select(pin!(self.keep_pleading()), pin!(self.keep_inquiring())).await.factor_first().0
+    }
+
+    async fn keep_pleading(&self) -> Infallible {
         let mut keepers = FuturesUnordered::new();
         loop {
             let tick = self.runtime.next_tick(self.runtime.now(), RENEWAL);
             let due = select(self.runtime.sleep_until(tick), self.listed.notified());
             alongside(&mut keepers, due).await;
-            for address in self.unattended() {
+            let unattended = |it: &String| !self.lines.borrow().contains_key(it);
+            for address in self.wardens().into_iter().filter(unattended) {
                 self.lines.borrow_mut().insert(address.clone(), None);
                 keepers.push(self.keep(address));
             }
@@ -78,16 +91,38 @@ impl Pleader {
         }
     }
 
+    /// Follows the changes of the voters while all our renewals are late.
+    async fn keep_inquiring(&self) -> Infallible {
+        let mut inquiries = FuturesUnordered::new();
+        loop {
+            let tick = self.runtime.next_tick(self.runtime.now(), INQUIRY_PERIOD);
+            alongside(&mut inquiries, self.runtime.sleep_until(tick)).await;
+            if self.held().iter().any(|it| !self.is_late(it.server)) {
+                self.named.take();
+            } else if !self.held().is_empty() && !planted!("cut-off-client-learns-of-no-warden") {
+                let lines = self.lines.borrow();
+                let open = lines.iter().filter(|(_, line)| line.is_some());
+                inquiries.extend(open.map(|(address, _)| self.inquire(address.clone())));
+            }
+        }
+    }
+
+    async fn inquire(&self, address: String) {
+        let voters = within(&*self.runtime, 3 * PATIENCE, self.dialer.voters(&address)).await;
+        self.named.borrow_mut().extend(voters.flatten().into_iter().flatten());
+        self.listed.notify();
+    }
+
     /// Tells the wardens that the client has closed. The seats that it could not release then expire early.
     pub fn finish(&self) {
         self.has_finished.set(true);
         self.lines.borrow().values().flatten().for_each(|line| line.finish());
     }
 
-    /// Keeps a connection to one warden, until none of our servers lists it.
+    /// Keeps a connection to one warden, for as long as we know of it.
     async fn keep(&self, address: String) {
         let mut pause = RECONNECT;
-        while self.is_listed(&address) {
+        while self.wardens().contains(&address) {
             let hello = Hello { client: self.client, serial: self.serial.get() + 1 };
             self.serial.set(hello.serial);
             let (began, dialling) = (self.runtime.now(), self.dialer.dial(&address, hello));
@@ -109,33 +144,29 @@ impl Pleader {
         self.lines.borrow_mut().remove(&address);
     }
 
-    fn has_seat(&self, server: usize) -> bool {
-        self.pool.servers[server].has_seat.get() && !self.has_finished.get()
+    /// The seats that we want.
+    fn held(&self) -> Vec<SeatId> {
+        let has_seat = |it: &SeatId| self.pool.servers[it.server].has_seat.get();
+        let seats = self.seats.borrow();
+        let seats = seats.iter().map(|(&server, &(seat, _))| SeatId { server, seat });
+        seats.filter(|it| has_seat(it) && !self.has_finished.get()).collect()
     }
 
-    fn is_listed(&self, address: &str) -> bool {
-        self.seats
-            .borrow()
-            .iter()
-            .any(|(&at, (_, list))| self.has_seat(at) && list.contains(address))
+    fn is_late(&self, server: usize) -> bool {
+        let (session, now) = (self.pool.session(server), self.runtime.now());
+        session.is_none_or(|conn| now > conn.own.renewed_at.get() + VALIDITY_WINDOW)
     }
 
-    /// The wardens that one of our servers lists, and that have no task yet.
-    fn unattended(&self) -> BTreeSet<String> {
-        let (seats, lines) = (self.seats.borrow(), self.lines.borrow());
-        let listed = seats.iter().filter(|(at, _)| self.has_seat(**at)).flat_map(|(_, it)| &it.1);
-        listed.filter(|address| !lines.contains_key(*address)).cloned().collect()
+    /// The wardens that the servers of those seats list, and those that other wardens have named.
+    fn wardens(&self) -> BTreeSet<String> {
+        let (held, seats, named) = (self.held(), self.seats.borrow(), self.named.borrow());
+        held.iter().flat_map(|it| seats[&it.server].1.iter().chain(&*named)).cloned().collect()
     }
 
     /// Names all our seats, if any renewal is late.
     fn plea(&self) -> Option<Plea> {
-        let (seats, now) = (self.seats.borrow(), self.runtime.now());
-        let is_late = |server| {
-            let session = self.pool.session(server);
-            session.is_none_or(|conn| now > conn.own.renewed_at.get() + VALIDITY_WINDOW)
-        };
-        let held = seats.iter().filter(|(at, _)| self.has_seat(**at));
-        (held.clone().any(|(&at, _)| is_late(at)) && !planted!("late-client-never-pleads"))
-            .then(|| Plea(held.map(|(&server, &(seat, _))| SeatId { server, seat }).collect()))
+        let held = self.held();
+        let is_late = held.iter().any(|it| self.is_late(it.server));
+        (is_late && !planted!("late-client-never-pleads")).then_some(Plea(held))
     }
 }

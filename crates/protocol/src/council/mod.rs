@@ -145,6 +145,8 @@ pub enum Request<'a> {
     Poll(Vec<pleas::Query>),
     /// Asks for the [`PleadedSeat`](pleas::PleadedSeat)s.
     PleadedSeats,
+    /// Asks for the addresses of the voters, as the warden has last read them on the servers.
+    Voters,
 }
 
 /// What a warden says of itself.

@@ -3,6 +3,7 @@
 //! A client keeps one connection to each warden, on which only the client speaks. It says [`Hello`] once, and sends a
 //! [`Plea`] whenever its renewals are late. The end of that connection is the only other thing that a warden learns there.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -39,6 +40,9 @@ pub struct Plea(pub Vec<SeatId>);
 pub trait PleaDialer {
     /// Connects to the warden at `host:port`, and says hello. This may never end.
     fn dial<'a>(&'a self, address: &'a str, hello: Hello) -> Pending<'a, Option<Rc<dyn PleaLine>>>;
+
+    /// Asks that warden for the voters' addresses, on another connection. This may never end.
+    fn voters<'a>(&'a self, address: &'a str) -> Pending<'a, Option<BTreeSet<String>>>;
 }
 
 /// A client's end of one connection. Dropping it resets the connection, which tells the warden nothing.

@@ -255,6 +255,9 @@ impl LeaseWord {
     /// How many values the heartbeat has.
     pub const HEARTBEATS: u16 = 1 << 15;
 
+    /// The longest silence that a heartbeat can tell.
+    pub(crate) const SILENCE_MAX: Duration = HEARTBEAT_STEP.saturating_mul(1 << 14);
+
     /// The most generations that a joiner passes over.
     pub const SKIP_MAX: u16 = 255;
 
@@ -304,7 +307,7 @@ impl LeaseWord {
     /// this word and the posting of the next word.
     pub fn heartbeat_after(self, silence: Duration) -> u16 {
         // A silence of hours must not wrap, and read as a short one.
-        let steps = (silence.as_nanos() / HEARTBEAT_STEP.as_nanos()).min(1 << 14) as u16;
+        let steps = (silence.min(Self::SILENCE_MAX).as_nanos() / HEARTBEAT_STEP.as_nanos()) as u16;
         (self.heartbeat + 1 + steps) % LeaseWord::HEARTBEATS
     }
 

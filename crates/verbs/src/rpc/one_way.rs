@@ -151,12 +151,11 @@ impl Served {
     pub async fn receive(&mut self) -> io::Result<Received> {
         loop {
             let peeked = timeout(KEY_CHECK_PERIOD, self.stream.peek(&mut [0])).await;
-            self.check_key()?;
             match peeked {
                 Ok(Ok(0)) => return Ok(Received::Fin),
                 Ok(Ok(_)) => return self.request().await.map(Received::Message),
                 Ok(Err(error)) => return Err(error),
-                Err(_) => {}
+                Err(_) => self.check_key()?,
             }
         }
     }

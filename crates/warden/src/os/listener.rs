@@ -197,6 +197,7 @@ impl Listener {
     async fn answer(&self, served: &mut Served, request: &[u8]) -> io::Result<Vec<u8>> {
         let reply = match decode(request) {
             Some(Request::Poll(queries)) => encode(&Some(self.verdicts.vote(&queries, now()))),
+            Some(Request::Voters) => encode(&Some(self.verdicts.voters())),
             Some(Request::PleadedSeats) => encode(&Some(self.verdicts.pleaded_seats(now()))),
             _ => self.replica.serve(request).await,
         };

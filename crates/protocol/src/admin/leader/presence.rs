@@ -1,7 +1,8 @@
 //! Which members are present, and how much time counts against the groups that have none.
 //!
 //! A member is present while it has a seat that nobody has fenced, or has called lately. So the failure
-//! detector stays the only judge of who is dead. While any server is silent, every other member is *hidden*.
+//! detector stays the only judge of who is dead. A member whose seats have gone without a fence, as with their servers'
+//! memory, gets its lease all the same. While any server is silent, every other member is *hidden*.
 //! A client that is cut off from its homes takes a seat wherever it can, and then leaves us the same words as a dead one.
 //! So a hidden member stays present until that server answers or is removed, or until an operator evicts the member,
 //! or most wardens have seen its process end.
@@ -17,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::base::timing::{LEASE, RENEWAL};
-use crate::layout::{GroupId, HolderWord, Layout, LeaseWord, SeatState};
+use crate::layout::{GroupId, HolderWord, Layout, LeaseWord, SeatState, Term};
 use crate::map::Map;
 use crate::map::groups::{Comebacks, Group, Groups, PLACEHOLDERS, Tick};
 use crate::{Connection, Instant, ServerSet, planted};
@@ -45,6 +46,8 @@ const COMMIT_PERIOD: Duration = PERIOD.saturating_mul(2);
 pub(super) struct Presence {
     scans: BTreeMap<usize, Scan>,
     sightings: BTreeMap<u64, Sighting>,
+    /// The longest lease of any server that has been scanned.
+    lease: Duration,
     /// When the last round was, and the time that has counted since the last tick.
     counted: (Option<Instant>, Duration),
     /// What was left of a cold start's grace in the last round.
@@ -108,6 +111,8 @@ struct Sighting {
     renewed_at: Instant,
     /// Whether it has lost a seat since then.
     has_lost_seat: bool,
+    /// The lease that it has chosen.
+    term: Term,
     /// The last round in which it was hidden, and since when it has been, if it still is.
     hidden_at: Instant,
     hidden_since: Option<Instant>,
@@ -169,6 +174,7 @@ impl Presence {
         now: Instant,
     ) {
         let server = conn.server;
+        self.lease = self.lease.max(conn.layout.geometry.lease);
         let comebacks = Comebacks { format_id: conn.layout.format_id, count };
         for (word, holder) in &mut words {
             if holder.is_inherited(*word) && !planted!("joiner-passes-for-a-member") {
@@ -196,6 +202,7 @@ impl Presence {
             let earlier = before.get(seat).filter(|(_, was)| was == holder).map(|(word, _)| word);
             if word.state.is_clients() {
                 sighting.seats |= here;
+                sighting.term = holder.term(*word);
                 if earlier.map(beat) != Some(beat(word)) {
                     sighting.renewed_at = now;
                     sighting.has_lost_seat = false;
@@ -263,9 +270,18 @@ impl Presence {
                 tick.back.extend((is_away && !planted!("absent-for-good")).then_some(id));
                 continue;
             }
+            // Calls and fences cover the shortest lease.
+            let rest = self.lease.max(seen.term.lease()).saturating_sub(LEASE);
+            let last_sign = seen.renewed_at.max(called_at.unwrap_or(since));
+            let is_within_lease = !(is_away || seen.has_lost_seat || rest.is_zero())
+                && now < last_sign + CALL_AGE_MAX + rest
+                && !planted!("seatless-member-has-no-lease");
             let may_run = !client.groups.is_empty()
                 && (!evicted.contains(&id) || planted!("evicted-member-hides"))
-                && !((!hideouts.is_empty() || may_have_come) && has_ended(id));
+                && !((!hideouts.is_empty() || may_have_come || is_within_lease) && has_ended(id));
+            if is_within_lease && may_run {
+                continue;
+            }
             if is_away && may_have_come && may_run {
                 seen.hidden_at = now;
                 tick.back.push(id);

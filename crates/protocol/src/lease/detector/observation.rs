@@ -57,12 +57,15 @@ pub(super) struct Observation {
     pub renewed: (Instant, Instant),
     /// The seat's holder word, if we have read that since the seat may last have changed hands.
     pub holder: Option<HolderWord>,
+    /// Whether only a flipped bit can have made the word FENCED, so that its client may be using its pages.
+    pub is_garbled: bool,
 }
 
 impl Observation {
     pub fn first(seat: u16, word: LeaseWord, now: Instant) -> Observation {
         let [unrenewed, silence] = [Duration::ZERO; 2];
-        Observation { seat, word, unrenewed, silence, renewed: (Instant(0), now), holder: None }
+        let renewed = (Instant(0), now);
+        Observation { seat, word, unrenewed, silence, renewed, holder: None, is_garbled: false }
     }
 
     /// This observation, brought up to date after a scan that found `word`.
@@ -83,8 +86,17 @@ impl Observation {
         // A lease runs from when its CAS was posted. A CAS that lands late, perhaps from a client
         // that is long dead, wins only the time that its heartbeat covers.
         // A joiner's first word does not tell one client from another, so it proves nothing.
-        let Some(covered) = self.word.time_until(word).filter(|_| !self.word.may_be_new()) else {
-            return Observation::first(self.seat, word, interval.to);
+        // Nor does a heartbeat cover the hours for which a client may have pleaded.
+        let is_exact =
+            |it: &Duration| *it < LeaseWord::SILENCE_MAX || planted!("long-silence-lingers");
+        let covered =
+            self.word.time_until(word).filter(|it| is_exact(it) && !self.word.may_be_new());
+        let Some(covered) = covered else {
+            // Every fence raises the generation.
+            let is_garbled = word.state == SeatState::Fenced
+                && self.word.state != SeatState::Fenced
+                && word.generation == self.word.generation;
+            return Observation { is_garbled, ..Observation::first(self.seat, word, interval.to) };
         };
         let won = if planted!("late-cas-renews") { Duration::MAX } else { with_drift(covered) };
         let [unrenewed, silence] = [self.unrenewed, self.silence].map(|it| it.saturating_sub(won));
@@ -155,6 +167,7 @@ impl Observation {
             SeatState::Live | SeatState::Resuming | SeatState::Evicted => {
                 Some(if planted!("short-lease") { LEASE * 3 / 4 } else { LEASE })
             }
+            SeatState::Fenced if self.is_garbled => Some(LEASE),
             SeatState::Fenced | SeatState::Reclaiming => {
                 Some(if planted!("slow-second-adoption") { LEASE } else { RECLAIMER_LEASE })
             }
@@ -184,6 +197,28 @@ mod tests {
         let seen = Observation { unrenewed: ms(3_000), ..Observation::first(0, word, Instant(0)) };
         let after = |absence| seen.after(word, &interval(absence, ms(0)), &Geometry::new(64));
         assert_eq!([ms(400), ms(3_600_000)].map(|it| after(it).unrenewed), [ms(3_400), ms(0)]);
+    }
+
+    #[test]
+    fn a_renewal_after_hours_of_pleas_begins_a_whole_lease() {
+        let word = LeaseWord::FORMATTED.joined(0).renewed();
+        let hours = Duration::from_secs(3 * 3_600);
+        let seen = Observation { unrenewed: hours, ..Observation::first(0, word, Instant(0)) };
+        let renewed = LeaseWord { heartbeat: word.heartbeat_after(hours), ..word };
+        let geometry = Geometry::new(64);
+        assert!(!seen.after(renewed, &interval(ms(150), ms(0)), &geometry).is_stale(&geometry));
+    }
+
+    #[test]
+    fn a_fence_that_has_raised_no_generation_gets_a_clients_time() {
+        let (live, geometry) = (LeaseWord::FORMATTED.joined(0).renewed(), Geometry::new(64));
+        let flipped = LeaseWord { state: SeatState::Fenced, ..live };
+        let is_stale_after_a_second = |word| {
+            let scan = |seen: Observation| seen.after(word, &interval(ms(1_000), ms(0)), &geometry);
+            scan(scan(Observation::first(0, live, Instant(0)))).is_stale(&geometry)
+        };
+        let words = [live.next_generation(SeatState::Fenced), flipped];
+        assert_eq!(words.map(is_stale_after_a_second), [true, false]);
     }
 
     #[test]

@@ -160,6 +160,11 @@ impl Verdicts {
         Votes { voter: known.own.1, votes }
     }
 
+    /// The addresses of the voters on any roll that the warden reads.
+    pub fn voters(&self) -> BTreeSet<String> {
+        self.known().servers.values().flat_map(|it| &it.voters).cloned().collect()
+    }
+
     /// The seats that are not being renewed, and whose clients plead with this warden.
     pub fn pleaded_seats(&self, now: Instant) -> Vec<PleadedSeat> {
         let known = self.known();
