@@ -493,7 +493,7 @@ class Judge:
                     )
 
     def reclaims(self) -> None:
-        """A killed client must have left `status` within its lease and 5 s, if nothing else was struck."""
+        """A killed client must have left `status` within 9 s, if nothing else was struck."""
         for f in self.kind["emptied"]:
             self.verdict(
                 "parts_left",
@@ -508,9 +508,13 @@ class Judge:
             )
         for f in self.kind["kill"]:
             earlier = [b for b in self.kind["born"] if b["hosts"] == f["hosts"] and b["t0"] < f["t0"]]
-            if earlier and (
-                s := next((s for s in self.kind["status"] if s["t0"] > f["t0"] + earlier[-1]["lease"] + 5.2), None)
-            ):
+            if not earlier:
+                continue
+            # Only a client that has reached the wardens gives up the rest of a longer lease.
+            nearby = self.during(None, f["t0"] - 5, f["t0"] + 4)
+            blows = [o for o in nearby if o is not f and (o["hosts"][0][0] != "c" or f["hosts"][0] in o["hosts"])]
+            lease = earlier[-1]["lease"] if blows or f["t0"] < earlier[-1]["t0"] + 2 else 4
+            if s := next((s for s in self.kind["status"] if s["t0"] > f["t0"] + lease + 5.2), None):
                 self.verdict(
                     "late_reclaim",
                     any(name == earlier[-1]["name"] and pages for name, pages in s["clients"]),
