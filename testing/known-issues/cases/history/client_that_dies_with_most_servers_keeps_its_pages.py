@@ -1,6 +1,6 @@
 """Promise 2: a dead client's pages are back within 5 s after its lease.
 
-A client dies together with the machines of two servers of three. Its pages on the third stay away.
+A client dies together with the machines of two servers of three. The wardens have seen its end, so its pages on the third come back.
 See journal/bug-watcher-cut-off-with-a-server.md. --control silences only one.
 """
 

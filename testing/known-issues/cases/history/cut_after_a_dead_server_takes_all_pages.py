@@ -1,6 +1,6 @@
 """Promise 2: a server's outage never costs a lease.
 
-One node of two is dead. Then the other is cut off for 7 s with the warden, and a healthy client loses its pages.
+One node of two is dead. Then the other is cut off for 7 s with the warden, and a healthy client keeps its pages.
 See journal/bug-watcher-cut-off-with-a-server.md. --control leaves the warden outside.
 """
 

@@ -1,6 +1,7 @@
 """Promise 2: neither a pause of up to 2 s nor a server's outage costs a lease.
 
 A client that is 50 ms away runs for 20 ms between pauses of 1.9 s, and its node restarts meanwhile.
+It pleads in each of those runs, and so keeps its lease.
 See journal/340-a-guess-extends-no-channel.md. --control leaves the pauses out.
 """
 

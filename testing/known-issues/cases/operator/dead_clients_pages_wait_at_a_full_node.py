@@ -1,8 +1,8 @@
 """Promise 2: a dead client's pages are back within 5 s after its lease expires.
 
-A node has too few files for its clients, which take turns. One client dies, and keeps its pages.
+A node has too few files for its clients, which take turns. One client is killed, and its pages come back.
 
-Cause: no time counts against a lease while the node keeps clients waiting (lease/detector/evidence.rs).
+The wardens have seen its end, so it cannot be one that the node keeps waiting.
 Control: the node has enough files.
 """
 

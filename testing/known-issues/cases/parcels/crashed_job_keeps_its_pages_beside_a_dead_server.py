@@ -1,8 +1,8 @@
 """Promise 6: a crashed job's pages are back within 5 s after its lease and its keep time.
 
-One server of three is dead before a job begins. The job crashes, and its group stays for as long as that server does.
+One server of three is dead before a job begins. The job is killed, and its group ends in time.
 
-Cause: a member might be renewing on any silent server, behind a cut (admin/leader/presence.rs).
+The wardens have seen its end, so it cannot be running behind that server.
 Control: all servers run.
 """
 

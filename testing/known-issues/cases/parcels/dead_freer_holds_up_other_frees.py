@@ -1,8 +1,8 @@
 """A second free does no harm, and finishes a failed one.
 
-A client with a long lease is killed while it frees pairs. Another client's free of the same parcels then times out, until that lease ends.
+A client with a long lease is killed while it frees pairs. Another client's free of the same parcels soon succeeds.
 
-Cause: a claim is undone only once its seat is fenced (journal/bug-dead-freer-holds-up-other-frees.md).
+A claim is undone only once its seat is fenced, and a killed client's lease expires early.
 Control: the client is killed after its frees.
 """
 

@@ -1,8 +1,8 @@
 """Promise 6: a crashed job's pages are back within 5 s after its lease and its keep time.
 
-A job with a keep time of 25 s crashes, and a server reboots 15 s later. The keep time begins anew.
+A job with a keep time of 25 s crashes, and a server reboots 15 s later. The keep time goes on.
 
-Cause: that server's count of members' comebacks is lost with it (journal/bug-long-silent-server-hid-no-member.md).
+That server's count of members' comebacks is lost with it, but a member that has ended cannot have come back.
 Control: no server reboots.
 """
 
