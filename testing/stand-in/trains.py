@@ -4,7 +4,8 @@
 
 A client runs for 10 ms between two pauses, which is too short for a new session. The clients' ticks are spread
 out, so about five trains begin in the last 25 ms before a renewal. The lab's own pauses are not timed finely enough.
-One more client is paused for longer than its lease, to show that a lost lease would be counted.
+No client pleads, so its session must last.
+One more client is paused for longer than the keep-alive, to show that a lost lease would be counted.
 """
 
 import json
@@ -18,7 +19,7 @@ from pathlib import Path
 
 CLIENTS = 96
 SETTINGS = f"""idle_s=24 warm_up_s=0 seconds=1 pool.servers=1 pool.lease_s=4
-    pool.held_share=0.1 pool.seats=256 pool.rdma={{}}
+    pool.held_share=0.1 pool.seats=256 pool.rdma={{}} clients.pleads=false
     clients.count={CLIENTS} clients.threads=1 load.pages_per_s=1000 load.run=1 load.sizes={{1=1}} data.token_share=0"""
 
 
@@ -32,9 +33,9 @@ def clients(lab: int) -> list[int]:
 def train(number: int, process: int) -> None:
     # No two clients run at once.
     time.sleep(number * 0.02)
-    for _ in range(5 if number else 1):
+    for _ in range(5):
         os.kill(process, signal.SIGSTOP)
-        time.sleep(2 if number else 6)
+        time.sleep(2 if number else 3.4)
         os.kill(process, signal.SIGCONT)
         time.sleep(0.01)
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keelring::Error;
 use keelring::admin::Geometry;
+use keelring::parts::check_renewed;
 use keelring_harness::fixture::{Fixture, TIMEOUT, eventually};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -16,7 +17,7 @@ fn threads() -> usize {
 #[test]
 fn a_transfer_at_the_file_limit_costs_no_lease_and_an_idle_client_has_no_io_thread() {
     let fixture = Fixture::new(1, Geometry::new(100).with_seats(4));
-    let (client, _watcher) = (fixture.client(), fixture.client());
+    let client = fixture.client();
     let (mut page, idle_threads) = (client.grab().unwrap(), threads());
 
     let limit = getrlimit(Resource::Nofile);
@@ -25,14 +26,17 @@ fn a_transfer_at_the_file_limit_costs_no_lease_and_an_idle_client_has_no_io_thre
     let mut take_all = || files.extend(std::iter::from_fn(|| File::open("/dev/null").ok()));
     take_all();
     let refused = page.write(0, b"rows");
-    // Like a busy server, take each descriptor that comes free, for longer than a lease.
+    // Like a busy server, take each descriptor that comes free, for longer than the shortest lease.
+    let mut has_kept_renewing = true;
     for _ in 0..1_000 {
         take_all();
+        has_kept_renewing &= check_renewed(page.lease()).is_ok();
         std::thread::sleep(Duration::from_millis(5));
     }
     drop(files);
     setrlimit(Resource::Nofile, limit).unwrap();
     assert!(matches!(refused, Err(Error::Io { .. })), "{refused:?}");
+    assert!(has_kept_renewing, "the session ended, and no file was left for a new one");
     page.write(0, b"rows").unwrap();
     assert!(client.stats().leases_lost == 0 && threads() <= idle_threads);
 

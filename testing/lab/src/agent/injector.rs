@@ -62,9 +62,12 @@ pub(super) fn intercept(agent: &Arc<Agent>) -> Result<Option<Intercept>> {
     })))
 }
 
-/// What cuts this agent off from the wardens, if any of the workload's faults does.
+/// What cuts this agent off from the wardens, if the workload or any of its faults does.
 pub(super) fn plea_intercept(agent: &Arc<Agent>) -> Result<Option<PleaIntercept>> {
     let Role::Load(number) = agent.assignment.role else { return Ok(None) };
+    if !agent.assignment.workload.clients.pleads {
+        return Ok(Some(drop_pleas_while(|| true)));
+    }
     let (mut cuts, agent) = (agent.assignment.workload.injections()?, agent.clone());
     cuts.retain(|injection| !injection.pleads && injection.victim == Victim::Number(number));
     Ok((!cuts.is_empty()).then(|| {

@@ -193,6 +193,8 @@ pub struct Clients {
     pub deadline_ms: Option<f64>,
     /// How far the workers lower their own priority.
     pub nice: u8,
+    /// Whether the clients' pleas reach the wardens. If not, only renewals keep their leases.
+    pub pleads: bool,
 }
 
 /// What the workers call to grab and return pages.
@@ -244,6 +246,7 @@ impl Default for Clients {
             reuse: None,
             deadline_ms: None,
             nice: 0,
+            pleads: true,
         }
     }
 }
@@ -284,6 +287,10 @@ impl Clients {
             within("clients.busy.clients", busy.clients, 0.0, self.count.into())?;
             within("clients.busy.cores", busy.cores, 1.0, 1024.0)?;
         }
+        ensure!(
+            self.interface != Interface::C || self.pleads,
+            "the C library always pleads; remove the key clients.pleads"
+        );
         ensure!(
             self.interface != Interface::C || self.reuse.is_none(),
             "the C library has no option for clients.reuse; remove that key"

@@ -19,12 +19,13 @@ fn a_server_that_is_slow_for_everybody_costs_no_lease() {
     assert_eq!(report.verdict.excused.evictions, 0);
 }
 
+/// The wardens do not hear these clients, so they must keep their leases by renewals alone.
 #[test]
 fn a_slow_link_of_its_own_costs_a_client_no_lease() {
     let faults = "
-        { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 200, count = 2 },
-        { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 450, count = 2 },
-        { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 450, count = 2, down_s = 1, up_s = 1 },
+        { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 200, count = 2, pleads = false },
+        { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 450, count = 2, pleads = false },
+        { kind = 'slow', at_s = 1, for_s = 12, round_trip_ms = 450, count = 2, pleads = false, down_s = 1, up_s = 1 },
         { kind = 'kill', at_s = 4, for_s = 1 }";
     let report = check_faults("slow-link", 14, faults, &[Corrupt]);
     assert_eq!(struck(&report, "client_slow"), 16);
