@@ -107,6 +107,8 @@ class Judge:
         """Trains of the client's own faults, with under 1 s between them, that are longer than its lease survives."""
         trains, born = [], self.born[c["c"]]
         for f in sorted(self.own(c, born["t0"] + 0.3, t1), key=lambda f: f["t0"]):
+            if f["kind"] == "link" and not any(h[0] == "w" for h in f["hosts"] + f["others"]):
+                continue  # The client can plead.
             if trains and f["t0"] < trains[-1][1] + 1:
                 trains[-1][1] = max(trains[-1][1], f["t1"])
             else:
@@ -289,7 +291,9 @@ class Judge:
     def expired_in_an_outage(self, c: Record, since: float) -> bool:
         """Whether the caller's own silence has cost it its leases, except on a server that has been out ever since."""
         outages = [f for f in self.during(None, c["t0"] - 2, c["t1"]) if any(h[0] == "n" for h in f["hosts"])]
-        return any(f["t0"] < end for f in outages for _, end in self.silences(c, since, c["t1"]))
+        told = [o["t1"] for o in self.calls if o["c"] == c["c"] and o["r"] == "LeaseLostError"]
+        lapses = [end for start, end in self.silences(c, since, c["t1"]) if any(t > start for t in told)]
+        return any(f["t0"] < end for f in outages for end in lapses)
 
     def two_out(self, c: Record) -> bool:
         """Whether the caller was struck itself, or lacked two racks in the call or the 2 s before it."""
