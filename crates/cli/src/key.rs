@@ -17,10 +17,10 @@ const RELOAD_TIME: Duration = Duration::from_millis(1_200);
 /// How long clients get to renew their leases after we have asked their node.
 const RENEWAL_TIME: Duration = Duration::from_millis(600);
 
-/// How long we wait for a client that is away. By then a warden has ended a dead client's usual lease.
+/// How long we wait for a client that is away. By then a warden has ended a killed process's lease.
 const ABSENCE_TIME: Duration = Duration::from_secs(6);
 
-/// What a passing check leaves open. Such a client looks just like one that has exited.
+/// What a passing check leaves open. On the servers, such a client looks just like one that has exited.
 const UNSEEN: &str = "A client that is paused or cut off, and has no lease, cannot be seen from here. \
     It keeps the keys of its own pool file.";
 

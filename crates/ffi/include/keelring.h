@@ -129,8 +129,8 @@ typedef struct keelring_options {
   // choose. Small and large transfers each have this many channels.
   uint64_t channels;
   // For how long this client may be silent, as at a breakpoint, before it loses its pages and leaves
-  // its groups; or zero, for the pool's lease. It is rounded up, to an hour at most. After a crash, the
-  // client's pages stay out of use for as long.
+  // its groups; or zero, for the pool's lease. It is rounded up, to an hour at most. If the client's
+  // machine falls silent, its pages stay out of use for as long.
   uint64_t lease_us;
   // Nonzero makes reads and writes of pages wait for a silent server until their deadlines. Otherwise
   // they wait only for a node that was stopped in good order, so that a lost rack blocks no worker.
@@ -261,9 +261,9 @@ typedef struct keelring_stats {
   uint64_t atomics;
   // Round trips for the allocator's own verbs.
   uint64_t round_trips;
-  // Dead clients' seats that this one emptied.
+  // Always zero, since only wardens empty dead clients' seats.
   uint64_t adoptions;
-  // The pages that it found there.
+  // Always zero too.
   uint64_t pages_reclaimed;
   // Batches and ledgers that failed their checksums. `keelring audit --repair` mends them.
   uint64_t spoiled;
@@ -363,7 +363,7 @@ enum keelring_status keelring_grab_up_to(const struct keelring_client *client,
 const char *keelring_last_error(void);
 
 // Joins the group of this name, and creates it if there is none. The name is 1 to 64 bytes of
-// printable UTF-8. The group outlasts its last member by `keep_us`, which is raised to one lease
+// printable UTF-8. The group outlasts its last member by `keep_us`, which is raised to 4 s
 // and may be up to 7 days. If the members choose different times, the longest counts.
 //
 // Joining, listing, closing and a group's first seal on each server need a majority of the pool's

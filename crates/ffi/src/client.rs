@@ -56,8 +56,8 @@ pub struct Options {
     /// choose. Small and large transfers each have this many channels.
     pub channels: u64,
     /// For how long this client may be silent, as at a breakpoint, before it loses its pages and leaves
-    /// its groups; or zero, for the pool's lease. It is rounded up, to an hour at most. After a crash, the
-    /// client's pages stay out of use for as long.
+    /// its groups; or zero, for the pool's lease. It is rounded up, to an hour at most. If the client's
+    /// machine falls silent, its pages stay out of use for as long.
     // That is why zero is the default. Choose more for a process that may be stopped, as under a debugger.
     // See journal/591-a-goodbye-and-a-chosen-lease.md.
     pub lease_us: u64,

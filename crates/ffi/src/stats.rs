@@ -38,9 +38,9 @@ pub struct Stats {
     pub atomics: u64,
     /// Round trips for the allocator's own verbs.
     pub round_trips: u64,
-    /// Dead clients' seats that this one emptied.
+    /// Always zero, since only wardens empty dead clients' seats.
     pub adoptions: u64,
-    /// The pages that it found there.
+    /// Always zero too.
     pub pages_reclaimed: u64,
     /// Batches and ledgers that failed their checksums. `keelring audit --repair` mends them.
     pub spoiled: u64,

@@ -11,7 +11,7 @@ use crate::args::{self, borrow, release};
 use crate::status::{Result, Status, call};
 
 /// Joins the group of this name, and creates it if there is none. The name is 1 to 64 bytes of
-/// printable UTF-8. The group outlasts its last member by `keep_us`, which is raised to one lease
+/// printable UTF-8. The group outlasts its last member by `keep_us`, which is raised to 4 s
 /// and may be up to 7 days. If the members choose different times, the longest counts.
 ///
 /// Joining, listing, closing and a group's first seal on each server need a majority of the pool's

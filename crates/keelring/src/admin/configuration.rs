@@ -99,7 +99,7 @@ pub fn decided_settings(pool: &Pool) -> Result<Settings> {
 }
 
 /// Makes every page of a server free. Unless forced, it refuses a server that is in use or that
-/// holds something else. A server that was formatted before takes a lease to format, or at least 6.4 s
+/// holds something else. A server that was formatted before takes 4 s to format, or at least 6.4 s
 /// if forced over TCP, so that its old clients have stopped. If this is interrupted, the server is refused
 /// until it is repeated.
 ///
@@ -178,8 +178,8 @@ pub fn set_team_limit(pool: &Pool, pattern: &str, pages: Option<u64>) -> Result<
 
 /// Ends a client's leases on every server, for good. A [`Snapshot`](super::Snapshot) has its id.
 ///
-/// The client may still be writing, so its pages stay where they are for a whole lease. Then any
-/// warden or client takes them back.
+/// The client may still be writing, so its pages stay where they are for 4 s. Then any warden
+/// takes them back, even if the client pleads.
 pub fn evict(pool: &Pool, client: ClientId) -> Result<Configuration> {
     operate(pool, async |operator| operator.evict(client).await)
 }

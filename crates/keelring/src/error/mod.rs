@@ -27,8 +27,8 @@ pub enum Error {
     /// The call could not finish in time. Trying again may work.
     #[error("busy: {0}")]
     Busy(Busy),
-    /// This client was silent for a whole lease, or the server lost its memory. The pages of that
-    /// lease can be neither used nor returned. The client rejoins by itself.
+    /// For a whole lease, this client reached neither the server nor most wardens. Or the server lost
+    /// its memory. The pages of that lease can be neither used nor returned. The client rejoins by itself.
     #[error("the lease on server {server} was lost, and its pages with it; grab new ones")]
     LeaseLost {
         /// The server's place in the pool file.

@@ -49,7 +49,7 @@ pub struct Stats {
     pub atomics: u64,
     /// Round trips for the allocator's own verbs.
     pub round_trips: u64,
-    /// Dead clients' seats that this one emptied.
+    /// Dead clients' seats that were emptied. Only a warden does that, so a client's count is zero.
     pub adoptions: u64,
     /// The pages that were found in those seats.
     pub pages_reclaimed: u64,

@@ -39,8 +39,9 @@ class Client:
     closes the client.
 
     `lease` is for how many seconds the client may be stopped, as at a breakpoint, before it loses
-    its pages and leaves its groups. It is at least the pool's lease, and at most an hour. With
-    `patient_transfers`, reads and writes of pages wait for a silent server until the `timeout`.
+    its pages and leaves its groups. It is at least the pool's lease, which is 30 s by default, and
+    at most an hour. With `patient_transfers`, reads and writes of pages wait for a silent server
+    until the `timeout`.
     """
 
     def __new__(
@@ -75,7 +76,7 @@ class Client:
     def join_group(self, name: str, *, keep: float = 0.0, timeout: float | None = None) -> Group:
         """Joins a group, and creates it if it does not exist.
 
-        The group outlasts its last member by `keep` seconds, and by at least one lease.
+        The group outlasts its last member by `keep` seconds, and by at least 4 s.
         """
 
     def read_parcel(

@@ -11,7 +11,7 @@ use crate::{Client, ParcelRef, Result};
 impl Client {
     /// Joins the group of this name, and creates it if there is none.
     ///
-    /// `keep` is how long the group outlasts its last member, and is raised to one lease. If the
+    /// `keep` is how long the group outlasts its last member, and is raised to 4 s. If the
     /// members choose different times, the longest counts.
     ///
     /// # Errors
