@@ -52,7 +52,7 @@ A workload's victims are drawn from one seeded sequence, so another number of wa
 
 ## Changed expectations and faults
 
-No test was deleted.
+No test was deleted. [A second reading](800-a-second-reading-of-pleas.md) has since made `trains.py` and other checks stricter.
 
 | Test | Change | Why |
 |---|---|---|

@@ -1,0 +1,48 @@
+# 800. A second reading of the tests and limits that came with pleas
+
+This is a model's review of the changes from 94b4ce5a to 21aed041. That model wrote none of them. It read the diff and the code, and built nothing, so its repairs had not been run when they were committed.
+
+For each changed fault test it asked whether a decision demanded the change, and whether the test is as strict as before, with the same faults. It also searched for tests that had *not* changed, and had lost their meaning. That found the two worst cases.
+
+## Tests that were repaired
+
+| Test | What was wrong | The repair |
+|---|---|---|
+| `scripts/datafusion` | It stops the engine on a pool of `keelring up`, and demands its pages within 9 s. Under the default lease that must fail. | It formats with `--lease-s 4` before that step. The kill stays under the default. |
+| `process_limits.rs` | Its watcher was a second client, so no lease could be lost, whatever the library did. | It demands a renewal within every 3 s at the limit. A warden in that process would share the limit, and change the count of threads. |
+| `trains.py` | Its clients pleaded, so it passed even if every session ended. | The lab's new key `clients.pleads` drops their pleas. The control is again five pauses of 3.4 s. |
+| `a_slow_link_of_its_own_costs_a_client_no_lease` | The same, for renewals over a slow link. | `pleads = false` |
+| `idle-restart`, `fan-in`, `crashes` | They look for lost leases under overload or pauses of 2 s, and had moved to 30 s. | They name 4 s. |
+| The history check's `expired_in_an_outage` | The excuse is right, but it needed no sign that a lease had been lost. | The reader must have had a `LeaseLost` since that silence began. |
+| Its `silences` | A cut from servers alone still excused a lost lease, against the new promise. | It does not. |
+
+## Changes that stand
+
+| Change | Verdict |
+|---|---|
+| The lab's checker | It is stricter for slow links, paused clients and clients that are heard. `NoWardens` excuses only what the promises do, and no late return. |
+| The outsider's judges | They are stricter, since a cut excuses nothing. No *running* client loses a lease there any more, which the lab's cuts still cover. |
+| More wardens in workloads, and kills at `adopt.*` that strike wardens | These are needed. `storm` strikes three of five within a lease, so its early reclaims get a later deadline. Its calm still times the others. |
+| `starved_node`, `kept_out` | They have the same faults and demands. Their clients plead, so they no longer test the rule for a node that is behind. |
+| `lone_warden_beside_the_only_server_takes_all_pages` | It failed before, and now holds for a cut of 20 s under the default lease. With 4 s the old cut still costs the pages, which is the stated limit. |
+| `rolled_back_log_passes_for_current` | It asks a running member in place of a new job. That held before too, so it is a guard, and shows no fix. |
+| `clone_passes_for_a_reboot` | `Unreachable` is a wider symptom, which any outage would match. Its control rules that out. |
+| `groups/most-servers-down` | A *first* seal with three of four servers down is now refused, as [710](710-the-log-is-believed-when-the-marks-prove-it.md) decided. The scene demands that, and adds a newcomer's seal. |
+| `foundings/successor-beside-a-reservation` | It reaches the same state by restoring two maps, and has the same demand. |
+| `removals`, and the simulator's stamp | The suite gains a demand, and still must reach `CaughtUp`. The stamp stands in for a leader only where a client used to write it. The refusal itself is checked by `removals` and `unvouched.rs`. |
+| `a_read_that_needs_such_a_server_…` | It demands the bytes, and still demands the notice. It follows [741](741-a-read-takes-any-held-copy.md), which narrows promise 1. |
+| `an_upgrade_that_can_read_no_index_…` | It is stricter. It demands a refusal that changes no byte, and then all that it demanded before. |
+| `a_receipt_that_its_block_device_brings_back_is_doubted`, deleted | No region can lie on such a device, which `disks.rs` checks. |
+| The case of Dask's repeated inputs, deleted | A new test shows the same repeats in plain Dask. |
+| `groups/list-beside-anothers-doubt` | It no longer demands that a list is final, which nothing promises. Each list is still judged. |
+
+`tidewell-faults` keeps the default lease, since it measures what users run. Its pauses of 2 s test a lease only with `--set pool.lease_s=4`.
+
+## What nobody can tell apart
+
+| The claim | Verdict |
+|---|---|
+| A long cut and a dead machine | True if the wardens see nothing of the client. But they also fence a client that reaches a minority of them, or that they see renewing on other servers. That is evidence, and it is unused: such a renewal does not say which seats the client still wants. The promises now say so. |
+| A rolled-back log and a power cut | True for a new job. A running member knows a group that the log lacks, and gets an error. If it also presented the latest revision that it has seen, the wardens could flag later joins too. A join that comes first would still find the group empty. |
+| A paused client and one that has exited | **No longer true.** A paused client's kernel keeps its connections to the wardens open, and an exit closes them. `key status` could ask for those. What cannot be told apart is a cut-off client, or one that has slept through the wardens' restart, and a dead machine. |
+| An unreported restore and a pause | True for the node and for a new client. A running warden sees lease words go back, and only restarts its count. It could mark the server as a holder does, which would shorten the danger to one scan. Closing it would make each new client wait for a warden. |
