@@ -267,7 +267,7 @@ fn delays_evict_nobody_that_could_not_renew() {
 #[test]
 fn leases_are_kept_by_the_living_and_taken_from_the_dead() {
     let report = passes("leases");
-    for branch in BY_LEASES.into_iter().chain(["WaitedForArrivals", "SuspicionInherited"]) {
+    for branch in BY_LEASES {
         assert!(report.branches[branch] > 0, "no run reached {branch}");
     }
 }

@@ -23,12 +23,12 @@ fn a_fleet_that_is_eight_times_as_large_costs_each_client_the_same() {
     assert!(small.bytes_per_s < 1_400.0);
     assert!(large.bytes_per_s < 1.2 * small.bytes_per_s);
     assert!(large.bytes_per_s_after_deaths < 1.5 * small.bytes_per_s_after_deaths);
-    // Those that join first watch more seats for a while, which adds a logarithm.
+    // Those that join first count more seats for a while, which adds a logarithm.
     assert!(large.bytes_to_join < 2.0 * small.bytes_to_join);
 }
 
 #[test]
-fn any_number_of_survivors_reclaims_the_rest_in_time() {
+fn any_number_of_the_dead_is_reclaimed_in_time() {
     for survivors in [1, 3, 20, 64, 639] {
         measure(4_096, 640, survivors);
     }

@@ -18,7 +18,9 @@ impl ClientLine {
     /// Waits until a message has arrived. A client that is cut off from every server is cut off from everything.
     async fn travel(&self, cut_until: impl Fn(&Process) -> Time) {
         let ClientLine(world, client) = self;
-        let (facets, own) = (client.facets(), world.council.cut_until(client));
+        let unled = world.council.unled_until.borrow().get(&client.id()).copied();
+        let (facets, own) =
+            (client.facets(), client.pleas.cut_until.get().max(unled.unwrap_or_default()));
         let healed = facets.iter().map(|it| cut_until(it)).min().unwrap_or_default().max(own);
         let delay = facets.iter().map(|it| it.slow_link.delay_since(world.now())).min();
         let flight = world.flight() + delay.unwrap_or_default() / 2;

@@ -4,6 +4,7 @@ pub mod client;
 pub mod fleet;
 pub mod line;
 pub mod operator;
+pub mod pleas;
 pub mod route;
 pub mod shipper;
 pub mod tenant;

@@ -6,11 +6,11 @@ use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_protocol::Server;
 use keelring_protocol::admin::{Leader, Surroundings};
 use keelring_protocol::council::{Deposed, Leadership, Office, Replicated, Unanswered, Wardens};
 use keelring_protocol::layout::CaughtUpWord;
 use keelring_protocol::map::{self, Map, Order, State};
+use keelring_protocol::{Runtime, Server};
 use keelring_verbs::Pending;
 
 use crate::base::executor::ms;
@@ -81,6 +81,10 @@ impl Leadership<State> for Term {
         self.era
     }
 
+    fn roll(&self) -> Vec<u8> {
+        self.world.council.roll()
+    }
+
     fn state(&self) -> Ref<'_, State> {
         self.state.borrow()
     }
@@ -119,11 +123,19 @@ pub(crate) fn start(world: &World) {
         let machine = machines.iter().position(|it| address(it) == at).unwrap_or(server);
         Server { index: server as _, ..fabric::server(&machines[machine], &own[machine]) }
     };
+    // The leader lives in a warden that watches.
+    let others = council.clone();
+    let has_ended = move |client| {
+        let wardens = others.wardens.borrow();
+        let own = wardens.iter().find(|it| !it.process.life.is_dead() && !it.facets.is_empty());
+        own.is_some_and(|it| it.verdicts.has_ended(client, it.process.now()))
+    };
     let around = Surroundings {
         file: pool_file(&pool),
         added: [].into(),
         dial: Box::new(dial),
         runtime: facets[0].clone(),
+        has_ended: Box::new(has_ended),
         on_map: Box::new(|_| {}),
         warn: Box::new(move |text| trace!(first, "leader", "{text}")),
     };

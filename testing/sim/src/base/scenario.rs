@@ -31,7 +31,17 @@ pub(crate) struct Scenario {
     pub lockstep: u64,
 
     pub clients: usize,
+    /// How many wardens vote, watch every server and suffer faults. If there are none, one voter only listens, and no
+    /// fault strikes it. Any one warden that watches can then get a verdict.
+    pub voters: usize,
+    /// How many wardens watch this server, and have no vote.
     pub wardens: usize,
+    /// Whether a client that starts on a server which no warden watches brings one along.
+    pub needs_warden: bool,
+    /// Whether no client gets a connection for pleas, so that only its renewals keep its seats.
+    pub drops_pleas: bool,
+    /// The percentage of processes whose crash is a kill, so that their machine closes their connections.
+    pub kills: u64,
     /// Workers wake at multiples of this period.
     pub wake_period: Duration,
     /// The most pages that a worker holds.
@@ -79,7 +89,11 @@ impl Scenario {
             drift: false,
             lockstep: 0,
             clients: 2,
+            voters: 0,
             wardens: 0,
+            needs_warden: true,
+            drops_pleas: false,
+            kills: 0,
             wake_period: ms(50),
             held_max: pages as usize,
             worker_stalls: 0,
@@ -88,6 +102,11 @@ impl Scenario {
             channels: 2,
             term: Term::default(),
         }
+    }
+
+    /// The same for scripts about renewals, whose failures pleas would hide.
+    pub fn unheard(seed: u64, pages: u32, batch: u32, lanes: u32, seats: u32) -> Scenario {
+        Scenario { drops_pleas: true, ..Scenario::calm(seed, pages, batch, lanes, seats) }
     }
 
     /// How long a client's lease lasts.

@@ -37,7 +37,7 @@ type Show = fn(u64) -> String;
 /// What is at an address, and how to show a word from there.
 fn locate(layout: &Layout, address: u64) -> (String, Show) {
     let plain = |word: u64| word.to_string();
-    let parts: [(_, _, _, Show); 16] = [
+    let parts: [(_, _, _, Show); 13] = [
         ("page", layout.page(0), layout.page(1), plain),
         ("segment", layout.segment(0), layout.segment(1), plain),
         (
@@ -52,12 +52,9 @@ fn locate(layout: &Layout, address: u64) -> (String, Show) {
         ("owner", layout.owner(0), layout.owner(1), owner),
         ("slot", layout.slot(0), layout.slot(1), slot),
         ("client info", layout.client_info(0), layout.client_info(1), plain),
-        ("tally", layout.tally(0), layout.tally(1), |word| format!("{word:x}")),
         ("holder", layout.holder(0), layout.holder(1), |word| format!("{word:x}")),
         ("sequence", layout.sequence(0), layout.sequence(1), plain),
         ("lease word", layout.lease_word(0), layout.lease_word(1), lease_word),
-        ("absences", layout.absences(), layout.lease_word(0), plain),
-        ("relay word", layout.relay(), layout.absences(), |word| format!("{word:x}")),
         (["head", "tail"][(address / 8) as usize % 2], layout.head(0), layout.head(1), plain),
     ];
     if let Some(offset @ (0 | 8)) = address.checked_sub(layout.wait_list()) {

@@ -1,7 +1,8 @@
 //! When the pages of a client that has stopped are due back.
 //!
-//! A fault of the server or of the watchers stops the clock of a recovery. It does not set that clock
-//! back, except for a watcher that is new. The clock also stops while a watcher may be cut off with the server.
+//! A fault of the server or of the watching wardens stops the clock of a recovery. It does not set that clock
+//! back, unless the watcher is new, or most voters have restarted or paused. Unless most voters have seen the client's
+//! end, the clock also stops while a watcher may be cut off with the server.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,12 +10,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::admin::Holder;
-use keelring_protocol::client::SMALL_POOL;
+use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::layout::{ClientId, LeaseWord, SeatState};
 
 use super::deadlines::{RECLAIM, RETURN};
 use super::{Checker, Page, Verdict};
-use crate::base::executor::{Life, Time, ms};
+use crate::base::executor::{Time, ms};
 use crate::machines::environment::Environment;
 use crate::machines::process::Process;
 
@@ -25,18 +26,8 @@ const SETBACKS_FREE: usize = 2;
 /// After a fault, a watcher is given this long to connect again and to take up its work.
 const SETTLING: Duration = ms(1_500);
 
-/// In this time a watcher notices that it has lost a server, and then sees a client renew.
-const SIDE_KNOWN_AFTER: Duration = ms(3_000);
-
 /// What one patrol finds holds until the next.
 const PATROL_PERIOD: Duration = ms(100);
-
-/// A time in which half of a watcher's servers or more were out of its reach, with no new fault of those.
-struct Isolation {
-    span: Range<Time>,
-    /// A client that has renewed since then is on the watcher's side, so its pages must not wait.
-    sides_known_at: Time,
-}
 
 #[derive(Default)]
 pub(super) struct Recoveries {
@@ -45,11 +36,8 @@ pub(super) struct Recoveries {
     setbacks: Vec<(Time, ClientId)>,
     /// For each watcher, the times in which it and the server had settled.
     watched: BTreeMap<ClientId, Vec<Range<Time>>>,
-    /// When each client of a large pool last had a session here, but no seat. It watches nobody then.
-    seatless_at: BTreeMap<ClientId, Time>,
-    isolations: BTreeMap<ClientId, Vec<Isolation>>,
-    /// For each watcher, when the faults between it and the other servers were last known to end.
-    faults_end_at: BTreeMap<ClientId, Vec<Time>>,
+    /// For each watcher, the times in which it reached too few servers.
+    isolations: BTreeMap<ClientId, Vec<Range<Time>>>,
     /// When isolation last kept the watchers from ending a dead client's lease.
     pub doubted_at: Time,
 }
@@ -59,15 +47,27 @@ pub(super) struct Recoveries {
 struct SeatHistory {
     /// When its client's last CAS landed.
     renewed_at: Time,
-    life: Option<Rc<Life>>,
-    /// Whether that client was ever far away. Only a long session counts against such a client.
-    is_distant: bool,
+    client: Option<Rc<Process>>,
     fenced_at: Option<Time>,
     reclaimers: Vec<ClientId>,
 }
 
+impl SeatHistory {
+    /// Since when most voters can tell that they have seen the end of its dead client.
+    fn end_seen_at(&self) -> Option<Time> {
+        let client = self.client.as_ref().filter(|it| it.life.is_dead())?;
+        let heard = client.pleas.wardens.borrow();
+        let seen_at = |voter: &Process| {
+            let is_current = |_: &Time| !client.pleas.had_false_fin.get();
+            let ended_at = heard.get(&voter.id())?.ended_at.filter(is_current)?;
+            Some(ended_at.max(voter.connected_since()))
+        };
+        client.env.voters.most_since(seen_at)
+    }
+}
+
 impl Recoveries {
-    pub(super) fn lease_word_changed(&mut self, by: &Process, seat: u16, new: LeaseWord) {
+    pub(super) fn lease_word_changed(&mut self, by: &Rc<Process>, seat: u16, new: LeaseWord) {
         let history = self.seats.entry(seat).or_default();
         match new.state {
             SeatState::Fenced => {
@@ -75,46 +75,35 @@ impl Recoveries {
                 history.reclaimers.push(by.id());
             }
             SeatState::Live | SeatState::Resuming => {
-                let is_distant = !by.delay_at(Time::ZERO).is_zero();
-                let (renewed_at, life) = (by.env.now(), Some(by.life.clone()));
-                *history = SeatHistory { renewed_at, life, is_distant, ..SeatHistory::default() };
+                let (renewed_at, client) = (by.env.now(), Some(by.clone()));
+                *history = SeatHistory { renewed_at, client, ..SeatHistory::default() };
             }
             SeatState::Free => *history = SeatHistory::default(),
             _ => {}
         }
     }
 
-    /// Since when a process has been able to watch.
-    pub(super) fn watching_since(&self, process: &Process) -> Time {
-        let seatless_at = self.seatless_at.get(&process.id()).copied();
-        process.troubled_until().max(seatless_at.unwrap_or_default())
-    }
-
-    /// Notes whether a watcher may be cut off with this server, which has served it since `served_since`.
-    fn note_isolation(&mut self, watcher: &Rc<Process>, served_since: Time) {
-        let now = watcher.env.now();
-        let others = watcher.facets().into_iter();
-        let others = others.filter(|it| it.is_listed() && !Rc::ptr_eq(it, watcher));
-        let ends =
-            Vec::from_iter(others.map(|it| it.troubled_until().max(it.env.node.troubled_until())));
-        let lost = ends.iter().filter(|&&end| now < end + RETURN).count();
-        let is_isolated = 2 * lost > ends.len();
-        let is_same = self.faults_end_at.insert(watcher.id(), ends.clone()) == Some(ends);
-        if !is_isolated {
-            return;
+    /// Notes whether a watcher may be cut off with this server. Half of the servers suffice, unless it votes alone.
+    fn note_isolation(&mut self, watcher: &Rc<Process>) {
+        let (now, mut facets) = (watcher.env.now(), watcher.facets());
+        facets.retain(Process::is_listed);
+        let is_lost = |it: &&Rc<Process>| {
+            let ends_at = it.troubled_until().max(it.env.node.troubled_until());
+            !Rc::ptr_eq(it, watcher) && now < ends_at + RETURN
+        };
+        let is_alone = watcher.env.voters.majority() == 1;
+        if 2 * facets.iter().filter(is_lost).count() + usize::from(is_alone) > facets.len() {
+            let spans = self.isolations.entry(watcher.id()).or_default();
+            let start = spans.pop_if(|last| last.end >= now).map_or(now, |last| last.start);
+            spans.push(start..now + PATROL_PERIOD);
         }
-        let isolations = self.isolations.entry(watcher.id()).or_default();
-        let start = isolations.pop_if(|_| is_same).map_or(now, |last| last.span.start);
-        let sides_known_at = start.max(served_since) + SIDE_KNOWN_AFTER;
-        isolations.push(Isolation { span: start..now + PATROL_PERIOD, sides_known_at });
     }
 
     /// For how long after `from` a watcher could not tell the seat's client from one beyond a cut.
     fn time_in_doubt(&self, watcher: ClientId, seat: &SeatHistory, from: Time) -> Duration {
-        let isolations = self.isolations.get(&watcher).into_iter().flatten();
-        let doubts = isolations.filter(|it| seat.renewed_at < it.sides_known_at);
+        let doubts = self.isolations.get(&watcher).into_iter().flatten();
         let until = seat.fenced_at.unwrap_or(Time::MAX);
-        doubts.map(|it| it.span.end.min(until).saturating_sub(it.span.start.max(from))).sum()
+        doubts.map(|it| it.end.min(until).saturating_sub(it.start.max(from))).sum()
     }
 
     /// Hears that a process has ended, or has lost its lease and begins afresh.
@@ -133,13 +122,9 @@ impl Checker {
     /// Notes for how long each watcher has been at work.
     pub(super) fn note_watchers(&mut self, env: &Environment) {
         let served_since = env.node.troubled_until().max(self.choked_at);
-        for process in self.processes.borrow().iter() {
-            let is_visitor = env.servers > SMALL_POOL && process.name().starts_with("client");
-            if is_visitor && !self.is_unfenced(process) {
-                self.recoveries.seatless_at.insert(process.id(), env.now());
-            }
-            let since = self.recoveries.watching_since(process).max(served_since);
-            self.recoveries.note_isolation(process, since);
+        for process in self.processes.borrow().iter().filter(|it| it.is_warden()) {
+            let since = process.troubled_until().max(served_since);
+            self.recoveries.note_isolation(process);
             let settled_at = since + SETTLING;
             if settled_at < env.now() {
                 let spans = self.recoveries.watched.entry(process.id()).or_default();
@@ -150,20 +135,27 @@ impl Checker {
         let now = env.now();
         let is_doubted = |seat: &SeatHistory| {
             seat.fenced_at.is_none()
-                && seat.life.as_ref().is_some_and(|life| life.is_dead())
-                && self.counting_since(seat, now) > self.watcher_since().max(Some(now))
+                && seat.client.as_ref().is_some_and(|it| it.life.is_dead())
+                && self.counting_since(seat, now)
+                    > self.watchers().map(|it| it.troubled_until()).min().max(Some(now))
         };
         if self.recoveries.seats.values().any(is_doubted) {
             self.recoveries.doubted_at = now;
         }
     }
 
-    /// Since when the holder of a page has not renewed, if it is paused or cut off now.
+    /// The wardens that watch this server.
+    pub(super) fn watchers(&self) -> impl Iterator<Item = Rc<Process>> {
+        self.processes.borrow().clone().into_iter().filter(|it| it.is_warden())
+    }
+
+    /// Since when the holder of a page has neither renewed nor been heard, if it can do neither now.
     pub(super) fn silent_since(&self, holder: &Rc<Process>, page: &Page) -> Option<Time> {
         let Some(Holder::Seat(seat)) = page.holder else { return None };
-        let silent_until = holder.life.frozen_until.get().max(holder.requests_cut.until());
-        let history = self.recoveries.seats.get(&seat).filter(|it| !it.is_distant)?;
-        (holder.env.now() < silent_until).then_some(history.renewed_at.max(page.since))
+        let (now, history) = (holder.env.now(), self.recoveries.seats.get(&seat)?);
+        let is_cut_off = now < holder.requests_cut.until() && now < holder.mute_until();
+        (is_cut_off || now < holder.life.frozen_until.get())
+            .then(|| history.renewed_at.max(page.since).max(holder.pleas.pleaded_at()))
     }
 
     /// When a page is due whose holder stopped at `stopped_at`, if anybody is there to recover it.
@@ -173,36 +165,41 @@ impl Checker {
         page: &Page,
         stopped_at: Time,
     ) -> Option<Time> {
-        let (lease, since) = (env.scenario.lease(), self.watched_since(env)?);
-        let afresh = since.max(stopped_at);
-        let seat = match page.holder {
+        let served_since = env.node.troubled_until().max(self.choked_at).max(stopped_at);
+        let afresh = self.watchers().map(|it| it.troubled_until()).min()?.max(served_since);
+        let (lease, unknown) = (env.scenario.lease(), SeatHistory::default());
+        let known = match page.holder {
             Some(Holder::Seat(seat)) => self.recoveries.seats.get(&seat),
             _ => None,
         };
-        let Some(seat) = seat else {
-            let seat = SeatHistory { renewed_at: stopped_at, ..SeatHistory::default() };
-            let expiry = self.counting_since(&seat, afresh)? + lease;
-            return Some(expiry + RECLAIM + self.setback_time(stopped_at));
+        let is_reclaimer = |by| known.is_none_or(|seat| seat.reclaimers.contains(&by));
+        let slack = RECLAIM + self.setback_time_of(stopped_at, is_reclaimer);
+        let seat = known.unwrap_or(&unknown);
+        // A lease that is known to have expired need not be waited for again, and needs no poll.
+        let fenced = seat.fenced_at.map(|at| at.max(afresh) + slack);
+        let Some(asked_since) = env.voters.most_since(|it| Some(it.connected_since())) else {
+            return fenced;
         };
-        let extra = self.setback_time_of(stopped_at, |by| seat.reclaimers.contains(&by));
-        // A lease that is known to have expired need not be waited for again.
-        let latest = self.counting_since(seat, afresh)? + lease;
-        let expiry = seat.fenced_at.map_or(latest, |at| at.clamp(afresh, latest));
-        let watchers = self.recoveries.watched.iter().filter(|_| !seat.is_distant);
-        let counted_out = watchers.filter_map(|(&watcher, spans)| {
-            let doubt = self.recoveries.time_in_doubt(watcher, seat, stopped_at);
-            end_of(spans, stopped_at, lease + RECLAIM + extra + doubt)
+        let listened_since =
+            |it: &Process| (it.connected_since() <= asked_since).then(|| it.awake_since());
+        let from = env.voters.most_since(listened_since)?.max(stopped_at);
+        let silent = self.counting_since(seat, afresh.max(from))? + lease;
+        let ended = seat.end_seen_at().map(|at| at.max(afresh.max(from) + LEASE));
+        let counted_out = self.recoveries.watched.iter().filter_map(|(&watcher, spans)| {
+            let doubt = self.recoveries.time_in_doubt(watcher, seat, from);
+            end_of(spans, from, lease + slack + doubt).filter(|_| known.is_some())
         });
-        Some(counted_out.fold(expiry + RECLAIM + extra, Time::min))
+        let polled = counted_out.chain(ended.map(|at| at + slack)).fold(silent + slack, Time::min);
+        Some(polled.max(asked_since + slack).min(fenced.unwrap_or(Time::MAX)))
     }
 
     /// `from`, put off by the time for which even the best placed watcher was in doubt.
     fn counting_since(&self, seat: &SeatHistory, from: Time) -> Option<Time> {
-        let since = |watcher: &Rc<Process>| {
-            let from = self.recoveries.watching_since(watcher).max(from);
+        let since = |watcher: Rc<Process>| {
+            let from = watcher.troubled_until().max(from);
             from + self.recoveries.time_in_doubt(watcher.id(), seat, from)
         };
-        self.processes.borrow().iter().map(since).min()
+        self.watchers().map(since).min()
     }
 
     /// How much longer than [`RECLAIM`] a recovery may take, given the reclaimers struck `since`.

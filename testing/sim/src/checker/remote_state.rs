@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use keelring_protocol::Connection;
 use keelring_protocol::admin::{Holder, audit};
-use keelring_protocol::layout::{FORMAT_WORD, FormatWord, HolderWord, LeaseWord, Slot, SlotState};
+use keelring_protocol::layout::{
+    FORMAT_WORD, FormatWord, HolderWord, Layout, LeaseWord, Slot, SlotState,
+};
 use keelring_verbs::{Op, Verb};
 
 use super::{Checker, Ownership, Page, Stage, Verdict};
@@ -116,17 +118,26 @@ impl Checker {
     pub(super) fn open_takes(&self, env: &Environment) -> Vec<(HolderWord, Vec<u32>)> {
         let Some(Connection { layout, .. }) = &self.remote_state else { return Vec::new() };
         let take = |slot| {
-            let Slot { state, stamp } = Slot::from_word(env.node.word(layout.slot(slot)));
-            let SlotState::Taking(tag) = state else { return None };
+            let SlotState::Taking(tag) = Slot::from_word(env.node.word(layout.slot(slot))).state
+            else {
+                return None;
+            };
             let is_open = u32::from(tag.seat) < layout.geometry.seats
                 && !LeaseWord::from_word(env.node.word(layout.lease_word(tag.seat)))
                     .has_closed(tag.generation);
-            let words = (layout.body(slot)..).step_by(8).take(layout.body_len() / 8);
-            let body = Vec::from_iter(words.flat_map(|at| env.node.word(at).to_le_bytes()));
-            let ids = layout.decode_body(slot, stamp, &body).filter(|_| is_open)?;
+            let ids = batch(env, layout, slot).filter(|_| is_open)?;
             Some((HolderWord(env.node.word(layout.holder(tag.seat))), ids))
         };
         (0..layout.slots()).filter_map(take).collect()
+    }
+
+    /// The pages that commits have written to FILLING slots.
+    pub(super) fn pages_being_given(&self, env: &Environment) -> Vec<u32> {
+        let Some(Connection { layout, .. }) = &self.remote_state else { return Vec::new() };
+        let is_filling =
+            |&slot: &u32| Slot::from_word(env.node.word(layout.slot(slot))).is_filling();
+        let slots = (0..layout.slots()).filter(is_filling);
+        slots.filter_map(|slot| batch(env, layout, slot)).flatten().collect()
     }
 
     /// Hears that a verb has run long after it was posted.
@@ -181,6 +192,13 @@ impl Checker {
     pub fn is_timely(&self) -> bool {
         self.is_formatted() && !self.corrupt && !self.rolled_back
     }
+}
+
+/// The ids in a slot's body, if that was written under the slot's present stamp.
+fn batch(env: &Environment, layout: &Layout, slot: u32) -> Option<Vec<u32>> {
+    let words = (layout.body(slot)..).step_by(8).take(layout.body_len() / 8);
+    let body = Vec::from_iter(words.flat_map(|at| env.node.word(at).to_le_bytes()));
+    layout.decode_body(slot, Slot::from_word(env.node.word(layout.slot(slot))).stamp, &body)
 }
 
 impl Page {

@@ -388,7 +388,7 @@ impl Sent {
             ends.world.count_fault("verb_after_session");
         }
         if self.posted.verbs_left.replace(self.posted.verbs_left.get() - 1) == 1 {
-            ends.world.counts.borrow_mut().round_trips += 1;
+            ends.world.counts.borrow_mut().round_trips += u64::from(!ends.process.is_warden());
             ends.hear(self.posted.ack, self.posted.guess);
         }
     }

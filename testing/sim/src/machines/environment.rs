@@ -15,12 +15,16 @@ use crate::base::scenario::Scenario;
 use crate::base::trace::trace;
 use crate::machines::network::Network;
 use crate::machines::node::Node;
+use crate::machines::pleas::Voters;
 
 /// The pool's name.
 pub(crate) const POOL: &str = "simulated";
 
 /// So many steps without a millisecond passing mean that something spins.
 const SPIN_STEPS: u64 = 1 << 20;
+
+/// Wardens never rest, so a script that waits in vain would otherwise run for ever.
+const RUN_MAX: Duration = Duration::from_secs(3 * 3_600);
 
 pub(crate) struct Environment {
     pub scenario: Scenario,
@@ -40,6 +44,7 @@ pub(crate) struct Environment {
     pub workers_stopped: Cell<bool>,
     /// What the operator has ordered for the whole pool.
     pub orders: Rc<Orders>,
+    pub voters: Rc<Voters>,
     /// Since when the server lends again, if it was ever withdrawn; never, while it is.
     pub lends_since: Cell<Option<Time>>,
     /// The incarnation of the node that has caught up, and since when that is known.
@@ -62,7 +67,7 @@ impl Environment {
     pub fn of_pool(scenarios: Vec<Scenario>, traced: bool) -> Vec<Rc<Environment>> {
         let (rng, trace) = (Rc::new(Rng::new(!scenarios[0].seed)), traced.then(Rc::default));
         let (executor, orders, births, counts, violation, is_over) = Default::default();
-        let servers = scenarios.len();
+        let (servers, voters) = (scenarios.len(), Rc::<Voters>::default());
         let create = |(index, scenario): (usize, Scenario)| Environment {
             index,
             servers,
@@ -75,6 +80,7 @@ impl Environment {
             births: Rc::clone(&births),
             workers_stopped: Cell::new(false),
             orders: Rc::clone(&orders),
+            voters: voters.clone(),
             lends_since: Cell::new(None),
             stamped: Cell::new(None),
             is_removed: Cell::new(false),
@@ -114,7 +120,7 @@ impl Environment {
                 self.fail("stuck", "a task spins".into());
             } else if goes_on() {
                 self.steps_left.update(|left| left.saturating_sub(SPIN_STEPS));
-                if self.steps_left.get() == 0 {
+                if self.steps_left.get() == 0 || self.now() > RUN_MAX {
                     self.fail("stuck", "the run does not end".into());
                 }
             }

@@ -6,4 +6,5 @@ pub mod link;
 mod network;
 pub mod node;
 pub mod platform;
+pub mod pleas;
 pub mod process;

@@ -18,12 +18,16 @@ use crate::base::trace::trace;
 use crate::machines::environment::Environment;
 use crate::machines::link::Link;
 use crate::machines::network::Network;
+use crate::machines::pleas::PleaLog;
 
 /// The role of a process that runs an operator's command. No fault is aimed at such a process.
 pub(crate) const OPERATOR: &str = "operator";
 
 /// The role of the wardens' leader. Faults are aimed only at its work for groups.
 pub(crate) const LEADER: &str = "operator in office";
+
+/// The role of a process that listens to pleas, and may watch servers.
+pub(crate) const WARDEN: &str = "warden";
 
 /// The least time that a process takes to wake, so that a busy loop moves the clock.
 const WAKE: Duration = Duration::from_nanos(100);
@@ -65,6 +69,7 @@ pub(crate) struct Process {
     name: String,
     pub life: Rc<Life>,
     clock: Clock,
+    pub pleas: Rc<PleaLog>,
 
     /// The process's sessions, oldest first.
     pub connections: RefCell<Vec<Weak<dyn Link>>>,
@@ -107,18 +112,27 @@ impl Process {
             origin: (1 << 40) + phase,
             phase: if phase == 0 { 0 } else { rng.below(1 << 40) },
         };
-        Process::create(host, format!("{role} {number}"), clock, Rc::default())
+        let pleas = Rc::<PleaLog>::default();
+        pleas.sends_fin.set(env.scenario.kills > 0 && rng.percent(env.scenario.kills));
+        Process::create(host, format!("{role} {number}"), clock, pleas, Rc::default())
     }
 
     /// The same process on another server. It has the same clock, and a link of its own.
     pub fn facet_on(&self, host: Rc<dyn Host>) -> Rc<Process> {
-        Process::create(host, self.name.clone(), self.clock, self.facets.clone())
+        Process::create(
+            host,
+            self.name.clone(),
+            self.clock,
+            self.pleas.clone(),
+            self.facets.clone(),
+        )
     }
 
     fn create(
         host: Rc<dyn Host>,
         name: String,
         clock: Clock,
+        pleas: Rc<PleaLog>,
         facets: Rc<RefCell<Vec<Weak<Process>>>>,
     ) -> Rc<Process> {
         let env = host.env().clone();
@@ -129,6 +143,7 @@ impl Process {
             name,
             life: Rc::default(),
             clock,
+            pleas,
             connections: RefCell::default(),
             requests_cut: Outage::default(),
             replies_cut: Outage::default(),
@@ -172,6 +187,10 @@ impl Process {
         self.name.starts_with(LEADER)
     }
 
+    pub fn is_warden(&self) -> bool {
+        self.name.starts_with(WARDEN)
+    }
+
     /// Whether an operator has begun to evict the process.
     pub fn is_evicted(&self) -> bool {
         self.env.orders.evictions.borrow().contains_key(&self.id())
@@ -194,6 +213,8 @@ impl Process {
             }
             let facets = process.facets();
             if !facets.iter().any(Process::is_listed) {
+                process.pleas.sends_fin.set(true);
+                process.pleas.news.raise();
                 facets.iter().for_each(|facet| facet.env.executor.kill(&facet.life));
             }
         });
@@ -205,6 +226,7 @@ impl Process {
 
     pub fn kill(self: &Rc<Self>) {
         self.env.executor.kill(&self.life);
+        self.pleas.news.raise();
         self.leave();
     }
 

@@ -1,5 +1,5 @@
-//! What it costs a fleet of idle clients to join a server and to watch each other, and how soon
-//! the survivors of a mass failure have reclaimed the seats of the dead.
+//! What it costs a fleet of idle clients to join a server and to be watched, and how soon a warden
+//! has reclaimed the seats of the dead after a mass failure.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -15,7 +15,7 @@ use crate::base::scenario::Scenario;
 use crate::run::lifecycle;
 use crate::world::World;
 
-/// A fleet of idle clients on one server, with no warden.
+/// A fleet of idle clients on one server, with one warden.
 #[derive(Clone, Copy, Debug)]
 pub struct IdleFleet {
     /// The server's seats.

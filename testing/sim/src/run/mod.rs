@@ -10,7 +10,7 @@ use std::rc::Rc;
 use futures_util::future::LocalBoxFuture;
 
 use self::lifecycle::format_at_once;
-use crate::actors::wardens;
+use crate::actors::{fleet, wardens};
 use crate::base::outcome::Outcome;
 use crate::base::scenario::Scenario;
 use crate::world::World;
@@ -45,6 +45,7 @@ impl World {
         let pool = World::create(scenarios, traced, faults::inject);
         let (world, stages) = (&pool[0], pool.clone());
         world.spawn(async move {
+            fleet::found(&stages);
             stages.iter().for_each(format_at_once);
             lifecycle(&stages).await;
             stages[0].is_over.set(true);
@@ -58,6 +59,7 @@ impl World {
 
         // Tasks and processes refer to their world, so it would otherwise never be freed.
         world.executor.clear();
+        world.council.wardens.take();
         for world in &pool {
             world.failpoints.retire();
             world.clear();

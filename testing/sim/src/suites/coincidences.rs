@@ -34,6 +34,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         wardens,
         ..Scenario::calm(seed, pages, 1, 1, seats)
     };
+    let unwatched = Scenario { needs_warden: false, ..pool(8, 0, 1) };
     let unguarded = |scenario| Scenario { keep_alive: false, ..scenario };
     let preempting = Scenario {
         preemptions: 100,
@@ -41,9 +42,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         ..pool(256, 0, 4)
     };
     match seed % COUNT {
-        0 => ordeal(pool(8, 0, 1), traced, sleeper_from_the_lost_time),
-        1 => ordeal(pool(8, 0, 1), traced, async |world| silence_of_the_lost_time(world, 0).await),
-        2 => ordeal(pool(8, 0, 1), traced, async |world| silence_of_the_lost_time(world, 1).await),
+        0 => ordeal(unwatched, traced, sleeper_from_the_lost_time),
+        1 => ordeal(unwatched, traced, async |world| silence_of_the_lost_time(world, 0).await),
+        2 => ordeal(unwatched, traced, async |world| silence_of_the_lost_time(world, 1).await),
         3 => ordeal(pool(8, 1, 32), traced, stragglers),
         4 => ordeal(pool(512, 0, 4), traced, run_of_full_slots),
         5 => {

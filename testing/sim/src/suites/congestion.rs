@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select};
+use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::parcels::{Member, ParcelRef};
 use keelring_protocol::layout::{Geometry, PAGE_SIZE};
 use keelring_protocol::{Policy, Runtime, ServerId};
@@ -33,9 +34,10 @@ const HOUR: Duration = Duration::from_secs(3_600);
 pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     let script = seed % COUNT;
     let pages = if matches!(script, 5 | 6) { 1 << 22 } else { 1 << 16 };
-    let geometry = Geometry::new(pages).with_seats(256).with_parcel_slots(1 << 15);
+    let geometry =
+        Geometry::new(pages).with_lease(LEASE).with_seats(256).with_parcel_slots(1 << 15);
     // The checker takes time in proportion to the pool.
-    let scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, pages, 1, 1, 1) };
+    let scenario = Scenario { geometry, checked: false, ..Scenario::unheard(seed, pages, 1, 1, 1) };
     World::run(scenario, traced, async move |world| match script {
         0 => many_lists(world).await,
         1 => lists_that_are_given_up(world).await,
@@ -185,8 +187,9 @@ pub(super) async fn require_recovery(world: &Rc<World>, limit: Duration) {
     }
 }
 
-/// A lone idle client reclaims eight large ledgers.
+/// A lone warden on a narrow link reclaims eight large ledgers, beside an idle client on another.
 async fn reclaiming_bystander(world: &Rc<World>) {
+    fleet::start_warden(world).own_link.bytes_per_s.set(Some(NARROW));
     let bystander = start_holder(world).await;
     let work = async {
         kill_holders(world, 8, 400_000).await;

@@ -113,6 +113,7 @@ async fn lone_warden_in_a_crash_loop(world: &Rc<World>) {
     let holder = start_holder(world).await;
     inject(world, Kind::Crash, 0, &start_holder(world).await.process);
     faults::crash_loop(world, ms(400), ms(100), ms(130_000));
+    holder.process.pleas.has_own_route.set(true);
     inject(world, Kind::CutBoth, 129_000, &holder.process);
     world.sleep(ms(130_500)).await;
     let is_back = || world.ask(Checker::is_recovered);

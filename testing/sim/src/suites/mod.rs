@@ -31,6 +31,7 @@ mod operations;
 mod operators;
 mod ordeals;
 mod parcels;
+mod pleas;
 mod pools;
 mod puts;
 mod queues;

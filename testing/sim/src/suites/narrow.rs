@@ -34,9 +34,12 @@ pub(super) const COUNT: u64 = ON_NARROW_LINKS + 4;
 const PAGES: u32 = 1 << 20;
 
 pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
-    let geometry = Geometry::new(PAGES).with_parcel_slots(1 << 15).with_quarantine(QUARANTINE);
+    let geometry = Geometry::new(PAGES)
+        .with_lease(LEASE)
+        .with_parcel_slots(1 << 15)
+        .with_quarantine(QUARANTINE);
     // The checker takes time in proportion to the pool.
-    let mut scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, 1, 1, 1, 1) };
+    let mut scenario = Scenario { geometry, checked: false, ..Scenario::unheard(seed, 1, 1, 1, 1) };
     if matches!(script.checked_sub(ON_NARROW_LINKS), Some(1 | 2)) {
         (scenario.geometry.seats, scenario.keep_alive) = (64, false);
     }
@@ -55,8 +58,9 @@ async fn on_a_narrow_link(world: &Rc<World>, kbit_per_s: u64, script: u64) {
     client.process.own_link.bytes_per_s.set(Some(125 * kbit_per_s));
     let work = async {
         grab(&client, 1).await;
-        if script != 4 {
-            fleet::start_warden(world);
+        let warden = fleet::start_warden(world);
+        if script == 4 {
+            warden.own_link.bytes_per_s.set(Some(125 * kbit_per_s));
         }
         match script {
             0 => world.sleep(ms(30_000)).await,
@@ -77,14 +81,15 @@ async fn on_a_narrow_link(world: &Rc<World>, kbit_per_s: u64, script: u64) {
 /// At 200 kbit/s, no short list shows that the link is narrow.
 /// A warden watches from the start. The client's first scan must not break its session, or cost its lease.
 async fn start_on_a_narrow_link(world: &Rc<World>) {
-    fleet::start_warden(world);
+    let warden = fleet::start_warden(world);
     world.sleep(ms(2_000)).await;
     let client = Client::start(world, Policy::PLAIN);
     client.process.own_link.bytes_per_s.set(Some(125 * 200));
     lifecycle::expect(world, "the client is served", ms(2_000), || client.is_served.get()).await;
     world.sleep(ms(30_000)).await;
     let is_kept = client.is_served.get() && client.cache.counters().leases_lost.get() == 0;
-    let has_resumed = world.node.word(world.node.layout.absences()) != 0;
+    let has_resumed =
+        [&warden, &client.process].iter().any(|it| !it.session_ended_at.get().is_zero());
     require(world, is_kept && !has_resumed, "a scan broke a session".into());
 }
 
@@ -120,8 +125,8 @@ pub(super) fn run_on_a_divided_link(seed: u64, traced: bool) -> Outcome {
 
 fn run_on_one_link(shape: Shape, is_divided: bool, seed: u64, traced: bool) -> Outcome {
     let (servers, kbit_per_s, seats) = shape;
-    let geometry = Geometry::new(PAGES / 4).with_seats(seats);
-    let scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, 1, 1, 1, 1) };
+    let geometry = Geometry::new(PAGES / 4).with_lease(LEASE).with_seats(seats);
+    let scenario = Scenario { geometry, checked: false, ..Scenario::unheard(seed, 1, 1, 1, 1) };
     World::run_pool(vec![scenario; servers], traced, async move |pool| {
         pool.iter().for_each(|world| drop(fleet::start_warden(world)));
         pool[0].sleep(ms(2_000)).await;
@@ -154,8 +159,9 @@ scene!("leases/one-narrow-queue", 0..64, run_through_one_queue);
 /// A client reaches four servers through one queue of 125 kbit/s. It is idle, or it takes pages and returns them.
 /// It must keep its leases, and even its sessions.
 fn run_through_one_queue(seed: u64, traced: bool) -> Outcome {
-    let geometry = Geometry::new(PAGES / 4).with_seats([256, 4_096][seed as usize % 2]);
-    let scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, 1, 1, 1, 1) };
+    let geometry =
+        Geometry::new(PAGES / 4).with_lease(LEASE).with_seats([256, 4_096][seed as usize % 2]);
+    let scenario = Scenario { geometry, checked: false, ..Scenario::unheard(seed, 1, 1, 1, 1) };
     World::run_pool(vec![scenario; 4], traced, async move |pool| {
         pool.iter().for_each(|world| drop(fleet::start_warden(world)));
         pool[0].sleep(ms(2_000)).await;
@@ -194,8 +200,8 @@ scene!("leases/return-beside-a-paused-server", 0..60, |seed, traced| {
 /// A client has a link of 250 kbit/s to each of three servers. One is paused in the middle of
 /// a return. A return to another must take under a second, in the mean of so many `returns`.
 fn run_return_beside_a_paused_server(seed: u64, traced: bool, returns: u32) -> Outcome {
-    let geometry = Geometry::new(1 << 16).with_seats(256);
-    let scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, 1, 1, 1, 1) };
+    let geometry = Geometry::new(1 << 16).with_lease(LEASE).with_seats(256);
+    let scenario = Scenario { geometry, checked: false, ..Scenario::unheard(seed, 1, 1, 1, 1) };
     World::run_pool(vec![scenario; 3], traced, async move |pool| {
         let (world, facets) = (&pool[0], Client::start_on(pool, Policy::default()));
         for link in facets.iter().map(|facet| &facet.process.own_link) {

@@ -32,6 +32,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
     };
     let fleet = Scenario { clients: 48, wake_period: ms(500), ..hostile(400, 4, 4, 100) };
     let bare = Scenario { clients: 0, ..hostile(8, 1, 1, 12) };
+    let watched = Scenario { wardens: 3, ..bare.clone() };
     match seed % COUNT / 2 {
         0 => ordeal(Scenario { wake_period: ms(250), ..hostile(32, 2, 2, 20) }, traced, crash_loop),
         1 => {
@@ -48,9 +49,9 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
         }
         5 => ordeal(Scenario { clients: 5, wardens: 1, ..hostile(64, 4, 2, 8) }, traced, outage),
         6 => ordeal(Scenario { clients: 0, ..hostile(32, 1, 1, 4) }, traced, stale_taker),
-        10 => ordeal(bare, traced, async |world| last_word(world, "give.commit").await),
-        11 => ordeal(bare, traced, async |world| last_word(world, "renew").await),
-        12 => ordeal(bare, traced, async |world| last_word(world, "resume.fence").await),
+        10 => ordeal(watched, traced, async |world| last_word(world, "give.commit").await),
+        11 => ordeal(watched, traced, async |world| last_word(world, "renew").await),
+        12 => ordeal(watched, traced, async |world| last_word(world, "resume.fence").await),
         13 => ordeal(bare, traced, stale_reclaimer),
         14 => {
             let mut scenario = Scenario { clients: 0, ..hostile(8, 1, 1, 5) };
@@ -178,9 +179,7 @@ async fn last_word(world: &Rc<World>, step: &'static str) {
     let crash = Injection { kind: Kind::Crash, span: ms(0) };
     let reset = |span| Injection { kind: Kind::Reset, span };
     for delay in (500..5_000).step_by(100) {
-        for _ in world.clients().len()..3 {
-            Client::start(world, Policy::PLAIN);
-        }
+        fleet::replenish(world, 100);
         let client = Client::start(world, Policy::PLAIN);
         let pages = grab_all(&client).await;
         world.sleep(ms(1_000) + world.rng.up_to(SCAN_PERIOD)).await;

@@ -31,7 +31,6 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
 pub(super) fn scenarios(seed: u64, rng: &Rng, sizes: &[usize]) -> Vec<Scenario> {
     let fleet = storms::scenario(seed, rng);
     let (clients, worker_stalls) = (rng.within(2..=4), rng.pick(&[0, 0, 5]));
-    // The end of a group needs a seat that no running client has.
     let seats = rng.pick(&[clients as u32 + 2, 16]);
     let server = |_| {
         let own = storms::scenario(seed, rng);
@@ -41,7 +40,8 @@ pub(super) fn scenarios(seed: u64, rng: &Rng, sizes: &[usize]) -> Vec<Scenario> 
             seats,
             parcel_slots: rng.pick(&[3, 12, 24, 40]),
             ..own.geometry
-        };
+        }
+        .with_wardens_seat();
         let Scenario { wake_period, drift, lockstep, .. } = fleet;
         Scenario {
             geometry,

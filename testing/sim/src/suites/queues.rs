@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use keelring_protocol::Policy;
+use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::layout::Geometry;
 
 use super::links::require;
@@ -22,7 +23,7 @@ const PAGES: u32 = 1 << 18;
 /// A hungry client reaches four servers through one queue of 125 kbit/s, and a rival takes all the pages that
 /// it can. Each proof that a ring is empty reads 32 KiB of lease words. No session may break.
 fn run(seed: u64, traced: bool) -> Outcome {
-    let geometry = Geometry::new(PAGES).with_seats(4_096);
+    let geometry = Geometry::new(PAGES).with_lease(LEASE).with_seats(4_096);
     let scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, 1, 1, 1, 1) };
     World::run_pool(vec![scenario; SERVERS], traced, async move |pool| {
         pool.iter().for_each(|world| drop(fleet::start_warden(world)));

@@ -32,7 +32,7 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
     // The checker excuses more than these scripts do, so they make their own demands.
     let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 1_024, 2, 2, 128) };
     if script == 1 {
-        scenario.geometry = Geometry::new(1 << 20).with_seats(64);
+        scenario.geometry = Geometry::new(1 << 20).with_seats(64).with_lease(LEASE);
     }
     scenario.geometry.quarantine = QUARANTINE;
     scenario.keep_alive = script != 16;
@@ -48,9 +48,9 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         5 => restarts_beside_a_distant_client(world, ms(100), ms(500)).await,
         6 => death_before_restarts(world, ms(0), ms(1_200)).await,
         7 => death_before_restarts(world, ms(300), ms(4_000)).await,
-        8 => resets_among_brief_watchers(world).await,
-        9 => restarts_among_brief_watchers(world).await,
-        10 => suspect_without_a_tally(world).await,
+        8 => resets_among_brief_clients(world).await,
+        9 => restarts_among_brief_clients(world).await,
+        10 => suspicion_outlives_its_warden(world).await,
         11 => death_before_restarts(world, ms(0), ms(800)).await,
         12 => reclaimers_die_in_a_row(world).await,
         13 => death_under_a_long_lease(world).await,
@@ -76,7 +76,9 @@ async fn every_seat_loses_a_reclaimer(world: &Rc<World>) {
 }
 
 pub(super) async fn kill_holders_and_reclaimers(world: &Rc<World>) {
+    let first = fleet::start_warden(world);
     let clients = join_all((0..96).map(|_| start_holder(world))).await;
+    first.kill();
     clients.iter().for_each(|client| inject(world, Kind::Crash, 0, &client.process));
     let wardens = Vec::from_iter((0..24).map(|_| fleet::start_warden(world)));
     wardens.iter().for_each(|warden| faults::slow_link(warden, ms(100), ms(60_000)));
@@ -131,23 +133,20 @@ async fn death_before_restarts(world: &Rc<World>, round_trip: Duration, up: Dura
     expect_recovery(world, LEASE + ms(5_000)).await;
 }
 
-/// The node's lives are just long enough to count, and no tally lands. So one warden's own count must add up.
+/// The node's lives are just long enough to count, so one warden's own count must add up.
 async fn death_before_short_lives(world: &Rc<World>) {
     fleet::start_warden(world);
     inject(world, Kind::Crash, 0, &start_holder(world).await.process);
-    let (node, seats) = (&world.node, world.node.layout.geometry.seats as u16);
     for _ in 0..4 {
-        node.restart(world.now(), ms(100));
-        (0..seats).for_each(|seat| node.set_word(node.layout.tally(seat), 0));
+        world.node.restart(world.now(), ms(100));
         world.sleep(ms(1_550)).await;
     }
     expect_recovery(world, ms(1)).await;
 }
 
-/// A warden comes to suspect a dead client, and dies. None of its tallies has landed.
-/// The next warden must need only the other half of the lease.
-async fn suspect_without_a_tally(world: &Rc<World>) {
-    let (client, warden) = (start_holder(world).await, fleet::start_warden(world));
+/// A warden comes to suspect a dead client, and dies. The next one counts a lease of its own, and no more.
+async fn suspicion_outlives_its_warden(world: &Rc<World>) {
+    let (warden, client) = (fleet::start_warden(world), start_holder(world).await);
     inject(world, Kind::Crash, 0, &client.process);
     let (node, seats) = (&world.node, world.node.layout.geometry.seats as u16);
     let is_suspected = |at| LeaseWord::from_word(node.word(node.layout.lease_word(at))).suspected;
@@ -156,9 +155,8 @@ async fn suspect_without_a_tally(world: &Rc<World>) {
     inject(world, Kind::Crash, 0, &warden);
     node.restart(world.now(), ms(100));
     world.sleep(ms(200)).await;
-    (0..seats).for_each(|seat| node.set_word(node.layout.tally(seat), 0));
     fleet::start_warden(world);
-    expect_recovery(world, 3 * LEASE / 4).await;
+    expect_recovery(world, LEASE + ms(1_000)).await;
 }
 
 /// Ten wardens watch, and eight of them die one after another as they reclaim a dead client's seat.
@@ -227,8 +225,8 @@ async fn death_under_a_long_lease(world: &Rc<World>) {
     expect_recovery(world, LONG_LEASE + ms(5_000)).await;
 }
 
-/// Starts a holder that is 500 ms away, and has nobody to watch it.
-async fn start_unwatched_holder(world: &Rc<World>) -> Rc<Client> {
+/// Starts a holder that is 500 ms away.
+async fn start_far_holder(world: &Rc<World>) -> Rc<Client> {
     let client = start_holder(world).await;
     faults::slow_link(&client.process, ms(500), ms(600_000));
     world.sleep(ms(6_000)).await;
@@ -236,34 +234,34 @@ async fn start_unwatched_holder(world: &Rc<World>) -> Rc<Client> {
 }
 
 /// Starts so many clients one after another. Each lives for over half a lease, and then closes.
-async fn watch_briefly(world: &Rc<World>, watchers: usize) {
-    for _ in 0..watchers {
-        let watcher = Client::start(world, Policy::PLAIN);
+async fn start_brief_clients(world: &Rc<World>, count: usize) {
+    for _ in 0..count {
+        let brief = Client::start(world, Policy::PLAIN);
         world.sleep(ms(2_900)).await;
-        watcher.close();
+        brief.close();
     }
 }
 
-/// The network breaks every session while the node runs on, so a new watcher knows of no outage.
-async fn resets_among_brief_watchers(world: &Rc<World>) {
-    let client = start_unwatched_holder(world).await;
+/// The network keeps breaking a distant client's session, while the node and the warden's session run on.
+async fn resets_among_brief_clients(world: &Rc<World>) {
+    let client = start_far_holder(world).await;
     for _ in 0..20 {
         inject(world, Kind::Reset, 0, &client.process);
-        let watcher = Client::start(world, Policy::PLAIN);
+        let brief = Client::start(world, Policy::PLAIN);
         world.sleep(ms(2_300)).await;
-        inject(world, Kind::Crash, 0, &watcher.process);
+        inject(world, Kind::Crash, 0, &brief.process);
     }
     world.sleep(ms(10_000)).await;
     let is_kept = client.cache.counters().leases_lost.get() == 0;
     require(world, is_kept, "broken sessions cost a distant client its lease".into());
 }
 
-/// Each life of the node has a new watcher, which has seen no restart.
-async fn restarts_among_brief_watchers(world: &Rc<World>) {
-    let client = start_unwatched_holder(world).await;
+/// Each life of the node is too short for a distant client, and has a new near one.
+async fn restarts_among_brief_clients(world: &Rc<World>) {
+    let client = start_far_holder(world).await;
     faults::crash_loop(world, ms(2_800), ms(100), ms(58_000));
-    watch_briefly(world, 20).await;
+    start_brief_clients(world, 20).await;
     world.sleep(ms(10_000)).await;
     let is_kept = client.cache.counters().leases_lost.get() == 0;
-    require(world, is_kept, "new watchers cost a distant client its lease".into());
+    require(world, is_kept, "restarts cost a distant client its lease".into());
 }

@@ -223,9 +223,13 @@ async fn wake_beside_a_silent_server(pool: &[Rc<World>]) {
     let (cut, lead) = (&client[world.rng.pick(&[0, OLD + 1])], world.rng.pick(&[0, 5_000]));
     suffer(cut, Kind::CutBoth, HOUR);
     world.sleep(ms(lead)).await;
+    // In a large pool it has seats on only some servers.
+    let homes = client.iter().filter(|it| it.is_served.get() && !Rc::ptr_eq(it, cut));
+    let homes = Vec::from_iter(homes.map(|it| it.world().id()));
     suffer(&client[0], Kind::Pause, ms(1_900));
     world.sleep(ms(1_900 + 60)).await;
-    if !client[0].cache.is_valid(world.id(), client[0].process.now()) {
+    let is_valid = |&home: &_| client[0].cache.is_valid(home, client[0].process.now());
+    if homes.len() < 2 || !homes.iter().all(is_valid) {
         world.fail("stuck", "a silent server keeps a client from the others".into());
     }
 }

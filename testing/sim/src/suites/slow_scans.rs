@@ -40,14 +40,13 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
     })
 }
 
-/// A warden's round trip grows to 0.9 s. Its session must last, since each of its returns slows the
-/// other watchers' counts down.
+/// A warden's round trip grows to 0.9 s. Its session must last, since it counts no time between two.
 async fn warden_moves_away(world: &Rc<World>) {
     let warden = fleet::start_warden(world);
     world.sleep(ms(2_000)).await;
     faults::slow_link(&warden, ms(900), ms(60_000));
     world.sleep(ms(60_000)).await;
-    let has_resumed = world.node.word(world.node.layout.absences()) != 0;
+    let has_resumed = !warden.session_ended_at.get().is_zero();
     require(world, !has_resumed, "an idle warden has let its session end".into());
 }
 

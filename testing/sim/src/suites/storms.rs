@@ -160,7 +160,7 @@ fn unleash(storm: Storm, scenario: Scenario, traced: bool) -> Outcome {
 }
 
 pub(super) fn scenario(seed: u64, rng: &Rng) -> Scenario {
-    let (clients, wardens) = (rng.pick(&[1, 2, 2, 3, 3, 4, 5]), rng.pick(&[0, 0, 1, 2]));
+    let (clients, voters) = (rng.pick(&[1, 2, 2, 3, 3, 4, 5]), rng.pick(&[0, 1, 1, 3]));
     let (pages, batch, lanes) = match rng.below(50) {
         // Enough pages for a ledger that a bulk return leaves bloated.
         0 => (rng.within(150..=250), 32, 2),
@@ -185,7 +185,8 @@ pub(super) fn scenario(seed: u64, rng: &Rng) -> Scenario {
         drift: rng.percent(50),
         lockstep: rng.pick(&[0, 100]),
         clients,
-        wardens,
+        voters,
+        kills: 50,
         wake_period: rng.pick(&[ms(40), ms(100), ms(250)]),
         held_max: if batch == 32 {
             pages
@@ -244,14 +245,14 @@ fn targeted(rng: &Rng, scenario: &mut Scenario, storm: &mut Storm) -> Option<Tar
         }
         // Cleaners that come back to a seat which has a new holder.
         8 if rng.percent(50) => {
-            (storm.length, storm.kinds, scenario.wardens) = (ms(20_000), vec![Kind::Crash], 2);
+            (storm.length, storm.kinds, scenario.voters) = (ms(20_000), vec![Kind::Crash], 3);
             scenario.geometry.seats = scenario.clients as u32;
             scenario.geometry.quarantine = ms(4_000);
             ("clean", 2..=2, Kind::Pause, 4_500..=7_000, 3)
         }
         // Cleaners that pause at any of their first verbs.
         8 if rng.percent(50) => {
-            (storm.length, storm.kinds, scenario.wardens) = (ms(20_000), vec![Kind::Crash], 2);
+            (storm.length, storm.kinds, scenario.voters) = (ms(20_000), vec![Kind::Crash], 3);
             ("clean", 0..=4, Kind::Pause, 4_500..=7_000, 3)
         }
         _ => return None,

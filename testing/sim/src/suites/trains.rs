@@ -34,7 +34,7 @@ const PAUSES: [u64; 6] = [1_000, 1_200, 1_500, 1_750, 1_950, 2_000];
 const HOUR: Duration = Duration::from_secs(3_600);
 
 pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
-    let (rng, calm) = (Rng::new(seed), Scenario::calm(seed, 64, 2, 1, 16));
+    let (rng, calm) = (Rng::new(seed), Scenario::unheard(seed, 64, 2, 1, 16));
     let geometry = Geometry { parcel_slots: 24, ..calm.geometry };
     let calm = Scenario { geometry, drift: true, held_max: 8, wake_period: ms(10), ..calm };
     match script % COUNT {
@@ -42,7 +42,7 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
             keep_the_lease(world, PAUSES[case as usize % 6], case >= 24).await
         }),
         48..52 => {
-            World::run(Scenario::calm(seed, 2, 2, 1, 16), traced, die_with_a_write_on_its_way)
+            World::run(Scenario::unheard(seed, 2, 2, 1, 16), traced, die_with_a_write_on_its_way)
         }
         // These runs are longer than a round trip.
         52..56 => World::run(Scenario { rdma: true, ..calm }, traced, async |world| {
@@ -63,7 +63,7 @@ scene!("leases/uneven-trains", 0..8, |seed, traced| {
 /// A train of any shape, on either transport. The client may compete for its pages, and have a
 /// write that stays in the network for several pauses.
 fn run_any(seed: u64, traced: bool) -> Outcome {
-    let (rng, calm) = (Rng::new(seed), Scenario::calm(seed, 64, 2, 1, 16));
+    let (rng, calm) = (Rng::new(seed), Scenario::unheard(seed, 64, 2, 1, 16));
     let geometry = Geometry { parcel_slots: 24, ..calm.geometry };
     let (rdma, held_max) = (rng.percent(50), rng.pick(&[8, 48]));
     let scenario = Scenario { geometry, rdma, drift: true, held_max, wake_period: ms(10), ..calm };
@@ -89,7 +89,7 @@ scene!("leases/train-of-a-waiter", 0..64, run_waiter);
 
 /// A client is paused behind each of its lists for the wait list, which renew nothing.
 fn run_waiter(seed: u64, traced: bool) -> Outcome {
-    let calm = Scenario::calm(seed, 64, 2, 1, 16);
+    let calm = Scenario::unheard(seed, 64, 2, 1, 16);
     let scenario = Scenario { rdma: seed % 2 == 1, held_max: 48, wake_period: ms(10), ..calm };
     World::run(scenario, traced, async |world| {
         fleet::start_warden(world);
@@ -121,7 +121,7 @@ scene!("leases/short-trains", 0..32, run_short_trains);
 
 /// Many trains of two pauses, which begin at any step of the client's work. The one run between them must renew.
 fn run_short_trains(seed: u64, traced: bool) -> Outcome {
-    let calm = Scenario::calm(seed, 64, [2, 8][seed as usize / 4 % 2], 1, 16);
+    let calm = Scenario::unheard(seed, 64, [2, 8][seed as usize / 4 % 2], 1, 16);
     let mut scenario = Scenario { rdma: seed % 2 == 1, held_max: 48, wake_period: ms(10), ..calm };
     scenario.geometry.parcel_slots = [0, 24][seed as usize / 2 % 2];
     World::run(scenario, traced, async |world| {
@@ -153,7 +153,7 @@ const ON_RDMA: u64 = 2_000_000_000;
 
 /// A train begins just before an idle client's renewal, when its acknowledged token is oldest.
 fn run_before_a_renewal(seed: u64, traced: bool) -> Outcome {
-    let scenario = Scenario { rdma: seed >= ON_RDMA, ..Scenario::calm(seed, 64, 2, 1, 16) };
+    let scenario = Scenario { rdma: seed >= ON_RDMA, ..Scenario::unheard(seed, 64, 2, 1, 16) };
     World::run(scenario, traced, async |world| {
         fleet::start_warden(world);
         let client = Client::start(world, Policy::default());
@@ -180,7 +180,7 @@ scene!("leases/break-in-a-train", 0..8, run_with_a_break);
 /// A session breaks in the middle of a train. A lease that outlasts the train by 2 s must survive that.
 fn run_with_a_break(seed: u64, traced: bool) -> Outcome {
     let mut scenario =
-        Scenario { rdma: seed % 2 == 1, drift: true, ..Scenario::calm(seed, 64, 2, 1, 16) };
+        Scenario { rdma: seed % 2 == 1, drift: true, ..Scenario::unheard(seed, 64, 2, 1, 16) };
     (scenario.geometry.lease, scenario.geometry.quarantine) = (ms(20_000), ms(30_000));
     World::run(scenario, traced, async |world| {
         fleet::start_warden(world);

@@ -1,4 +1,4 @@
-//! Scripts in which no watcher lives for long, or the node takes minutes to let a fleet in.
+//! Scripts in which brief clients come and go beside a warden, or the node takes minutes to let a fleet in.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -44,7 +44,7 @@ pub(super) fn run(script: u64, seed: u64, traced: bool) -> Outcome {
         11 => pauses(world).await,
         12 => turns_slow_as_restarts_begin(world, true).await,
         13 => turns_slow_as_restarts_begin(world, false).await,
-        _ => one_stays(world).await,
+        _ => deaths_in_a_churn(world).await,
     })
 }
 
@@ -98,6 +98,7 @@ async fn long_queue(world: &Rc<World>) {
     faults::slow_admission(world, ms(250), ms(110_000));
     inject(world, Kind::ServerRestart, 100, &victim.process);
     inject(world, Kind::Crash, 0, &victim.process);
+    clients[0].process.pleas.has_own_route.set(true);
     inject(world, Kind::CutBoth, 80_000, &clients[0].process);
     world.sleep(ms(112_000)).await;
     clients.iter().for_each(|client| require_lease(world, client, "a slow queue"));
@@ -105,40 +106,35 @@ async fn long_queue(world: &Rc<World>) {
     require(world, !lease_word(world, seat).state.is_leased(), "the dead are spared".into());
 }
 
-/// A client dies, and only brief clients watch it.
+/// A client dies among brief ones.
 async fn death(
     world: &Rc<World>,
     round_trip: Duration,
-    watchers: (Duration, Duration, Kind),
+    others: (Duration, Duration, Kind),
     limit: Duration,
 ) {
     let (victim, seat) = start_seated_holder(world).await;
     move_away(world, &victim, round_trip).await;
     inject(world, Kind::Crash, 0, &victim.process);
-    come_and_go(world, watchers, limit);
+    come_and_go(world, others, limit);
     let is_back = || lease_word(world, seat).state == SeatState::Quarantined;
     lifecycle::expect(world, "the seat is reclaimed", limit, is_back).await;
     world.sleep(limit).await;
 }
 
-/// One client stays, among many that are too brief to count anything. Sessions keep breaking, so they
-/// cannot make up one long watch either. The client that stays must not rely on them.
-async fn one_stays(world: &Rc<World>) {
-    let _stays = start_holder(world).await;
+/// Eight clients die among many brief ones, which keep taking and leaving the other seats.
+async fn deaths_in_a_churn(world: &Rc<World>) {
     come_and_go(world, (ms(950), ms(10), Kind::Close), ms(12_000));
     world.sleep(ms(2_000)).await;
     for _ in 0..8 {
         let victim = start_holder(world).await;
         inject(world, Kind::Crash, 0, &victim.process);
     }
-    let (layout, until) = (world.node.layout, world.now() + ms(9_000));
+    let layout = world.node.layout;
     let seats = Vec::from_iter(
         (0..layout.geometry.seats as u16).map(|seat| (seat, lease_word(world, seat))),
     );
-    while world.now() < until {
-        world.node.set_word(layout.absences(), world.node.word(layout.absences()) + 1);
-        world.sleep(ms(100)).await;
-    }
+    world.sleep(ms(9_000)).await;
     let is_stuck = |&(seat, word): &(u16, LeaseWord)| {
         word.state.is_clients()
             && word.under_suspicion() == lease_word(world, seat).under_suspicion()
@@ -147,7 +143,7 @@ async fn one_stays(world: &Rc<World>) {
     world.sleep(ms(3_000)).await;
 }
 
-/// Brief clients must also free the dead client's seat, or the seats would run out in the end.
+/// A dead client's seat is free after one quarantine, and no sooner.
 async fn quarantine_ends(world: &Rc<World>) {
     let (victim, seat) = start_seated_holder(world).await;
     inject(world, Kind::Crash, 0, &victim.process);
@@ -168,7 +164,7 @@ async fn group_ends(world: &Rc<World>) {
     world.sleep(ms(9_000)).await;
 }
 
-/// Young watchers age a group's word as often as a distant member renews it.
+/// A distant member keeps its group and its lease.
 async fn distant_member(world: &Rc<World>) {
     let client = start_holder(world).await;
     let _member = join(&client, "job").await;
@@ -180,17 +176,16 @@ async fn distant_member(world: &Rc<World>) {
             require(world, is_group_live(world), format!("a member {round_trip:?} away has lost"));
         }
     }
-    require_lease(world, &client, "brief watchers");
+    require_lease(world, &client, "its distance");
 }
 
 /// The network ends each session after 2.3 s, which is too soon for a distant client to come back.
-/// New clients keep starting, so some session is always open. Those that close in time must not make
-/// up one long watch either, since the warden says that its sessions break.
-async fn sessions_of_limited_age(world: &Rc<World>, do_watchers_close: bool) {
+/// The warden's own sessions may break too.
+async fn sessions_of_limited_age(world: &Rc<World>, is_warden_struck: bool) {
     let client = start_holder(world).await;
     move_away(world, &client, ms(500)).await;
     let mut victims = vec![client.process.clone()];
-    if do_watchers_close {
+    if is_warden_struck {
         victims.push(fleet::start_warden(world));
         come_and_go(world, (ms(2_000), ms(700), Kind::Close), ms(60_000));
     } else {
@@ -204,7 +199,7 @@ async fn sessions_of_limited_age(world: &Rc<World>, do_watchers_close: bool) {
     require_lease(world, &client, "broken sessions");
 }
 
-/// What brief watchers have counted in one pause must not count in the next.
+/// What the warden has counted in one pause must not count in the next.
 async fn pauses(world: &Rc<World>) {
     let client = start_holder(world).await;
     come_and_go(world, (ms(1_500), ms(300), Kind::Close), ms(60_000));
@@ -217,12 +212,10 @@ async fn pauses(world: &Rc<World>) {
 }
 
 /// The node dies 0.8 s after each start. A client whose link turns slow just then cannot finish one
-/// handshake, so it looks exactly like a dead client.
-async fn turns_slow_as_restarts_begin(world: &Rc<World>, has_warden: bool) {
+/// handshake, so only its pleas tell it from a dead client.
+async fn turns_slow_as_restarts_begin(world: &Rc<World>, is_alone: bool) {
     let client = start_holder(world).await;
-    if has_warden {
-        fleet::start_warden(world);
-    } else {
+    if !is_alone {
         come_and_go(world, (ms(600), ms(200), Kind::Close), ms(30_000));
     }
     faults::slow_link(&client.process, ms(500), ms(30_000));

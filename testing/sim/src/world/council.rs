@@ -4,7 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
+use keelring_protocol::Verdicts;
 use keelring_protocol::admin::Leader;
+use keelring_protocol::council::roll::{self, Cards, EraWord};
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::map::State;
 
@@ -22,11 +24,26 @@ pub(crate) struct Council {
     pub down_until: Cell<Time>,
     /// Those who believe that they lead, oldest first.
     pub leaders: RefCell<Vec<Sitting>>,
-    /// Until when each client cannot reach the wardens.
-    pub cuts: RefCell<BTreeMap<ClientId, Time>>,
+    /// Until when each client cannot reach the leader, although most wardens hear its pleas.
+    pub unled_until: RefCell<BTreeMap<ClientId, Time>>,
+    /// The cards with which a format begins a roll.
+    pub cards: RefCell<Cards>,
+    /// Whether a roll that differs from those is left as it is.
+    pub keeps_old_rolls: Cell<bool>,
+    /// Every warden that has listened, oldest first.
+    pub wardens: RefCell<Vec<Rc<Warden>>>,
     /// Whether a script says what follows each fault of a leader.
     pub is_scripted: Cell<bool>,
     pub trap: RefCell<Option<Rc<Trap>>>,
+}
+
+/// The part of a warden that needs no leader.
+pub(crate) struct Warden {
+    pub address: String,
+    /// The process, as its listener runs in it, and as each server that it watches sees it.
+    pub process: Rc<Process>,
+    pub facets: Vec<Rc<Process>>,
+    pub verdicts: Verdicts,
 }
 
 /// Holds up one message between a client and the leader, or between the leader and its majority.
@@ -39,8 +56,13 @@ pub(crate) struct Trap {
 }
 
 impl Council {
-    pub fn cut_until(&self, client: &Process) -> Time {
-        self.cuts.borrow().get(&client.id()).copied().unwrap_or_default()
+    /// The latest warden at an address. It may be dead.
+    pub fn listener(&self, address: &str) -> Option<Rc<Warden>> {
+        self.wardens.borrow().iter().rfind(|it| it.address == address).cloned()
+    }
+
+    pub fn roll(&self) -> Vec<u8> {
+        roll::image(EraWord::default(), &self.cards.borrow())
     }
 
     pub async fn pass_a_point(&self) {

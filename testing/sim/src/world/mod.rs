@@ -26,6 +26,8 @@ pub(crate) struct World {
     pool: RefCell<Vec<Weak<World>>>,
     pub failpoints: Failpoints,
     injector: Injector,
+    /// The warden that watches this server until a script starts one.
+    pub default_warden: RefCell<Option<Rc<Process>>>,
     /// The groups and parcels of the whole pool.
     pub parcels: Rc<RefCell<ParcelLog>>,
     /// The grabs and returns of the whole pool.
@@ -48,6 +50,7 @@ impl World {
             pool: RefCell::default(),
             failpoints: Failpoints::default(),
             injector,
+            default_warden: RefCell::default(),
             parcels: Rc::clone(&parcels),
             demand: Rc::clone(&demand),
             council: Rc::clone(&council),

@@ -21,8 +21,9 @@ use listener::Sessions;
 pub(crate) use store::{Chunk, Storer};
 
 use crate::actors::line::ClientLine;
-use crate::actors::operator;
+use crate::actors::pleas::Dialer;
 use crate::actors::route::Route;
+use crate::actors::{fleet, operator};
 use crate::base::executor::Time;
 use crate::base::trace::trace;
 use crate::checker::client_view::ClientView;
@@ -77,6 +78,7 @@ impl Client {
 
     /// The same, for a job.
     pub fn start_for(job: Option<&str>, worlds: &[Rc<World>], policy: Policy) -> Vec<Rc<Client>> {
+        worlds.iter().for_each(fleet::ensure_warden);
         let first = worlds[0].new_process("client");
         #[expect(clippy::arc_with_non_send_sync, reason = "the shipped cache is shared by an Arc")]
         let cache = Arc::new(Cache::new(Simulated::new(first.clone()), Arc::default()));
@@ -94,9 +96,12 @@ impl Client {
             on_pages: servers.clone(),
             on_addresses: Box::new(|_| {}),
             wardens: Rc::new(ClientLine(worlds[0].clone(), first.clone())),
+            pleas: Rc::new(Dialer(worlds[0].clone(), first.clone())),
         });
 
         first.spawn(background.clone().run_timers());
+        let pleading = background.clone().plead();
+        first.spawn(async move { match pleading.await {} });
         let (woken, shared, world) = (background.clone(), cache.clone(), first.env.clone());
         first.spawn(async move {
             loop {
@@ -115,7 +120,7 @@ impl Client {
             .zip(worlds)
             .map(|(process, world)| Client::new(world, process, &cache, parcels, &servers))
             .collect();
-        let all = clients.clone();
+        let (all, finisher) = (clients.clone(), background.clone());
         first.spawn(background.start_drivers(move |undriven| {
             let Some(client) = all.iter().find(|at| at.world().index == undriven.number().get())
             else {
@@ -123,7 +128,15 @@ impl Client {
                 return undriven.decline();
             };
             let server = fabric::server(&client.world, &client.process);
-            client.process.start(undriven.drive(server, Rc::new(Sessions(client.clone()))));
+            let driving = undriven.drive(server, Rc::new(Sessions(client.clone())));
+            let (view, finisher) = (client.view.clone(), finisher.clone());
+            client.process.start(async move {
+                driving.await;
+                let drivers = view.process.facets().into_iter().filter(Process::is_listed);
+                if view.is_closing() && drivers.count() == 1 {
+                    finisher.finish();
+                }
+            });
         }));
         trace!(first.env, first, "{policy:?}");
         clients

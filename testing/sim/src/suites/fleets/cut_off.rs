@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::select;
 use keelring_protocol::Policy;
+use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::{Grab, Handle};
 use keelring_protocol::layout::Geometry;
 
@@ -40,7 +41,7 @@ const SILENCE: Duration = ms(2_500);
 type Calls = Rc<RefCell<Vec<(Time, bool)>>>;
 
 fn run(seed: u64, traced: bool, longest: Duration) -> Outcome {
-    let geometry = Geometry { seats: 256, lanes: 2, ..Geometry::new(PAGES) };
+    let geometry = Geometry { seats: 256, lanes: 2, ..Geometry::new(PAGES).with_lease(LEASE) };
     let calm = Scenario::calm(seed, PAGES, 1, 1, 1);
     let scenario = Scenario { geometry, checked: false, clients: 0, ..calm };
     World::run_pool(vec![scenario; 4], traced, async move |pool| {
@@ -99,7 +100,7 @@ async fn overload(client: Rc<Client>, until: Time, longest: Duration) {
 /// A client's links really crawl, so its sessions take turns. One server falls silent in its turn. The other
 /// must not wait for the second that it takes to end that session.
 fn silent_turn(seed: u64, traced: bool) -> Outcome {
-    let geometry = Geometry::new(1 << 16).with_seats(64);
+    let geometry = Geometry::new(1 << 16).with_lease(LEASE).with_seats(64);
     let scenario = Scenario { geometry, checked: false, ..Scenario::calm(seed, 1, 1, 1, 1) };
     World::run_pool(vec![scenario; 2], traced, async move |pool| {
         let (world, facets) = (&pool[0], Client::start_on(pool, Policy::default()));

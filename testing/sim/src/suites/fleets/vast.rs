@@ -12,6 +12,7 @@ use crate::world::World;
 
 scene!("fleets/vast-server", 0..2, |seed, traced| run(seed, traced, true));
 scene!("fleets/vast-server-with-a-steady-warden", 0..1, |seed, traced| run(seed, traced, false));
+scene!("fleets/deaths-in-a-row-on-a-vast-server", 0..1, deaths_in_a_row);
 
 const CLIENTS: usize = 960;
 const DEAD: usize = CLIENTS / 8;
@@ -70,6 +71,26 @@ fn run(seed: u64, traced: bool, restarts: bool) -> Outcome {
         let (all, _) = bytes_moved(world, tenths).await;
         expect(seats_in(SeatState::Quarantined) == 0, "the quarantines do not end".into());
         expect(all < scans * (owners + slots), format!("ending the quarantines moves {all} bytes"));
+    })
+}
+
+/// Twenty clients die one after another. A few READs of the whole server must end all their quarantines.
+fn deaths_in_a_row(seed: u64, traced: bool) -> Outcome {
+    let mut scenario = Scenario { checked: false, ..Scenario::calm(seed, 1 << 20, 8, 8, 64) };
+    scenario.geometry.quarantine = ms(20_000);
+    World::run(scenario, traced, async |world| {
+        let clients = [(); 20].map(|()| Client::start(world, Policy::default()));
+        world.sleep(ms(2_000)).await;
+        for client in &clients {
+            client.process.kill();
+            world.sleep(ms(150)).await;
+        }
+        world.sleep(ms(10_000)).await;
+        let ((all, _), layout) = (bytes_moved(world, 250).await, &world.node.layout);
+        let scan = 8 * u64::from(layout.segments + layout.slots());
+        if !(scan..4 * scan).contains(&all) {
+            world.fail("stuck", format!("ending the quarantines moves {all} bytes"));
+        }
     })
 }
 

@@ -189,3 +189,23 @@ play!(
 // The wardens' disks go back to before a join, while that member sleeps under a long lease. It wakes up, or never does.
 play!("groups/forgotten-sleeper", "1 server, 120 s to a term, steady: a join 4s; a seal 0; wardens saved; b join 4s; b seal 0; a exit; wait 1s;
     b pause 60s; wardens restored 1s; wait 20s; [wait 0s|leader killed 1s]; wait 35s; sealed 2; [wait 20s; b list; b leave; expires|b crash; expires after 80s]");
+
+// Most wardens have seen a member's end, so no silent server can hide it, and its long lease does not count.
+play!(
+    "groups/killed-beside-a-silent-server",
+    "3 servers, 30 s to a lease, steady: a join 10s; a seal 0; [down 2 1h|freeze 2 1h|wait 0s]; wait [0s|5s]; a kill;
+    expires after 2s"
+);
+
+// A member that only pleads is present, so its keep time begins with its end.
+play!(
+    "groups/pleading-member",
+    "2 servers, [4|30] s to a lease, steady: a join 20s; a seal 0; a rerouted; [wait 0s|a unled 1h]; a cut [0|0,1] 1h; wait 60s;
+    sealed 1; a kill; expires"
+);
+
+// A member's seats go with their servers' memory, while it is paused for longer than its keep time.
+play!(
+    "groups/seatless-member",
+    "2 servers, 30 s to a lease, steady: a join 4s; wait 2s; a pause 20s; [wipe 0,1|reformat 0,1]; wait 22s; living 1; a seal 0; a list"
+);

@@ -9,7 +9,7 @@ play!("groups/late-close", "3 servers:
 play!(
     "groups/close-long-after",
     "2 servers:
-    a join 20s; [a close|a pause 60s; kept; wait 20s]; [wait 0s|replace 0,1|wipe 0];
+    a join 20s; [a close|a pause 60s; expires]; [wait 0s|replace 0,1|wipe 0];
     b join 1h; b seal 0; b seal 1; [wait 0s|wipe 0]; wait 25s; a close; a close; b list"
 );
 

@@ -113,7 +113,7 @@ play!(
 
 // No life of the node is long enough for a distant member to come back.
 play!("groups/far-member-in-restarts", "1 server, 64 seats, steady: a join 4s; a seal 0;
-    [let R 500ms U 2.6s|let R 500ms U 3.5s|let R 500ms U 4.5s|let R 300ms U 1.5s|let R 300ms U 2.4s]; [wait 0s|a alone 80s];
+    [let R 500ms U 2.6s|let R 500ms U 3.5s|let R 500ms U 4.5s|let R 300ms U 1.5s|let R 300ms U 2.4s]; [wait 0s|a unled 80s];
     a far $R for 80s; wait 6s; flap 0 $U 60s; wait 80s; a list; a leave; expires");
 
 play!(
@@ -123,7 +123,7 @@ play!(
 );
 
 // Pauses of the server break a distant member's sessions, and not the wardens'.
-play!("groups/far-member-in-pauses", "1 server, steady: a join 4s; a seal 0; [wait 0s|a alone 130s];
+play!("groups/far-member-in-pauses", "1 server, steady: a join 4s; a seal 0; [wait 0s|a unled 130s];
     [let R 500ms N 40 P 950ms W 2.95s~3.2s B 0s|let R 200ms N 130 P 900ms W 920ms~922ms B 0s|let R 50ms N 120 P 980ms W 985ms B 1480ms];
     a far $R for 135s; wait 10s; $N times freeze 0 $P then a reset then behind 0 $B then wait $W; wait 20s; a list; a unevicted");
 
@@ -158,8 +158,8 @@ play!(
     b join 4s; a leave; wait 20s; b list; b free; replace 1; b list"
 );
 
-// Running clients hold every seat, so a member has none, and neither has whoever ends its group.
-play!("groups/no-seat", "1 server, 3 seats, steady: b:other join 1h; c join 4s; 8 times a join 4s then a seal 0*2; b:other seal 0;
+// Running clients hold every seat, so a member has none, and only the wardens' seat can end its group.
+play!("groups/no-seat", "1 server, 3 seats, wardens-seat, steady: b:other join 1h; c join 4s; 8 times a join 4s then a seal 0*2; b:other seal 0;
     d start; d join 4s; a leave; c leave; wait 20s; a join 4s; a list; a leave; [d leave; lapsing; wait 4s|c join 4s; & c close];
     wait 5s; sealed 1; b:other list; a exit");
 
@@ -168,10 +168,10 @@ play!("groups/lease-in-a-train", "1 server, steady, [tcp|rdma]: let N [#4]; a jo
     [let R 20ms P 1750ms W 1800ms|let R 50ms P 1500ms W 1580ms|let R 100ms P 1200ms W 1270ms]; a far $R; wait 5s~5.45s;
     40 times a pause $P then wait $W; wait 5s; a unevicted");
 
-// A keep time is at least the pool's own lease.
+// A long lease prolongs a keep time only for a member whose end nobody has seen.
 play!(
     "groups/long-lease",
-    "2 servers, 20 s to a lease, steady: a join 4s; a seal 0; a [leave|exit|crash]; wait 19s; sealed 1; lapsing; back 6s"
+    "2 servers, 20 s to a lease, steady: a join 4s; a seal 0; [a leave; expires|a exit; expires|a kill; expires|a crash; wait 19s; sealed 1; lapsing; back 6s]"
 );
 
 // A known issue. Only the second without a leader is excused, but each leader also loses what it has not committed.

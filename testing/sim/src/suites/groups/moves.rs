@@ -271,6 +271,7 @@ play!(
 play!(
     "moves/host-without-a-seat",
     "3 servers, 256 pages, 4 seats, steady: a join 1h; a seal 0; a seal 1*60; b cut 0,1 1h; c cut 0,1 1h; d cut 0,1 1h;
+    b alone 1h; c alone 1h; d alone 1h;
     wait 50s; drain 0; wait 40s; remove 0 from 1ms"
 );
 

@@ -10,11 +10,14 @@ use super::stage::{Stage, perform};
 use crate::base::executor::ms;
 
 // What is left is nothing, or a parcel that either server alone can list.
-play!("pairs/death-in-a-seal", "3 servers, steady: b join 1h; a join 1h; a pair 0,1; a pair 1,2; a grab-pair [0,1|0,2,1,0]; [wait 0s|wardens idle];
+play!("pairs/death-in-a-seal", "3 servers, steady: b join 1h; a join 1h; a pair 0,1; a pair 1,2; a grab-pair [0,1|0,2,1,0];
     & at verb a [0|1] [#29] crash 0s seal root; a may seal; a crash; wait 9s; b tidy; down 0 8s; b tidy");
 
-play!("pairs/death-in-a-free", "3 servers, steady: b join 1h; a join 1h; a pair 1,2; a pair [0,1|0,2,1,0]; [wait 0s|wardens idle];
-    & at verb a [0|1] [#19] crash 0s root free take.finish; a may free; a crash; wait 9s; b tidy");
+play!(
+    "pairs/death-in-a-free",
+    "3 servers, steady: b join 1h; a join 1h; a pair 1,2; a pair [0,1|0,2,1,0];
+    & at verb a [0|1] [#19] crash 0s root free take.finish; a may free; a crash; wait 9s; b tidy"
+);
 
 // The sealer lives on, and is cut off for longer than the seal's deadline or its lease.
 play!(

@@ -3,9 +3,8 @@
 use std::rc::Rc;
 
 use keelring_protocol::admin::Operator;
-use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::parcels::{Failure, Manifest, ParcelError};
-use keelring_protocol::layout::{Part, SeatState};
+use keelring_protocol::layout::Part;
 
 use super::stage::{Stage, perform};
 use crate::Outcome;
@@ -14,16 +13,21 @@ use crate::actors::operator::until_done;
 use crate::base::executor::ms;
 use crate::base::scenario::Scenario;
 use crate::run::lifecycle;
-use crate::suites::staging::count_seats;
 use crate::world::World;
 use keelring_protocol::Policy;
 
-// A warden finds the parts, or else a client does.
-play!("groups/death-in-a-seal", "2 servers, steady: let S [0|1]; b join 4s; a join 4s; a seal $S,0; a seal 1; a grab 0,1; [wait 0s|wardens idle];
-    & at verb a $S [#19] crash 0s seal; a may seal; a crash; wait 9s; b tidy");
+// A warden finds the parts.
+play!(
+    "groups/death-in-a-seal",
+    "2 servers, steady: let S [0|1]; b join 4s; a join 4s; a seal $S,0; a seal 1; a grab 0,1;
+    & at verb a $S [#19] crash 0s seal; a may seal; a crash; wait 9s; b tidy"
+);
 
-play!("groups/death-in-a-free", "2 servers, steady: let S [0|1]; b join 1h; a join 1h; a seal $S,0; a seal 0,1; [wait 0s|wardens idle];
-    & at verb a $S [#19] crash 0s free take.finish; a may free; a crash; wait 9s; b tidy");
+play!(
+    "groups/death-in-a-free",
+    "2 servers, steady: let S [0|1]; b join 1h; a join 1h; a seal $S,0; a seal 0,1;
+    & at verb a $S [#19] crash 0s free take.finish; a may free; a crash; wait 9s; b tidy"
+);
 
 // This parcel has so many parts that its root links to further links.
 play!("groups/death-in-a-long-free", "2 servers, 40960 pages, 256 to a batch, 256 slots, steady: b join 1h; a join 1h; a seal 0*34304,1;
@@ -72,11 +76,11 @@ play!(
 // A repair has discarded one parcel's first part. Its other pages stay until it is freed, and then go even if
 // the freer dies.
 play!("groups/death-beside-a-damaged-parcel", "2 servers, steady: a join 1h; a seal 0,1; a exit; wait 1s; damage 0 leaf; repair 0;
-    b start; c start; [wait 0s|wardens idle]; b join 1h; b seal 0,1; & at verb b 0 [#13] crash 0s free take.finish; b may free; b crash; wait 9s;
+    b start; c start; b join 1h; b seal 0,1; & at verb b 0 [#13] crash 0s free take.finish; b may free; b crash; wait 9s;
     c may free; sealed 1");
 
 play!("groups/death-in-a-damaged-parcel", "3 servers, steady: a join 1h; a seal 0,1,2; a exit; wait 1s; damage 0 leaf; repair 0;
-    b start; c start; [wait 0s|wardens idle]; wait 5s; sealed 2;
+    b start; c start; wait 5s; sealed 2;
     [& at verb b 2 0 cut_both 1h free.claim then wait 100ms then b crash|& at verb b 0 2 crash 0s free|& at verb b 0 3 crash 0s free|& at verb b 0 4 crash 0s free];
     b may free; wait 9s; sealed 0");
 
@@ -84,50 +88,29 @@ play!("groups/death-in-a-damaged-parcel", "3 servers, steady: a join 1h; a seal 
 play!(
     "groups/death-after-a-slow-search",
     "2 servers, steady: a join 1h; a seal 0,1; b start; wait 2s;
-    [wardens far 650ms for 2.5s|wardens idle; b far 650ms for 2.5s]; a far 650ms for 2.5s; wait 3s;
+    wardens far 650ms for 2.5s; a far 650ms for 2.5s; wait 3s;
     & at verb a 0 4 crash 0s free take.finish; a may free; wait 9s; sealed 0"
 );
 
-// No warden reclaims, and either of two clients, of which one is far away, may be the searcher.
-play!("groups/far-searcher", "1 server, 4096 pages, 16 to a batch, 64 seats, 512 slots, steady: wardens idle; b visit 1h; c visit 1h;
-    [b|c] far 400ms; a start; a join 1h; & at verb a 0 3 crash 0s seal.finish; a may seal 0*3000; wait 9s; sealed 0");
-
-scene!("groups/far-searchers-in-a-crowd", 0..50, |seed, traced| {
-    let text = "1 server, 4096 pages, 16 to a batch, 128 seats, 512 slots: wardens idle; b visit 1h; c far 400ms;
-        40 times d start now then d far 400ms; wait 60s; b visit 1h; wait 20s;
-        a start; a join 1h; & at verb a 0 3 crash 0s seal.finish; a may seal 0*3000";
-    perform(text.into(), seed, traced, false, async |stage| {
-        // The dead sealer's own seat may have only distant watchers.
-        let (world, limit) = (stage.world(), ms(60_000) + LEASE);
-        let is_reclaimed = || count_seats(world, SeatState::Quarantined) > 0;
-        lifecycle::expect(world, "the sealer is reclaimed", limit, is_reclaimed).await;
-        stage.play("wait 5s; sealed 0").await;
-    })
-});
-
-scene!("groups/lost-links", 0..3, lose_links);
+scene!("groups/lost-links", 0..2, lose_links);
 
 /// Server 1 has a parcel's second part of links, and loses its memory. A part below those links is on
 /// server 0. It must stay until the parcel is freed, and must then go, even if the freer dies.
 fn lose_links(seed: u64, traced: bool) -> Outcome {
     let count = Part::LINKS_MAX * Part::PAGES_MAX;
-    let (watchers, free) = match seed % 3 {
-        0 => ("wardens idle", "a free 0"),
-        case => (
-            ["wardens idle", "wait 0s"][case as usize - 1],
-            "c start; & at verb c 0 11 crash 0s free take.finish; c may free 0; wait 9s",
-        ),
+    let free = match seed % 2 {
+        0 => "a free 0",
+        _ => "c start; & at verb c 0 11 crash 0s free take.finish; c may free 0; wait 9s",
     };
     let text = format!(
-        "2 servers, 40960 pages, 256 to a batch, 256 slots: {watchers}; b visit 1h; a join 1h; a seal 0*{count},1,0*2; a seal 0;
+        "2 servers, 40960 pages, 256 to a batch, 256 slots: b visit 1h; a join 1h; a seal 0*{count},1,0*2; a seal 0;
         wipe 1; wait 8s; sealed {}; {free}; sealed 1", count + 3
     );
     perform(text, seed, traced, false, async |_| {})
 }
 
 scene!("groups/stamp-comes-round", 0..8, |seed, traced| {
-    let watchers = ["wait 0s", "wardens idle"][seed as usize % 2];
-    perform(format!("2 servers, 8 slots: {watchers}; a join 1h"), seed, traced, false, wrap_a_stamp)
+    perform("2 servers, 8 slots: a join 1h".into(), seed, traced, false, wrap_a_stamp)
 });
 
 /// A searcher has seen a part, which is then freed. While no seat changes, its slot is used until the stamp
@@ -175,13 +158,9 @@ scene!("groups/death-at-the-mark", 0..4, |seed, traced| {
         let node = &stage.world().node;
         let checksums =
             || Vec::from_iter(node.layout.table().map(|slot| node.word(node.layout.part(slot))));
-        let (unmarked, watchers) =
-            (checksums(), ["wait 0s", "wardens idle"][seed as usize / 2 % 2]);
+        let unmarked = checksums();
         stage
-            .play(&format!(
-                "{watchers}; & at verb b 0 {} crash 0s free; b may free; wait 1ms",
-                seed % 2
-            ))
+            .play(&format!("& at verb b 0 {} crash 0s free; b may free; wait 1ms", seed % 2))
             .await;
         let left = if checksums() == unmarked { 2 } else { 0 };
         stage.play(&format!("wait 9s; sealed {left}")).await;

@@ -56,7 +56,13 @@ pub(super) struct Stage {
 /// Performs the variant of a play that this seed stands for.
 pub(super) fn run(text: &str, seed: u64, traced: bool) -> Outcome {
     let is_restless = seed / script::variants(text) % 2 == 1;
-    perform(script::variant(text, seed), seed, traced, is_restless, async |_| {})
+    let needs_pleas = ["rerouted", "unled", " kill;"].iter().any(|word| text.contains(word));
+    let mut text = script::variant(text, seed);
+    // Pleas would otherwise keep every seat that a play's cuts are meant to cost.
+    if is_restless && !needs_pleas {
+        text = text.replacen(':', ", unheard:", 1);
+    }
+    perform(text, seed, traced, is_restless, async |_| {})
 }
 
 /// Performs a play, then `more`, and then the [ending](Stage::conclude) that all plays share.
@@ -80,13 +86,14 @@ pub(super) fn perform(
             "pages" => scenario.geometry.pages = count,
             "to a batch" => scenario.geometry.batch = count,
             "seats" => scenario.geometry.seats = count,
-            "wardens-seat" => scenario.geometry = scenario.geometry.with_wardens_seat(),
             "slots" => scenario.geometry.parcel_slots = count,
             "s to a lease" => scenario.geometry.lease = Duration::from_secs(count.into()),
             "s to a term" => {
                 scenario.term = Term::at_least(Duration::from_secs(count.into())).expect("a term")
             }
             "disorder" => scenario.disorder = count.into(),
+            "wardens-seat" => scenario.geometry = scenario.geometry.with_wardens_seat(),
+            "unheard" => scenario.drops_pleas = true,
             "steady" => is_restless = false,
             "rdma" => scenario.rdma = true,
             "tcp" => {}

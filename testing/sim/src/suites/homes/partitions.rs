@@ -75,11 +75,12 @@ fn run(seed: u64, traced: bool) -> Outcome {
     })
 }
 
-/// A server is cut off together with a watcher. The clients outside keep their pages, and one that dies inside does not.
+/// A server is cut off together with the only warden. The clients outside keep their pages, and one that is killed inside does not.
 fn island(seed: u64, traced: bool, (servers, has_insiders): (usize, bool)) -> Outcome {
-    let scenario = Scenario { checked: false, ..Scenario::calm(seed, PAGES as u32, 2, 1, 8) };
+    let scenario =
+        Scenario { checked: false, voters: 1, ..Scenario::calm(seed, PAGES as u32, 2, 1, 8) };
     World::run_pool(vec![scenario; servers], traced, async move |pool: &[Rc<World>]| {
-        let (world, warden) = (&pool[0], start_pool_warden(pool));
+        let (world, warden) = (&pool[0], pool[0].council.wardens.borrow()[0].facets.clone());
         let outsider = Tenant::start(None, pool);
         let insiders =
             Vec::from_iter((0..2 * usize::from(has_insiders)).map(|_| Tenant::start(None, pool)));
@@ -96,6 +97,7 @@ fn island(seed: u64, traced: bool, (servers, has_insiders): (usize, bool)) -> Ou
         world.sleep(ms(10_000)).await;
         if let [doomed, heir] = &insiders[..] {
             doomed.fill(PAGES / 3).await;
+            doomed.facets[0].process.pleas.sends_fin.set(true);
             world.inject(Injection { kind: Kind::Crash, ..cut }, &doomed.facets[0].process);
             world.sleep(ms(9_000)).await;
             heir.fill(PAGES / 3).await;

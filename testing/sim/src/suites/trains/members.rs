@@ -27,7 +27,7 @@ scene!("leases/train-with-seals", 0..64, |seed, traced| run(seed, traced, 1, tru
 
 /// Each run is shorter than a round trip. The client must keep its lease and all its groups.
 fn run(seed: u64, traced: bool, groups: u32, seals: bool) -> Outcome {
-    let calm = Scenario::calm(seed, 64, 2, 1, 16);
+    let calm = Scenario::unheard(seed, 64, 2, 1, 16);
     let mut scenario = Scenario { rdma: seed % 2 == 1, drift: true, ..calm };
     scenario.geometry.parcel_slots = 24.max(8 * groups);
     World::run(scenario, traced, async move |world| {

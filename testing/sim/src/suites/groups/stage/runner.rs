@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::client::cache::{Handle, Refusal};
 use keelring_protocol::client::parcels::Remote;
 use keelring_protocol::client::parcels::{Failure, Manifest, Member, ParcelError};
@@ -74,7 +75,7 @@ impl Runner {
         let member = self.client().parcels.join(&self.name, keep, self.until()).await?;
         let run = Run {
             name: self.name.clone(),
-            keep: keep.max(self.stage.world().scenario.geometry.lease),
+            keep: keep.max(LEASE),
             joined_at: began,
             left_at: self.now(),
             end: Event::NONE,

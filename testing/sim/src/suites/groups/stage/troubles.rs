@@ -101,7 +101,8 @@ impl Stage {
         let (world, client) = (self.world(), runner.client());
         let mut rest = Words(words.0.clone(), words.1);
         match rest.word() {
-            verb @ ("crash" | "exit") => {
+            verb @ ("crash" | "kill" | "exit") => {
+                client.process.pleas.sends_fin.set(verb != "crash");
                 for (_, member) in self.members.borrow().iter().filter(|it| it.0.0 == runner.letter)
                 {
                     self.oracle().run(member.id).left_at = world.now();
@@ -109,12 +110,14 @@ impl Stage {
                 let kind = if verb == "exit" { Kind::Close } else { Kind::Crash };
                 world.inject(Injection { kind, span: ms(0) }, &client.process);
             }
-            "alone" => {
-                _ = world
+            "alone" => client.process.pleas.cut_until.set(world.now() + rest.span()),
+            "rerouted" => client.process.pleas.has_own_route.set(true),
+            "unled" => {
+                world
                     .council
-                    .cuts
+                    .unled_until
                     .borrow_mut()
-                    .insert(client.process.id(), world.now() + rest.span())
+                    .insert(client.process.id(), world.now() + rest.span());
             }
             "evict" => {
                 let id = client.process.id();
@@ -247,7 +250,6 @@ impl Stage {
                     wardens::map(world).members().any(|at| self.pool[at].node.header().is_err());
                 wardens::restart_with(world, world.council.state.clone().into_inner(), words.span())
             }
-            "idle" => self.saved.borrow_mut().reclaimers.drain(..).for_each(|it| it.kill()),
             "saved" => self.saved.borrow_mut().disks = world.council.state.borrow().clone(),
             "restored" => {
                 wardens::restart_with(world, self.saved.borrow().disks.clone(), words.span());
