@@ -1,7 +1,8 @@
 //! A client's estimate of how many others share a server, from which the policy derives its share.
 //!
 //! The seats form a circle, and clients sit at random. So a client reads the lease words after its own seat, as far
-//! as the 16th client, and takes those for a sample. The READ rides on a renewal, and also shows the server's roll.
+//! as the 16th client, and takes those for a sample. The READ rides on a renewal, and every second one also
+//! shows the server's roll.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -38,19 +39,22 @@ pub(super) struct Headcount {
     clients: usize,
     /// The most lease words that a trial of the link has read.
     tried: u32,
+    /// Whether the last scan of this session has read the roll.
+    has_read_roll: bool,
 }
 
 /// Where the words of one scan are in its replies.
 #[derive(Clone, Copy)]
 struct Reads {
     lease_words: Bytes,
-    roll: Bytes,
+    roll: Option<Bytes>,
 }
 
 impl Headcount {
     /// Keeps the session's estimates and the pleader's list of wardens up to date, until the session fails.
     pub async fn run(&mut self, conn: &Connection, pleader: &Pleader) -> Result<Infallible, Fault> {
         conn.peers.clients.set(self.clients.max(1));
+        self.has_read_roll = false;
         let (mut roll, mut ridden) = (RollCopy::default(), None);
         let mut took = [Duration::ZERO; 2];
         loop {
@@ -60,7 +64,10 @@ impl Headcount {
             };
             took = [conn.now() - posted_at, took[0]];
             let has_grown = self.count(conn, &replies, reads.lease_words);
-            if roll.update(conn, &replies, reads.roll).await? {
+            self.has_read_roll = reads.roll.is_some();
+            if let Some(read) = reads.roll
+                && roll.update(conn, &replies, read).await?
+            {
                 let roles = [Role::Voter, Role::Standby];
                 let roles = &roles[..if planted!("standby-hears-no-plea") { 1 } else { 2 }];
                 pleader.note_wardens(conn.server, roll.addresses(roles));
@@ -123,7 +130,7 @@ impl Headcount {
         let ranges = ranges.into_iter().filter(|seats| !seats.is_empty());
         let lease_words =
             work.read_all(ranges.map(|at| (conn.layout.lease_word(at.start as u16), 8 * at.len())));
-        let roll = RollCopy::ask(conn, &mut work);
+        let roll = (!self.has_read_roll).then(|| RollCopy::ask(conn, &mut work));
         (work, Reads { lease_words, roll })
     }
 

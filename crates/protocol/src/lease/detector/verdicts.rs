@@ -202,7 +202,9 @@ impl Verdicts {
                 due = now + (POLL_PERIOD - TICK / 2);
                 polls.push(self.poll(reach, address, poll, now));
             }
-            alongside(&mut polls, runtime.sleep_until(runtime.next_tick(now, TICK))).await;
+            // Between two scans, a poll can follow the first and be over before the second.
+            let wake_at = runtime.next_tick(now, TICK) + TICK / 2;
+            alongside(&mut polls, runtime.sleep_until(wake_at)).await;
         }
     }
 
@@ -295,8 +297,7 @@ impl Verdicts {
 
     /// Makes a server count among those that the warden tries to reach, until the result is dropped.
     pub(crate) fn watch(&self, server: usize) -> Watch<'_> {
-        let watched = Watched { answers: planted!("untried-server-answers"), ..Watched::default() };
-        self.known().servers.insert(server, watched);
+        self.known().servers.insert(server, Watched::default());
         Watch(self, server)
     }
 }
