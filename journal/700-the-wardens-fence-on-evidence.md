@@ -63,6 +63,8 @@ The policy got its estimate of the clients from the detector's window. The warde
 | A member that had pleaded for long and then died lost its group early. | The whole time since its last renewal counted against the keep time. | A fence proves only 4 s. |
 | A client that was cut off from its servers lost its pages 30 s after one warden had grown to three. | It knew only the first warden. We had foreseen this, and wrongly thought it too rare. | It asks the wardens that it knows. |
 | A member whose seats had gone with their servers lost its group in a pause of 20 s. | Without a seat it had only 2.5 s after its last call. | It gets its lease. |
+| A process that forked during a handshake with a warden kept its pages for the whole lease after a kill. | The child had the socket before it was on the list of those to close. | The client dials again. |
+| An evicted member that was cut off from its servers kept its group. | It never read the map, and its calls kept it present. | Its calls do not count. |
 | After pleas of over 2.3 hours, a client that renewed again stayed a suspect. | A heartbeat tells no longer silence, and no word had ever stood still for so long. | Such a renewal begins the count anew. |
 
 ## What stays of the old rules

@@ -43,7 +43,7 @@ pub struct Args {
     /// Do not ask
     #[arg(short, long)]
     yes: bool,
-    /// Leave it to a warden or a client to take the pages back
+    /// Leave it to the wardens to take the pages back
     #[arg(long)]
     no_wait: bool,
 }

@@ -12,7 +12,7 @@
 
 use std::os::fd::RawFd;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU8};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicU8, AtomicU32};
 
 use keelring_protocol::client::cache::Cache;
 
@@ -33,6 +33,18 @@ static CACHES: [AtomicPtr<Cache<Os>>; LeaseId::CLIENTS_MAX] =
 
 /// The sockets that a child closes, each plus one. A socket for which there is no room stays open there.
 static SOCKETS: [AtomicI32; 1024] = [const { AtomicI32::new(0) }; _];
+
+/// Rises before and after each fork.
+static FORKS: AtomicU32 = AtomicU32::new(0);
+
+/// A number that is the same at two times only if this process has not forked in between, while a client was open.
+pub(crate) fn count() -> u32 {
+    FORKS.load(SeqCst)
+}
+
+extern "C" fn count_fork() {
+    FORKS.fetch_add(1, SeqCst);
+}
 
 /// Has every child close a socket that only a background thread uses, until this is dropped. The wardens learn of a
 /// process's end by such a socket, which a child's copy would keep open.
@@ -87,7 +99,7 @@ pub(crate) unsafe fn install(is_installed: &AtomicBool, handler: extern "C" fn()
     // Racing threads may each install the handler, which does no harm.
     if !is_installed.load(Acquire) {
         // SAFETY: the caller vouches for the handler.
-        match unsafe { libc::pthread_atfork(None, None, Some(handler)) } {
+        match unsafe { libc::pthread_atfork(Some(count_fork), Some(count_fork), Some(handler)) } {
             0 => is_installed.store(true, Release),
             code => {
                 let error = std::io::Error::from_raw_os_error(code);

@@ -9,7 +9,10 @@ use keelring_verbs::Pending;
 use keelring_verbs::rpc::OneWay;
 
 use super::council::PoolReach;
-use crate::os::fork::ClosedInChildren;
+use crate::os::fork::{self, ClosedInChildren};
+
+/// A child that was forked during a dial keeps that socket, so we dial again. But pleas matter more than an early end.
+const REDIALS_MAX: usize = 3;
 
 /// The fields drop in this order, so that no child closes the descriptor of a later socket.
 struct Connection {
@@ -20,10 +23,17 @@ struct Connection {
 impl PleaDialer for PoolReach {
     fn dial<'a>(&'a self, address: &'a str, hello: Hello) -> Pending<'a, Option<Rc<dyn PleaLine>>> {
         Box::pin(async move {
-            let line = self.line(address).open_one_way().await.ok()?;
-            let _closed_in_children = ClosedInChildren::new(line.descriptor());
-            line.send(&encode(&Request::Plead(hello, line.ends())));
-            Some(Rc::new(Connection { _closed_in_children, line }) as Rc<dyn PleaLine>)
+            let mut redials = 0..REDIALS_MAX;
+            let connection = loop {
+                let forks = fork::count();
+                let line = self.line(address).open_one_way().await.ok()?;
+                let _closed_in_children = ClosedInChildren::new(line.descriptor());
+                if fork::count() == forks || redials.next().is_none() {
+                    break Connection { _closed_in_children, line };
+                }
+            };
+            connection.line.send(&encode(&Request::Plead(hello, connection.line.ends())));
+            Some(Rc::new(connection) as Rc<dyn PleaLine>)
         })
     }
 

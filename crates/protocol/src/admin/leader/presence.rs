@@ -255,7 +255,9 @@ impl Presence {
                 seen.hidden_since.get_or_insert(now);
                 continue;
             }
-            let called_at = seen.called_at;
+            // An evicted member that reaches no server does not know that, and goes on calling.
+            let is_evicted = evicted.contains(&id) && !planted!("evicted-member-stays-by-calling");
+            let called_at = seen.called_at.filter(|_| !is_evicted);
             let is_away = client.is_absent() || client.absent_for.is_some();
             let has_seat = !seen.seats.and(answering).is_empty()
                 && (!seen.has_lost_seat || !planted!("one-lost-seat-outweighs-the-rest"));
