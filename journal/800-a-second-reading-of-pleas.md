@@ -1,6 +1,6 @@
 # 800. A second reading of the tests and limits that came with pleas
 
-This is a model's review of the changes from 94b4ce5a to 21aed041. That model wrote none of them. It read the diff and the code, and built nothing, so its repairs had not been run when they were committed.
+This is a model's review of the changes from 94b4ce5a to fa1e325e. That model wrote none of them. It read the diff and the code, and built nothing, so its repairs had not been run when they were committed.
 
 For each changed fault test it asked whether a decision demanded the change, and whether the test is as strict as before, with the same faults. It also searched for tests that had *not* changed, and had lost their meaning. That found the two worst cases.
 
@@ -37,6 +37,18 @@ For each changed fault test it asked whether a decision demanded the change, and
 | `groups/list-beside-anothers-doubt` | It no longer demands that a list is final, which nothing promises. Each list is still judged. |
 
 `tidewell-faults` keeps the default lease, since it measures what users run. Its pauses of 2 s test a lease only with `--set pool.lease_s=4`.
+
+## The simulator
+
+[Its port](770-the-simulator-runs-whole-wardens.md) lists every change that the diff shows, and needed no repair. Trains, narrow links and the second run of each play drop their pleas, so they still test renewals. The deleted scenes and planted bugs belong to deleted rules.
+The checker is stricter about clients that most wardens could hear. Four things are looser.
+
+| What | Verdict |
+|---|---|
+| `groups/far-member-in-restarts`, `groups/far-member-in-pauses`, and two scripts in which a client never gets through to its node | The client now reaches the wardens. Without that it can lose its lease to a node that keeps restarting, which the promises used to rule out. They now say so. |
+| A false FIN | The checker never forgets one, so it allows that client 4 s for the rest of a storm. Only `pleas/false-fin` checks that a later renewal or plea cancels it. |
+| A confirmed return | A page counts as given from the WRITE of its batch, a moment before the commit. That is so only for a page whose take is still open. |
+| Counts of dials and round trips | In a scene that had a warden before, the same limit now leaves that warden's share to the clients. |
 
 ## What nobody can tell apart
 
