@@ -21,11 +21,12 @@ groups:
           description: Nobody can join a group, and no lost copy is restored. Run `keelring doctor`.
 
       - alert: KeelringParcelsLackACopy
-        expr: max by (pool) (keelring_parcels_lacking_a_copy) > 0
+        # This also holds for NaN, by which the leader says that it has not counted them.
+        expr: max by (pool) (keelring_parcels_lacking_a_copy) != 0
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: '{{ $value }} parcels of {{ $labels.pool }} would not survive another loss.'
+          summary: '{{ if gt $value 0.0 }}{{ $value }}{{ else }}Some{{ end }} parcels of {{ $labels.pool }} may not survive another loss.'
           description: The wardens need free pages in a second rack. `keelring status` names the groups.
 
       - alert: KeelringServerDown

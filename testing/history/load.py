@@ -302,7 +302,7 @@ class Run:
             well = (
                 s
                 and not any(x["problem"] or not x["reachable"] for x in s["servers"])
-                and not any(g["lacking_a_copy"] for g in s["groups"])
+                and all(g["lacking_a_copy"] == 0 for g in s["groups"])
             )
             since = (since or t0) if well else None
             if since and now() - since > 4:

@@ -64,7 +64,7 @@ impl Scrape<'_> {
     }
 }
 
-fn render(view: &PoolView, warden: &Stats, lacking: Option<u64>) -> String {
+fn render(view: &PoolView, warden: &Stats, lacking: Option<f64>) -> String {
     let page = Scrape { registry: Registry::new(), pool: &view.pool };
     let up = view.servers.iter().map(|view| (view.server, view.usage.is_some().into()));
     page.gauges("server_up", "Whether the server answers and can be used.", "server", up);
@@ -118,8 +118,8 @@ fn render(view: &PoolView, warden: &Stats, lacking: Option<u64>) -> String {
     if let Some(count) = lacking {
         page.gauge(
             "parcels_lacking_a_copy",
-            "Parcels that have one of their two copies.",
-            count as f64,
+            "Parcels that have one of their two copies, or NaN if the leader cannot say.",
+            count,
         );
     }
 

@@ -59,7 +59,9 @@ fn look(pool: &Pool) -> keelring::Result<Report> {
     match standings {
         Some(standings) => {
             report.judge_voters(standings);
-            report.judge_groups(pool);
+            if let Err(error) = report.judge_groups(pool) {
+                report.fail(format!("the leader does not say how the groups are: {error}"));
+            }
         }
         None if wardens.is_empty() => {
             report.check(false, "the servers list none".into(), "start `keelring warden`");
@@ -71,9 +73,8 @@ fn look(pool: &Pool) -> keelring::Result<Report> {
 
 impl Report {
     /// A member may be running behind a silent server, so only an operator can say that its job is dead.
-    fn judge_groups(&mut self, pool: &Pool) {
-        let admin::Troubles { wait, forgotten_loss, .. } =
-            admin::troubles(pool).unwrap_or_default();
+    fn judge_groups(&mut self, pool: &Pool) -> keelring::Result<()> {
+        let admin::Troubles { wait, forgotten_loss, .. } = admin::troubles(pool)?;
         if let Some(server) = forgotten_loss {
             let finding = format!(
                 "new groups are partly lost, since server {server} may have had groups that the wardens forgot"
@@ -83,15 +84,16 @@ impl Report {
             self.check(false, finding, advice);
         }
         if let Some(wait) = wait {
-            return self.fail(format!("joins, closes and most changes wait: {wait}"));
+            self.fail(format!("joins, closes and most changes wait: {wait}"));
+            return Ok(());
         }
-        if let servers @ [_, ..] = &admin::unreached(pool).unwrap_or_default()[..] {
+        if let servers @ [_, ..] = &admin::unreached(pool)?[..] {
             self.fail(format!(
                 "the leader cannot use servers {servers:?}, so new groups' puts and closes fail there: \
                  check its network, or restart the wardens with this pool file"
             ));
         }
-        let groups = admin::groups(pool).unwrap_or_default();
+        let groups = admin::groups(pool)?;
         let mut kept = groups.iter().filter(|it| it.time_left.is_zero() && !it.shares.is_empty());
         if let Some(first) = kept.next() {
             let (name, more) = (&first.label.name, kept.count());
@@ -103,6 +105,11 @@ impl Report {
                           long lease, or run `keelring group end` if the job is dead";
             self.check(false, finding, advice);
         }
+        if let count @ 1.. = groups.iter().filter(|it| it.lacking != Some(0)).count() {
+            let finding = format!("groups whose parcels may lack their second copy: {count}");
+            self.check(false, finding, "lose no further server until `keelring status` shows none");
+        }
+        Ok(())
     }
 
     fn judge_voters(&mut self, standings: &[WardenStanding]) {

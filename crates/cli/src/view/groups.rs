@@ -20,8 +20,8 @@ pub struct GroupView {
     pub pages: u64,
     /// The slots that its parcels take in the servers' parcel tables.
     pub parts: u64,
-    /// How many of its parcels with two copies the wardens know to lack one.
-    pub lacking_a_copy: u64,
+    /// How many of its parcels with two copies the wardens know to lack one, unless they cannot say.
+    pub lacking_a_copy: Option<u64>,
     /// Whether it has ended, and its pages are being given back.
     pub ending: bool,
     /// For about how long it lasts without a member. Without the wardens, this is its whole keep time.
@@ -50,6 +50,7 @@ pub(super) fn add_up(servers: &[ServerView]) -> Vec<GroupView> {
                 ..Default::default()
             });
             group.ending |= here.state != GroupState::Live;
+            group.lacking_a_copy = group.ending.then_some(0);
             group.pages += here.pages;
             group.parts += u64::from(here.parts);
             group.servers.push(view.server);
@@ -90,13 +91,13 @@ impl PoolView {
                 .reduce(u64::saturating_add)?;
             Some(format!("server {server}: {} of parcels left to move", pages_text(pages)))
         });
-        let lacking = self.groups.iter().filter(|it| it.lacking_a_copy > 0);
-        left.chain(lacking.map(|it| {
-            format!(
-                "group {}: parcels that lack their second copy: {}",
-                it.name,
-                grouped(it.lacking_a_copy)
-            )
+        let lacking = self.groups.iter().filter_map(|it| {
+            let count = grouped(it.lacking_a_copy.filter(|&count| count > 0)?);
+            Some(format!("group {}: parcels that lack their second copy: {count}", it.name))
+        });
+        let unknown = self.groups.iter().filter(|it| it.lacking_a_copy.is_none()).count() as u64;
+        left.chain(lacking).chain((unknown > 0).then(|| {
+            format!("groups whose second copies the wardens have not counted: {}", grouped(unknown))
         }))
     }
 

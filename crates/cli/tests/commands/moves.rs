@@ -145,6 +145,36 @@ fn status_counts_the_parcels_whose_second_copy_has_nowhere_to_go() {
 }
 
 #[test]
+fn nobody_says_that_no_copy_is_lacking_before_a_leader_has_counted() {
+    let (mut cluster, warden, client) = start(3);
+    let (file, job) = (cluster.pool_file(), client.join_group("job", KEEP).unwrap());
+    // So server 1 has a copy, which no other can take.
+    succeeds(&file, "server rack 0 east");
+    succeeds(&file, "server rack 2 east");
+    job.put_with(b"", &bytes(1), StoreOptions::default().with_copies(2)).unwrap();
+    let count = || json(&file, "status")["groups"][0]["lacking_a_copy"].as_u64();
+    eventually(|| (count() == Some(0)).then_some(()));
+    drop(warden);
+    cluster.kill(1);
+    assert_eq!(count(), None);
+
+    let dir = file.with_file_name("warden");
+    let line = format!("warden --dir {} --metrics 127.0.0.1:0", dir.display());
+    let (_warden, said) = fixture::start(fixture::command(&file, &line));
+    let metric = || {
+        let page = fixture::scrape(&said);
+        let line = page.lines().find(|it| it.starts_with("keelring_parcels_lacking_a_copy"))?;
+        line.rsplit(' ').next()?.parse::<f64>().ok()
+    };
+    eventually(|| {
+        let counts = (admin::groups(cluster.pool()).ok()?[0].lacking, count(), metric());
+        assert!(counts.0 != Some(0) && counts.1 != Some(0) && counts.2 != Some(0.0), "{counts:?}");
+        (counts == (Some(1), Some(1), Some(1.0))).then_some(())
+    });
+    fixture::fails(&file, "doctor", "may lack their second copy");
+}
+
+#[test]
 fn doctor_names_a_dead_job_whose_pairs_a_silent_server_keeps() {
     let (mut cluster, _warden, _) = start(2);
     let (file, holder) = (cluster.pool_file(), fixture::Holder::new(cluster.pool(), "dead", 1));

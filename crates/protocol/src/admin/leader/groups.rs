@@ -274,6 +274,14 @@ impl Leader {
         groups.time_left(group).unwrap_or(group.label.keep).saturating_sub(hidden_for)
     }
 
+    /// A survey that is yet to come, or has failed, finds nothing. So only the committed state can prove a zero.
+    fn count_lacking(&self, groups: &Groups, id: GroupId, group: &Group) -> Option<u64> {
+        let answers = |at| self.post(at).is_some();
+        let is_whole = group.exposure.has_all_copies(answers) && groups.unsurveyed().is_empty()
+            || planted!("uncounted-pairs-are-whole");
+        self.lacking.borrow().get(&id).copied().or(is_whole.then_some(0))
+    }
+
     pub(super) async fn describe(&self, id: Option<GroupId>) -> Result<Records, Deposed> {
         self.await_surveys().await;
         self.leadership.confirm().await?;
@@ -299,7 +307,7 @@ impl Leader {
                     .collect(),
                 lost_on: group.lost_on,
                 covered: group.exposure.covered.iter().copied().collect(),
-                lacking: self.lacking.borrow().get(&id).copied().unwrap_or_default(),
+                lacking: self.count_lacking(groups, id, group),
                 is_exposed: group.exposure.is_exposed(),
             };
             let records = match id {

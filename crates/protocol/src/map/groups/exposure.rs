@@ -38,6 +38,11 @@ impl Exposure {
         !self.lost.is_empty() || self.may_share_racks
     }
 
+    /// Whether each pair has both its copies on servers that answer.
+    pub(crate) fn has_all_copies(&self, answers: impl Fn(usize) -> bool) -> bool {
+        self.lost.is_empty() && self.pairs.difference(&self.covered).all(|&at| answers(at))
+    }
+
     pub(super) fn allow(&mut self, server: usize, copies: Copies) {
         match copies {
             Copies::One => self.singles.insert(server),

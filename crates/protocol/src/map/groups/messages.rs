@@ -110,8 +110,9 @@ pub struct GroupRecord {
     pub shares: Vec<(Share, u64)>,
     /// A server on which it may have lost parcels.
     pub lost_on: Option<usize>,
-    /// How many of its parcels with two copies are known to lack one.
-    pub lacking: u64,
+    /// How many of its parcels with two copies are known to lack one. More may. It is zero only if none does, apart
+    /// from damage that is yet to be found. It is `None` if some may lack one, and the leader has yet to find any.
+    pub lacking: Option<u64>,
     /// The silent servers whose copies of its pairs have all been replaced.
     pub covered: Vec<usize>,
     /// Whether a pair may lack a copy, or have both in one rack, even if every server answers.
