@@ -28,4 +28,5 @@ After a restart of all its nodes, a pool serves new clients only once a warden l
 ## What is left
 
 - Wardens that have never seen the newer region take the older one, since nothing that runs knows better.
-- If no leader runs, another server can vouch for a copy that has `--assume-current`, and later for its original. The operator must delete the original.
+
+A region that has `--assume-current` now [waits for the leader too](791-an-assumed-region-waits-for-the-leader.md).

@@ -110,6 +110,7 @@ pub struct ServerHello {
     /// A number that differs for each start of the node, as a remote key does. See [`Self::continues`].
     pub incarnation: u64,
     /// Zero, or an earlier incarnation at whose stop a copy of the region may have been taken and since put back.
+    /// If the region [was assumed current](Self::was_assumed_current), it names that start instead.
     pub doubted_stop: u64,
     /// A digest of the machine's identity and of the region's path. A reboot does not change it.
     pub place: u64,
@@ -130,6 +131,11 @@ impl ServerHello {
         let Lifetime { boot, pod } = self.lifetime;
         let is_new_pod = pod != earlier.pod && pod != 0 && earlier.pod != 0;
         self.place == place && (boot != earlier.boot || is_new_pod)
+    }
+
+    /// Whether an operator has ordered this start, or one that it continues, although the region may be a copy.
+    pub fn was_assumed_current(&self) -> bool {
+        self.doubted_stop != 0 && Self::continues(self.incarnation, self.doubted_stop)
     }
 
     /// Whether an incarnation is that `earlier` one, or has come from it by starts that were in no doubt of

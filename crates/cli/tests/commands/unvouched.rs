@@ -42,3 +42,50 @@ fn nodes_that_have_all_restarted_serve_only_their_holders_until_a_leader_confirm
         assert_eq!(&bytes, b"kept");
     }
 }
+
+#[test]
+fn a_region_that_was_assumed_current_lends_only_once_the_leader_has_told_the_other_servers() {
+    let site = Site::new("tide", 2, &[], Transport::Tcp, 0).unwrap();
+    let (pool, file) = (&site.pool, site.pool_file());
+    let serve = |server, flags: &[&str]| {
+        let mut node = command(&file, &format!("memnode --server {server} --size 8MiB"));
+        node.args(flags).arg("--region").arg(site.region(server));
+        start(node).0
+    };
+    let (node, other) = (serve(0, &[]), serve(1, &[]));
+    succeeds(&file, "format --seats 16");
+    let (mut warden, mut holder) = (Warden::start(pool), Holder::new(pool, "holder", 3000));
+    let page = holder.pages.iter_mut().find(|it| it.server() == 0).unwrap();
+    page.write(0, b"rows").unwrap();
+    let group = holder.client.join_group("job", Duration::from_secs(600)).unwrap();
+    let parcel = eventually(|| group.put(b"", b"kept").ok().filter(|it| it.server() == 0));
+    warden.stop();
+    drop(node);
+    let expect_only_the_holder = |case| {
+        let mut bytes = [0; 4];
+        eventually(|| page.read(0, &mut bytes).ok());
+        assert_eq!(&bytes, b"rows");
+        let options = Options::default().with_transfer_deadline(Duration::from_secs(3));
+        let newcomer = Client::connect(pool, options).unwrap();
+        assert!(newcomer.read_parcel(&parcel, 0, &mut bytes).is_err(), "it serves {case}");
+    };
+
+    drop(serve(0, &["--assume-current"]));
+    let _node = serve(0, &[]);
+    expect_only_the_holder("without a leader");
+    drop(other);
+    warden.restart(pool);
+    expect_only_the_holder("while the other server would vouch for its original");
+    let _other = serve(1, &[]);
+    let mut bytes = [0; 4];
+    let connect = || Client::connect(pool, Options::default()).unwrap();
+    eventually(|| connect().read_parcel(&parcel, 0, &mut bytes).ok());
+    assert_eq!(&bytes, b"kept");
+
+    // From now on, the other server can vouch for it.
+    eventually(|| command(&file, "doctor").output().unwrap().status.success().then_some(()));
+    warden.stop();
+    drop(_node);
+    let _node = serve(0, &[]);
+    eventually(|| connect().read_parcel(&parcel, 0, &mut bytes).ok());
+}

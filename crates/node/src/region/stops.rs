@@ -95,8 +95,8 @@ impl Run {
         is_other && !planted!("missed-start-is-unnoticed")
     }
 
-    /// Gives the stop for which the wardens must vouch, or zero. That doubt outlasts restarts, since the kernel's
-    /// new count says nothing of the time before it. So this must come before that count begins.
+    /// Gives the stop or the ordered start for which the wardens must vouch, or zero. That doubt outlasts restarts,
+    /// since the kernel's new count says nothing of the time before it. So this must come before that count begins.
     pub(super) fn begin(
         &self,
         label: &[AtomicU64],
@@ -106,9 +106,11 @@ impl Run {
         let stopped = label[STOPPED].load(SeqCst);
         let is_untouched = self.condition().ok() == Some(label[CONDITION].load(SeqCst));
         if assume_current {
-            label[CONTINUED].store(0, SeqCst);
+            // A doubt that the incarnation continues tells of this order. A crash in here leaves a plain doubt.
+            let start = u64::from_le_bytes(keelring_verbs::random()).max(1);
+            label[DOUBTED].store(start, SeqCst);
+            label[CONTINUED].store(start, SeqCst);
             label[IS_UNCONFIRMED].store(0, SeqCst);
-            label[DOUBTED].store(0, SeqCst);
         } else if stopped != 0 && !(knows_age && is_untouched && self.follows_a_stop(label)) {
             // Our count has missed whatever a node in another namespace has done.
             label[CONTINUED].store(0, SeqCst);

@@ -109,10 +109,11 @@ async fn with_probes<T>(
 }
 
 /// A node that doubts its region's age counts as silent until the wardens have vouched for it. A blank
-/// region holds nothing that could be old.
+/// region holds nothing that could be old. One that was assumed current serves its holders at once.
 pub(crate) async fn expect_confirmed(session: &dyn Session) -> Result<(), Fault> {
     let hello = session.server_hello();
-    if hello.doubted_stop == 0 || hello.region_len < Layout::CONFIRMED_STOP + 8 {
+    let is_doubted = hello.doubted_stop != 0 && !hello.was_assumed_current();
+    if !is_doubted || hello.region_len < Layout::CONFIRMED_STOP + 8 {
         return Ok(());
     }
     let mut work = WorkList::new();
@@ -162,6 +163,16 @@ impl NodeStart {
 }
 
 impl Connection {
+    /// Whether the region was assumed current, and the wardens have yet to shut out the one that it may be a copy of.
+    pub(crate) async fn awaits_the_leader(&self) -> Result<bool, Fault> {
+        let hello = self.session.server_hello();
+        if !hello.was_assumed_current() {
+            return Ok(false);
+        }
+        let confirmed = self.read_words("settings.catch_up", Layout::CONFIRMED_STOP, 1).await?[0];
+        Ok(confirmed != hello.doubted_stop)
+    }
+
     /// Whether this region's format is provably later than an `earlier` one, which was served by the node with that
     /// `start`. The path alone proves nothing, since an older region may lie under a volume that is late.
     pub(crate) async fn was_formatted_after(

@@ -11,8 +11,8 @@ use crate::map::{Command, Order, RegionRun};
 use crate::{Connection, Fault, Server, planted};
 
 impl Leader {
-    /// Notes which run of its node serves a server's region.
-    pub(super) async fn note_run(&self, conn: &Connection) {
+    /// Notes which run of its node serves a server's region, and says whether that is on record.
+    pub(super) async fn note_run(&self, conn: &Connection) -> bool {
         let run = conn.session.server_hello().incarnation;
         let is_noted = self.leadership.state().run(conn.server) == Some(run)
             && self.leadership.state().start(conn.server).is_some();
@@ -24,6 +24,7 @@ impl Leader {
             let command = Command::Ran { server: conn.server, run, after: None, start };
             _ = self.leadership.commit(Order { nonce: 0, command }).await;
         }
+        self.leadership.state().run(conn.server) == Some(run)
     }
 
     /// If this region may be a copy of the one that we met last, shuts that one out.

@@ -12,6 +12,7 @@ use super::adoption::may_stand_in;
 use super::shares::Post;
 use crate::admin::census::{is_majority_beside, is_silence};
 use crate::admin::error::ChangeError;
+use crate::admin::format::confirm;
 use crate::admin::revive::LastFormat;
 use crate::base::timing::RENEWAL;
 use crate::connection::{Allowance, Found};
@@ -86,6 +87,7 @@ impl Leader {
     async fn attend(&self, conn: &Connection, added: Revision) -> Result<Infallible, Fault> {
         let (server, mut published, mut recorded_by) = (conn.server, None, None);
         let mut checked_at = conn.now();
+        let (mut is_assumed, mut noted_by) = (conn.awaits_the_leader().await?, None);
         loop {
             let map = self.map();
             if map.added_at(server) != added {
@@ -108,9 +110,16 @@ impl Leader {
             }
             map.admit_run(RegionRun::of(conn))?;
             let recorded_by = *recorded_by.get_or_insert(map.revision());
-            // A copy must not lend before its original is shut out.
-            self.note_run(conn).await;
+            // A copy must not lend while the other servers could vouch for its original.
+            if self.note_run(conn).await && is_assumed {
+                let noted_by = *noted_by.get_or_insert(self.map().revision());
+                if self.is_told(server, noted_by) || planted!("copy-lends-untold") {
+                    confirm(&*conn.session).await?;
+                    is_assumed = false;
+                }
+            }
             if !conn.has_caught_up()
+                && !is_assumed
                 && (conn.was_ever_stamped() || self.is_told(server, recorded_by))
             {
                 // The node started before this session, so the map then has all that it has missed.
