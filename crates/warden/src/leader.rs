@@ -83,18 +83,29 @@ impl Leader {
         let (mut rolls, mut due, mut is_on_most_rolls) = (Rolls::default(), now(), false);
         let own = *self.member.raft.node_id();
         loop {
+            let membership = self.member.membership();
             // The first round goes straight to the rolls, since the office waits for that.
             let members = match self.has_posted.get() {
                 true => self.muster(&rolls).await,
                 false => Vec::new(),
             };
-            let cards = self.cards_for(&plan(own, &members, |_| true).voters);
+            let planned = plan(own, &members, |_| true).voters;
+            let cards = self.cards_for(&planned);
             if self.cards.replace(cards.clone()) != cards || now() >= due {
+                // A warden that has restarted has no vote until this round or the next gives it back.
+                let is_settled = members.iter().all(|it| it.votes == planned.contains(&it.run));
+                let hurry = async {
+                    while is_settled && self.member.membership() == membership {
+                        sleep(ROUND / 4).await;
+                    }
+                };
                 let began = now();
-                rolls = Rolls::read(host().reach()).await;
-                self.has_lagged.update(|it| it || now() > began + 2 * SLOW);
-                let reached = rolls.reached();
-                self.shortfall.set((reached < rolls.servers).then_some((began, reached)));
+                rolls = Rolls::read_until(host().reach(), hurry).await;
+                if !rolls.is_cut_short {
+                    self.has_lagged.update(|it| it || now() > began + 2 * SLOW);
+                    let reached = rolls.reached();
+                    self.shortfall.set((reached < rolls.servers).then_some((began, reached)));
+                }
                 if rolls.era() > self.member.store.era.word
                     && !planted!("leader-ignores-a-later-era")
                 {

@@ -109,7 +109,7 @@ impl Seeker<'_> {
 
     /// Reads the rolls, and asks every warden that they, this one's disk or the answers name.
     async fn look(&mut self) -> Vec<Status> {
-        self.rolls = Rolls::read(host().reach()).await;
+        self.rolls = Rolls::read_until(host().reach(), async {}).await;
         let mut asked = BTreeSet::from([self.run.card.address.clone()]);
         let mut answers = vec![self.run.status()];
         loop {

@@ -14,9 +14,14 @@
 mod copy;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use keelring_verbs::Pending;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +36,9 @@ pub const WARDENS_MAX: usize = 16;
 
 /// The most bytes in a warden's address.
 pub const ADDRESS_LEN_MAX: usize = BODY_LEN - 9;
+
+/// A reader in a hurry gives each server twice the time that most of them took, and this much more.
+const GRACE: Duration = Duration::from_millis(50);
 
 /// There is room for cards that are on their way in or out.
 const PLACES: usize = 2 * WARDENS_MAX - 1;
@@ -229,22 +237,47 @@ pub struct Rolls {
     pub blank: usize,
     /// How many servers the pool has.
     pub servers: usize,
+    /// Whether some of them might still have answered.
+    pub is_cut_short: bool,
 }
 
 impl Rolls {
     /// Reads every server's roll.
     pub async fn read(reach: &dyn Reach) -> Rolls {
-        let mut all = Rolls::default();
-        for outcome in join_all(reach.boards().into_iter().map(Roll::read)).await {
-            all.servers += 1;
-            match outcome {
-                Ok(roll) => all.rolls.push(roll),
-                Err(Fault::Unusable(Unusable::Blank | Unusable::Unfinished)) => all.blank += 1,
-                Err(fault) if fault.is_unconfirmed() => all.blank += 1,
-                Err(_) => {}
-            }
+        Rolls::read_until(reach, pending()).await
+    }
+
+    /// The same, but once most servers have given theirs and `hurry` has ended, the others soon count as silent.
+    pub async fn read_until(reach: &dyn Reach, hurry: impl Future<Output = ()>) -> Rolls {
+        let (runtime, boards) = (reach.runtime(), reach.boards());
+        let (began, mut all) = (runtime.now(), Rolls { servers: boards.len(), ..Rolls::default() });
+        let mut reads = FuturesUnordered::from_iter(boards.into_iter().map(Roll::read));
+        while 2 * all.formatted() <= all.servers {
+            let Some(outcome) = reads.next().await else { return all };
+            all.add(outcome);
         }
-        all
+        let due = runtime.now() + (runtime.now() - began) + GRACE;
+        let giving_up = async {
+            hurry.await;
+            if crate::planted!("silent-server-holds-the-wardens-up") {
+                pending::<()>().await;
+            }
+            runtime.sleep_until(due).await;
+        };
+        let mut reads = pin!(reads.take_until(giving_up));
+        while let Some(outcome) = reads.next().await {
+            all.add(outcome);
+        }
+        Rolls { is_cut_short: !reads.get_ref().is_empty(), ..all }
+    }
+
+    fn add(&mut self, outcome: Result<Roll, Fault>) {
+        match outcome {
+            Ok(roll) => self.rolls.push(roll),
+            Err(Fault::Unusable(Unusable::Blank | Unusable::Unfinished)) => self.blank += 1,
+            Err(fault) if fault.is_unconfirmed() => self.blank += 1,
+            Err(_) => {}
+        }
     }
 
     /// How many servers gave a roll.

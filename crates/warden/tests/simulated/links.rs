@@ -1,4 +1,4 @@
-//! Scenes in which the leader is slow to reach the servers.
+//! Scenes in which wardens are slow to reach the servers.
 
 use std::rc::Rc;
 
@@ -50,4 +50,26 @@ pub async fn a_slow_office(world: Rc<World>) {
     world.settle(0..3).await;
     let all = leaders(&world, 60, |leader| world.queue.set(Some((Warden(leader), ms(30))))).await;
     assert_eq!(all.len(), 3, "{all:?}");
+}
+
+/// One server of five is silent. A restarted warden soon has its vote back, so the leader's death then needs only an
+/// election. A cold start is quick too.
+pub async fn a_silent_server(world: Rc<World>) {
+    let leader = world.settle(0..3).await;
+    world.cut([Server(0)], (0..3).map(Warden));
+    world.nap(3000).await;
+    let expect_an_answer = async |patience| {
+        let audit = world.witness.borrow_mut().audit();
+        assert!(world.ask(&world.caller(), audit, ms(patience)).await, "{:?}", world.reports());
+    };
+    world.kill((leader + 1) % 3);
+    world.start((leader + 1) % 3);
+    world.sleep(ms(1100)).await;
+    world.kill(leader);
+    expect_an_answer(3000).await;
+
+    world.settle(0..3).await;
+    (0..3).for_each(|machine| world.kill(machine));
+    (0..3).for_each(|machine| world.start(machine));
+    expect_an_answer(2000).await;
 }

@@ -95,6 +95,11 @@ fn a_slowness_that_follows_the_lead_does_not_send_it_round() {
 }
 
 #[test]
+fn a_silent_server_holds_up_neither_a_vote_nor_a_cold_start() {
+    (0..8).for_each(|seed| drop(World::play(seed, 5, links::a_silent_server)));
+}
+
+#[test]
 fn a_storm_on_one_or_two_wardens() {
     play_all(16, async |world: Rc<World>| storm(world.clone(), 1 + world.pick(2), false).await);
 }
