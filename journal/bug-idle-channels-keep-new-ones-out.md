@@ -11,4 +11,7 @@ A timer in the client lost, since it would cost every seldom reader a handshake 
 
 **Cost.** At a crowded node, a transfer after a rest may need a handshake. If no channel is ever idle, a third of one class is still refused. Submitted and blocking transfers then [share what they have](bug-blocking-calls-had-all-the-channels.md).
 
-**Test.** `idle_channels_keep_no_new_one_out`.
+**Trading.** Beyond three eighths, two busy channels of one class still kept a session from the other class. Its first such channel now closes the staler of those two, which the client takes for a reset.
+A session's only channel is never traded, since two kinds of calls would then break each other's transfers in turn. That case needs a node with half of its files in busy channels, where a new client gets no channel either.
+
+**Tests.** `idle_channels_keep_no_new_one_out`, and the unit test of `channel_room.rs`.

@@ -2,7 +2,8 @@
 //!
 //! Channels get at most half of the files, so that sessions always fit. Beyond a quarter, a session gets only two
 //! of each class, and beyond three eighths only two in all, so that every client can still transfer. Any further
-//! channel takes the place of an idle one, whose client opens another when it next needs it.
+//! channel takes the place of an idle one, whose client opens another when it next needs it. If none is idle,
+//! a session's first channel of one class takes the place of one of the other class, but never of the last.
 
 use std::net::{Shutdown, TcpStream};
 use std::sync::atomic::AtomicU64;
@@ -56,11 +57,14 @@ impl ChannelRoom {
         }
         let stalest = places().min_by_key(|it| it.used_at.load(Relaxed));
         let idle = stalest.filter(|it| it.used_at.load(Relaxed) + IDLE_NS <= now);
-        let Some(idle) = idle.filter(|_| !planted!("idle-channel-keeps-its-place")) else {
-            return false;
-        };
-        idle.socket.upgrade().inspect(|socket| _ = socket.shutdown(Shutdown::Both));
-        self.0.retain(|place| place.as_ptr() != Arc::as_ptr(&idle));
+        let idle = idle.filter(|_| !planted!("idle-channel-keeps-its-place"));
+        let can_trade = own().count() > 1
+            && own().all(|it| it.user.1 != hello.purpose)
+            && !planted!("one-class-keeps-the-other-out");
+        let traded = || own().filter(|_| can_trade).min_by_key(|it| it.used_at.load(Relaxed));
+        let Some(leaving) = idle.or_else(traded) else { return false };
+        leaving.socket.upgrade().inspect(|socket| _ = socket.shutdown(Shutdown::Both));
+        self.0.retain(|place| place.as_ptr() != Arc::as_ptr(&leaving));
         true
     }
 
@@ -75,5 +79,39 @@ impl ChannelRoom {
     /// Forgets the channels that have closed.
     pub(crate) fn prune(&mut self) {
         self.0.retain(|place| place.strong_count() > 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::TcpListener;
+
+    use keelring_verbs::handshake::Purpose::{TcpBulkChannel, TcpSmallChannel};
+    use keelring_verbs::handshake::ServerName;
+
+    use super::*;
+
+    #[test]
+    fn a_session_at_a_full_node_trades_a_channel_for_one_of_the_other_class() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, mut room) = (listener.local_addr().unwrap(), ChannelRoom::default());
+        let mut open = |client, purpose, now| {
+            let server = ServerName { number: None, machine: 0, address };
+            let hello =
+                Hello { purpose, session: SessionId { fabric: client, attempt: 1 }, server };
+            room.make_room(&hello, 6, now).then(|| {
+                let peer = TcpStream::connect(address).unwrap();
+                let socket = Arc::new(listener.accept().unwrap().0);
+                (peer, room.enter(&hello, &socket, now), socket)
+            })
+        };
+        let _lone = open(1, TcpSmallChannel, 0).unwrap();
+        let [mut stalest, _other] = [1, 2].map(|now| open(2, TcpSmallChannel, now).unwrap());
+        let _bulk = open(2, TcpBulkChannel, 3).expect("it has no channel of that class");
+        assert_eq!(stalest.0.read(&mut [0]).unwrap(), 0);
+        for (client, class) in [(1, TcpBulkChannel), (2, TcpBulkChannel), (2, TcpSmallChannel)] {
+            assert!(open(client, class, 4).is_none(), "a last channel was traded");
+        }
     }
 }
