@@ -10,6 +10,9 @@ The shared library is now linked without that function, so Rust uses a pthread k
 
 A build with little optimisation also overflowed a caller's stack of 64 KiB, in `a_small_stack_is_enough`. It copied an array of 16 KiB several times. That array is now made on the heap.
 
-**Still open.** A library that has the static `libkeelring.a` or the Rust crate inside it still hangs in its constructor, unless it is linked with `-Wl,--wrap=__cxa_thread_atexit_impl,-z,nodelete` too. Only glibc 2.36 and numeric addresses were tried. A look-up of a name may load a library, and older versions of glibc take the lock in more places.
+**The static library.** `scripts/install-c` renames that function's symbol in `libkeelring.a`, and `keelring.pc` adds `-z nodelete`.
+Putting `--wrap` into `keelring.pc` lost. It applies to the whole link, so it would also hide the function from a static `libstdc++`.
 
-**Tests.** `crates/ffi/tests/hosts.rs`. The case `static_connect_hangs_in_a_constructor` is expected to fail.
+**Still open.** A library that has the Rust crate inside it still hangs in its constructor, unless it is linked with `-Wl,--wrap=__cxa_thread_atexit_impl,-z,nodelete` too. Only glibc 2.36 and numeric addresses were tried. A look-up of a name may load a library, and older versions of glibc take the lock in more places.
+
+**Tests.** `crates/ffi/tests/hosts.rs`. The case `static_connect_hangs_in_a_constructor` tries the installed static library.

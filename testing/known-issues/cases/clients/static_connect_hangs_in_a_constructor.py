@@ -1,8 +1,8 @@
 """Promise: `connect` waits only briefly.
 
-It never returns in the constructor of a library that `dlopen` loads, if that library has the static Keelring inside it.
+It must return in the constructor of a library that `dlopen` loads, and that has the static Keelring inside it.
 
-Cause: it waits for a new thread, which needs the loader's lock (journal/bug-connect-in-unusual-c-programs.md).
+It waits for a new thread, which must not need the loader's lock (journal/bug-connect-in-unusual-c-programs.md).
 Control: the program connects after `dlopen`.
 """
 
