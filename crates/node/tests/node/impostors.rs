@@ -532,10 +532,10 @@ fn whoever_held_a_nodes_port_behind_a_tunnel_gets_no_session() {
 fn a_client_of_the_previous_wire_version_is_told_the_nodes() {
     let fixture = TcpFixture::start(false);
     run(async {
-        for older in 5..11 {
+        for older in 5..12 {
             let mut stream = TcpStream::connect(fixture.config.listen).await.unwrap();
             stream.write_all(&[&b"KEELWIRE"[..], &[older], &[0; 140]].concat()).await.unwrap();
-            assert_eq!(receive(&mut stream, 9).await.unwrap(), b"KEELWIRE\x0b");
+            assert_eq!(receive(&mut stream, 9).await.unwrap(), b"KEELWIRE\x0c");
         }
     });
 }
@@ -562,7 +562,7 @@ impl Thief {
     /// Gives the node's nonce and age.
     async fn greet(&mut self) -> Option<Vec<u8>> {
         let tag = sign(&[b"tag", &self.opening]);
-        let message = [&b"KEELWIRE\x0b"[..], &self.opening, &tag, &tag].concat();
+        let message = [&b"KEELWIRE\x0c"[..], &self.opening, &tag, &tag].concat();
         self.stream.write_all(&message).await.ok()?;
         Some(receive(&mut self.stream, LENS[1]).await?[10..34].into())
     }
