@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keelring::admin::{GroupId, GroupRecord, GroupState, Settings, Team};
+use keelring::admin::{GroupId, GroupRecord, GroupState, INDEXES, Settings, Team};
 use serde::Serialize;
 
 use super::{PoolView, ServerView};
@@ -50,7 +50,7 @@ pub(super) fn add_up(servers: &[ServerView]) -> Vec<GroupView> {
                 ..Default::default()
             });
             group.ending |= here.state != GroupState::Live;
-            group.lacking_a_copy = group.ending.then_some(0);
+            group.lacking_a_copy = (group.ending || here.name == INDEXES).then_some(0);
             group.pages += here.pages;
             group.parts += u64::from(here.parts);
             group.servers.push(view.server);

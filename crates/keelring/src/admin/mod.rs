@@ -36,8 +36,7 @@ pub use keelring_protocol::layout::{
     ClientId, Geometry, GroupId, GroupState, SeatState, ServerState,
 };
 pub use keelring_protocol::map::Troubles;
-pub use keelring_protocol::map::groups::GroupRecord;
-use keelring_protocol::map::groups::INDEXES;
+pub use keelring_protocol::map::groups::{GroupRecord, INDEXES};
 pub use keelring_protocol::map::{Limit, Map as Settings, Revision, Team};
 use keelring_verbs::Dialer;
 #[cfg(feature = "rdma")]
