@@ -6,9 +6,7 @@
 
 In the history check's scenario `silence`, joins and lists gave `Busy` for about 7 s after one warden of three was killed beside a paused server.
 
-We first suspected the election and the callers. Neither waits for a server. A second run of that seed had other timing, and a gap of 6.3 s. There, all wardens had restarted 2.5 s before the kill, beside a silent server, and had answered nothing yet.
-In the first run's schedule, another warden restarts 3.5 s before the kill beside the paused server. The simulation shows what that can do.
-
+We first suspected the election and the callers. Neither waits for a server. In a second run of that seed, another warden had restarted 3.5 s before that kill, and joins gave `Busy` until 6.5 s after it.
 A restarted warden is a new member of Raft, and has no vote until the leader gives it one. Its search for the leader read every roll, and so did the leader's rounds that promote it. Each reading waited 1 to 2 s for the paused server.
 A kill in that time leaves one voter of three. The wardens then need the dead one back, and a cold start, each of whose steps read every roll again.
 
@@ -26,7 +24,9 @@ A warden without a leader is always in a hurry. The leader is while a vote is to
 ## Results
 
 In the wardens' simulation, with one server of five silent, the leader can die 1.1 s after another warden's restart, and an election is enough. After a restart of all three, a call is answered within 2 s. The scene is `a_silent_server`.
+In one run of the same seed of `silence`, no join or list gave `Busy` after that kill.
 
 ## What is left
 
-The adoption after a cold start still gives a silent server its second, since it must tell silence from a newer map. With exactly half of the servers silent, every reading waits as before.
+The adoption after a cold start still gives a silent server its second, since it must tell silence from a newer map. In that run, a restart of all wardens beside a silent server, and one more kill 2.5 s later, still gave `Busy` for 4.5 s. It was 5.2 s before.
+With exactly half of the servers silent, every reading waits as before.
