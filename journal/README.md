@@ -266,6 +266,9 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 710 | [An old log keeps its code](710-an-old-log-keeps-its-code.md) | stands |
 | 720 | [A region lies only in memory](720-regions-only-in-memory.md) | stands |
 | 721 | [Restarted nodes vouch for nobody](721-restarted-nodes-vouch-for-nobody.md) | stands |
+| 790 | [Only a proof says that no copy is missing](790-only-a-proof-says-none.md) | stands |
+| 791 | [A region that was assumed current waits for the leader](791-an-assumed-region-waits-for-the-leader.md) | stands |
+| 792 | [A warden's return waits for no silent server](792-no-warden-waits-for-a-silent-roll.md) | stands |
 
 ## C and Python
 

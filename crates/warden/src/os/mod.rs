@@ -9,7 +9,7 @@ use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::{Arc, Weak, mpsc};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 
 use keelring::Pool;
 use keelring::parts::{PoolReach, outrank_workers, run_event_loop};
@@ -158,7 +158,7 @@ impl Running {
 
     fn add_thread(&mut self, name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<()> {
         // Large futures are copied on the stack: 1.4 MiB in a release, and 3.6 MiB without optimisation.
-        let builder = thread::Builder::new().name(name.into()).stack_size(16 << 20);
+        let builder = keelring_verbs::threads::with_stack(16 << 20).name(name.into());
         // Otherwise the threads that reclaim would outrun the leader, and take its short leases.
         let body = || {
             outrank_workers();
