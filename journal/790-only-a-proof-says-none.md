@@ -32,3 +32,7 @@ A second field beside a zero would have left every existing script with the wron
 ## What is left
 
 A death shows only when the leader's session ends, after a second or so. A damaged copy counts as whole until the scrub finds it.
+
+## A number in JSON
+
+The first fix gave `null` in `status --json`. Every script that summed the key then raised an error, four of our own among them. So the key stays a number, which is never zero without a count, and `copies_are_counted` says which it is.

@@ -20,8 +20,11 @@ pub struct GroupView {
     pub pages: u64,
     /// The slots that its parcels take in the servers' parcel tables.
     pub parts: u64,
-    /// How many of its parcels with two copies the wardens know to lack one, unless they cannot say.
-    pub lacking_a_copy: Option<u64>,
+    /// How many of its parcels with two copies the wardens know to lack one. If they cannot say, this is the
+    /// number of its parts, so that only a count gives zero.
+    pub lacking_a_copy: u64,
+    /// Whether the wardens can say.
+    pub copies_are_counted: bool,
     /// Whether it has ended, and its pages are being given back.
     pub ending: bool,
     /// For about how long it lasts without a member. Without the wardens, this is its whole keep time.
@@ -37,6 +40,14 @@ pub struct TeamView {
     pub pages: u64,
 }
 
+impl GroupView {
+    /// Parts on silent servers are missing from our own sum.
+    fn note_lacking(&mut self, count: Option<u64>) {
+        self.lacking_a_copy = count.unwrap_or(self.parts.max(1));
+        self.copies_are_counted = count.is_some();
+    }
+}
+
 /// Adds up each group over the servers, starting with those that have the most pages.
 pub(super) fn add_up(servers: &[ServerView]) -> Vec<GroupView> {
     let mut by_name = BTreeMap::new();
@@ -50,9 +61,9 @@ pub(super) fn add_up(servers: &[ServerView]) -> Vec<GroupView> {
                 ..Default::default()
             });
             group.ending |= here.state != GroupState::Live;
-            group.lacking_a_copy = (group.ending || here.name == INDEXES).then_some(0);
             group.pages += here.pages;
             group.parts += u64::from(here.parts);
+            group.note_lacking((group.ending || here.name == INDEXES).then_some(0));
             group.servers.push(view.server);
         }
     }
@@ -73,7 +84,7 @@ impl PoolView {
             });
             let group = &mut self.groups[at];
             (group.name, group.owner) = (label.name, label.owner.replace(char::is_control, ""));
-            group.lacking_a_copy = lacking;
+            group.note_lacking(lacking);
             (group.members, group.left_s) = (Some(members), time_left.as_secs());
         }
     }
@@ -92,10 +103,12 @@ impl PoolView {
             Some(format!("server {server}: {} of parcels left to move", pages_text(pages)))
         });
         let lacking = self.groups.iter().filter_map(|it| {
-            let count = grouped(it.lacking_a_copy.filter(|&count| count > 0)?);
+            let count = grouped(
+                Some(it.lacking_a_copy).filter(|&count| count > 0 && it.copies_are_counted)?,
+            );
             Some(format!("group {}: parcels that lack their second copy: {count}", it.name))
         });
-        let unknown = self.groups.iter().filter(|it| it.lacking_a_copy.is_none()).count() as u64;
+        let unknown = self.groups.iter().filter(|it| !it.copies_are_counted).count() as u64;
         left.chain(lacking).chain((unknown > 0).then(|| {
             format!("groups whose second copies the wardens have not counted: {}", grouped(unknown))
         }))

@@ -136,7 +136,10 @@ fn status_counts_the_parcels_whose_second_copy_has_nowhere_to_go() {
         job.put_with(b"", &bytes(number), StoreOptions::default().with_copies(2)).unwrap();
     }
     let await_count = |count: u64| {
-        eventually(|| (json(&file, "status")["groups"][0]["lacking_a_copy"] == count).then_some(()))
+        eventually(|| {
+            let group = json(&file, "status")["groups"][0].take();
+            (group["lacking_a_copy"] == count && group["copies_are_counted"] == true).then_some(())
+        })
     };
     cluster.kill(1);
     await_count(2);
@@ -152,7 +155,12 @@ fn nobody_says_that_no_copy_is_lacking_before_a_leader_has_counted() {
     succeeds(&file, "server rack 0 east");
     succeeds(&file, "server rack 2 east");
     job.put_with(b"", &bytes(1), StoreOptions::default().with_copies(2)).unwrap();
-    let count = || json(&file, "status")["groups"][0]["lacking_a_copy"].as_u64();
+    let count = || {
+        let group = json(&file, "status")["groups"][0].take();
+        let count = group["lacking_a_copy"].as_u64().unwrap();
+        assert!(count > 0 || group["copies_are_counted"] == true, "{group}");
+        (group["copies_are_counted"] == true).then_some(count)
+    };
     eventually(|| (count() == Some(0)).then_some(()));
     drop(warden);
     cluster.kill(1);
