@@ -28,6 +28,7 @@ So no plea arrives in the trains of pauses, on the narrow and congested links, a
 | The roll's bytes put four first batches into one narrow queue at once, which broke sessions. Before, the slowest reply had taken 952 ms of the 1,000 allowed. | `leases/one-narrow-queue` | Before a session's first long list, one slow round trip makes it take turns. |
 | A distant warden took its link for narrow. Writing tallies had given it the empty round trips that tell the two apart. | `leases`, seed 134 | It makes such a round trip while it is in doubt. |
 | On a vast server, a reclaim that left the search to a later one had its open takes looked at only once, and some stayed. | `fleets/vast-server` | The later search waits for those too. |
+| A poll began together with a scan, so its verdict could miss that scan. A warden 50 ms away then took too long for 4 GiB. | `leases`, seed 113 | Polls begin just before the scans. Half a tick before was worse: the first poll came too early, and the next 300 ms later. |
 | An idle client read 1,513 bytes a second, where 1,400 are allowed. | `tests/watching.rs` | It reads the roll in every second scan, which gives 1,237. |
 
 Two fixes for the narrow queue failed on all 64 seeds: reading the roll beside the next scan, and halving the delay that counts as a queue. All sessions had begun in that queue, so the quickest round trip was already 81 ms.
@@ -45,6 +46,7 @@ Two fixes for the narrow queue failed on all 64 seeds: reading the roll beside t
 |---|---|---|
 | The checker | A recovery's clock needs a watching warden and most voters, and begins anew when most voters restart or pause. A cut stops it only if pleas are cut too. A watcher beside under half of the servers counts only against an ended client. Distant clients get no allowance. A fence of a client that most voters could hear is a violation. | The new promises. |
 | The checker | A page that one commit both took and gave counts as given when a confirmed return begins. | It already excused a finish that was on its way, but missed this case. `leases/train-of-a-waiter` met it with seed 10. |
+| The checker | The deadline of a group with a dead member counts from the arrival of any call that a dead client had sent into a cut. | The leader cannot tell that call from a running member's. `hazards` met it with seed 67. |
 | Every run's end | The warden stays while a fresh client drains the pool. | That client no longer reclaims. |
 | Counts of dials, SYNs and round trips | They leave wardens out. | Their limits are for clients, and most of those scenes had no warden. |
 | `groups/far-member-in-restarts`, `groups/far-member-in-pauses` | The member is cut off from the leader only, and no longer from all wardens. | **A guarantee is lost.** A distant client that can neither renew nor plead for a lease looks dead, even if a flapping server is to blame. |
@@ -55,6 +57,9 @@ Two fixes for the narrow queue failed on all 64 seeds: reading the roll beside t
 | `moves/host-without-a-seat` | The clients that must lose two seats are cut off from the wardens too. | Their pleas would keep those. |
 | `groups/close-long-after` | It demands the first run's end, and no longer sleeps for 20 s. | Failing leaders can stop the keep time for longer, as with seed 17. |
 | `restores` (waking beside a silent server) | Every other home must serve the client, and not just server 1. | With five servers, server 1 need not be a home, as with seed 412. |
+| `homes/failures-in-a-row` | The home that stays is the one whose board the client reads, and not the lowest. | Those had always been the same. With the client's new id they differed in 4 of 216 seeds, and a page then takes 200 ms. The limit of 130 ms is unchanged. |
+| `room/seal-as-a-server-is-emptied` | Another client calls the wardens after 5 s. | With seed 38 the message that it waits to hold up never came, and it waited for ever. |
+| `storms/no-ledger-space` | It takes no space in the first second after an outage. | With seed 46, its 350 ms came on top of the 735 ms that a restarted node's clients must wait. No client can return a page without that space. |
 | `leases` seed 117 | After a warden's death the next has 5 s, and not 3 s. | No count is inherited. |
 | `leases` (a narrow reclaimer, a reclaiming bystander, a slow reclaimer), `ordeals` (last words) | Wardens are the reclaimers. | Clients no longer are. |
 | `leases/watchers`, two waves of deaths, a short-lived fleet | The same faults, beside a warden. | They keep their seeds, so that no other scene is renumbered. |

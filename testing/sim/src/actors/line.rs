@@ -42,6 +42,9 @@ impl ClientLine {
             if is_frozen && line.1.life.is_dead() {
                 return;
             }
+            if delay.is_zero() && line.1.life.is_dead() {
+                line.0.parcels.borrow_mut().late_call_at = line.0.now();
+            }
             let Some((office, leader)) = wardens::any_leader(&line.0) else {
                 return raised.raise();
             };

@@ -77,7 +77,12 @@ async fn take_space(pool: &[Rc<World>], length: Duration) {
         owners.filter(|&at| node.word(at) == from).for_each(|at| node.set_word(at, to));
     };
     while world.now() < length {
-        replace(0, nobody);
+        // A restarted node's clients spend most of their second in waiting, which leaves no time for this fault.
+        if !(node.troubled_until()..node.troubled_until() + ms(1_000)).contains(&world.now())
+            || world.now() < ms(1_000)
+        {
+            replace(0, nobody);
+        }
         world.sleep(world.rng.up_to(ms(350))).await;
         replace(nobody, 0);
         world.sleep(ms(300) + world.rng.up_to(ms(500))).await;

@@ -30,8 +30,12 @@ play!("room/seal-on-an-emptied-server", "3 servers, steady: a join 1h; a seal 0;
     a seal; a list; [wait 0s|wipe 0]; wait 25s; a list");
 
 // It does so while the leader is about to note that the server is empty.
-play!("room/seal-as-a-server-is-emptied", "2 servers, steady: a join 1h; a seal 0; a grab 0; drain 0; moved; at point [#20] 300ms then a seal;
-    20 times a list then wait 50ms");
+play!(
+    "room/seal-as-a-server-is-emptied",
+    "2 servers, steady: a join 1h; a seal 0; a grab 0; drain 0; moved;
+    & wait 5s then b:other visit 4s; at point [#20] 300ms then a seal;
+    20 times a list then wait 50ms"
+);
 
 // The server is formatted between the seal and its report.
 play!("room/loss-before-a-report", "3 servers, steady: a join 1h; a seal 0; a seal 1; a [grab 0|grab 1,0]; drain 0; wait 15s; leader cut 1,2 20s; a alone 9s;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use keelring_protocol::admin::Operator;
+use keelring_protocol::layout::Layout;
 
 use crate::Outcome;
 use crate::actors::fleet::start_pool_warden;
@@ -177,7 +178,12 @@ fn run_failures_in_a_row(seed: u64, traced: bool) -> Outcome {
         let homes = asker.open();
         let other = (0..pool.len()).find(|at| !homes.contains(at)).expect("it has four");
         let begin_at = world.now() + ms(3_000) + world.rng.up_to(ms(450));
-        for (earlier, &home) in (0..3).zip(homes.iter().rev()) {
+        // The home on which it reads the board stays. To find another would take longer than any wait for a lender.
+        let asks = |at: usize| pool[at].node.word(Layout::BOARD_ASKS);
+        let before = Vec::from_iter((0..pool.len()).map(asks));
+        ask_until(&asker, begin_at - ms(500)).await;
+        let source = homes.iter().max_by_key(|&&at| asks(at) - before[at]);
+        for (earlier, &home) in (0..3).zip(homes.iter().rev().filter(|&at| Some(at) != source)) {
             let host = pool[home].clone();
             world.spawn(async move {
                 host.executor.sleep_until(begin_at + earlier * ms(90)).await;
