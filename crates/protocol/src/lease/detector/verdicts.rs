@@ -202,8 +202,8 @@ impl Verdicts {
                 due = now + (POLL_PERIOD - TICK / 2);
                 polls.push(self.poll(reach, address, poll, now));
             }
-            // Between two scans, a poll can follow the first and be over before the second.
-            let wake_at = runtime.next_tick(now, TICK) + TICK / 2;
+            // Just before a scan, a poll has the findings of the last one, and is over in time for this one.
+            let wake_at = runtime.next_tick(now, TICK) + TICK * 9 / 10;
             alongside(&mut polls, runtime.sleep_until(wake_at)).await;
         }
     }

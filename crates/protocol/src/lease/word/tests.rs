@@ -178,9 +178,9 @@ fn a_fenced_client_that_borrows_its_own_former_seat_has_not_renewed() {
     for state in [SeatState::Quarantined, SeatState::Free] {
         let (link, conn) = connect(Duration::from_millis(10));
         let word = LeaseWord { state, ..LeaseWord::from_word(0) };
-        let next = if state == SeatState::Free { SeatState::Live } else { SeatState::Fenced };
         let mut borrowed = Lease::seen(&conn, 0, word);
-        let cas = borrowed.cas(&conn, WorkList::labelled("join"), word.next_generation(next));
+        let cas =
+            borrowed.cas(&conn, WorkList::labelled("join"), word.next_generation(SeatState::Live));
         assert!(matches!(cas.now_or_never(), Some(Ok(Ok(_)))));
         assert!(conn.own.renewed.notified().now_or_never().is_none() && !link.has_unsent_ack.get());
     }
