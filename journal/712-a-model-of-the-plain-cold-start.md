@@ -39,7 +39,7 @@ With these rules:
 - A list is complete or has an error. The one exception is a group that the disks have forgotten without a sign, while half of the servers have lost their marks. A rebuilt log has no such exception.
 - Undoubted disks that have not gone back need no operator if every server answers, or if half of them are blank. So a power cut needs none, even if fewer than half of the servers stay away.
 
-**Rule 7 has a price.** Today the wardens wait for a silent server, so [a forgotten group](710-the-log-is-believed-when-the-marks-prove-it.md#what-nobody-can-tell-apart) passes for new only if all proof is lost. Under rule 7 it does so while the last proof is only silent. Its shares there are kept.
+**Rule 7 has a price.** Today the wardens wait for a silent server, so [a forgotten group](713-the-log-is-believed-when-the-marks-prove-it.md#what-nobody-can-tell-apart) passes for new only if all proof is lost. Under rule 7 it does so while the last proof is only silent. Its shares there are kept.
 One case still needs the absent server or an operator: the wardens restart again while that server is away, and only some of the others have been formatted and marked.
 
 ## Bounds

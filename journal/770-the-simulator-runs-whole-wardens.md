@@ -4,7 +4,7 @@
 
 ## The problem
 
-[Only the wardens fence a seat now](700-the-wardens-fence-on-evidence.md). The simulator's wardens had been bare detectors, most runs had none, and its checker counted every client as a watcher.
+[Only the wardens fence a seat now](705-the-wardens-fence-on-evidence.md). The simulator's wardens had been bare detectors, most runs had none, and its checker counted every client as a watcher.
 
 ## The design
 

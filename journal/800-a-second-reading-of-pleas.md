@@ -27,7 +27,7 @@ For each changed fault test it asked whether a decision demanded the change, and
 | `lone_warden_beside_the_only_server_takes_all_pages` | It failed before, and now holds for a cut of 20 s under the default lease. With 4 s the old cut still costs the pages, which is the stated limit. |
 | `rolled_back_log_passes_for_current` | It asks a running member in place of a new job. That held before too, so it is a guard, and shows no fix. |
 | `clone_passes_for_a_reboot` | `Unreachable` is a wider symptom, which any outage would match. Its control rules that out. |
-| `groups/most-servers-down` | A *first* seal with three of four servers down is now refused, as [710](710-the-log-is-believed-when-the-marks-prove-it.md) decided. The scene demands that, and adds a newcomer's seal. |
+| `groups/most-servers-down` | A *first* seal with three of four servers down is now refused, as [713](713-the-log-is-believed-when-the-marks-prove-it.md) decided. The scene demands that, and adds a newcomer's seal. |
 | `foundings/successor-beside-a-reservation` | It reaches the same state by restoring two maps, and has the same demand. |
 | `removals`, and the simulator's stamp | The suite gains a demand, and still must reach `CaughtUp`. The stamp stands in for a leader only where a client used to write it. The refusal itself is checked by `removals` and `unvouched.rs`. |
 | `a_read_that_needs_such_a_server_…` | It demands the bytes, and still demands the notice. It follows [741](741-a-read-takes-any-held-copy.md), which narrows promise 1. |

@@ -12,7 +12,7 @@ These entries explain today's design, in the order in which to read them.
 | 01 | [A claim names its claimer, and a ticket is only a hint](01-a-claim-names-its-claimer.md) | Why nobody waits for a client that has stalled in the ring. |
 | 02 | [One word is the lease, the commit point and the fence](02-one-word-is-lease-commit-and-fence.md) | How one CAS decides who has a dead client's pages. |
 | 03 | [The memory node ends the sessions of silent clients](03-the-node-ends-silent-sessions.md) | Why the servers need a little processor time after all. |
-| 700 | [Only the wardens fence a seat, and only on evidence](700-the-wardens-fence-on-evidence.md) | Why a silent client is not taken for a dead one. |
+| 705 | [Only the wardens fence a seat, and only on evidence](705-the-wardens-fence-on-evidence.md) | Why a silent client is not taken for a dead one. |
 | 460 | [A ledger of positions](460-a-ledger-of-positions.md) | How a client logs its pages without ever looking one up. |
 | 175 | [A client keeps its window full](175-one-window.md) | How many pages a client keeps at hand. |
 | 450 | [A visit of two round trips](450-a-visit-of-two-round-trips.md) | Why a refill costs so few round trips. |
@@ -62,12 +62,12 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | No. | Decision | Status |
 |---|---|---|
 | 03 | [The memory node ends the sessions of silent clients](03-the-node-ends-silent-sessions.md) | stands; retimed by 53 |
-| 04 | [Clients watch their neighbours' lease words](04-clients-watch-their-neighbours.md) | **gone**; see 700 |
+| 04 | [Clients watch their neighbours' lease words](04-clients-watch-their-neighbours.md) | **gone**; see 705 |
 | 26 | [A warden has a thread for each server](26-a-warden-thread-for-each-server.md) | stands |
 | 32 | [The heartbeat tells the time](32-the-heartbeat-tells-the-time.md) | stands |
 | 50 | [A sequence number tells a stale client from a rollback](50-a-sequence-number-tells-stale-from-rolled-back.md) | stands |
-| 51 | [Silence counts only as far as the holder could have renewed](51-silence-counts-only-with-evidence.md) | mostly **gone**; see 700 |
-| 52 | [Each client watches as far as its sixteenth running successor](52-each-client-watches-sixteen-successors.md) | **gone**, but for the count of clients; see 700 |
+| 51 | [Silence counts only as far as the holder could have renewed](51-silence-counts-only-with-evidence.md) | mostly **gone**; see 705 |
+| 52 | [Each client watches as far as its sixteenth running successor](52-each-client-watches-sixteen-successors.md) | **gone**, but for the count of clients; see 705 |
 | 53 | [An idle client renews every 450 ms, and the keep-alive is acknowledged sooner](53-an-idle-client-renews-every-450-ms.md) | stands |
 | 54 | [A lease is renewed beside long work, and a slow reclaimer gives way](54-renew-beside-long-work.md) | stands |
 | 168 | [A commit grows only while it meets no queue](168-a-commit-grows-only-while-it-meets-no-queue.md) | stands |
@@ -80,7 +80,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 230 | [A node that admits nobody ends its sessions](230-a-node-that-admits-nobody-ends-its-sessions.md) | stands |
 | 340 | [A guess extends no channel, and on RDMA it is the replies that wait](340-a-guess-extends-no-channel.md) | stands |
 | 342 | [A wait behind another session's bytes is not distance](342-a-queue-is-not-distance.md) | stands |
-| 700 | [Only the wardens fence a seat, and only on evidence](700-the-wardens-fence-on-evidence.md) | stands |
+| 705 | [Only the wardens fence a seat, and only on evidence](705-the-wardens-fence-on-evidence.md) | stands |
 
 ## The client's cache and its refill policy
 
@@ -260,7 +260,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 603 | [Probes, pods and a dashboard](603-probes-pods-and-a-dashboard.md) | stands |
 | 530 | [An upgrade is a format around the parts](530-an-upgrade-is-a-format-around-the-parts.md) | stands |
 | 531 | [The wardens confirm an orderly stop](531-an-orderly-stop-is-confirmed.md) | stands |
-| 710 | [The wardens believe their log exactly when the marks prove it](710-the-log-is-believed-when-the-marks-prove-it.md) | stands |
+| 713 | [The wardens believe their log exactly when the marks prove it](713-the-log-is-believed-when-the-marks-prove-it.md) | stands |
 | 711 | [A leader with a bad link hands over](711-a-slow-leader-hands-over.md) | stands |
 | 712 | [A model of the plain cold start and the rebuild](712-a-model-of-the-plain-cold-start.md) | open |
 | 710 | [An old log keeps its code](710-an-old-log-keeps-its-code.md) | stands |
@@ -344,6 +344,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 620 | [Planted bugs that needed luck](620-planted-bugs-that-needed-luck.md) | stands |
 | 700 | [No circles, and one outsider](700-no-circles-and-one-outsider.md) | stands |
 | 760 | [The tests on real processes follow the wardens' verdict](760-tests-follow-the-wardens-verdict.md) | stands |
+| 770 | [The simulator runs whole wardens](770-the-simulator-runs-whole-wardens.md) | stands |
 | 800 | [A second reading of the tests and limits that came with pleas](800-a-second-reading-of-pleas.md) | stands |
 | 730 | [The wardens' jobs share one seat](730-the-wardens-jobs-share-one-seat.md) | stands |
 | 731 | [Places for repairs](731-places-for-repairs.md) | stands |

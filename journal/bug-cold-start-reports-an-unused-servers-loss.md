@@ -1,6 +1,6 @@
 # A cold start beside a blank server flags groups that had nothing there
 
-**[This is fixed](710-the-log-is-believed-when-the-marks-prove-it.md).** Seed 41000033 of `moves/medley` found it.
+**[This is fixed](713-the-log-is-believed-when-the-marks-prove-it.md).** Seed 41000033 of `moves/medley` found it.
 
 **How it shows.** A server loses its memory, and all wardens restart before it has been formatted. Every older group is then `PartlyLost`, although its list is complete.
 

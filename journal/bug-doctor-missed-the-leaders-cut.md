@@ -10,7 +10,7 @@
 
 An independent test then saw `doctor` fail for a healthy server. The task that still dialled the number's earlier machine had erased the new one's record. That task now ends first. This race has no test.
 
-`doctor` still passed if the leader reached another server at the old address. [That now counts as silence](710-the-log-is-believed-when-the-marks-prove-it.md). A warden reads its routes only at its start, so it must be restarted.
+`doctor` still passed if the leader reached another server at the old address. [That now counts as silence](713-the-log-is-believed-when-the-marks-prove-it.md). A warden reads its routes only at its start, so it must be restarted.
 
 **Cost.** One more request for each `doctor`.
 

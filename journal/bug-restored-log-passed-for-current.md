@@ -18,7 +18,7 @@
 | The file's `ctime` | Kubernetes may change a volume's owner at each mount. |
 | The count as an attribute's value, or in a second file | `cp -a` restores those along with the log. |
 
-**What no fix can cover.** Take two runs. In the first, the power fails at noon. In the second, the wardens' block devices are snapshotted at noon, a job makes the group `x`, the power fails, and the snapshots are restored. Every disk and every server then has the same bytes in both runs, and a new client joins `x`. In the first run `x` is new, and its list must succeed without an operator. So it succeeds in the second. The same holds for a file that is overwritten in place where there are no extended attributes, and for an untouched original whose copy has gone on elsewhere. [A member that has kept running gets an error](710-the-log-is-believed-when-the-marks-prove-it.md#what-nobody-can-tell-apart).
+**What no fix can cover.** Take two runs. In the first, the power fails at noon. In the second, the wardens' block devices are snapshotted at noon, a job makes the group `x`, the power fails, and the snapshots are restored. Every disk and every server then has the same bytes in both runs, and a new client joins `x`. In the first run `x` is new, and its list must succeed without an operator. So it succeeds in the second. The same holds for a file that is overwritten in place where there are no extended attributes, and for an untouched original whose copy has gone on elsewhere. [A member that has kept running gets an error](713-the-log-is-believed-when-the-marks-prove-it.md#what-nobody-can-tell-apart).
 
 **Cost.** Three system calls for each write of the log, which we did not time. Log 3 and the wardens' messages gain a flag each. A current log that was copied, or a standby's after its voter's removal, needs `group accept-loss` if half of the servers are lost before the wardens have read their marks.
 

@@ -11,7 +11,7 @@ from _job import Job
 
 
 def test(control: bool) -> tuple[bool, str]:
-    pool = _pool.Pool(1, 1, 0, "48MiB", flags=("--lease-s", 30))
+    pool = _pool.Pool(1, 1, 0, "48MiB", flags=("--seats", 64, "--lease-s", 30))
     job = Job(pool, "c")
     job("(c := keelring.Client(pool, timeout=5))")
     job("(run := c.grab(c.space()['pages'] * 3 // 4)).write(b'x' * run.nbytes)")
