@@ -3,6 +3,7 @@
 mod added_nodes;
 mod bad_input;
 mod changing;
+mod closed_connections;
 mod cold_starts;
 mod cuts;
 mod damaged_pages;
