@@ -15,13 +15,11 @@ use crate::world::World;
 pub(crate) struct ClientLine(pub Rc<World>, pub Rc<Process>);
 
 impl ClientLine {
-    /// Waits until a message has arrived. A client that is cut off from every server is cut off from everything.
+    /// Waits until a message has arrived.
     async fn travel(&self, cut_until: impl Fn(&Process) -> Time) {
         let ClientLine(world, client) = self;
         let unled = world.council.unled_until.borrow().get(&client.id()).copied();
-        let (facets, own) =
-            (client.facets(), client.pleas.cut_until.get().max(unled.unwrap_or_default()));
-        let healed = facets.iter().map(|it| cut_until(it)).min().unwrap_or_default().max(own);
+        let (facets, healed) = (client.facets(), cut_until(client).max(unled.unwrap_or_default()));
         let delay = facets.iter().map(|it| it.slow_link.delay_since(world.now())).min();
         let flight = world.flight() + delay.unwrap_or_default() / 2;
         world.executor.sleep_until(client.time().max(healed) + flight).await;
@@ -37,7 +35,7 @@ impl ClientLine {
         world.spawn(async move {
             line.0.sleep(delay).await;
             let is_frozen = line.1.time() > line.0.now();
-            line.travel(|it| it.requests_cut.until()).await;
+            line.travel(Process::mute_until).await;
             // A process that dies in a pause has sent nothing since that began.
             if is_frozen && line.1.life.is_dead() {
                 return;
@@ -51,7 +49,7 @@ impl ClientLine {
             leader.spawn(async move {
                 kept.set(office.answer(&request).await.ok());
                 line.0.clone().spawn(async move {
-                    line.travel(|it| it.replies_cut.until()).await;
+                    line.travel(Process::deaf_until).await;
                     raised.raise();
                 });
             });

@@ -19,7 +19,7 @@ use crate::world::failpoints::Failpoint;
 use crate::world::injection::{Injection, Kind};
 
 scene!("corners/late-reply", 0..8, late_reply);
-scene!("corners/late-write", 0..8, late_write);
+scene!("corners/late-write", 0..16, late_write);
 scene!("corners/late-cleaner", 0..8, late_cleaner, reaches["SeatCleaned"]);
 scene!("corners/late-after-an-outage", 0..8, late_after_an_outage);
 scene!("corners/forgotten-holder", 0..8, forgotten_holder, reaches["Condemned"]);
@@ -69,9 +69,10 @@ fn late_reply(seed: u64, traced: bool) -> Outcome {
     })
 }
 
-/// A giver posts its commit shortly before it is reclaimed, and the network holds that up.
+/// A giver posts its commit shortly before it is reclaimed, and the network holds that up. A plea puts the reclaim
+/// off until the commit has landed, so from seed 8 on none arrives.
 fn late_write(seed: u64, traced: bool) -> Outcome {
-    ordeal(pool(seed, 1, 4), traced, async |world| {
+    ordeal(Scenario { drops_pleas: seed >= 8, ..pool(seed, 1, 4) }, traced, async |world| {
         let giver = Client::start(world, Policy::PLAIN);
         giver.give_back(&grab_all(&giver).await);
         strike_at(world, "give.commit", Kind::Pause, 3_000).await;

@@ -204,6 +204,19 @@ play!(
     sealed 1; a kill; expires"
 );
 
+// A member that reaches only the wardens never learns of its eviction, and goes on calling.
+play!(
+    "groups/evicted-caller",
+    "2 servers, [4|30] s to a lease, steady: a join 20s; a seal 0; a rerouted; a cut 0,1 1h; wait 40s; sealed 1;
+    a evict; wait 12s; sealed 1; lapsing; back 14s"
+);
+
+// An absent member wakes up in the leader's sight, and reaches no warden.
+play!(
+    "groups/return-without-a-call",
+    "[1|3] servers, steady: a join 20s; a seal 0; a pause 12s; wait 10s; a alone 60s; wait 70s; a list"
+);
+
 // A member's seats go with their servers' memory, while it is paused for longer than its keep time.
 play!(
     "groups/seatless-member",

@@ -25,6 +25,7 @@ scene!("pleas/deaf-minority", 0..12, |seed, traced| {
 scene!("pleas/slow-voter", 0..8, |seed, traced| with_voters(3, seed, traced, slow_voter));
 scene!("pleas/stale-roll", 0..4, |seed, traced| with_voters(3, seed, traced, stale_roll));
 scene!("pleas/standby", 0..4, |seed, traced| with_voters(1, seed, traced, standby));
+scene!("pleas/standby-alone", 0..4, |seed, traced| with_voters(1, seed, traced, standby_alone));
 scene!("pleas/new-voter", 0..4, |seed, traced| with_voters(1, seed, traced, new_voter));
 scene!("pleas/council-grows", 0..8, |seed, traced| with_voters(1, seed, traced, council_grows));
 
@@ -150,6 +151,12 @@ async fn standby(cast: &Cast) {
     make_only_voter(cast, 1);
     cast.expect_kept().await;
     make_only_voter(cast, 0);
+}
+
+/// The same, and the client has lost the old voter, which could have named the new one.
+async fn standby_alone(cast: &Cast) {
+    cast.part_from(&cast.voter(0), 72_000);
+    standby(cast).await;
 }
 
 /// A standby that has never heard the client becomes the only voter. The client reaches it 20 s later.
