@@ -33,12 +33,6 @@ def burst_on_another_server_is_missed() -> None:
     require_seed("homes/distant-burst", 2000000000)
 
 @expected_to_fail(r"waited 9s in vain until every seat is reclaimed")
-def restarts_put_a_reclaim_off():
-    """A client dies, and its server's node then lives for 0.8 s at a time. The pages must be back 5 s after
-    the lease. This seed runs the script `death_before_restarts`."""
-    require_seed("leases", 2000000000)
-
-@expected_to_fail(r"waited 9s in vain until every seat is reclaimed")
 def many_reclaimers_die_in_a_row():
     """Eight of ten wardens die as they reclaim one seat. Its pages must be back 5 s after the lease. This
     seed runs the script `reclaimers_die_in_a_row`."""
@@ -64,5 +58,5 @@ def return_waits_for_a_paused_servers_turn():
 
 @expected_to_fail(r"late_return: a page took .*: Distant")
 def distant_client_comes_back_late() -> None:
-    """A client that is 40 or 45 ms away loses some of 20 servers. It must use one within a second of its return."""
+    """A client that is 40 to 80 ms away loses some of 20 servers. It must use one within a second of its return."""
     require_seed("homes/distant-comeback", 2000000000)

@@ -8,5 +8,6 @@ pub mod pleas;
 pub mod route;
 pub mod shipper;
 pub mod tenant;
+mod voters;
 pub mod wardens;
 pub mod worker;

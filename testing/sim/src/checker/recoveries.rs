@@ -62,7 +62,7 @@ impl SeatHistory {
             let ended_at = heard.get(&voter.id())?.ended_at.filter(is_current)?;
             Some(ended_at.max(voter.connected_since()))
         };
-        client.env.voters.most_since(seen_at)
+        client.voters().most_since(seen_at)
     }
 }
 
@@ -91,7 +91,7 @@ impl Recoveries {
             let ends_at = it.troubled_until().max(it.env.node.troubled_until());
             !Rc::ptr_eq(it, watcher) && now < ends_at + RETURN
         };
-        let is_alone = watcher.env.voters.majority() == 1;
+        let is_alone = watcher.voters().majority() == 1;
         if 2 * facets.iter().filter(is_lost).count() + usize::from(is_alone) > facets.len() {
             let spans = self.isolations.entry(watcher.id()).or_default();
             let start = spans.pop_if(|last| last.end >= now).map_or(now, |last| last.start);
@@ -167,6 +167,7 @@ impl Checker {
     ) -> Option<Time> {
         let served_since = env.node.troubled_until().max(self.choked_at).max(stopped_at);
         let afresh = self.watchers().map(|it| it.troubled_until()).min()?.max(served_since);
+        let watcher = self.watchers().next()?;
         let (lease, unknown) = (env.scenario.lease(), SeatHistory::default());
         let known = match page.holder {
             Some(Holder::Seat(seat)) => self.recoveries.seats.get(&seat),
@@ -177,12 +178,12 @@ impl Checker {
         let seat = known.unwrap_or(&unknown);
         // A lease that is known to have expired need not be waited for again, and needs no poll.
         let fenced = seat.fenced_at.map(|at| at.max(afresh) + slack);
-        let Some(asked_since) = env.voters.most_since(|it| Some(it.connected_since())) else {
+        let Some(asked_since) = watcher.voters().most_since(|it| Some(it.connected_since())) else {
             return fenced;
         };
         let listened_since =
             |it: &Process| (it.connected_since() <= asked_since).then(|| it.awake_since());
-        let from = env.voters.most_since(listened_since)?.max(stopped_at);
+        let from = watcher.voters().most_since(listened_since)?.max(stopped_at);
         let silent = self.counting_since(seat, afresh.max(from))? + lease;
         let ended = seat.end_seen_at().map(|at| at.max(afresh.max(from) + LEASE));
         let counted_out = self.recoveries.watched.iter().filter_map(|(&watcher, spans)| {

@@ -11,23 +11,24 @@ use keelring_protocol::{Branch, Event};
 use super::{Checker, Verdict};
 use crate::checker::client_view::ClientView;
 use crate::machines::environment::Environment;
-use crate::machines::process::{Host, Process};
+use crate::machines::process::{Host, Process, Voters};
 
 pub(crate) struct CheckedServer {
     pub env: Rc<Environment>,
     /// The clients and wardens that have not ended.
     pub processes: Rc<RefCell<Vec<Rc<Process>>>>,
+    pub voters: Rc<Voters>,
     clients: RefCell<BTreeMap<ClientId, Weak<ClientView>>>,
     /// Absent when a run only measures.
     checker: Option<RefCell<Checker>>,
 }
 
 impl CheckedServer {
-    pub fn new(env: Rc<Environment>) -> CheckedServer {
+    pub fn new(env: Rc<Environment>, voters: Rc<Voters>) -> CheckedServer {
         let processes = Rc::default();
         let checker = Checker { processes: Rc::clone(&processes), ..Checker::default() };
         let checker = env.scenario.checked.then(|| RefCell::new(checker));
-        CheckedServer { env, processes, clients: RefCell::default(), checker }
+        CheckedServer { env, processes, voters, clients: RefCell::default(), checker }
     }
 
     /// Notes that a process of this server is a client.
@@ -86,6 +87,10 @@ impl Host for CheckedServer {
 
     fn processes(&self) -> &RefCell<Vec<Rc<Process>>> {
         &self.processes
+    }
+
+    fn voters(&self) -> &Voters {
+        &self.voters
     }
 
     fn ended(&self, process: &Rc<Process>) {

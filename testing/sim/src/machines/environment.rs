@@ -15,7 +15,6 @@ use crate::base::scenario::Scenario;
 use crate::base::trace::trace;
 use crate::machines::network::Network;
 use crate::machines::node::Node;
-use crate::machines::pleas::Voters;
 
 /// The pool's name.
 pub(crate) const POOL: &str = "simulated";
@@ -44,7 +43,6 @@ pub(crate) struct Environment {
     pub workers_stopped: Cell<bool>,
     /// What the operator has ordered for the whole pool.
     pub orders: Rc<Orders>,
-    pub voters: Rc<Voters>,
     /// Since when the server lends again, if it was ever withdrawn; never, while it is.
     pub lends_since: Cell<Option<Time>>,
     /// The incarnation of the node that has caught up, and since when that is known.
@@ -67,7 +65,7 @@ impl Environment {
     pub fn of_pool(scenarios: Vec<Scenario>, traced: bool) -> Vec<Rc<Environment>> {
         let (rng, trace) = (Rc::new(Rng::new(!scenarios[0].seed)), traced.then(Rc::default));
         let (executor, orders, births, counts, violation, is_over) = Default::default();
-        let (servers, voters) = (scenarios.len(), Rc::<Voters>::default());
+        let servers = scenarios.len();
         let create = |(index, scenario): (usize, Scenario)| Environment {
             index,
             servers,
@@ -80,7 +78,6 @@ impl Environment {
             births: Rc::clone(&births),
             workers_stopped: Cell::new(false),
             orders: Rc::clone(&orders),
-            voters: voters.clone(),
             lends_since: Cell::new(None),
             stamped: Cell::new(None),
             is_removed: Cell::new(false),

@@ -6,5 +6,4 @@ pub mod link;
 mod network;
 pub mod node;
 pub mod platform;
-pub mod pleas;
 pub mod process;

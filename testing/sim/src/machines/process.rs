@@ -1,5 +1,7 @@
 //! A simulated machine: its clock, its link, and what has befallen it.
 
+mod pleas;
+
 use std::cell::{Cell, RefCell};
 use std::fmt;
 use std::ops::Range;
@@ -12,13 +14,14 @@ use keelring_protocol::layout::ClientId;
 use keelring_protocol::{Event, Instant, Runtime};
 use keelring_verbs::Pending;
 
+use self::pleas::PleaLog;
+pub(crate) use self::pleas::Voters;
 use crate::base::executor::{Life, Time, extend};
 use crate::base::outage::{Outage, Slowness};
 use crate::base::trace::trace;
 use crate::machines::environment::Environment;
 use crate::machines::link::Link;
 use crate::machines::network::Network;
-use crate::machines::pleas::PleaLog;
 
 /// The role of a process that runs an operator's command. No fault is aimed at such a process.
 pub(crate) const OPERATOR: &str = "operator";
@@ -52,6 +55,9 @@ pub(crate) trait Host {
 
     /// The clients and wardens that have not ended.
     fn processes(&self) -> &RefCell<Vec<Rc<Process>>>;
+
+    /// The whole pool's voting wardens.
+    fn voters(&self) -> &Voters;
 
     /// A process has ended or died.
     fn ended(&self, process: &Rc<Process>);
@@ -115,6 +121,10 @@ impl Process {
         let pleas = Rc::<PleaLog>::default();
         pleas.sends_fin.set(env.scenario.kills > 0 && rng.percent(env.scenario.kills));
         Process::create(host, format!("{role} {number}"), clock, pleas, Rc::default())
+    }
+
+    pub fn voters(&self) -> &Voters {
+        self.host.voters()
     }
 
     /// The same process on another server. It has the same clock, and a link of its own.

@@ -44,9 +44,9 @@ impl World {
 
     /// The worlds of a pool that has one server for each scenario.
     pub fn create(scenarios: Vec<Scenario>, traced: bool, injector: Injector) -> Vec<Rc<World>> {
-        let (parcels, demand, council) = Default::default();
+        let (parcels, demand, council, voters) = Default::default();
         let create = |env| World {
-            server: Rc::new(CheckedServer::new(env)),
+            server: Rc::new(CheckedServer::new(env, Rc::clone(&voters))),
             pool: RefCell::default(),
             failpoints: Failpoints::default(),
             injector,

@@ -23,7 +23,7 @@ pub(crate) use store::{Chunk, Storer};
 use crate::actors::line::ClientLine;
 use crate::actors::pleas::Dialer;
 use crate::actors::route::Route;
-use crate::actors::{fleet, operator};
+use crate::actors::{operator, voters};
 use crate::base::executor::Time;
 use crate::base::trace::trace;
 use crate::checker::client_view::ClientView;
@@ -78,7 +78,7 @@ impl Client {
 
     /// The same, for a job.
     pub fn start_for(job: Option<&str>, worlds: &[Rc<World>], policy: Policy) -> Vec<Rc<Client>> {
-        worlds.iter().for_each(fleet::ensure_warden);
+        worlds.iter().for_each(voters::ensure_warden);
         let first = worlds[0].new_process("client");
         #[expect(clippy::arc_with_non_send_sync, reason = "the shipped cache is shared by an Arc")]
         let cache = Arc::new(Cache::new(Simulated::new(first.clone()), Arc::default()));

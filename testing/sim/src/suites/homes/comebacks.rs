@@ -31,7 +31,7 @@ scene!("homes/distant-comeback", 0..4 * CASES, |seed, traced| {
     const OPEN: u64 = 2_000_000_000;
     let run = |(millis, seed), traced| run_comeback(seed, traced, Twist::Distant(ms(millis)));
     let mut cases =
-        [40, 45].into_iter().flat_map(|millis| (0..4 * CASES).map(move |it| (millis, it)));
+        [40, 45, 60, 80].into_iter().flat_map(|millis| (0..4 * CASES).map(move |it| (millis, it)));
     match seed {
         ..OPEN => run((33, seed), traced),
         _ => run(cases.find(|&it| run(it, false).violation.is_some()).unwrap_or((40, 0)), traced),

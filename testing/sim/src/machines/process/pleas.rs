@@ -7,8 +7,8 @@ use std::rc::{Rc, Weak};
 
 use keelring_protocol::layout::ClientId;
 
+use super::Process;
 use crate::base::executor::{Signal, Time};
-use crate::machines::process::Process;
 
 /// One process's connections for pleas. All its facets share this.
 #[derive(Default)]
