@@ -58,7 +58,7 @@ fn run(seed: u64, traced: bool, restarts: bool) -> Outcome {
         let [owners, slots] = [layout.segments, layout.slots()].map(|words| 8 * u64::from(words));
         expect(seats_in(SeatState::Quarantined) == DEAD, "the reclaims are late".into());
         expect(open_takes() == 0, "open takes are left".into());
-        expect(all < 75 * owners + 20 * slots, format!("the reclaims move {all} bytes"));
+        expect(all < 75 * owners + 5 * slots, format!("the reclaims move {all} bytes"));
         expect(peak < 25 * owners, format!("the reclaims move {peak} bytes in 0.1 s"));
 
         // The warden restarts just before the quarantines end.
