@@ -54,7 +54,7 @@ pub(super) fn run(seed: u64, traced: bool) -> Outcome {
             2 => ordeal(pool(0, 4), traced, stale_tickets),
             _ => {
                 let script = async move |world: &_| lost_list(world, seed / 4 % 4).await;
-                ordeal(Scenario { rdma: true, ..pool(1, 4) }, traced, script)
+                ordeal(Scenario { rdma: true, drops_pleas: true, ..pool(1, 4) }, traced, script)
             }
         };
     }
@@ -189,7 +189,7 @@ async fn rollback_during_a_merge(world: &Rc<World>) {
     join(roll_back, client.flush()).await;
 }
 
-/// A client's session breaks, and each new session loses one of its first lists. The lease must last.
+/// A client's session breaks, and each new session loses one of its first lists. The lease must last without pleas.
 async fn lost_list(world: &Rc<World>, number: u64) {
     let holder = start_holder(world).await;
     world.sleep(ms(2_000)).await;

@@ -48,6 +48,8 @@ enum Word {
     },
     /// The victim's lease word. A state that is not a client's follows the victim's death.
     Lease(SeatState),
+    /// The same while it is LIVE. The warden is then replaced by one that has never seen the word unflipped.
+    UnseenLease,
     /// The same while the victim has a take open, and perhaps no ledger yet.
     LeaseOverTake {
         is_first: bool,
@@ -84,10 +86,13 @@ const LEASES: [(Word, &[Option<Kind>]); 8] = [
     (Word::FreeLease, UNHARMED),
 ];
 
+const UNSEEN_LEASES: [(Word, &[Option<Kind>]); 1] = [(Word::UnseenLease, ANY_FATE)];
+
 const OWNERS: [(Word, &[Option<Kind>]); 2] = [(Word::Owner, ANY_FATE), (Word::FreeOwner, UNHARMED)];
 
 scene!("flips/slots", 0..64 * 17, |seed, traced| run(&SLOTS, seed, traced));
 scene!("flips/leases", 0..64 * 16, |seed, traced| run(&LEASES, seed, traced));
+scene!("flips/unseen-leases", 0..64 * 3, |seed, traced| run(&UNSEEN_LEASES, seed, traced));
 scene!("flips/owners", 0..64 * 4, |seed, traced| run(&OWNERS, seed, traced));
 
 /// The clients of one run, and the pages that they have.
@@ -111,7 +116,7 @@ fn run(words: &[(Word, &[Option<Kind>])], seed: u64, traced: bool) -> Outcome {
         let is_resuming = word == Word::Lease(SeatState::Resuming);
         let held_for = if is_resuming { VALIDITY_WINDOW } else { LEASE };
         let stage = Rc::new(Stage { world: world.clone(), hands: RefCell::default(), held_for });
-        fleet::start_warden(world);
+        let warden = fleet::start_warden(world);
         let [victim, rival] = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
         world.sleep(ms(100)).await;
         victim.process.spawn(stage.clone().churn(victim.clone()));
@@ -119,6 +124,10 @@ fn run(words: &[(Word, &[Option<Kind>])], seed: u64, traced: bool) -> Outcome {
         trace!(world, "server", "*** bit {bit} of {word:?} at {address} flips, and {fate:?}");
         world.node.set_word(address, world.node.word(address) ^ 1 << bit);
         fate.inspect(|&kind| inject(world, kind, 2_000, &victim.process));
+        if word == Word::UnseenLease {
+            warden.kill();
+            fleet::start_warden(world);
+        }
 
         // The others take every seat and every page that they can get, twice.
         let joiners = [(); 2].map(|()| Client::start(world, Policy::PLAIN));
@@ -260,6 +269,7 @@ impl Stage {
                 }
                 self.look(|| (lease(seat).state == state).then(|| layout.lease_word(seat))).await
             }
+            Word::UnseenLease => layout.lease_word(seat),
             Word::LeaseOverTake { .. } => {
                 take().await;
                 layout.lease_word(seat)

@@ -118,6 +118,10 @@ fn run_waiter(seed: u64, traced: bool) -> Outcome {
 }
 
 scene!("leases/short-trains", 0..32, run_short_trains);
+// In these, the one run between two pauses begins with the undoing of a claim.
+scene!("leases/undo-in-a-train", 0..2, |seed, traced| {
+    run_short_trains([100, 189].get(seed as usize).copied().unwrap_or(seed), traced)
+});
 
 /// Many trains of two pauses, which begin at any step of the client's work. The one run between them must renew.
 fn run_short_trains(seed: u64, traced: bool) -> Outcome {

@@ -42,6 +42,12 @@ play!("groups/leaf-of-a-forgotten-move", "3 servers, steady: a join 1h; a seal 0
 play!("groups/share-without-a-mark", "3 servers, steady: a join 1h; a seal 0; wait 2s; wardens saved; down 0,1 8s; a seal 2; wait 4s;
     down 2 20s; wardens restored 5s; wait 9s; a cannot within 1s list; [wait 12s|abandon 2]; a list");
 
+// After a cold start, a list also waits for a server on which the log has no share.
+play!(
+    "groups/list-before-a-survey",
+    "3 servers, steady: a join 1h; a seal 0; wait 2s; down 2 20s; wardens restarted 5s; wait 9s; a cannot within 1s list; wait 12s; a list"
+);
+
 // Current disks start beside a dead server of two, which an operator must be able to remove.
 play!(
     "groups/restart-beside-a-dead-half",
