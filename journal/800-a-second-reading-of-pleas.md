@@ -58,3 +58,20 @@ The checker is stricter about clients that most wardens could hear. Four things 
 | A rolled-back log and a power cut | True for a new job. A running member knows a group that the log lacks, and gets an error. If it also presented the latest revision that it has seen, the wardens could flag later joins too. A join that comes first would still find the group empty. |
 | A paused client and one that has exited | **No longer true.** A paused client's kernel keeps its connections to the wardens open, and an exit closes them. `key status` could ask for those. What cannot be told apart is a cut-off client, or one that has slept through the wardens' restart, and a dead machine. |
 | An unreported restore and a pause | True for the node and for a new client. A running warden sees lease words go back, and only restarts its count. It could mark the server as a holder does, which would shorten the danger to one scan. Closing it would make each new client wait for a warden. |
+
+## A third reading
+
+Another run of a model read the repairs above, and the seven changes that [770](770-the-simulator-runs-whole-wardens.md) made for seeds that had failed. It wrote none of them, and did not replay those seeds on the old tests.
+
+| Change | Was the test wrong? | Is the new one as strict? |
+|---|---|---|
+| A page that one commit took and gave | Yes. Nothing can recall a commit that is on its way. | Yes, but for the moment between the WRITE and the commit. A claim that is posted after the call began is still a violation. |
+| A dead client's late call | Yes. A kernel repeats what a killed process had sent. | **Not quite.** Any dead client's late call moves the deadline of every group that has a dead member, and not only of its own. Silent servers were already counted that way. |
+| `restores`, seed 412 | Yes. It named a server that need not be a home. | It is stricter, since it asks every other home, and at least two. |
+| `groups/close-long-after` | Yes. It relied on an end that it had not checked. | It is stricter, since it demands that end. |
+| `homes/failures-in-a-row` | Yes, in that its premise held only by luck. | It has the same limit and the same number of faults. But it now avoids the loss of the home whose board is read. That took 200 ms, where 1 s is promised, and this scene does not guard it. |
+| `room/seal-as-a-server-is-emptied` | Yes. The script waited for ever, and the product did not. | Yes. It loses no demand. |
+| `storms/no-ledger-space` | Yes. The promises let returns wait while there is no ledger space. | **Not quite.** It leaves the fault out for a second, where it could have added the fault's time to the deadline. A fault that begins during the outage still outlasts that, so resumes without space are still met. |
+
+All seven repairs of the first table stand. Each is as strict as the test was before pleas, and those of `process_limits.rs` and of the history check are stricter.
+That check's `silences` still excuses a cut from just one warden. The promises do not, if the client reaches most of the others.
