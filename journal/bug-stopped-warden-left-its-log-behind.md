@@ -26,6 +26,9 @@ A second test found two more faults. At first a waiting warden with a log of its
 
 If the stop takes over 2 s and other wardens lead, the new one joins them in its second directory, and replaces its predecessor like any standby.
 
-**Cost.** A machine's second warden enrols 2 s later, unless it has `--dir`.
+Under load the second test below failed in 4 of 16 runs. The old warden woke, and made the new one its standby before it had noticed its signal. So a warden that is stopping now enrols nobody. That alone left 16 of 32 runs failing, under more load.
+A new warden that has passed over a directory therefore also enrols only with a leader that it has seen for 1 s. All 32 runs then passed. A predecessor that takes longer to notice its signal can still leave a standby waiting.
+
+**Cost.** A machine's second warden enrols 3 s later, unless it has `--dir`.
 
 **Tests.** `a_warden_waits_for_the_directory_of_one_that_is_stopping` and `a_warden_goes_back_to_the_directory_of_one_that_was_slow_to_stop`, each with a planted bug.

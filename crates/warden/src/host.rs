@@ -27,6 +27,11 @@ pub trait Host {
 
     /// Hears the state that an earlier run has left on the disk. It may be old, or never have been committed.
     fn recall(&self, _state: &[u8]) {}
+
+    /// Whether this warden has passed over a default directory that was locked, perhaps by its predecessor.
+    fn may_have_a_predecessor(&self) -> bool {
+        false
+    }
 }
 
 thread_local!(static HOST: RefCell<Option<Rc<dyn Host>>> = const { RefCell::new(None) });

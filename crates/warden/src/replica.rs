@@ -22,6 +22,7 @@ use crate::host::{now, random, sleep, spawn, within};
 use crate::leader::{Leader, Superseded};
 use crate::machine::{Machine, Term, Typed};
 use crate::member::Member;
+use crate::peers::Message;
 use crate::raft;
 use crate::run::Run;
 use crate::seeker::{Next, Seeker};
@@ -131,7 +132,11 @@ impl Replica {
                 Some(Request::Call(bytes)) if bytes.len() <= REQUEST_LEN_MAX => {
                     self.call(bytes).await
                 }
-                Some(Request::Peer(bytes)) => async { run?.answer(decode(bytes)?).await }.await,
+                Some(Request::Peer(bytes)) => match decode(bytes) {
+                    // A successor that became our standby would wait for us for good, and not take our directory.
+                    Some(Message::Enrol(..)) if self.in_service.is_closed() => None,
+                    message => async { run?.answer(message?).await }.await,
+                },
                 _ => None,
             };
             encode(&reply)

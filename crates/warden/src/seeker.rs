@@ -32,6 +32,10 @@ const STALL_MAX: Duration = Duration::from_secs(5);
 /// running is silent for a moment too, since it ends its run when it finds that the voter has restarted.
 const STANDBY_WAIT: Duration = Duration::from_secs(3);
 
+/// For how long a new warden watches a leader that may be its predecessor. That may have been told to stop, and
+/// not have noticed yet. Its standby would then wait for it for good.
+const PREDECESSOR_WAIT: Duration = Duration::from_secs(1);
+
 /// What a step has led to.
 pub enum Next {
     /// The reason is for an operator.
@@ -47,21 +51,29 @@ pub struct Seeker<'a> {
     stalled_since: Option<Instant>,
     /// Since when some standby on the rolls has been silent at every look.
     missed_since: Option<Instant>,
+    /// Since when every look has found a leader.
+    led_since: Option<Instant>,
 }
 
 impl Seeker<'_> {
     pub fn new(run: &Run) -> Seeker<'_> {
-        Seeker { run, rolls: Rolls::default(), stalled_since: None, missed_since: None }
+        let (rolls, stalled_since, missed_since, led_since) = Default::default();
+        Seeker { run, rolls, stalled_since, missed_since, led_since }
     }
 
     pub async fn step(&mut self) -> io::Result<Next> {
         let before = self.run.status();
-        let stalled_since = self.stalled_since.take();
+        let (stalled_since, led_since) = (self.stalled_since.take(), self.led_since.take());
         let answers = self.look().await;
         let leaders = answers.iter().filter(|status| status.stage == Stage::Leading);
         let leaders = leaders.filter_map(|status| Some((&status.card, status.tip.as_ref()?)));
         if let Some((leader, tip)) = leaders.max_by_key(|(_, tip)| tip.era) {
-            if before.stage == Stage::Waiting {
+            let since = *self.led_since.insert(led_since.unwrap_or_else(now));
+            let led_for = now() - since;
+            if before.tip.is_none() && host().may_have_a_predecessor() && led_for < PREDECESSOR_WAIT
+            {
+                return Ok(Next::Wait("it is starting".into()));
+            } else if before.stage == Stage::Waiting {
                 let enrol = Message::Enrol(before.card, before.run);
                 if ask(&leader.address, &enrol).await == Some(false) {
                     return Ok(Next::Wait(format!("the pool has {WARDENS_MAX} wardens already")));
