@@ -346,6 +346,7 @@ The design's strongest rivals are in [17](17-lists-of-ids-not-owner-words.md) an
 | 760 | [The tests on real processes follow the wardens' verdict](760-tests-follow-the-wardens-verdict.md) | stands |
 | 770 | [The simulator runs whole wardens](770-the-simulator-runs-whole-wardens.md) | stands |
 | 800 | [A second reading of the tests and limits that came with pleas](800-a-second-reading-of-pleas.md) | stands |
+| 810 | [The planted bugs that outlived their scenes](810-planted-bugs-after-pleas.md) | stands |
 | 730 | [The wardens' jobs share one seat](730-the-wardens-jobs-share-one-seat.md) | stands |
 | 731 | [Places for repairs](731-places-for-repairs.md) | stands |
 | 732 | [The leader raises a busy group's count](732-the-leader-raises-a-busy-groups-count.md) | stands |

@@ -30,6 +30,7 @@ struct Process<R> {
     reach: PoolReach,
     disk: mpsc::Sender<Box<dyn FnOnce() + Send>>,
     recall: R,
+    has_passed_over: bool,
 }
 
 impl<R: Fn(&[u8])> Host for Process<R> {
@@ -47,6 +48,10 @@ impl<R: Fn(&[u8])> Host for Process<R> {
 
     fn recall(&self, state: &[u8]) {
         (self.recall)(state);
+    }
+
+    fn may_have_a_predecessor(&self) -> bool {
+        self.has_passed_over
     }
 }
 
@@ -121,7 +126,8 @@ impl Running {
                 }
                 decode(state).map(&recall);
             };
-            let process = Rc::new(Process { reach: PoolReach::new(pool), disk, recall });
+            let (reach, has_passed_over) = (PoolReach::new(pool), !home.passed_over.is_empty());
+            let process = Rc::new(Process { reach, disk, recall, has_passed_over });
             let own = card.address.clone();
             let setup = Setup { card, medium: Box::new(home), snapshot_every: SNAPSHOT_EVERY };
             let outcome = run_event_loop(hosted(process, async {
