@@ -870,6 +870,7 @@ These are records of runs, and the throwaway programs that made some of them.
 | [operators-tools.md](runs/operators-tools.md) | A test of the operator's tools at b976c560 |
 | [clients-and-connectors.md](runs/clients-and-connectors.md) | A test of the client libraries and the connectors |
 | [later-test-of-the-core.md](runs/later-test-of-the-core.md) | A later test of the fixes to the core |
+| [an-hour-against-the-failure-detector.md](runs/an-hour-against-the-failure-detector.md) | An independent test of pleas and ends, with its trials in [pleas/](runs/pleas/) |
 | [test-of-groups-and-leases.md](runs/test-of-groups-and-leases.md) | A test of groups and leases under faults |
 | [review-of-the-operators-fixes.md](runs/review-of-the-operators-fixes.md) | A test of eight fixes to the operator's tools, at e1170141 |
 | [operators-tools-at-ea04bdd8.md](runs/operators-tools-at-ea04bdd8.md) | A second test of the operator's tools |
