@@ -1,6 +1,6 @@
 # 800. A second reading of the tests and limits that came with pleas
 
-This is a model's review of the changes from 94b4ce5a to fa1e325e. That model wrote none of them. It read the diff and the code, and built nothing, so its repairs had not been run when they were committed.
+This is a model's review of the changes from 94b4ce5a to 5f7fb01b. That model wrote none of them. It read the diff and the code, and built nothing, so its repairs had not been run when they were committed.
 
 For each changed fault test it asked whether a decision demanded the change, and whether the test is as strict as before, with the same faults. It also searched for tests that had *not* changed, and had lost their meaning. That found the two worst cases.
 

@@ -930,4 +930,4 @@ These are records of runs, and the throwaway programs that made some of them.
 | [after-format-12.md](runs/after-format-12.md) | A history check after the change to format 12, and what its fixes cost |
 | [strict-checks-and-fresh-seeds.md](runs/strict-checks-and-fresh-seeds.md) | 200,000 fresh seeds, and the checks that became strict again |
 | [cost-of-the-fixes.md](runs/cost-of-the-fixes.md) | Grabs and parcels of 5c3a7689, in turn with e47feb22 |
-| [pleas-beside-94b4ce5a.md](runs/pleas-beside-94b4ce5a.md) | The peak of 571ff757, with and without faults, in turn with 94b4ce5a |
+| [pleas-beside-94b4ce5a.md](runs/pleas-beside-94b4ce5a.md) | The peak of 5b7ee65b, with and without faults, in turn with 94b4ce5a |

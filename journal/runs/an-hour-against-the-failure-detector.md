@@ -1,7 +1,7 @@
 # An hour against the failure detector
 
 An independent tester, a model that wrote none of the detector, tried for an hour to make a running client lose its pages or its groups, to give a page two holders, and to make a dead client's pages late.
-The hour ran from 22:46 to 23:46 on four cores of a busy machine, with about 20 pools side by side. It began at commit 38cb779a, and followed the fixes through 21aed041 and fa1e325e to 31f8dc2b.
+The hour ran from 22:46 to 23:46 on four cores of a busy machine, with about 20 pools side by side. It began at commit 33e8dd19, and followed the fixes through e1573f9f and 5f7fb01b to bebce6ee.
 
 Every node, warden and client was a process in a network namespace of its own, and nftables made the cuts. A holder wrote random bytes, put three parcels, and read five times a second.
 In most trials another client kept taking, overwriting and checking every free page. Each trial ended with `keelring audit`.
@@ -14,7 +14,7 @@ No read gave wrong bytes, and every audit passed. In the record, a line follows 
 
 ## What was found
 
-| Trial | What happened | Cause | At 31f8dc2b |
+| Trial | What happened | Cause | At bebce6ee |
 |---|---|---|---|
 | `grown,1` | A pleading client lost its pages 30 s after one warden became three. | A client found wardens only on its servers' rolls, which it could not read. | Fixed. |
 | `replaced,1`, `new_address,2,3` | It lost its group too when most wardens got new addresses. | The same. | Fixed. |

@@ -1,6 +1,6 @@
 # Pleas beside 94b4ce5a
 
-571ff757 has [a new failure detector](../705-the-wardens-fence-on-evidence.md), with a default lease of 30 s in place of 4 s, and [one more CAS in each take](../750-a-flipped-bit-gives-no-page-twice.md).
+5b7ee65b has [a new failure detector](../705-the-wardens-fence-on-evidence.md), with a default lease of 30 s in place of 4 s, and [one more CAS in each take](../750-a-flipped-bit-gives-no-page-twice.md).
 These runs ask whether the peak still has no violation, and what the 85 commits since 94b4ce5a cost together.
 
 **No run had a violation. Atomics rose by 16%, the warden takes nearly four times the processor time, and a client has about one more connection.**
@@ -18,7 +18,7 @@ Bold figures are worse than every run of 94b4ce5a in all three runs.
 
 ## `tidewell`
 
-| Figure | 94b4ce5a | 571ff757 |
+| Figure | 94b4ce5a | 5b7ee65b |
 |---|---|---|
 | M pages/s | 25.51, 25.51, 25.51 | 25.51, 25.51, 25.51 |
 | Missed, % | 0.0220, 0.0251, 0.0239 | 0.0272, 0.0226, 0.0228 |
@@ -42,7 +42,7 @@ Bold figures are worse than every run of 94b4ce5a in all three runs.
 
 In 60 s, 64 clients are killed, 64 are paused for 2 s, and a server is cut off for 10 s.
 
-| Figure | 94b4ce5a | 571ff757 |
+| Figure | 94b4ce5a | 5b7ee65b |
 |---|---|---|
 | M pages/s | 24.91, 24.91, 24.91 | 24.90, 24.91, 24.91 |
 | Missed, % | 0.0230, 0.0207, 0.0203 | 0.0263, 0.0249, 0.0224 |
@@ -73,12 +73,12 @@ In 60 s, 64 clients are killed, 64 are paused for 2 s, and a server is cut off f
 - **The atomics are the take's further CAS, by count.** They rose by about 6,900 a second on each server, where 6,000 had been expected. A server can do 2 million. Round trips did not rise.
 - **The further connection is the idle one to the warden.** The peak was already over its target of 16 in these runs. Three wardens would add two more.
 - **The warden's cost was not profiled.** It now has a connection from each client, polls for verdicts, and does all the reclaiming.
-- **Without faults, no change shows** in misses or in the clients' and servers' cores. The first run of 571ff757 was the worst, and its processors waited longest for their host.
-- **With faults, 571ff757 may be slightly worse.** Its servers took 9% more at the median. It missed 10 to 20% more than 94b4ce5a in each pair of turns, but the ranges overlap, and all are far below the target of 0.1%. The cause was not found.
+- **Without faults, no change shows** in misses or in the clients' and servers' cores. The first run of 5b7ee65b was the worst, and its processors waited longest for their host.
+- **With faults, 5b7ee65b may be slightly worse.** Its servers took 9% more at the median. It missed 10 to 20% more than 94b4ce5a in each pair of turns, but the ranges overlap, and all are far below the target of 0.1%. The cause was not found.
 
 ## What they do not say
 
 - **They do not show that a dead client's pages come back in time.** `reclaim_s_max` includes the wait in the ring, and this pool never runs dry, so the checker gave no verdict.
-  The figure also counts from the lease's expiry, which is 26 s later at 571ff757. So the two columns are not the same time after a kill.
+  The figure also counts from the lease's expiry, which is 26 s later at 5b7ee65b. So the two columns are not the same time after a kill.
 - A pause of 2 s does not test a lease of 30 s.
 - Nothing ran through C, with several wardens, or on more than four servers.
