@@ -1,6 +1,6 @@
 # A rebooted server comes back by itself
 
-**Status:** adopted, in `crates/protocol/src/admin/revive.rs`. The options were compared on paper.
+**Status:** adopted, in `crates/control/src/revive.rs`. The options were compared on paper.
 
 ## The problem
 

@@ -4,7 +4,7 @@
 
 At `916cbd94` one parcel of 8 MiB blocked a server's removal for as long as its job lived, and nothing restored a lost copy.
 [Decision 500](500-parts-keep-their-names.md) lets a part lie anywhere under its old name. This one is about who moves it. No logic may run on a memory server, a leader may die or sleep
-between any two verbs, and a deposed leader's verbs may land at any later time. [`round.rs`](../crates/protocol/src/admin/leader/mover/round.rs) has the steps.
+between any two verbs, and a deposed leader's verbs may land at any later time. [`round.rs`](../crates/control/src/leader/mover/round.rs) has the steps.
 
 ## The options
 

@@ -1,6 +1,6 @@
 # 530. An upgrade is a format around the parts
 
-**Status:** adopted, in [`admin/upgrade`](../crates/protocol/src/admin/upgrade/mod.rs).
+**Status:** adopted, in [`admin/upgrade`](../crates/upgrade/src/lib.rs).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 531. The wardens confirm an orderly stop
 
-**Status:** adopted, in the node's [`stops.rs`](../crates/node/src/region/stops.rs) and the leader's [`runs.rs`](../crates/protocol/src/admin/leader/runs.rs).
+**Status:** adopted, in the node's [`stops.rs`](../crates/node/src/region/stops.rs) and the leader's [`runs.rs`](../crates/control/src/leader/runs.rs).
 
 ## The problem
 

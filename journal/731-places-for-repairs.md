@@ -6,7 +6,7 @@
 2. Places came free as jobs ended, and new jobs took them before the leader's next round.
 3. The servers that were left had fewer places than the groups needed.
 
-**The decision.** [The leader](../crates/protocol/src/admin/leader/shares/places.rs) keeps one place for the indexes while the pool has pairs. A group that lacks a copy, and has found a server full, gets the next place there. `doctor` warns at 90%. That ends the first two.
+**The decision.** [The leader](../crates/control/src/leader/shares/places.rs) keeps one place for the indexes while the pool has pairs. A group that lacks a copy, and has found a server full, gets the next place there. `doctor` warns at 90%. That ends the first two.
 
 **The third has no fix in this format.** Three servers of N places hold 1.5 N groups with one pair each, as the manual allows. After one loss, those need 3 N places, and 2 N are left. So a fix must refuse such groups, add places, or let groups share a place.
 

@@ -3,7 +3,7 @@
 **The problem.** A crash in a seal or a free can leave a share's count too low. A recount needs a moment in which none of the group's parts moves, and is forgotten if whoever noticed dies.
 So a busy group's count could fall with each crash, and its limit bound less and less. In the simulator, 20 pages were still uncounted 20 s after the crash.
 
-**The decision.** While a limit is set, the leader [counts a server's parts](../crates/protocol/src/admin/leader/shares/counts.rs) after any seat has changed its generation, for at most a twentieth of its time.
+**The decision.** While a limit is set, the leader [counts a server's parts](../crates/control/src/leader/shares/counts.rs) after any seat has changed its generation, for at most a twentieth of its time.
 The parts that were sealed both before and after it read a count are a lower bound for that count. It adds what is lacking by an FAA, which commutes with the moves.
 
 | Option | Verdict |

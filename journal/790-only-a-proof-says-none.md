@@ -1,6 +1,6 @@
 # 790. Only a proof says that no copy is missing
 
-**Status:** adopted, in the leader's [`groups.rs`](../crates/protocol/src/admin/leader/groups.rs).
+**Status:** adopted, in the leader's [`groups.rs`](../crates/control/src/leader/groups.rs).
 
 ## The problem
 

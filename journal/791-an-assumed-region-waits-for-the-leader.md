@@ -1,6 +1,6 @@
 # 791. A region that was assumed current waits for the leader
 
-**Status:** adopted, in [`catch_up.rs`](../crates/protocol/src/client/driver/catch_up.rs) and [`tending.rs`](../crates/protocol/src/admin/leader/tending.rs).
+**Status:** adopted, in [`catch_up.rs`](../crates/protocol/src/client/driver/catch_up.rs) and [`tending.rs`](../crates/control/src/leader/tending.rs).
 
 ## The problem
 

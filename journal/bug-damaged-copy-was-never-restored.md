@@ -4,7 +4,7 @@
 
 **Cause.** A reader tells nobody of damage, and the leader read pages only to move them.
 
-**Fix.** The leader [reads all pairs slowly](../crates/protocol/src/admin/leader/mover/scrub.rs). A part with a damaged page is moved, which takes that page from the twin. It may stay on its server, so a pool of two needs no third.
+**Fix.** The leader [reads all pairs slowly](../crates/control/src/leader/mover/scrub.rs). A part with a damaged page is moved, which takes that page from the twin. It may stay on its server, so a pool of two needs no third.
 A part with a damaged body is replaced from its twin, as a lost one is. A drain takes a page along for which no sound copy is known. The guest has the same checksums, so its reads fail as before.
 
 | Option | Verdict |

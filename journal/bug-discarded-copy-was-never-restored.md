@@ -4,7 +4,7 @@
 
 **Cause.** The leader took the name of a damaged part from that part's own bytes. A discarded part has none, and a damaged head gives a wrong one. By reading, a wrong name could even have got a sound part replaced.
 
-**Fix.** The leader no longer believes a damaged body. It [looks for the names](../crates/protocol/src/admin/leader/mover/missing.rs) that sound parts have for their twins, and that no sound part bears.
+**Fix.** The leader no longer believes a damaged body. It [looks for the names](../crates/control/src/leader/mover/missing.rs) that sound parts have for their twins, and that no sound part bears.
 It scans twice, and counts only parcels whose roots the first scan saw, so a seal that is under way is left alone. It searches the groups that have a damaged body, or a repair's mark.
 
 | Option | Verdict |

@@ -4,7 +4,7 @@
 
 **Cause.** Hosts took parts without regard to their parcels.
 
-**Fix.** Before each round, [one host is chosen](../crates/protocol/src/admin/leader/mover/jobs.rs) for the parts of a parcel that leave a server: the one that has its earlier parts, or else the one that stays emptiest. If the chosen hosts take nothing, others are chosen, and at last any host may take any part.
+**Fix.** Before each round, [one host is chosen](../crates/control/src/leader/mover/jobs.rs) for the parts of a parcel that leave a server: the one that has its earlier parts, or else the one that stays emptiest. If the chosen hosts take nothing, others are chosen, and at last any host may take any part.
 
 **Cost.** One parcel moves through one porter.
 

@@ -4,7 +4,7 @@
 
 **Cause.** Frees and lists need the latest index. The leader had it in memory, but had no page for it.
 
-**Fix.** The servers that had no room for that index got no guests either. So the leader [checks](../crates/protocol/src/admin/leader/mover/fallback.rs) that the older index, or none, leads to every guest that is left, and that no stray remains.
+**Fix.** The servers that had no room for that index got no guests either. So the leader [checks](../crates/control/src/leader/mover/fallback.rs) that the older index, or none, leads to every guest that is left, and that no stray remains.
 It then sets the shelf's buckets to zero, and clients skip the lost index. A lost copy stays in the map, so that a later leader still rebuilds the entries which say that a twin is lost. The map has no new field.
 
 **What is left.** If a guest outlives every index that names it, while no server has one free page, its shelf still waits for a page.

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use keelring::admin;
+use keelring_upgrade::{Unindexed, upgrade};
 
 use crate::flags::PoolFile;
 use crate::output::say;
@@ -26,9 +27,8 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let pool = args.pool.load()?;
-    let upgrade =
-        if args.without_indexes { admin::upgrade_without_indexes } else { admin::upgrade };
-    let done = upgrade(&pool, &args.lost)?;
+    let unindexed = if args.without_indexes { Unindexed::Keep } else { Unindexed::Refuse };
+    let done = admin::run(&pool, async |operator| upgrade(operator, &args.lost, unindexed).await)?;
     for name in &done.partly_lost {
         eprintln!(
             "warning: group {name:?} may have lost parcels before, and its lists will say so"

@@ -41,13 +41,16 @@
 pub mod admin;
 pub mod base;
 pub mod client;
-mod connection;
+#[doc(hidden)]
+pub mod connection;
 pub mod council;
 pub mod layout;
-mod lease;
+#[doc(hidden)]
+pub mod lease;
 mod ledger;
 pub mod map;
-mod ring;
+#[doc(hidden)]
+pub mod ring;
 
 pub use base::event::{Branch, Event, Grounds};
 pub use base::fault::{Fault, Unusable};

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use keelring_protocol::admin::Leader;
+use keelring_control::Leader;
 use keelring_protocol::council::{Leadership, Office};
 pub use keelring_protocol::map::State;
 

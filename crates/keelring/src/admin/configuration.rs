@@ -296,7 +296,9 @@ async fn as_operator<T>(pool: &Pool, task: impl AsyncFnOnce(&Operator) -> T) -> 
     task(&Operator { file, added, dial, wardens, runtime, clock }).await
 }
 
-pub(super) fn run<T: Send>(
+/// Runs a task with an operator of this pool, on an event loop of its own.
+#[doc(hidden)]
+pub fn run<T: Send>(
     pool: &Pool,
     task: impl AsyncFnOnce(&Operator) -> Result<T, ChangeError> + Send,
 ) -> Result<T> {

@@ -48,7 +48,7 @@ use blocking::{check, on_server, on_session};
 pub use configuration::{
     Configuration, add_server, add_server_in_rack, check_format, configuration, decided_settings,
     drain_server, evict, format, remove_lost_server, remove_server, remove_stopped_server,
-    request_key_reload, set_limit, set_rack, set_team_limit, surroundings,
+    request_key_reload, run, set_limit, set_rack, set_team_limit, surroundings,
 };
 #[doc(hidden)]
 pub use {
@@ -132,19 +132,6 @@ pub fn audit(pool: &Pool, server: usize) -> Result<Audit> {
         }
         Ok(audit)
     })
-}
-
-/// Turns a pool of format 7 or 11 into this release's format, without the `lost` servers. The nodes must
-/// be of this release. If this is interrupted, the pool is refused until it is repeated.
-#[cfg(feature = "upgrade")]
-pub fn upgrade(pool: &Pool, lost: &[usize]) -> Result<protocol::Upgraded> {
-    configuration::run(pool, async |operator| operator.upgrade(lost).await)
-}
-
-/// The same, but keeps the moved parcels whose index cannot be read. Some of those may have been freed.
-#[cfg(feature = "upgrade")]
-pub fn upgrade_without_indexes(pool: &Pool, lost: &[usize]) -> Result<protocol::Upgraded> {
-    configuration::run(pool, async |operator| operator.upgrade_without_indexes(lost).await)
 }
 
 /// The groups that live, as the wardens have them.

@@ -18,7 +18,7 @@ pub struct Census {
     /// Whether anybody has a list of servers. If not, the list is the pool file's.
     pub is_founded: bool,
     /// The servers whose own copy could be read, whatever its age.
-    pub(super) intact: Vec<usize>,
+    pub intact: Vec<usize>,
     /// The lending servers that have caught up.
     pub(super) witnesses: Vec<usize>,
     /// The servers that have caught up, even those that are draining.
@@ -71,17 +71,17 @@ impl Census {
     }
 
     /// Whether no server can be used. One whose copy is corrupt or empty may have holders, and counts.
-    pub(super) fn is_lost(&self) -> bool {
+    pub fn is_lost(&self) -> bool {
         self.copies.values().all(Result::is_err)
     }
 
     /// Whether some server serves a map that wardens have made.
-    pub(super) fn is_governed(&self) -> bool {
+    pub fn is_governed(&self) -> bool {
         !self.map.is_fixed() && !self.is_lost()
     }
 
     /// The servers that may know more than those that have answered.
-    pub(super) fn unheard(&self) -> impl Iterator<Item = (usize, &Fault)> {
+    pub fn unheard(&self) -> impl Iterator<Item = (usize, &Fault)> {
         let faults = self.copies.iter().filter_map(|(at, copy)| Some((*at, copy.as_ref().err()?)));
         faults.filter(|(_, fault)| is_silence(fault))
     }
@@ -124,12 +124,12 @@ impl Census {
 }
 
 /// Whether a fault leaves open what the server's region holds.
-pub(super) fn is_silence(fault: &Fault) -> bool {
+pub fn is_silence(fault: &Fault) -> bool {
     matches!(fault, Fault::Unreachable(_) | Fault::Unusable(Unusable::Refused(_)))
 }
 
 /// Whether so many servers are more than half of those beside `server`.
-pub(super) fn is_majority_beside(map: &Map, server: usize, count: usize) -> bool {
+pub fn is_majority_beside(map: &Map, server: usize, count: usize) -> bool {
     2 * count > map.members().filter(|other| *other != server).count()
 }
 
@@ -149,6 +149,6 @@ pub(super) fn likeliest_founding(answers: &[&Answer]) -> u64 {
 }
 
 /// The numbers and addresses in a list that has an empty address for each unused number.
-pub(super) fn members(addresses: &[String]) -> impl Iterator<Item = (usize, String)> {
+pub fn members(addresses: &[String]) -> impl Iterator<Item = (usize, String)> {
     addresses.iter().cloned().enumerate().filter(|(_, address)| !address.is_empty())
 }

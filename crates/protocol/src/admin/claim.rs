@@ -14,7 +14,7 @@ use crate::layout::{FORMAT_WORD, FormatWord};
 use crate::{Connection, Fault, Instant, Unusable};
 
 /// A claimed region, and the WRITEs that are yet to be posted.
-pub(super) struct FormatClaim<'a> {
+pub struct FormatClaim<'a> {
     conn: &'a Connection,
     word: FormatWord,
     /// When we posted the last CAS that won.
@@ -38,14 +38,12 @@ impl<'a> FormatClaim<'a> {
     }
 
     /// Goes on in a new session with a claim that was [suspended](Self::suspend), unless it was taken over.
-    #[cfg(feature = "upgrade")]
     pub async fn resume(conn: &'a Connection, word: FormatWord) -> Result<Self, Fault> {
         let mut claim = FormatClaim { conn, word, renewed_at: conn.now(), work: WorkList::new() };
         claim.flush().await.map(|()| claim)
     }
 
     /// Posts the WRITEs so far, and gives the word that the region then has.
-    #[cfg(feature = "upgrade")]
     pub async fn suspend(mut self) -> Result<FormatWord, Fault> {
         self.flush().await.map(|()| self.word)
     }

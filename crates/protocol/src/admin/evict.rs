@@ -38,7 +38,7 @@ impl Operator<'_> {
 
 /// Moves each of these clients' seats on one server to the state [`SeatState::Evicted`]. The wait of
 /// one lease is part of that state, so it binds whoever finishes the job.
-pub(super) async fn fence(conn: &Connection, clients: &[ClientId]) -> Result<(), Fault> {
+pub async fn fence(conn: &Connection, clients: &[ClientId]) -> Result<(), Fault> {
     // A seat that is new may show its previous holder. If it is the victim's after all, the victim
     // reads the ban with its first renewal, which comes before it takes any page.
     let is_candidate = |word: LeaseWord| word.state.is_clients() && !word.may_be_new();

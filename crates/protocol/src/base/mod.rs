@@ -13,4 +13,5 @@ pub(crate) mod server_set;
 pub(crate) mod server_table;
 pub mod timing;
 pub mod tuning;
-pub(crate) mod turns;
+#[doc(hidden)]
+pub mod turns;

@@ -6,12 +6,13 @@ use std::task::{Poll, Waker};
 
 /// A flag that one task waits for. A notification that comes before the wait is kept.
 #[derive(Default)]
-pub(crate) struct Notify {
+pub struct Notify {
     is_set: Cell<bool>,
     waker: Cell<Option<Waker>>,
 }
 
 impl Notify {
+    #[doc(hidden)]
     pub fn notify(&self) {
         self.is_set.set(true);
         if let Some(waker) = self.waker.take() {
@@ -24,6 +25,7 @@ impl Notify {
         self.is_set.set(false);
     }
 
+    #[doc(hidden)]
     pub fn notified(&self) -> impl Future<Output = ()> + Unpin {
         poll_fn(|context| {
             if self.is_set.take() {

@@ -10,7 +10,7 @@ const FORGETTING: u32 = 100;
 
 /// The recent round trips of one session.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct RoundTrips {
+pub struct RoundTrips {
     last: [Duration; 4],
     /// The round trip when no queue delays it.
     pub least: Duration,

@@ -70,12 +70,12 @@ impl ServerSet {
     }
 
     /// The servers that are not in the other set.
-    pub(crate) fn without(self, other: ServerSet) -> ServerSet {
+    pub fn without(self, other: ServerSet) -> ServerSet {
         ServerSet(std::array::from_fn(|at| self.0[at] & !other.0[at]))
     }
 
     /// The servers that are in both sets.
-    pub(crate) fn and(self, other: ServerSet) -> ServerSet {
+    pub fn and(self, other: ServerSet) -> ServerSet {
         ServerSet(std::array::from_fn(|at| self.0[at] & other.0[at]))
     }
 }

@@ -187,7 +187,7 @@ pub(crate) const STORE_PAUSE_MIN: Duration = ms(2);
 pub(crate) const STORE_PAUSE_MAX: Duration = ms(100);
 
 /// How long to wait so that `span` passes on every other clock. Clocks agree to within 1%.
-pub(crate) const fn with_drift(span: Duration) -> Duration {
+pub const fn with_drift(span: Duration) -> Duration {
     Duration::from_nanos(span.as_nanos() as u64 / 100 * 101)
 }
 

@@ -8,19 +8,19 @@ use std::task::{Poll, Waker};
 
 /// A position in the queue. Lower ranks go first, and then earlier tickets.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Position {
+pub struct Position {
     rank: u8,
     ticket: u64,
 }
 
-pub(crate) struct Turns {
+pub struct Turns {
     vacant: Cell<usize>,
     tickets: Cell<u64>,
     waiting: RefCell<BTreeMap<Position, Waker>>,
 }
 
 /// One of the places, until this is dropped.
-pub(crate) struct Turn {
+pub struct Turn {
     turns: Rc<Turns>,
     /// Where we still wait, if the place is not ours yet.
     waits_at: Option<Position>,

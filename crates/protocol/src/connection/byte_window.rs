@@ -23,7 +23,7 @@ pub(crate) const MEMORY: Duration = Duration::from_secs(1);
 ///
 /// There is no lock. A race can only make the limit a little too large or too small.
 #[repr(align(64))]
-pub(crate) struct ByteWindow {
+pub struct ByteWindow {
     posted: AtomicU64,
     posted_at: AtomicU64,
     crossed: AtomicU64,
@@ -35,7 +35,7 @@ pub(crate) struct ByteWindow {
 
 /// Where some posted bytes end, and what had been delivered by then.
 #[derive(Clone, Copy)]
-pub(crate) struct Receipt {
+pub struct Receipt {
     end: u64,
     delivered: u64,
 }

@@ -8,7 +8,7 @@ use crate::Fault;
 /// A CAS that lets go of a claim, closes a hole or makes a repair. Its `from` names one lap or one
 /// generation, so a late or repeated copy of the CAS simply loses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct CasOp {
+pub struct CasOp {
     pub step: &'static str,
     pub address: u64,
     pub from: u64,
@@ -24,7 +24,7 @@ impl CasOp {
 
 impl Connection {
     /// Posts independent CASes, and says how many won.
-    pub(crate) async fn cas_all(&self, cas_ops: &[CasOp]) -> Result<usize, Fault> {
+    pub async fn cas_all(&self, cas_ops: &[CasOp]) -> Result<usize, Fault> {
         let mut won = 0;
         for cas_ops in cas_ops.chunks(WORK_LIST_VERBS_MAX) {
             let mut work = WorkList::new();

@@ -15,7 +15,7 @@ pub(crate) const BORROWED_SEATS_MAX: usize = 4;
 
 /// The places of one server whose counts are in doubt.
 #[derive(Default)]
-pub(crate) struct Recounts {
+pub struct Recounts {
     pub places: RefCell<BTreeSet<u16>>,
     pub work: Notify,
 }
@@ -27,7 +27,7 @@ impl Recounts {
     }
 }
 
-pub(crate) struct SeenGroups {
+pub struct SeenGroups {
     used: Cell<u32>,
     /// Is notified when a READ finds that the server's first share has been opened.
     pub changed: Notify,
@@ -68,7 +68,7 @@ impl SeenGroups {
 
 impl Connection {
     /// How many places for shares have ever been used, as last read.
-    pub(crate) fn groups_used(&self) -> u32 {
+    pub fn groups_used(&self) -> u32 {
         self.groups.used.get()
     }
 

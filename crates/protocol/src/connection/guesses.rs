@@ -4,7 +4,7 @@
 use std::cell::Cell;
 
 #[derive(Default)]
-pub(crate) struct Guesses {
+pub struct Guesses {
     /// Whether a guess may have extended the session beyond the lease.
     pub is_unconfirmed: Cell<bool>,
     bans: Cell<usize>,
@@ -24,7 +24,7 @@ impl Guesses {
 
 /// See [`Guesses::ban`].
 #[must_use]
-pub(crate) struct Ban<'a>(&'a Guesses);
+pub struct Ban<'a>(&'a Guesses);
 
 impl Drop for Ban<'_> {
     fn drop(&mut self) {

@@ -56,7 +56,7 @@ const PAGE_LEN: usize = 10;
 
 /// What a link has been seen to carry. It outlives sessions, since too much may be what ended one.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Allowance {
+pub struct Allowance {
     bytes: usize,
     /// The most bytes that an answered round trip has waited for.
     tried: usize,
@@ -118,7 +118,7 @@ impl Allowance {
 }
 
 /// What a client's sessions have in common, since their links may all be one.
-pub(crate) struct SharedLink {
+pub struct SharedLink {
     /// The turns of those whose links crawl. A commit or a scan of each at once would outlast a session.
     turns: Rc<Turns>,
     /// The shortest round trip of any session.
@@ -148,7 +148,7 @@ impl Default for SharedLink {
 
 /// One session's measurements.
 #[derive(Default)]
-pub(crate) struct Link {
+pub struct Link {
     pub allowance: Cell<Allowance>,
     /// What a client's sessions have in common. A warden's have nothing.
     pub shared: OnceCell<Rc<SharedLink>>,

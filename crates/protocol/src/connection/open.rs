@@ -29,7 +29,7 @@ pub struct Server {
 
 /// What an attempt to open a session has found.
 #[derive(Default)]
-pub(crate) struct Found {
+pub struct Found {
     pub hello: Option<keelring_verbs::ServerHello>,
     /// The format that the region's header names.
     pub format_id: Option<u64>,
@@ -42,7 +42,7 @@ impl Server {
     }
 
     /// The same, and notes what it has found, even if that is refused.
-    pub(crate) async fn open_noting(&self, found: &mut Found) -> Result<Connection, Fault> {
+    pub async fn open_noting(&self, found: &mut Found) -> Result<Connection, Fault> {
         self.open_telling(found, || {}).await
     }
 
@@ -67,11 +67,7 @@ impl Server {
     }
 
     /// Refuses a region that is not completely formatted, or that is not this member of this pool.
-    pub(crate) fn recognise(
-        &self,
-        header: &Header,
-        format_word: FormatWord,
-    ) -> Result<(), Unusable> {
+    pub fn recognise(&self, header: &Header, format_word: FormatWord) -> Result<(), Unusable> {
         if (&header.pool, header.server) != (&self.pool, self.index) {
             return Err(Unusable::Foreign { pool: header.pool.clone(), server: header.server });
         }
@@ -83,7 +79,7 @@ impl Server {
 }
 
 /// A work list that only asks for a reply.
-pub(crate) fn probe() -> WorkList {
+pub fn probe() -> WorkList {
     let mut work = WorkList::labelled(super::steps::PROBE);
     work.read_word(FORMAT_WORD);
     work
@@ -110,7 +106,7 @@ async fn with_probes<T>(
 
 /// A node that doubts its region's age counts as silent until the wardens have vouched for it. A blank
 /// region holds nothing that could be old. One that was assumed current serves its holders at once.
-pub(crate) async fn expect_confirmed(session: &dyn Session) -> Result<(), Fault> {
+pub async fn expect_confirmed(session: &dyn Session) -> Result<(), Fault> {
     let hello = session.server_hello();
     let is_doubted = hello.doubted_stop != 0 && !hello.was_assumed_current();
     if !is_doubted || hello.region_len < Layout::CONFIRMED_STOP + 8 {
@@ -141,7 +137,7 @@ async fn read_header(session: &dyn Session) -> Result<(Header, FormatWord), Faul
 }
 
 /// Under a claim, a header that cannot be read is one that the formatter has yet to finish.
-pub(crate) fn decode_header(bytes: &[u8], word: FormatWord) -> Result<Header, Unusable> {
+pub fn decode_header(bytes: &[u8], word: FormatWord) -> Result<Header, Unusable> {
     Header::decode(bytes).map_err(|why| match word.is_claim() {
         true => Unusable::Unfinished,
         false if word.is_upgrade() => Unusable::Upgrading,
@@ -157,14 +153,14 @@ pub struct NodeStart {
 }
 
 impl NodeStart {
-    pub(crate) fn of(hello: ServerHello) -> NodeStart {
+    pub fn of(hello: ServerHello) -> NodeStart {
         NodeStart { boot: hello.lifetime.boot, at: hello.started_at }
     }
 }
 
 impl Connection {
     /// Whether the region was assumed current, and the wardens have yet to shut out the one that it may be a copy of.
-    pub(crate) async fn awaits_the_leader(&self) -> Result<bool, Fault> {
+    pub async fn awaits_the_leader(&self) -> Result<bool, Fault> {
         let hello = self.session.server_hello();
         if !hello.was_assumed_current() {
             return Ok(false);
@@ -175,7 +171,7 @@ impl Connection {
 
     /// Whether this region's format is provably later than an `earlier` one, which was served by the node with that
     /// `start`. The path alone proves nothing, since an older region may lie under a volume that is late.
-    pub(crate) async fn was_formatted_after(
+    pub async fn was_formatted_after(
         &self,
         earlier: Option<u64>,
         start: Option<NodeStart>,

@@ -88,7 +88,7 @@ impl Connection {
     }
 
     /// About how many batches the ring has.
-    pub(crate) fn depth(&self) -> u64 {
+    pub fn depth(&self) -> u64 {
         self.lanes().iter().map(|lane| lane.depth()).sum()
     }
 

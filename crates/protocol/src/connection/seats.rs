@@ -13,7 +13,7 @@ use crate::layout::{ClientInfo, HolderWord, LeaseWord};
 use crate::{Fault, Instant, planted};
 
 #[derive(Default)]
-pub(crate) struct OwnSeat {
+pub struct OwnSeat {
     /// The seat whose pages this session may write. While there is one, only that seat's
     /// renewals keep the session alive; until then, any reply does.
     pub seat: Cell<Option<u16>>,
@@ -54,7 +54,7 @@ impl Connection {
     }
 
     /// Reads every seat's lease word.
-    pub(crate) async fn read_lease_words(
+    pub async fn read_lease_words(
         &self,
         step: impl Into<Step> + Copy,
     ) -> Result<Vec<LeaseWord>, Fault> {
@@ -64,7 +64,7 @@ impl Connection {
     }
 
     /// Reads the holder words of the first `count` seats.
-    pub(crate) async fn read_holders(
+    pub async fn read_holders(
         &self,
         step: impl Into<Step> + Copy,
         count: usize,

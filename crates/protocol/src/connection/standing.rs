@@ -11,7 +11,7 @@ use crate::base::timing::with_drift;
 use crate::layout::{CaughtUpWord, FORMAT_WORD, FormatWord, Header, SettingsWord};
 use crate::{Branch, Fault, Unusable};
 
-pub(crate) struct Standing {
+pub struct Standing {
     /// The [`Header::revision`] of the server's format.
     pub format_revision: u64,
     /// See [`Header::earlier_formats`].
@@ -106,7 +106,7 @@ impl Connection {
     }
 
     /// Whether any run of the node has caught up since the format. If none has, nobody has used the format.
-    pub(crate) fn was_ever_stamped(&self) -> bool {
+    pub fn was_ever_stamped(&self) -> bool {
         self.standing.caught_up.get().is_some_and(|word| CaughtUpWord(word) != CaughtUpWord::NEVER)
     }
 

@@ -54,6 +54,12 @@ pub trait Replicated: Default + Serialize + DeserializeOwned + 'static {
 #[error("this warden does not lead")]
 pub struct Deposed;
 
+impl From<Deposed> for crate::Fault {
+    fn from(deposed: Deposed) -> crate::Fault {
+        crate::Fault::Unreachable(deposed.to_string())
+    }
+}
+
 /// What a warden can do while it leads.
 pub trait Leadership<S: Replicated> {
     /// A random number, never zero, which is drawn when the wardens start without any log.

@@ -1,9 +1,10 @@
 //! Little-endian fields, read without trusting the bytes.
 
 /// A cursor over remote bytes. Each read gives `None` if the bytes run out.
-pub(crate) struct ByteReader<'a>(pub &'a [u8]);
+pub struct ByteReader<'a>(pub &'a [u8]);
 
 impl<'a> ByteReader<'a> {
+    #[doc(hidden)]
     pub fn bytes(&mut self, len: usize) -> Option<&'a [u8]> {
         self.0.split_off(..len)
     }
@@ -12,14 +13,17 @@ impl<'a> ByteReader<'a> {
         self.bytes(N)?.try_into().ok()
     }
 
+    #[doc(hidden)]
     pub fn u16(&mut self) -> Option<u16> {
         self.array().map(u16::from_le_bytes)
     }
 
+    #[doc(hidden)]
     pub fn u32(&mut self) -> Option<u32> {
         self.array().map(u32::from_le_bytes)
     }
 
+    #[doc(hidden)]
     pub fn u64(&mut self) -> Option<u64> {
         self.array().map(u64::from_le_bytes)
     }
@@ -38,7 +42,8 @@ impl<'a> ByteReader<'a> {
     }
 }
 
-pub(crate) fn put_ids(out: &mut Vec<u8>, ids: &[impl Copy + Into<u32>]) {
+#[doc(hidden)]
+pub fn put_ids(out: &mut Vec<u8>, ids: &[impl Copy + Into<u32>]) {
     out.extend(ids.iter().flat_map(|&id| id.into().to_le_bytes()));
 }
 
@@ -49,7 +54,7 @@ pub(crate) fn put_name(out: &mut Vec<u8>, name: &str, len: usize) {
 
 /// A checksum of `bytes` that also covers where and when they belong, so that bytes which were
 /// valid in another place or at another time fail it.
-pub(crate) fn checksum<const N: usize>(context: [u64; N], bytes: &[u8]) -> u32 {
+pub fn checksum<const N: usize>(context: [u64; N], bytes: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(context.map(u64::to_le_bytes).as_flattened());
     hasher.update(bytes);

@@ -92,6 +92,6 @@ impl FormatWord {
 }
 
 /// A hash of a format's id, as a reference and a header store it. It is never zero.
-pub(crate) fn short_format(format_id: u64) -> u16 {
+pub fn short_format(format_id: u64) -> u16 {
     (super::checksum([format_id], &[]) % 0xffff + 1) as u16
 }

@@ -49,7 +49,7 @@ impl Spot {
     pub(super) const LEN: usize = 12;
 
     /// Stands for a slot that is not known.
-    pub(crate) const NO_SLOT: u32 = u32::MAX;
+    pub const NO_SLOT: u32 = u32::MAX;
 
     /// A link under the format that has this id.
     pub fn new(format_id: u64, link: Link) -> Spot {
@@ -62,7 +62,7 @@ impl Spot {
     }
 
     /// The same spot in another slot.
-    pub(crate) fn at(self, slot: u32) -> Spot {
+    pub fn at(self, slot: u32) -> Spot {
         Spot { link: Link { slot, ..self.link }, ..self }
     }
 

@@ -219,7 +219,7 @@ pub struct Part {
     /// Their positions in the parcel, as a first position and a count.
     runs: Vec<(u32, u16)>,
     /// The [`sum`](Part::sum) of each page, or of none.
-    pub(crate) sums: Vec<u32>,
+    pub sums: Vec<u32>,
 }
 
 impl Part {
@@ -239,12 +239,12 @@ impl Part {
     pub const LINKS_MAX: usize = (Part::LEN - Head::LEN - Part::KEY_LEN_MAX) / (2 * LINK_LEN) * 2;
 
     /// A part that has nothing but links.
-    pub(crate) fn new(nonce: u64, len: u64, links: &[Link]) -> Part {
+    pub fn new(nonce: u64, len: u64, links: &[Link]) -> Part {
         Part { nonce, len, links: links.to_vec(), ..Part::default() }
     }
 
     /// What the first word of a root's body becomes when the root is abandoned.
-    pub(crate) fn abandoned(first_word: u64) -> u64 {
+    pub fn abandoned(first_word: u64) -> u64 {
         first_word ^ u64::from(ABANDONED)
     }
 
@@ -323,7 +323,7 @@ impl Part {
     }
 
     /// Adds the page at this position of the parcel without a checksum, and says whether there was room.
-    pub(crate) fn push(&mut self, position: u32, page: u32) -> bool {
+    pub fn push(&mut self, position: u32, page: u32) -> bool {
         self.push_with(position, page, None)
     }
 
@@ -356,7 +356,7 @@ impl Part {
     }
 
     /// Whether a whole page may have what was sealed in the page that has this index in [`pages`](Self::pages).
-    pub(crate) fn is_sound(&self, index: usize, page: &[u8]) -> bool {
+    pub fn is_sound(&self, index: usize, page: &[u8]) -> bool {
         self.sums.get(index).is_none_or(|&sum| {
             let position = self.placed_pages().nth(index).map_or(0, |it| u64::from(it.0));
             let len = self.len.saturating_sub(position * PAGE_SIZE as u64).min(PAGE_SIZE as u64);
@@ -373,7 +373,7 @@ impl Part {
 
 impl Layout {
     /// The body that holds a part in one slot under one stamp.
-    pub(crate) fn encode_part(&self, slot: u32, stamp: Stamp, part: &Part) -> Vec<u8> {
+    pub fn encode_part(&self, slot: u32, stamp: Stamp, part: &Part) -> Vec<u8> {
         let mut body = part.encode();
         assert!(body.len() <= Part::LEN, "a part must fit its slot");
         let sum = self.sum_of_part(slot, stamp, part, &body);

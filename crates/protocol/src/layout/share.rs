@@ -22,11 +22,12 @@ pub(super) const WORDS_LEN: usize = 16;
 pub struct GroupId(pub u64);
 
 impl GroupId {
-    pub(crate) const MASK: u64 = (1 << 48) - 1;
+    #[doc(hidden)]
+    pub const MASK: u64 = (1 << 48) - 1;
 
     /// The id under which version 2 of the wardens' log freed single shares of a living group. A pool that was
     /// upgraded meanwhile still has such a share. The ghost's ghost is the group.
-    pub(crate) fn ghost(self) -> GroupId {
+    pub fn ghost(self) -> GroupId {
         GroupId(self.0 ^ Self::MASK)
     }
 }
@@ -111,7 +112,7 @@ impl ShareWord {
     }
 
     /// The word of this place once it is the group's live share, and also takes parts with so many copies.
-    pub(crate) fn opened(self, group: GroupId, copies: Copies) -> ShareWord {
+    pub fn opened(self, group: GroupId, copies: Copies) -> ShareWord {
         let live = match self.is(group, GroupState::Live) {
             true => self,
             false => ShareWord { refuses_singles: true, ..self.becoming(group, GroupState::Live) },
@@ -123,12 +124,12 @@ impl ShareWord {
     }
 
     /// The same word, once a repair has discarded a part.
-    pub(crate) fn damaged(self) -> ShareWord {
+    pub fn damaged(self) -> ShareWord {
         ShareWord { is_damaged: true, ..self }
     }
 
     /// The next word of the place.
-    pub(crate) fn becoming(self, group: GroupId, state: GroupState) -> ShareWord {
+    pub fn becoming(self, group: GroupId, state: GroupState) -> ShareWord {
         ShareWord { state, life: self.life.wrapping_add(1), group, ..ShareWord::from_word(0) }
     }
 }
@@ -155,7 +156,8 @@ impl Label {
 }
 
 impl Layout {
-    pub(crate) fn encode_label(&self, group: GroupId, label: &Label) -> Vec<u8> {
+    #[doc(hidden)]
+    pub fn encode_label(&self, group: GroupId, label: &Label) -> Vec<u8> {
         let mut body = (label.keep.as_millis() as u32).to_le_bytes().to_vec();
         body.extend(label.born.to_le_bytes());
         put_name(&mut body, &label.name, NAME_LEN_MAX);

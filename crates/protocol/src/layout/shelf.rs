@@ -72,12 +72,13 @@ impl Shelf {
     }
 
     /// What must stay in the map when the index goes.
-    pub(crate) fn without_index(&self) -> Option<Shelf> {
+    pub fn without_index(&self) -> Option<Shelf> {
         (!self.doubted.is_empty())
             .then(|| Shelf { doubted: self.doubted.clone(), ..Shelf::default() })
     }
 
-    pub(crate) fn has_only_doubts(&self) -> bool {
+    #[doc(hidden)]
+    pub fn has_only_doubts(&self) -> bool {
         self.index.is_empty() && !self.doubted.is_empty()
     }
 
@@ -132,7 +133,7 @@ impl Shelf {
     }
 
     /// Tells apart the entries of whole buckets.
-    pub(crate) fn sort(entries: impl IntoIterator<Item = (Name, Spot)>) -> (Index, Strays) {
+    pub fn sort(entries: impl IntoIterator<Item = (Name, Spot)>) -> (Index, Strays) {
         let (mut index, mut strays) = (Index::new(), Strays::new());
         for (name, spot) in entries {
             if let Some(earlier) = index.insert(name, spot) {

@@ -41,7 +41,7 @@ impl Seat {
     }
 
     /// Takes the seat that is kept for the wardens, or else any that is free or in quarantine.
-    pub(crate) async fn join_as_warden(
+    pub async fn join_as_warden(
         conn: &Connection,
         name: &str,
         id: ClientId,
@@ -137,7 +137,7 @@ impl Seat {
     }
 
     /// Whether this is the wardens' seat, and their other jobs can have no other.
-    pub(crate) async fn is_wardens_only_seat(&mut self, conn: &Connection) -> Result<bool, Fault> {
+    pub async fn is_wardens_only_seat(&mut self, conn: &Connection) -> Result<bool, Fault> {
         Ok(u32::from(self.index()) >= conn.layout.geometry.client_seats()
             && !self.keep_during(conn, conn.read_lease_words("join")).await?.iter().any(is_vacant))
     }

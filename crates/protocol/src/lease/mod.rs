@@ -46,6 +46,7 @@ mod word;
 pub(crate) use detector::FailureDetector;
 pub use detector::Verdicts;
 pub use reclaim::free_stray_claims;
-pub(crate) use seat::Seat;
+#[doc(hidden)]
+pub use seat::Seat;
 pub(crate) use serials::WriteSerials;
 pub use serials::{SerialCheck, WriteSerial};

@@ -31,7 +31,7 @@ const PAGES_WHEN_TIGHT: usize = 4096;
 
 /// A visit whose first round has ended.
 #[must_use]
-pub(crate) struct Visit {
+pub struct Visit {
     /// Whether anything was claimed or committed.
     pub(super) has_moved: bool,
     _turn: Option<Turn>,

@@ -19,7 +19,7 @@ use crate::{Branch, Connection, Fault, HeldPage, Instant, planted};
 /// How long a task computes before it lets the thread's others run.
 const TIME_SLICE: Duration = Duration::from_millis(1);
 
-pub(crate) struct Seat {
+pub struct Seat {
     pub(super) lease: Lease,
     pub(super) transaction: Transaction,
     pub(super) quarantine: Quarantine,

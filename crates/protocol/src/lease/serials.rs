@@ -40,7 +40,7 @@ const _: () = assert!(SCRAMBLE.wrapping_mul(UNSCRAMBLE) == 1);
 const LAG_MAX: u64 = 1 << 24;
 
 /// The serials of one lease. Any thread may draw one.
-pub(crate) struct WriteSerials {
+pub struct WriteSerials {
     address: u64,
     next: AtomicUsize,
     /// What `next` was when a worker last began a check.

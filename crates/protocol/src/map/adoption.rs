@@ -12,7 +12,7 @@ use crate::planted;
 
 impl Command {
     /// Whether no forgotten decision can contradict this one.
-    pub(crate) fn may_be_provisional(&self) -> bool {
+    pub fn may_be_provisional(&self) -> bool {
         use Command::*;
         matches!(
             self,
@@ -28,18 +28,18 @@ impl Command {
 
 impl Map {
     /// Whether a silent server may have a map that beats this one.
-    pub(crate) fn is_provisional(&self) -> bool {
+    pub fn is_provisional(&self) -> bool {
         self.base.is_some()
     }
 
     /// Of two maps, the one with the higher rank is the pool's.
-    pub(crate) fn rank(&self) -> (Revision, Revision) {
+    pub fn rank(&self) -> (Revision, Revision) {
         let base = self.base.filter(|_| !planted!("provisional-map-wins"));
         (base.unwrap_or(self.revision), self.revision)
     }
 
     /// How many servers have been removed since the base. Each may have taken a mark along.
-    pub(crate) fn provisional_removals(&self) -> usize {
+    pub fn provisional_removals(&self) -> usize {
         let removed = self.servers.values().filter(|it| it.state == ServerState::Removed);
         removed.filter(|it| self.is_after_base(it.revised)).count()
     }

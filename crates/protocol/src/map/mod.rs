@@ -41,7 +41,8 @@ mod view;
 
 pub use command::{Command, Order, Proof};
 pub use region_run::RegionRun;
-pub(crate) use request::Reply;
+#[doc(hidden)]
+pub use request::Reply;
 pub use request::Request;
 pub use request::Troubles;
 pub use rules::{EVICTIONS_MAX, LIMITS_MAX, Limit, check_limits};
@@ -51,7 +52,8 @@ pub use servers::{
 };
 pub use state::State;
 pub use store::{Stored, load, publish};
-pub(crate) use store::{initial, load_beside, load_news, load_testimony, mend, stamp, try_store};
+#[doc(hidden)]
+pub use store::{initial, load_beside, load_news, load_testimony, mend, stamp, try_store};
 pub use teams::Team;
 pub use view::Map;
 

@@ -18,12 +18,13 @@ impl RegionRun {
     /// The most bytes that one takes in a copy of the map.
     pub(super) const LEN: usize = 21;
 
-    pub(crate) fn of(conn: &Connection) -> RegionRun {
+    #[doc(hidden)]
+    pub fn of(conn: &Connection) -> RegionRun {
         RegionRun { format_id: conn.layout.format_id, run: conn.session.server_hello().incarnation }
     }
 
     /// Whether only plain starts lie between that run and ours.
-    pub(crate) fn is_served_by(&self, run: u64) -> bool {
+    pub fn is_served_by(&self, run: u64) -> bool {
         ServerHello::continues(run, self.run) || ServerHello::continues(self.run, run)
     }
 }

@@ -32,7 +32,6 @@ pub enum Request {
 
 /// What the wardens' leader needs an operator for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[non_exhaustive]
 pub struct Troubles {
     /// The servers for which its decisions wait, and the way out.
     pub wait: Option<String>,
@@ -41,4 +40,4 @@ pub struct Troubles {
 }
 
 /// The map, or why a command was refused.
-pub(crate) type Reply = Result<Map, String>;
+pub type Reply = Result<Map, String>;

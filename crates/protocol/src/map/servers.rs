@@ -146,12 +146,12 @@ pub struct FormatRecord {
 
 impl FormatRecord {
     /// The record of a header that was written to the node which said `hello`.
-    pub(crate) fn new(header: &Header, hello: ServerHello) -> FormatRecord {
+    pub fn new(header: &Header, hello: ServerHello) -> FormatRecord {
         FormatRecord::at(header, hello.place)
     }
 
     /// The same, for the node in this place.
-    pub(crate) fn at(header: &Header, place: u64) -> FormatRecord {
+    pub fn at(header: &Header, place: u64) -> FormatRecord {
         FormatRecord {
             revision: Revision(header.revision),
             id: header.format_id,
@@ -162,7 +162,7 @@ impl FormatRecord {
     }
 
     /// The record of the format that a session has found.
-    pub(crate) fn of(conn: &Connection) -> FormatRecord {
+    pub fn of(conn: &Connection) -> FormatRecord {
         FormatRecord {
             revision: Revision(conn.standing.format_revision),
             id: conn.layout.format_id,

@@ -187,19 +187,22 @@ impl State {
     }
 
     /// Whether the map has been compared with the servers' copies since the cold start of this era.
-    pub(crate) fn is_adopted_in(&self, era: u32) -> bool {
+    pub fn is_adopted_in(&self, era: u32) -> bool {
         self.era == Some(era)
     }
 
-    pub(crate) fn may_be_old(&self) -> bool {
+    #[doc(hidden)]
+    pub fn may_be_old(&self) -> bool {
         self.may_be_old
     }
 
-    pub(crate) fn run(&self, server: usize) -> Option<u64> {
+    #[doc(hidden)]
+    pub fn run(&self, server: usize) -> Option<u64> {
         self.runs.get(&server).copied()
     }
 
-    pub(crate) fn start(&self, server: usize) -> Option<NodeStart> {
+    #[doc(hidden)]
+    pub fn start(&self, server: usize) -> Option<NodeStart> {
         self.starts.get(&server).copied()
     }
 
@@ -208,11 +211,13 @@ impl State {
         leases.max().unwrap_or(LEASE)
     }
 
-    pub(crate) fn lifetime(&self, server: usize) -> Option<Lifetime> {
+    #[doc(hidden)]
+    pub fn lifetime(&self, server: usize) -> Option<Lifetime> {
         self.lifetimes.get(&server).copied()
     }
 
-    pub(crate) fn geometry(&self, server: usize) -> Option<Geometry> {
+    #[doc(hidden)]
+    pub fn geometry(&self, server: usize) -> Option<Geometry> {
         self.geometries.get(&server).copied()
     }
 }

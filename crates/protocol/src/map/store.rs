@@ -41,12 +41,12 @@ pub async fn load(conn: &Connection) -> Result<Stored, Fault> {
 }
 
 /// The same, but fetches no section that is also one of `known`.
-pub(crate) async fn load_beside(conn: &Connection, known: &Map) -> Result<Stored, Fault> {
+pub async fn load_beside(conn: &Connection, known: &Map) -> Result<Stored, Fault> {
     load_with(conn, &|_| Some(known.sections())).await
 }
 
 /// The same, but gives an empty map for a copy whose index shows that it has nothing new.
-pub(crate) async fn load_news(conn: &Connection, known: &RefCell<Map>) -> Result<Stored, Fault> {
+pub async fn load_news(conn: &Connection, known: &RefCell<Map>) -> Result<Stored, Fault> {
     let at_hand = |index: &Index| {
         let known = known.borrow();
         let is_old = index.founding == known.founding && index.revision <= known.revision();
@@ -114,7 +114,7 @@ pub async fn publish(conn: &Connection, map: &Map) -> Result<Stored, Fault> {
 }
 
 /// The same, but reads the whole copy, and so finds damage in any section.
-pub(crate) async fn mend(conn: &Connection, map: &Map) -> Result<Stored, Fault> {
+pub async fn mend(conn: &Connection, map: &Map) -> Result<Stored, Fault> {
     publish_beside(conn, map, &Map::default()).await
 }
 
@@ -146,10 +146,7 @@ async fn publish_beside(conn: &Connection, map: &Map, known: &Map) -> Result<Sto
 
 /// Reads the current copy, and says whether the server is a witness. A witness lends pages and has
 /// caught up. A majority of witnesses knows of every confirmed removal.
-pub(crate) async fn load_testimony(
-    conn: &Connection,
-    known: &Map,
-) -> Result<(Stored, bool), Fault> {
+pub async fn load_testimony(conn: &Connection, known: &Map) -> Result<(Stored, bool), Fault> {
     // A server gets its map before it is stamped, so we look at the stamp first.
     let had_caught_up = conn.has_caught_up() || planted!("any-server-vouches");
     conn.read_counters().await?;
@@ -161,7 +158,7 @@ pub(crate) async fn load_testimony(
 
 /// Gives a node the map, and records that this run of the node has caught up, so that it may give
 /// out seats. `map` must have every confirmed change from before the node started.
-pub(crate) async fn stamp(conn: &Connection, map: &Map) -> Result<(), Fault> {
+pub async fn stamp(conn: &Connection, map: &Map) -> Result<(), Fault> {
     // A crash after this leaves a node that the leader or the next client stamps.
     if !planted!("stamp-without-the-map") {
         publish(conn, map).await?;
@@ -176,7 +173,7 @@ pub(crate) async fn stamp(conn: &Connection, map: &Map) -> Result<(), Fault> {
 }
 
 /// Stores a copy and the server's state, if the settings word is still `seen`. Gives the new word then.
-pub(crate) async fn try_store(
+pub async fn try_store(
     conn: &Connection,
     seen: SettingsWord,
     map: &Map,
@@ -212,7 +209,7 @@ pub(crate) async fn try_store(
 }
 
 /// The word and the copy with which a format starts a server. The copy may be empty.
-pub(crate) fn initial(conn: &Connection, map: &Map) -> (SettingsWord, Vec<u8>) {
+pub fn initial(conn: &Connection, map: &Map) -> (SettingsWord, Vec<u8>) {
     match map.server_state(conn.server) {
         _ if *map == Map::default() => Default::default(),
         ServerState::Active => copy(&conn.layout, 1, map, ServerState::Active),

@@ -12,10 +12,7 @@ const SUPERSEDED_MAX: usize = 64;
 
 impl Map {
     /// Fails if a copy has taken the place of the region that this run serves.
-    pub(crate) fn admit_run(
-        &self,
-        RegionRun { format_id, run }: RegionRun,
-    ) -> Result<(), Unusable> {
+    pub fn admit_run(&self, RegionRun { format_id, run }: RegionRun) -> Result<(), Unusable> {
         let is_it = |it: &RegionRun| it.format_id == format_id && it.is_served_by(run);
         match self.superseded.iter().any(is_it) && !planted!("original-is-admitted-again") {
             true => Err(Unusable::Replaced),

@@ -26,7 +26,7 @@ impl Team {
     }
 
     /// Adds up the pages of those holders that are in the team of this pattern.
-    pub(crate) fn sum<'a>(pattern: &str, holders: impl Iterator<Item = (&'a str, u64)>) -> u64 {
+    pub fn sum<'a>(pattern: &str, holders: impl Iterator<Item = (&'a str, u64)>) -> u64 {
         holders
             .filter(|(name, _)| Team::has(pattern, name))
             .fold(0, |sum, (_, pages)| pages.saturating_add(sum))
@@ -37,7 +37,7 @@ impl Team {
     }
 
     /// Whether a new count is worth a new map, which every client has to read.
-    pub(crate) fn is_outdated_by(self, used: u64) -> bool {
+    pub fn is_outdated_by(self, used: u64) -> bool {
         let room = Team { used, ..self }.room();
         // A count that is far over the limit matters too, since clients start from it if the leader goes.
         (room == 0) != (self.room() == 0)

@@ -30,7 +30,7 @@ pub(super) const COMMAND_BITS: u32 = 32;
 pub struct Map {
     /// Drawn when a blank pool is formatted, and zero if the map is of no pool yet. Revisions of
     /// different foundings are never compared.
-    pub(crate) founding: u64,
+    pub founding: u64,
     /// The id in the headers of the pool's servers. A format keeps it if the pool file has none.
     pub(crate) pool_id: u64,
     pub(super) revision: Revision,
@@ -42,8 +42,9 @@ pub struct Map {
     pub(super) evictions: Evictions,
     pub(super) shelves: Shelves,
     /// The servers whose copies of pairs the wardens replace, or have replaced. They must hear of each new one.
-    pub(crate) silent: BTreeSet<usize>,
-    pub(crate) bygones: Bygones,
+    pub silent: BTreeSet<usize>,
+    #[doc(hidden)]
+    pub bygones: Bygones,
     /// When clients were last asked to read their keys again. No key is ever stored here.
     pub(super) key_reload: Revision,
     /// If the map is [provisional](super::adoption), the last revision that was not.
@@ -85,7 +86,7 @@ impl Map {
     }
 
     /// The evicted clients that the pool remembers, oldest first.
-    pub(crate) fn evicted(&self) -> impl Iterator<Item = ClientId> {
+    pub fn evicted(&self) -> impl Iterator<Item = ClientId> {
         self.evictions.clients()
     }
 
@@ -208,7 +209,7 @@ impl Map {
 
     /// Wardens that come back to a pool which was founded without them take its regions over, one by one. Other
     /// wardens may adopt it meanwhile. From the first such region on, the maps are of one pool, and the later wins.
-    pub(crate) fn shares_a_region(&self, other: &Map) -> bool {
+    pub fn shares_a_region(&self, other: &Map) -> bool {
         let is_shared = |(server, entry): (&usize, &Entry)| {
             entry.format.is_some() && entry.format_id() == other.latest_format_id(*server)
         };
@@ -255,7 +256,7 @@ impl Map {
 
     /// Fails unless a session is with the very region that is this server. Another region says nothing
     /// of what the server holds.
-    pub(crate) fn admit(&self, conn: &Connection) -> Result<(), Unusable> {
+    pub fn admit(&self, conn: &Connection) -> Result<(), Unusable> {
         self.admit_run(super::RegionRun::of(conn))?;
         self.admit_format(conn.server, conn.standing.founding, &FormatRecord::of(conn))
     }
@@ -287,17 +288,17 @@ impl Map {
 /// What only the protocol asks.
 impl Map {
     /// Whether the map has a list of servers. Only that of a blank pool has none.
-    pub(crate) fn is_founded(&self) -> bool {
+    pub fn is_founded(&self) -> bool {
         !self.servers.is_empty()
     }
 
     /// The numbers that any server has had.
-    pub(crate) fn numbers(&self) -> impl Iterator<Item = usize> {
+    pub fn numbers(&self) -> impl Iterator<Item = usize> {
         self.servers.keys().copied()
     }
 
     /// Whether a pool that was `founded` without the wardens has a server for which this map has a place.
-    pub(crate) fn could_annex(&self, founded: &Map) -> bool {
+    pub fn could_annex(&self, founded: &Map) -> bool {
         founded.servers.iter().any(|(&server, it)| self.expect_vacant(server, &it.address).is_ok())
     }
 
@@ -322,7 +323,7 @@ impl Map {
     }
 
     /// Whether the list has this server, lending or draining.
-    pub(crate) fn lists(&self, server: usize) -> bool {
+    pub fn lists(&self, server: usize) -> bool {
         self.servers.get(&server).is_some_and(|entry| entry.state != ServerState::Removed)
     }
 
@@ -344,7 +345,7 @@ impl Map {
     }
 
     /// Whether the server joined the pool after the pool was founded.
-    pub(crate) fn was_added(&self, server: usize) -> bool {
+    pub fn was_added(&self, server: usize) -> bool {
         self.added_at(server) > Revision::default()
     }
 
@@ -355,7 +356,7 @@ impl Map {
     }
 
     /// Tells a server's drains apart.
-    pub(crate) fn revised_at(&self, server: usize) -> Revision {
+    pub fn revised_at(&self, server: usize) -> Revision {
         self.servers.get(&server).map(|entry| entry.revised).unwrap_or_default()
     }
 
@@ -365,7 +366,7 @@ impl Map {
     }
 
     /// Where the machine is that has this number, or that had it last. A pool file that means that machine has the say.
-    pub(crate) fn route<'a>(
+    pub fn route<'a>(
         &'a self,
         server: usize,
         file: &'a [String],
@@ -377,12 +378,13 @@ impl Map {
         in_file.map(String::as_str).or(self.first_address(server))
     }
 
-    pub(crate) fn latest_format(&self, server: usize) -> Option<&FormatRecord> {
+    #[doc(hidden)]
+    pub fn latest_format(&self, server: usize) -> Option<&FormatRecord> {
         self.servers.get(&server)?.format.as_ref()
     }
 
     /// A number that rises whenever the wardens adopt the pool, as they do after each cold start.
-    pub(crate) fn adoptions(&self) -> u64 {
+    pub fn adoptions(&self) -> u64 {
         self.revision.0 >> COMMAND_BITS
     }
 
@@ -393,7 +395,7 @@ impl Map {
 
     /// How many numbers are reserved. Each may have become a member, and have stored a removal, unknown
     /// to this copy. So a majority of the servers must be one of that larger pool too.
-    pub(crate) fn reservations(&self) -> usize {
+    pub fn reservations(&self) -> usize {
         if planted!("majority-of-a-smaller-pool") { 0 } else { self.reserved.len() }
     }
 
@@ -443,7 +445,7 @@ impl Map {
     }
 
     /// Gives a new pool the limits of its file.
-    pub(crate) fn found_limits(&mut self, limits: &BTreeMap<String, Limit>) -> Result<(), String> {
+    pub fn found_limits(&mut self, limits: &BTreeMap<String, Limit>) -> Result<(), String> {
         limits.iter().try_for_each(|(pattern, &limit)| self.limits.set(pattern, Some(limit)))?;
         self.expect_room()
     }

@@ -17,7 +17,7 @@ const TRIPS_MAX: usize = TICKET_TRIPS_MAX + 1 + EXTRA_TRIES as usize;
 
 /// A seat's claims that are not committed yet. They outlive a broken session.
 #[derive(Debug, Default)]
-pub(crate) struct Claims {
+pub struct Claims {
     /// TAKING slots, and their batches.
     pub taking: Vec<(SlotRef, Vec<u32>)>,
     /// TAKING slots whose pages workers may have already, and how many pages those are.

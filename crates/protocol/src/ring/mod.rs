@@ -19,7 +19,8 @@ mod wait_list;
 pub(crate) use claim::Claims;
 pub(crate) use closed::{closed_claims, may_be_in_use};
 pub(crate) use sweep::{Finding, Sweeper};
-pub(crate) use ticket::{Ticket, Tickets, WantedSlots};
+#[doc(hidden)]
+pub use ticket::{Ticket, Tickets, WantedSlots};
 pub use wait_list::Waiting;
 pub(crate) use wait_list::{WaitList, is_far_away, is_outrun};
 
@@ -29,7 +30,7 @@ use crate::planted;
 
 /// A slot's number, together with the word that we last read from that slot or wrote to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct SlotRef {
+pub struct SlotRef {
     pub slot: u32,
     pub word: Slot,
 }

@@ -24,7 +24,7 @@ impl Connection {
     }
 
     /// Reads the words that these slots have now.
-    pub(crate) async fn reread_slots(
+    pub async fn reread_slots(
         &self,
         step: impl Into<Step> + Copy,
         slots: &[SlotRef],

@@ -27,10 +27,7 @@ pub(crate) struct Annexes {
 
 impl Connection {
     /// Reads the slots of the parcel table and of its annexes that are not empty.
-    pub(crate) async fn read_table(
-        &self,
-        step: impl Into<Step> + Copy,
-    ) -> Result<Vec<SlotRef>, Fault> {
+    pub async fn read_table(&self, step: impl Into<Step> + Copy) -> Result<Vec<SlotRef>, Fault> {
         let is_used = |word: Slot| word.state != SlotState::Empty;
         let table = self.read_slots(step, self.layout.table());
         let (mut slots, extent) = try_join(table, self.read_extent(step)).await?;
@@ -124,7 +121,7 @@ impl Connection {
     }
 
     /// Finds the addresses of some parts' bodies. That of a part which has been freed may be in anybody's page.
-    pub(crate) async fn locate_parts(
+    pub async fn locate_parts(
         &self,
         step: impl Into<Step> + Copy,
         slots: &[SlotRef],
@@ -135,7 +132,7 @@ impl Connection {
 
     /// Reads the bodies of some parts, in one round trip, or in two if any is annexed. A body that was not
     /// written under its slot's stamp is `None`.
-    pub(crate) async fn read_parts(
+    pub async fn read_parts(
         &self,
         step: impl Into<Step> + Copy,
         slots: &[SlotRef],

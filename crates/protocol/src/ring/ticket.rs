@@ -17,7 +17,7 @@ const LOOK_AHEAD: u64 = 2048;
 
 /// The slots that a client would like to claim.
 #[derive(Default)]
-pub(crate) struct WantedSlots<'a> {
+pub struct WantedSlots<'a> {
     /// How many FULL slots to find by ticket.
     pub takes: usize,
     /// Whether a grab is waiting for those.
@@ -45,7 +45,7 @@ impl WantedSlots<'_> {
 
 /// A position in a lane.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Ticket {
+pub struct Ticket {
     pub lane: u32,
     pub number: u64,
 }
@@ -74,7 +74,7 @@ impl PendingTicket {
 
 /// What one transaction's tickets leave for the next.
 #[derive(Default)]
-pub(crate) struct Tickets {
+pub struct Tickets {
     /// Tickets for taking that came too early for their givers.
     pending: Vec<PendingTicket>,
     /// Tickets that were drawn along with a commit or a renewal, for the claims that follow.
@@ -85,7 +85,7 @@ pub(crate) struct Tickets {
 }
 
 /// The draws on one work list, from a head and from a tail.
-pub(crate) struct Draws([Option<TicketRequest>; 2]);
+pub struct Draws([Option<TicketRequest>; 2]);
 
 impl Tickets {
     /// Adds the first draws for the `wanted` slots to a list that will read the counters.

@@ -10,6 +10,8 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("verbs", &[]),
     ("node", &["verbs"]),
     ("protocol", &["verbs"]),
+    ("control", &["verbs", "protocol"]),
+    ("upgrade", &["verbs", "protocol", "control"]),
     ("keelring", &["verbs", "protocol"]),
     ("ffi", &["keelring"]),
     ("outsider", &["keelring"]),
@@ -18,10 +20,10 @@ const LAYERS: &[(&str, &[&str])] = &[
     ("guide", &["keelring", "harness"]),
     ("check", &[]),
     ("executor", &["verbs"]),
-    ("sim", &["verbs", "protocol", "check", "executor"]),
+    ("sim", &["verbs", "protocol", "control", "upgrade", "check", "executor"]),
     ("lab", &["verbs", "protocol", "keelring", "check", "sim", "cli", "ffi", "harness", "warden"]),
-    ("warden", &["verbs", "node", "protocol", "keelring"]),
-    ("cli", &["node", "keelring", "warden"]),
+    ("warden", &["verbs", "node", "protocol", "control", "keelring"]),
+    ("cli", &["node", "keelring", "upgrade", "warden"]),
 ];
 
 /// The directory of each crate of the workspace.
@@ -59,8 +61,8 @@ fn built_from(package: &str) -> Vec<String> {
 }
 
 #[test]
-fn neither_a_client_library_nor_a_memory_node_is_built_with_raft() {
-    for part in ["openraft", "redb"] {
+fn neither_a_client_library_nor_a_memory_node_is_built_with_the_control_plane() {
+    for part in ["openraft", "redb", "keelring-control", "keelring-upgrade"] {
         let has_it = |package: &str| built_from(package).iter().any(|name| name == part);
         assert!(has_it("keelring-cli"), "the check must be able to see {part}");
         for package in ["keelring", "keelring-ffi", "keelring-node"] {

@@ -6,7 +6,8 @@ use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring_protocol::admin::{Leader, Surroundings};
+use keelring_control::Leader;
+use keelring_protocol::admin::Surroundings;
 use keelring_protocol::council::{Deposed, Leadership, Office, Replicated, Unanswered, Wardens};
 use keelring_protocol::layout::CaughtUpWord;
 use keelring_protocol::map::{self, Map, Order, State};

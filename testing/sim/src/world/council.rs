@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
+use keelring_control::Leader;
 use keelring_protocol::Verdicts;
-use keelring_protocol::admin::Leader;
 use keelring_protocol::council::roll::{self, Cards, EraWord};
 use keelring_protocol::layout::ClientId;
 use keelring_protocol::map::State;

@@ -7,11 +7,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_conformance::run;
-use keelring_protocol::admin::{ChangeError, Format, Operator, Upgraded, Wardens, audit};
+use keelring_protocol::admin::{ChangeError, Format, Operator, Wardens, audit};
 use keelring_protocol::base::timing::LEASE;
 use keelring_protocol::council::Unanswered;
 use keelring_protocol::layout::{Geometry, HEADER_LEN, Layout, SETTINGS_WORD, Slot, SlotState};
 use keelring_protocol::{Event, Instant, Runtime, Server};
+use keelring_upgrade::{Unindexed, Upgraded, upgrade};
 use keelring_verbs::{
     ConnectError, Fabric, InDoubt, KeepAliveToken, Op, Pending, Replies, ServerHello, Session,
     WorkList,
@@ -210,7 +211,7 @@ impl World {
     }
 
     fn upgrade(self: &Rc<World>, changes: usize) -> Result<Upgraded, ChangeError> {
-        self.operate(changes, async |operator| operator.upgrade(&[]).await)
+        self.operate(changes, async |operator| upgrade(operator, &[], Unindexed::Refuse).await)
     }
 
     /// Each slot's word.

@@ -26,7 +26,7 @@ use crate::{Branch, Connection, Fault, HeldPage, planted};
 
 /// The most parts that one commit moves. Their pages must fit a record, and a sealer that dies
 /// must leave only a small share of the table quarantined.
-pub(crate) fn parts_per_commit(conn: &Connection) -> usize {
+pub fn parts_per_commit(conn: &Connection) -> usize {
     let geometry = conn.layout.geometry;
     let by_record = MOVES_MAX * geometry.batch as usize / Part::PAGES_MAX;
     let by_record = by_record.min(conn.pages_allowed() / Part::PAGES_MAX);
@@ -35,7 +35,7 @@ pub(crate) fn parts_per_commit(conn: &Connection) -> usize {
 
 /// Seal 1 and 2. A crash after a claim leaves a slot that holds no page, and is quarantined
 /// with our seat. Gives the slots for the first so many parts. If there are any, [`seal`] comes next.
-pub(crate) async fn claim_for_parts(
+pub async fn claim_for_parts(
     seat: &mut Seat,
     conn: &Connection,
     (group, place): (GroupId, u16),
@@ -95,7 +95,7 @@ pub(crate) async fn claim_for_parts(
 ///
 /// A crash before the commit leaves the pages in our ledger, and they go back to the ring. A
 /// crash after it leaves committed moves, which our reclaimer finishes.
-pub(crate) async fn seal(
+pub async fn seal(
     seat: &mut Seat,
     conn: &Connection,
     (group, place): (GroupId, u16),
@@ -132,7 +132,7 @@ pub(crate) async fn seal(
 ///
 /// A crash before the commit leaves tagged slots, which the next free makes FULL again once our
 /// generation is closed. A crash after it leaves the pages in our ledger.
-pub(crate) async fn free(
+pub async fn free(
     seat: &mut Seat,
     conn: &Connection,
     parts: &[SlotRef],

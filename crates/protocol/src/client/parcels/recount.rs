@@ -45,7 +45,7 @@ impl Recounts {
 }
 
 /// Says whether the count needs no more work. It can be set only while no part of the group moves.
-pub(crate) async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
+pub async fn recount(conn: &Connection, number: u16) -> Result<bool, Fault> {
     let read_share = async || read_place(conn, number).await;
     let read_slots = async || {
         // An empty slot keeps its stamp, and so shows a part that has come and gone.
@@ -84,7 +84,7 @@ pub(crate) async fn recount(conn: &Connection, number: u16) -> Result<bool, Faul
 
 /// Raises each count to the pages of the parts that were there both before and after it was read, and says whether any
 /// was too low. An FAA commutes with the moves, so only one caller may do this. A crash leaves the rest to the next.
-pub(crate) async fn raise_counts(conn: &Connection) -> Result<bool, Fault> {
+pub async fn raise_counts(conn: &Connection) -> Result<bool, Fault> {
     let (earlier, mut sizes) = (read_places(conn).await?, BTreeMap::new());
     // The second pass is short, so few parts that are newer than it can hide what the count lacks.
     for _ in 0..2 {

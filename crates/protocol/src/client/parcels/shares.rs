@@ -10,8 +10,10 @@ use crate::{Connection, Fault};
 
 /// A place, as it was read.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Place {
+pub struct Place {
+    #[doc(hidden)]
     pub number: u16,
+    #[doc(hidden)]
     pub word: ShareWord,
     /// The count of its pages. Crashes can leave that too low, even below zero.
     pub count: i64,
@@ -35,7 +37,7 @@ impl Place {
 }
 
 /// Reads every place that had been used when this call began.
-pub(crate) async fn read_places(conn: &Connection) -> Result<Vec<Place>, Fault> {
+pub async fn read_places(conn: &Connection) -> Result<Vec<Place>, Fault> {
     // Each READ also fetches the number of places in use. An empty range needs one for that alone.
     let known = conn.groups_used().max(1).min(conn.layout.groups);
     let mut places = read_range(conn, 0..known).await?;
@@ -53,7 +55,8 @@ async fn read_range(conn: &Connection, range: Range<u32>) -> Result<Vec<Place>, 
         .collect())
 }
 
-pub(crate) async fn read_place(conn: &Connection, number: u16) -> Result<Place, Fault> {
+#[doc(hidden)]
+pub async fn read_place(conn: &Connection, number: u16) -> Result<Place, Fault> {
     Ok(read_range(conn, number.into()..u32::from(number) + 1).await?[0])
 }
 
@@ -73,10 +76,7 @@ pub(super) async fn read_each(conn: &Connection, numbers: &[u16]) -> Result<Vec<
 }
 
 /// Reads the label of each place. One that is not whole is `None`.
-pub(crate) async fn read_labels(
-    conn: &Connection,
-    places: &[Place],
-) -> Result<Vec<Option<Label>>, Fault> {
+pub async fn read_labels(conn: &Connection, places: &[Place]) -> Result<Vec<Option<Label>>, Fault> {
     let (layout, mut labels) = (&conn.layout, Vec::new());
     for places in places.chunks(WORK_LIST_VERBS_MAX) {
         let mut work = WorkList::labelled(steps::GROUP_READ);
@@ -91,7 +91,7 @@ pub(crate) async fn read_labels(
 }
 
 /// Adds the WRITE of a label to a work list.
-pub(crate) fn write_label(
+pub fn write_label(
     conn: &Connection,
     work: &mut WorkList,
     (group, place): (GroupId, u16),

@@ -44,7 +44,7 @@ pub(super) async fn read_table(conn: &Connection) -> Result<Vec<SlotRef>, Fault>
 
 /// Reads the heads of parts. If a slot has got another part meanwhile, its head means nothing. That
 /// does no harm, because a free compares the stamp.
-pub(crate) async fn heads(conn: &Connection, parts: &[SlotRef]) -> Result<Vec<Head>, Fault> {
+pub async fn heads(conn: &Connection, parts: &[SlotRef]) -> Result<Vec<Head>, Fault> {
     let mut heads = Vec::new();
     for parts in parts.chunks(WORK_LIST_VERBS_MAX) {
         let mut work = WorkList::labelled(steps::ORPHANS);

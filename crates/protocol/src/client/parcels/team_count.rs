@@ -30,7 +30,7 @@ fn pages_of(pattern: &str, holdings: &[Holding]) -> u64 {
 }
 
 /// What the clients in these seats hold.
-pub(crate) async fn read_holdings(
+pub async fn read_holdings(
     conn: &Connection,
     seats: &[LeaseWord],
 ) -> Result<Vec<ClientInfo>, Fault> {

@@ -27,7 +27,7 @@ const ANNEXES_SEARCHED: u32 = 256;
 
 /// Which slots a sealer can use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Reach {
+pub enum Reach {
     /// It expects to have a page for each body that needs one.
     Annexes,
     /// It has no such page.

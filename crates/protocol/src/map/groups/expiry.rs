@@ -34,13 +34,15 @@ pub struct Tick {
 /// How often a member that had no other seat has taken one on a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Comebacks {
-    pub(crate) format_id: u64,
-    pub(crate) count: u64,
+    #[doc(hidden)]
+    pub format_id: u64,
+    #[doc(hidden)]
+    pub count: u64,
 }
 
 impl Tick {
     /// Whether this says more than that time has passed.
-    pub(crate) fn has_news(&self) -> bool {
+    pub fn has_news(&self) -> bool {
         *self != Tick { seen: self.seen, elapsed: self.elapsed, ..Tick::default() }
     }
 }
@@ -100,7 +102,7 @@ impl Groups {
     }
 
     /// For how long keep times still stand after a cold start or an upgrade.
-    pub(crate) fn grace(&self) -> Duration {
+    pub fn grace(&self) -> Duration {
         Duration::from_millis(self.grace.max(0) as u64)
     }
 

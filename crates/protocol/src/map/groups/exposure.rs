@@ -15,9 +15,10 @@ use crate::planted;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exposure {
     singles: BTreeSet<usize>,
-    pub(crate) pairs: BTreeSet<usize>,
+    #[doc(hidden)]
+    pub pairs: BTreeSet<usize>,
     /// The silent servers whose copies of pairs have all been replaced.
-    pub(crate) covered: BTreeSet<usize>,
+    pub covered: BTreeSet<usize>,
     /// The lost servers of which that is not known yet.
     lost: BTreeSet<usize>,
     /// Whether a rack has been declared since the pairs were last checked.
@@ -39,7 +40,7 @@ impl Exposure {
     }
 
     /// Whether each pair has both its copies on servers that answer.
-    pub(crate) fn has_all_copies(&self, answers: impl Fn(usize) -> bool) -> bool {
+    pub fn has_all_copies(&self, answers: impl Fn(usize) -> bool) -> bool {
         self.lost.is_empty() && self.pairs.difference(&self.covered).all(|&at| answers(at))
     }
 
@@ -67,7 +68,7 @@ impl Exposure {
     }
 
     /// Whether [`mend`](Self::mend) would be news, and each pair has a copy on a `surveyed` server that shows if it is true.
-    pub(crate) fn could_be_mended(
+    pub fn could_be_mended(
         &self,
         surveyed: &BTreeSet<usize>,
         silent: &BTreeSet<usize>,

@@ -15,7 +15,7 @@ impl Groups {
     }
 
     /// Whether a server that is yet to be surveyed may have a group of this name.
-    pub(crate) fn may_yet_inherit(&self, name: &str) -> bool {
+    pub fn may_yet_inherit(&self, name: &str) -> bool {
         self.inherited.is_some() && self.named(name).is_none() && !planted!("join-beside-an-heir")
     }
 

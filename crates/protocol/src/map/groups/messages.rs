@@ -39,11 +39,12 @@ pub enum Stay {
 
 /// The leader's reply to an [`Attendance`].
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Attended {
+pub struct Attended {
     /// The group for each join, and its [`Label::born`]. It is `None` if that has ended already, or if the wardens are full.
     pub joined: Vec<Option<(GroupId, u64)>>,
     /// The pool's founding, within which those births count.
     pub founding: u64,
+    #[doc(hidden)]
     pub is_full: bool,
     /// Those of [`Stay::Only`] that have ended.
     pub ended: Vec<GroupId>,
@@ -54,7 +55,7 @@ pub(crate) struct Attended {
 }
 
 /// Ids are random, so two sets of them hardly ever have the same sum.
-pub(crate) fn digest<'a>(groups: impl IntoIterator<Item = &'a GroupId>) -> u64 {
+pub fn digest<'a>(groups: impl IntoIterator<Item = &'a GroupId>) -> u64 {
     groups.into_iter().fold(0, |sum, group| sum.wrapping_add(group.0))
 }
 
@@ -84,8 +85,11 @@ impl Share {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Entered {
+#[doc(hidden)]
+pub enum Entered {
+    #[doc(hidden)]
     Open(Share),
+    #[doc(hidden)]
     Ended,
     /// Every place of the server is taken.
     Full,
@@ -95,7 +99,6 @@ pub(crate) enum Entered {
 
 /// A living group, as the wardens have it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[non_exhaustive]
 pub struct GroupRecord {
     /// Tells the group from others of its name.
     pub id: GroupId,
@@ -120,16 +123,21 @@ pub struct GroupRecord {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Records {
+#[doc(hidden)]
+pub struct Records {
+    #[doc(hidden)]
     pub groups: Vec<GroupRecord>,
     /// The servers that may have shares which the wardens have forgotten.
     pub unsurveyed: Vec<usize>,
+    #[doc(hidden)]
     pub shelves: Shelves,
 }
 
 /// The group has ended. Its pages are back unless a server is named here.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Closed {
+pub struct Closed {
+    #[doc(hidden)]
     pub working: Vec<usize>,
+    #[doc(hidden)]
     pub silent: Vec<usize>,
 }

@@ -22,7 +22,8 @@ pub use change::Change;
 pub use expiry::{Comebacks, Tick};
 pub use exposure::Exposure;
 pub use messages::{Attendance, GroupRecord, Share, Stay};
-pub(crate) use messages::{Attended, Closed, Entered, Records, digest};
+#[doc(hidden)]
+pub use messages::{Attended, Closed, Entered, Records, digest};
 pub use names::Closing;
 pub use recovery::{Found, Survey};
 pub(super) use recovery::{LONG_GRACE, Trust};
@@ -39,7 +40,7 @@ pub const GROUPS_MAX: usize = 1 << 17;
 pub const INDEXES: &str = "keelring:indexes";
 
 /// The ids of the clients by which the leader keeps groups for members that it may have forgotten. No process has one.
-pub(crate) const PLACEHOLDERS: RangeFrom<u64> = 1 << 63..;
+pub const PLACEHOLDERS: RangeFrom<u64> = 1 << 63..;
 
 /// Milliseconds on the wardens' clock, which runs only while they can see who is present.
 type Time = i64;
@@ -80,7 +81,7 @@ pub struct Groups {
     /// Counts the times that a group has got a longer keep time.
     relabelled: u64,
     /// Counts the times that a server may have got copies which an earlier survey has missed.
-    pub(crate) uncoverings: u64,
+    pub uncoverings: u64,
     /// A lost server that may have had all of a forgotten group, and the names that have been closed since.
     forgotten_loss: Option<(usize, BTreeSet<String>)>,
     /// The servers that a drain has emptied, each with the revision at which that began.
@@ -114,8 +115,10 @@ enum Left {
 
 /// A client that is a member, or was one. It stays known, so that its late requests do nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Client {
+pub struct Client {
+    #[doc(hidden)]
     pub ticket: u64,
+    #[doc(hidden)]
     pub groups: BTreeSet<GroupId>,
     absent_since: Option<Time>,
     /// For how long it had been absent when a silent server began to hide it. It counts as present meanwhile.
@@ -125,6 +128,7 @@ pub(crate) struct Client {
 }
 
 impl Client {
+    #[doc(hidden)]
     pub fn is_absent(&self) -> bool {
         self.absent_since.is_some()
     }
@@ -160,60 +164,67 @@ impl Groups {
     }
 
     /// The servers on which a group that has ended still has a share.
-    pub(crate) fn remains_of(&self, id: GroupId) -> impl Iterator<Item = usize> {
+    pub fn remains_of(&self, id: GroupId) -> impl Iterator<Item = usize> {
         self.servers.iter().filter(move |(_, it)| it.ended.contains_key(&id)).map(|(at, _)| *at)
     }
 
     /// The group that has a place, living or ended.
-    pub(crate) fn holder(&self, server: usize, place: u16) -> Option<GroupId> {
+    pub fn holder(&self, server: usize, place: u16) -> Option<GroupId> {
         self.servers.get(&server)?.taken.get(&place).copied()
     }
 
-    pub(crate) fn holders(&self, server: usize) -> impl Iterator<Item = GroupId> {
+    #[doc(hidden)]
+    pub fn holders(&self, server: usize) -> impl Iterator<Item = GroupId> {
         self.servers.get(&server).into_iter().flat_map(|it| it.taken.values().copied())
     }
 
-    pub(crate) fn has_shares_on(&self, server: usize) -> bool {
+    #[doc(hidden)]
+    pub fn has_shares_on(&self, server: usize) -> bool {
         self.servers.get(&server).is_some_and(|it| !it.taken.is_empty())
     }
 
-    pub(crate) fn clients(&self) -> &BTreeMap<u64, Client> {
+    #[doc(hidden)]
+    pub fn clients(&self) -> &BTreeMap<u64, Client> {
         &self.clients
     }
 
     /// The placeholders that are in any group.
-    pub(crate) fn placeholders(&self) -> impl Iterator<Item = u64> {
+    pub fn placeholders(&self) -> impl Iterator<Item = u64> {
         self.clients.range(PLACEHOLDERS).filter(|it| !it.1.groups.is_empty()).map(|it| *it.0)
     }
 
     /// Whether a client may have joined this group before the last cold start.
-    pub(crate) fn may_have_forgotten_members(&self, group: &Group) -> bool {
+    pub fn may_have_forgotten_members(&self, group: &Group) -> bool {
         group.label.born <= self.started_at && group.label.name != INDEXES
     }
 
-    pub(crate) fn serial(&self) -> u64 {
+    #[doc(hidden)]
+    pub fn serial(&self) -> u64 {
         self.serial
     }
 
-    pub(crate) fn decided(&self) -> u64 {
+    #[doc(hidden)]
+    pub fn decided(&self) -> u64 {
         self.decided
     }
 
-    pub(crate) fn comebacks(&self) -> &BTreeMap<usize, Comebacks> {
+    #[doc(hidden)]
+    pub fn comebacks(&self) -> &BTreeMap<usize, Comebacks> {
         &self.comebacks
     }
 
-    pub(crate) fn relabelled(&self) -> u64 {
+    #[doc(hidden)]
+    pub fn relabelled(&self) -> u64 {
         self.relabelled
     }
 
     /// How many of a group's members are present.
-    pub(crate) fn present(&self, group: &Group) -> usize {
+    pub fn present(&self, group: &Group) -> usize {
         group.members.range(..PLACEHOLDERS.start).filter(|it| !self.clients[it].is_absent()).count()
     }
 
     /// For how much longer a group lasts, if no member is present and its keep time has begun.
-    pub(crate) fn time_left(&self, group: &Group) -> Option<Duration> {
+    pub fn time_left(&self, group: &Group) -> Option<Duration> {
         let end = self.unattended_since(group)?.saturating_add(millis(group.label.keep));
         Some(Duration::from_millis(end.saturating_sub(self.clock).max(0) as u64))
     }
@@ -230,7 +241,7 @@ impl Groups {
     }
 
     /// After how much time a tick would end a group, or begin its keep time.
-    pub(crate) fn next_due(&self) -> Option<Duration> {
+    pub fn next_due(&self) -> Option<Duration> {
         let due = |group: &Group| match group.left {
             Left::Lately(_) => Some(Duration::ZERO),
             _ => self.time_left(group),

@@ -57,7 +57,7 @@ impl Groups {
     }
 
     /// Fills in what an operator's close lacks.
-    pub(crate) fn describe(&self, closing: Closing) -> Closing {
+    pub fn describe(&self, closing: Closing) -> Closing {
         let Closing { group, .. } = closing;
         match self.get(group).map(|it| &it.label).or(self.remnants.get(&group)) {
             Some(Label { name, born, .. }) if closing.name.is_empty() => {
@@ -68,7 +68,7 @@ impl Groups {
     }
 
     /// The other groups that a close must make bygone.
-    pub(crate) fn outdated_by(&self, Closing { group, name, born, .. }: &Closing) -> Vec<GroupId> {
+    pub fn outdated_by(&self, Closing { group, name, born, .. }: &Closing) -> Vec<GroupId> {
         if ["", INDEXES].contains(&name.as_str()) {
             return Vec::new();
         }
@@ -83,7 +83,7 @@ impl Groups {
     }
 
     /// Whether a close would change anything.
-    pub(crate) fn is_open(&self, closing: &Closing) -> bool {
+    pub fn is_open(&self, closing: &Closing) -> bool {
         match self.get(closing.group) {
             Some(group) => group.label.name != INDEXES,
             None => self.outdated_by(closing).iter().any(|id| !self.bygones.contains_key(id)),

@@ -60,11 +60,14 @@ pub struct Found {
 /// What the leader has read on one server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
-    pub(crate) server: usize,
-    pub(crate) format_id: u64,
-    pub(crate) found: Vec<Found>,
+    #[doc(hidden)]
+    pub server: usize,
+    #[doc(hidden)]
+    pub format_id: u64,
+    #[doc(hidden)]
+    pub found: Vec<Found>,
     /// The groups that have live shares there.
-    pub(crate) proven: Vec<GroupId>,
+    pub proven: Vec<GroupId>,
 }
 
 impl Groups {
@@ -127,7 +130,7 @@ impl Groups {
     }
 
     /// Whether a server was seen to be empty in the drain that this map has.
-    pub(crate) fn is_emptied(&self, server: usize, map: &Map) -> bool {
+    pub fn is_emptied(&self, server: usize, map: &Map) -> bool {
         self.emptied.get(&server).is_some_and(|&drained| {
             drained == map.revised_at(server) || planted!("refilled-server-passes-for-empty")
         })
@@ -172,13 +175,13 @@ impl Groups {
     }
 
     /// Whether a server's mark, or anything before, has shown that the wardens have forgotten something.
-    pub(crate) fn is_behind(&self, mark: u64) -> bool {
+    pub fn is_behind(&self, mark: u64) -> bool {
         self.has_forgotten() && self.inherited.is_none()
             || mark % SERIALS > self.decided && !planted!("close-leaves-no-trace")
     }
 
     /// Whether a server that is yet to be surveyed may have any group, or show that it has ended.
-    pub(crate) fn is_rebuilding(&self) -> bool {
+    pub fn is_rebuilding(&self) -> bool {
         self.is_behind(0) && !planted!("join-beside-a-forgotten-group")
     }
 
@@ -189,7 +192,8 @@ impl Groups {
         }
     }
 
-    pub(crate) fn forgotten_loss(&self) -> Option<usize> {
+    #[doc(hidden)]
+    pub fn forgotten_loss(&self) -> Option<usize> {
         self.forgotten_loss.as_ref().map(|it| it.0)
     }
 
@@ -234,7 +238,7 @@ impl Groups {
     }
 
     /// Whether a place says something that the wardens do not know.
-    pub(crate) fn is_news(&self, server: usize, Found { place, word, label }: &Found) -> bool {
+    pub fn is_news(&self, server: usize, Found { place, word, label }: &Found) -> bool {
         let is_behind = |group: &Group| {
             let says_more = |it: &Label| it.keep > group.label.keep || group.label.name < it.name;
             let takes_more = |copies| word.takes(copies) && !group.exposure.has(server, copies);

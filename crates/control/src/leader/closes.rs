@@ -1,0 +1,59 @@
+//! Closing a group. A close is confirmed only when it would outlast the wardens' disks:
+//!
+//! - The group's shares are empty, and no longer live.
+//! - Half of the servers have its [mark](super::marks), and a map that lists the earlier groups of its name as bygone.
+
+use super::Leader;
+use super::groups::PATIENCE;
+use keelring_protocol::base::timing::PAUSE;
+use keelring_protocol::council::Deposed;
+use keelring_protocol::map::groups::{Change, Closed, Closing};
+use keelring_protocol::planted;
+
+impl Leader {
+    pub(super) async fn close(&self, mut closing: Closing) -> Result<Closed, Deposed> {
+        self.await_rebuilding().await?;
+        if closing.founding != self.map().founding && !planted!("close-reaches-a-later-pool") {
+            closing.name.clear();
+        }
+        let closing = self.read_groups(|it| it.describe(closing));
+        // A survey that ends later may find another namesake.
+        let unsurveyed = self.read_groups(|it| it.unsurveyed().clone());
+        // A crash after this leaves the shares to the next leader.
+        if self.read_groups(|it| it.is_open(&closing)) {
+            self.change_groups(Change::Close(closing.clone())).await?;
+        }
+        let due = self.mark_of_groups();
+        let look = || {
+            let mut remains = Vec::new();
+            for id in [closing.group, closing.group.ghost()] {
+                let has_parts =
+                    |&at: &usize| self.post(at).is_none_or(|it| !it.emptied.borrow().contains(&id));
+                self.read_groups(|it| remains.extend(it.remains_of(id).filter(has_parts)));
+            }
+            remains.retain(|_| !planted!("close-confirmed-at-its-commit"));
+            self.read_groups(|groups| {
+                // The map may have had no room for them.
+                for id in groups.outdated_by(&closing) {
+                    let shares = groups.get(id).into_iter().flat_map(|it| it.shares.keys());
+                    let servers = groups.remains_of(id).chain(shares.copied());
+                    remains.extend(servers.filter(|_| !self.map().bygones.contains_key(&id)));
+                }
+                remains.extend(unsurveyed.difference(groups.unsurveyed()));
+            });
+            let (working, mut silent): (Vec<_>, Vec<_>) =
+                remains.into_iter().partition(|&at| self.post(at).is_some());
+            self.read_groups(|it| silent.extend(it.unsurveyed()));
+            Closed { working, silent }
+        };
+        look().working.iter().filter_map(|&at| self.post(at)).for_each(|post| post.work.notify());
+        let is_marked = || self.unmarked(due).is_empty();
+        self.wait(PAUSE / 2, is_marked).await;
+        self.leadership.confirm().await?;
+        if !is_marked() {
+            return Ok(Closed { working: Vec::new(), silent: self.unmarked(due) });
+        }
+        self.wait(PATIENCE, || look().working.is_empty()).await;
+        Ok(look())
+    }
+}

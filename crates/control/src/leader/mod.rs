@@ -1,0 +1,209 @@
+//! The work of the warden that leads: it adopts the pool, answers commands and members, and tends each server.
+//!
+//! A leader that has been deposed may not know it yet. So it acts only on committed facts that stay
+//! true, by commands that name what it saw, and it asks its majority before each stamp and format.
+
+mod adoption;
+mod closes;
+mod evictions;
+mod forgotten;
+mod groups;
+mod marks;
+mod mover;
+mod presence;
+mod runs;
+mod shares;
+mod teams;
+mod tending;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures_util::future::select;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use keelring_verbs::Pending;
+
+use keelring_protocol::admin::{Operator, Surroundings};
+use keelring_protocol::base::notify::Notify;
+use keelring_protocol::base::timing::TICK;
+use keelring_protocol::base::turns::Turns;
+use keelring_protocol::council::{
+    Deposed, Leadership, Office, Unanswered, Wardens, decode, encode, within,
+};
+use keelring_protocol::layout::{ClientId, GroupId};
+use keelring_protocol::map::{Map, Reply, Request, Revision, State};
+use keelring_protocol::{Instant, planted};
+use presence::Presence;
+use shares::Post;
+
+/// How many servers the leader formats at once. Each format takes four bytes of memory for a page.
+const FORMATS_AT_ONCE: usize = 4;
+
+/// The [`Office`] of one term.
+pub struct Leader {
+    leadership: Rc<dyn Leadership<State>>,
+    around: Surroundings,
+    /// The state's map, as it was when it was last needed across an `await`.
+    shared_map: RefCell<Rc<Map>>,
+    /// For each server that answers, a revision before which it can vouch for nothing.
+    told: RefCell<BTreeMap<usize, Revision>>,
+    /// The last warning about each server, and about the whole pool.
+    warnings: RefCell<BTreeMap<Option<usize>, String>>,
+    formats: Rc<Turns>,
+    evictions: Rc<Turns>,
+    /// The last eviction for which this leader has fenced each server.
+    fenced: RefCell<BTreeMap<usize, ClientId>>,
+    /// Is notified when a server has a map that other wardens have made, of another founding.
+    rival_met: Notify,
+    /// When this leader found the pool adopted.
+    adopted_at: Cell<Instant>,
+    /// The servers for which the adoption waits.
+    awaited: RefCell<Vec<usize>>,
+    /// The last mark that this leader has left on each server.
+    marks: RefCell<BTreeMap<usize, marks::Mark>>,
+    posts: RefCell<BTreeMap<usize, Rc<Post>>>,
+    presence: RefCell<Presence>,
+    /// The pages of each team, by server.
+    team_counts: RefCell<BTreeMap<usize, teams::Count>>,
+    /// How many parcels of each group are known to lack a copy.
+    lacking: RefCell<BTreeMap<GroupId, u64>>,
+    /// How many bytes it has read for moves.
+    copied: Cell<u64>,
+}
+
+impl Leader {
+    /// A leader that does nothing until it is [run](Office::run).
+    pub fn new(leadership: Rc<dyn Leadership<State>>, around: Surroundings) -> Leader {
+        let (shared_map, told, warnings, posts, presence, team_counts) = Default::default();
+        Leader {
+            adopted_at: Cell::new(around.runtime.now()),
+            posts,
+            presence,
+            team_counts,
+            lacking: RefCell::default(),
+            copied: Cell::default(),
+            awaited: RefCell::default(),
+            marks: RefCell::default(),
+            leadership,
+            around,
+            shared_map,
+            told,
+            warnings,
+            rival_met: Notify::default(),
+            formats: Turns::new(FORMATS_AT_ONCE),
+            evictions: Turns::new(1),
+            fenced: RefCell::default(),
+        }
+    }
+
+    fn operator(&self) -> Operator<'_> {
+        let Surroundings { file, added, dial, runtime, .. } = &self.around;
+        Operator { file, added, dial, wardens: self, runtime: &**runtime, clock: 0 }
+    }
+
+    fn map(&self) -> Rc<Map> {
+        let (state, mut shared) = (self.leadership.state(), self.shared_map.borrow_mut());
+        if shared.revision() != state.map().revision() {
+            *shared = Rc::new(state.map().clone());
+            (self.around.on_map)(&shared);
+        }
+        shared.clone()
+    }
+
+    fn warn(&self, server: Option<usize>, text: String) {
+        if self.warnings.borrow_mut().insert(server, text.clone()).as_ref() != Some(&text) {
+            (self.around.warn)(&text);
+        }
+    }
+
+    fn now(&self) -> Instant {
+        self.around.runtime.now()
+    }
+
+    async fn tend_all(&self) -> Deposed {
+        let (mut duties, mut tended) = (FuturesUnordered::new(), BTreeMap::new());
+        loop {
+            let map = self.map();
+            for server in map.numbers() {
+                let added = map.added_at(server);
+                if tended.insert(server, added) != Some(added) {
+                    duties.push(self.tend(server, added));
+                }
+            }
+            if within(&*self.around.runtime, TICK, duties.next()).await == Some(None) {
+                self.sleep(TICK).await;
+            }
+        }
+    }
+
+    /// The duties that a provisional map does not allow.
+    async fn govern(&self) -> Deposed {
+        self.adopt_until(Leader::has_adopted).await;
+        self.adopted_at.set(self.now());
+        let moving = Box::pin(async {
+            // The last leader may have died between a commit and its marks.
+            match self.secure_all().await {
+                Ok(()) => self.move_parts().await,
+                Err(deposed) => deposed,
+            }
+        });
+        let timing = pin!(self.keep_time());
+        let duties = select(timing, moving).map(|first| first.factor_first().0);
+        select(duties, pin!(self.follow_foundings())).await.factor_first().0
+    }
+
+    async fn sleep(&self, span: std::time::Duration) {
+        let runtime = &self.around.runtime;
+        runtime.sleep_until(runtime.next_tick(runtime.now(), span)).await;
+    }
+}
+
+impl Office for Leader {
+    fn run(&self) -> Pending<'_, Deposed> {
+        Box::pin(async {
+            self.adopt_until(Leader::has_a_map).await;
+            select(pin!(self.tend_all()), pin!(self.govern())).await.factor_first().0
+        })
+    }
+
+    fn copied(&self) -> u64 {
+        self.copied.get()
+    }
+
+    fn answer<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Deposed>> {
+        Box::pin(async {
+            let outcome = match decode(request) {
+                Some(Request::Troubles) => return Ok(encode(&self.troubles()?)),
+                _ if !self.has_a_map() => return Err(Deposed),
+                Some(Request::Read) if planted!("deposed-leader-answers") => Ok(()),
+                Some(Request::Read) => self.leadership.confirm().await.map(Ok)?,
+                Some(Request::Commit(order)) => self.obey(*order).await?,
+                Some(Request::Unreached) => return Ok(encode(&Ok::<_, String>(self.unreached()))),
+                Some(Request::Roll) => return Ok(self.leadership.roll()),
+                Some(_) if !self.has_adopted() => return Err(Deposed),
+                Some(Request::Attend(it)) => return Ok(encode(&self.attend_to(it).await?)),
+                Some(Request::Enter(group, at, copies)) => {
+                    return Ok(encode(&self.enter(group, at, copies).await?));
+                }
+                Some(Request::Describe(group)) => return Ok(encode(&self.describe(group).await?)),
+                Some(Request::Close(it)) => return Ok(encode(&self.close(it).await?)),
+                None => Err("the wardens are of another release; upgrade them".into()),
+            };
+            let reply: Reply = outcome.map(|()| (*self.map()).clone());
+            Ok(encode(&reply))
+        })
+    }
+}
+
+impl Wardens for Leader {
+    fn have_a_leader(&self) -> Pending<'_, bool> {
+        Box::pin(async { true })
+    }
+
+    fn call<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Unanswered>> {
+        Box::pin(async { self.answer(request).await.map_err(|Deposed| Unanswered::Busy) })
+    }
+}

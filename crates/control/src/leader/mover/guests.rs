@@ -1,0 +1,320 @@
+//! Sealing guests, and checking that they may replace what they were copied for.
+
+mod sources;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
+
+use super::Mover;
+use super::jobs::{Job, Jobs, Kind, Load};
+use super::porter::Porter;
+use super::sight::{PARTS_AT_ONCE, fetch, room};
+use keelring_protocol::council::Deposed;
+use keelring_protocol::layout::{Copies, GroupId, PAGE_SIZE, Part, Spot};
+use keelring_protocol::map::groups::{Change, Entered, INDEXES};
+use keelring_protocol::{Fault, HeldPage, Instant, planted};
+use sources::Source;
+
+/// For how long a round copies.
+const ROUND: Duration = Duration::from_secs(5);
+
+/// The pause in which another job can take the seat that a porter has left.
+const GIVE_WAY: Duration = Duration::from_millis(50);
+
+/// The most bytes that the leader copies in a second. That is a third of a link of 25 Gbit/s.
+const RATE: f64 = 1e9;
+
+/// How many servers get guests at once, and about how many pages each gets in one go.
+const PORTERS: usize = 4;
+const LOAD: usize = 4096;
+
+/// A part that has been sealed for a job.
+pub(super) struct Guest {
+    pub kind: Kind,
+    pub job: Job,
+    pub spot: Spot,
+    is_abandoned: bool,
+}
+
+/// Guests of one kind that are ready to be sealed, and all their pages.
+#[derive(Default)]
+struct Filled {
+    jobs: Vec<Job>,
+    parts: Vec<Part>,
+    held: Vec<HeldPage>,
+}
+
+type Shares = BTreeMap<(GroupId, Copies), (GroupId, u16)>;
+
+/// A server that may get guests in this round.
+struct Host<'a> {
+    server: usize,
+    /// The servers from which it takes nothing.
+    shunned: &'a [usize],
+    /// The groups of which it takes no more.
+    refused: BTreeSet<GroupId>,
+    /// The jobs that it has in hand.
+    load: Load,
+    /// For how much longer it is offered jobs.
+    time_left: Duration,
+}
+
+/// What the porters of one round share.
+struct Copying<'a> {
+    jobs: RefCell<&'a mut Jobs>,
+    guests: RefCell<Vec<Guest>>,
+    /// So many pages of each server are left for the indexes.
+    reserve: usize,
+    /// When the first load was taken that gave a guest. So hosts that are slow to refuse use up only their own time.
+    began: Cell<Option<Instant>>,
+    /// When the rate allows the next page to be read.
+    next_at: Cell<Instant>,
+    /// Whether a host may have missed jobs because another had them in hand.
+    has_offered: Cell<bool>,
+}
+
+impl Mover<'_> {
+    /// Step 1 of a round.
+    pub(super) async fn copy(&mut self, jobs: &mut Jobs) -> Vec<Guest> {
+        let entries = jobs.names().count() + self.indexes.entries();
+        let reserve =
+            64 * entries / PAGE_SIZE + BTreeSet::from_iter(jobs.names().map(|it| it.shelf)).len();
+        let ((guests, began, has_offered), next_at) =
+            (Default::default(), self.leader.now().into());
+        let all = Copying { jobs: jobs.into(), guests, reserve, began, next_at, has_offered };
+        let mut hosts = self.sight.hosts();
+        hosts.retain(|at| room(&self.sight.conns[at]) > reserve);
+        let sources =
+            self.sight.conns.keys().copied().filter(|_| !planted!("slow-source-holds-a-round-up"));
+        let slow_sources = Vec::from_iter(sources.filter(|&at| self.sight.is_slow(at)));
+        let mut untried = hosts.clone();
+        loop {
+            let chosen = all.jobs.borrow_mut().keep_together(&self.sight, &self.indexes, &untried);
+            let (slow, prompt): (Vec<_>, _) = hosts.iter().partition(|&&at| self.sight.is_slow(at));
+            // No guest counts until the round ends. So slow servers take part only if the others have no work that is as urgent.
+            for (hosts, shunned) in [(&prompt, &slow_sources[..]), (&prompt, &[]), (&slow, &[])]
+                .into_iter()
+                .skip(slow_sources.is_empty().into())
+            {
+                let has_repairs = all.jobs.borrow().has_repairs();
+                if all.guests.borrow().iter().all(|it| has_repairs && it.kind.replaces_source) {
+                    all.began.set(None);
+                    self.copy_among(hosts, shunned, &all).await;
+                }
+            }
+            if chosen.is_empty() || !all.guests.borrow().is_empty() {
+                return all.guests.into_inner();
+            }
+            untried.retain(|at| !chosen.contains(at));
+        }
+    }
+
+    async fn copy_among(&mut self, servers: &[usize], shunned: &[usize], all: &Copying<'_>) {
+        let host = |server| Host {
+            server,
+            shunned,
+            refused: BTreeSet::new(),
+            load: Load::new(),
+            time_left: ROUND,
+        };
+        let mut hosts = Vec::from_iter(servers.iter().copied().map(host));
+        // A host may put jobs back after the others have found none, so those look again.
+        loop {
+            let porters = stream::iter(std::mem::take(&mut hosts))
+                .map(async |mut host| (self.copy_to(&mut host, all).await, host));
+            for (outcome, host) in porters.buffer_unordered(PORTERS).collect::<Vec<_>>().await {
+                if outcome.is_ok() {
+                    hosts.push(host);
+                    continue;
+                }
+                self.swept.remove(&host.server);
+                if !planted!("failed-host-keeps-its-jobs") {
+                    all.jobs.borrow_mut().add(host.load);
+                }
+            }
+            if !all.has_offered.take() || planted!("refused-jobs-are-not-offered-again") {
+                return;
+            }
+        }
+    }
+
+    /// Gives a host its next load, if there is one, `until` its own time ends or the round's does.
+    fn offer(&self, host: &mut Host<'_>, until: Instant, all: &Copying<'_>) {
+        let now = self.leader.now();
+        let has_time = now < until && all.began.get().is_none_or(|began| now < began + ROUND);
+        let wants =
+            |it: &Kind| !host.refused.contains(&it.group) && !host.shunned.contains(&it.from);
+        let take = || all.jobs.borrow_mut().take(&self.sight.map, host.server, wants);
+        host.load = has_time.then(take).unwrap_or_default();
+        host.time_left = until.max(now) - now;
+        all.has_offered.update(|has| has || !host.load.is_empty());
+    }
+
+    /// A fault leaves the host with its load, which other hosts can still take.
+    async fn copy_to(&self, host: &mut Host<'_>, all: &Copying<'_>) -> Result<(), Fault> {
+        let (leader, server) = (self.leader, host.server);
+        let until = leader.now() + host.time_left;
+        self.offer(host, until, all);
+        if host.load.is_empty() {
+            return Ok(());
+        }
+        // This share tells later leaders to sweep the server, even if they have lost their disks.
+        if !planted!("guests-leave-no-trace") {
+            self.share(self.group_of_indexes().await?, server, Copies::One).await?;
+        }
+        let mut turn = async |porter: &mut Porter| {
+            while !host.load.is_empty() && !porter.must_give_way().await? {
+                let (mut load, taken_at) = (host.load.clone(), leader.now());
+                let shares = porter.during(self.shares(&load, server)).await??;
+                let refused = self.carry(porter, &shares, &mut load, all).await?;
+                self.sight.note_backlog(server, std::mem::take(&mut porter.backlog));
+                if !all.guests.borrow().is_empty() || planted!("refusals-use-up-the-round") {
+                    all.began.update(|began| began.or(Some(taken_at)));
+                }
+                host.refused.extend(refused);
+                if load.len() == host.load.len() {
+                    host.refused.extend(load.iter().map(|(kind, _)| kind.group));
+                }
+                all.jobs.borrow_mut().add(load);
+                self.offer(host, until, all);
+            }
+            Ok(host.load.is_empty())
+        };
+        while !Porter::on(leader, &self.sight.conns[&server], &mut turn).await? {
+            leader.around.runtime.sleep_until(leader.now() + GIVE_WAY).await;
+        }
+        Ok(())
+    }
+
+    /// The shares on a host that a load needs and can have.
+    async fn shares(&self, load: &Load, host: usize) -> Result<Shares, Deposed> {
+        let wanted = BTreeSet::from_iter(load.iter().map(|(kind, _)| (kind.group, kind.copies)));
+        let shares = wanted.into_iter().map(async |(group, copies)| {
+            Ok(Some((group, copies)).zip(self.share(group, host, copies).await?))
+        });
+        Ok(try_join_all(shares).await?.into_iter().flatten().collect())
+    }
+
+    /// Seals guests, and leaves in the `load` the jobs that are still to be done. Gives the groups that were refused.
+    async fn carry(
+        &self,
+        porter: &mut Porter,
+        shares: &Shares,
+        load: &mut Load,
+        all: &Copying<'_>,
+    ) -> Result<Vec<GroupId>, Fault> {
+        let share = |kind: Kind| shares.get(&(kind.group, kind.copies)).copied();
+        let from = &self.sight.conns[&load[0].0.from];
+        let jobs = Vec::from_iter(load.extract_if(.., |(kind, _)| share(*kind).is_some()));
+        let mut refused = Vec::from_iter(load.iter().map(|(kind, _)| kind.group));
+        let wanted = Vec::from_iter(jobs.iter().map(|(_, it)| (it.source, it.name.nonce)));
+        let found = porter.during(fetch(from, &wanted)).await?.unwrap_or_default();
+        let pages = found.iter().flatten().map(|it| it.pages.len()).sum::<usize>().min(LOAD);
+        let most = porter.stock(pages + all.reserve).await?.saturating_sub(all.reserve).min(pages);
+        let (mut copies, mut ends, mut count) = (Vec::new(), Vec::new(), 0);
+        for ((kind, job), part) in jobs.into_iter().zip(found) {
+            let make = if kind.replaces_source { Part::as_guest } else { Part::as_twin };
+            let Some(part) = part else { continue };
+            let Some(guest) = make(&part, job.source, part.pages.clone()) else { continue };
+            if count + part.pages.len() > most {
+                load.push((kind, job));
+                continue;
+            }
+            count += part.pages.len();
+            ends.push(count);
+            copies.push(((kind, job), guest, Source::new(kind, job.source, part)));
+        }
+        let sources = Vec::from_iter(copies.iter().flat_map(|(.., source)| source.pages()));
+        let source = async |pages: std::ops::Range<usize>| {
+            let start = all.next_at.get().max(from.now());
+            all.next_at
+                .set(start + Duration::from_secs_f64((pages.len() * PAGE_SIZE) as f64 / RATE));
+            from.runtime.sleep_until(start).await;
+            self.leader.copied.update(|bytes| bytes + (pages.len() * PAGE_SIZE) as u64);
+            self.read_sources(&sources[pages]).await
+        };
+        let Some(filled) = porter.fill(&ends, source).await? else { return Ok(refused) };
+        let unfilled = copies.drain(ends.partition_point(|&end| end <= filled.len())..);
+        load.extend(unfilled.map(|(job, ..)| job));
+        let (mut filled, mut sound) = (&filled[..], BTreeMap::<_, Filled>::new());
+        for ((kind, job), mut guest, source) in copies {
+            let own = filled.split_off(..guest.pages.len()).filter(|_| !source.has_failed.get());
+            let Some((own, share)) = own.zip(share(kind)) else { continue };
+            guest.pages = own.iter().map(|page| page.index()).collect();
+            let Filled { jobs, parts, held } = sound.entry((kind, share)).or_default();
+            jobs.push(job);
+            parts.push(guest);
+            held.extend_from_slice(own);
+        }
+        for ((kind, share), Filled { mut jobs, parts, held }) in sound {
+            let spots = porter.seal(share, &parts, &held).await?;
+            refused.extend(spots.is_empty().then_some(kind.group));
+            load.extend(jobs.drain(spots.len()..).map(|job| (kind, job)));
+            let sealed = jobs.into_iter().zip(spots).zip(parts);
+            all.guests.borrow_mut().extend(sealed.map(|((job, spot), part)| Guest {
+                kind,
+                job,
+                spot,
+                is_abandoned: part.is_abandoned,
+            }));
+        }
+        Ok(refused)
+    }
+
+    /// Step 3. Says of each guest whether it is still there, and its source is unchanged on a server that was `told`
+    /// of the hold. That also proves that the pages had the sealed bytes when they were read.
+    pub(super) async fn check(&self, guests: &[Guest], told: &BTreeSet<usize>) -> Vec<bool> {
+        let loads = guests.chunk_by(|one, other| {
+            (one.kind.from, one.spot.link.server) == (other.kind.from, other.spot.link.server)
+        });
+        let check = async |load: &[Guest]| {
+            let read = async |place: fn(&Guest) -> Spot| {
+                let wanted = Vec::from_iter(load.iter().map(|it| (place(it), it.job.name.nonce)));
+                fetch(&self.sight.conns[&wanted[0].0.link.server.into()], &wanted)
+                    .await
+                    .unwrap_or_default()
+            };
+            let (sources, copies) = (read(|it| it.job.source).await, read(|it| it.spot).await);
+            let is_told = told.contains(&load[0].kind.from) || planted!("move-holds-no-free");
+            let is_same = |parts: &[Option<Part>], at: usize| matches!(parts.get(at), Some(Some(it)) if it.is_abandoned == load[at].is_abandoned);
+            Vec::from_iter((0..load.len()).map(|at| {
+                is_told && is_same(&sources, at) && is_same(&copies, at)
+                    || planted!("source-is-not-read-again")
+            }))
+        };
+        stream::iter(loads.flat_map(|it| it.chunks(PARTS_AT_ONCE)))
+            .map(check)
+            .buffered(PORTERS)
+            .concat()
+            .await
+    }
+
+    pub(super) async fn group_of_indexes(&self) -> Result<GroupId, Deposed> {
+        let group = || self.leader.read_groups(|it| it.named(INDEXES));
+        if group().is_none() {
+            let random = self.leader.around.runtime.random(u64::MAX);
+            self.leader.change_groups(Change::MakeIndexes { random }).await?;
+        }
+        Ok(group().unwrap_or_default())
+    }
+
+    pub(super) async fn share(
+        &self,
+        group: GroupId,
+        host: usize,
+        copies: Copies,
+    ) -> Result<Option<(GroupId, u16)>, Deposed> {
+        Ok(match self.leader.enter(group, host, copies).await? {
+            Entered::Open(share) => Some((group, share.place)),
+            Entered::Full => {
+                self.leader.post(host).inspect(|it| _ = it.turned_away.borrow_mut().insert(group));
+                None
+            }
+            _ => None,
+        })
+    }
+}

@@ -1,0 +1,145 @@
+//! The guests that are yet to be sealed, and which hosts may take them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::indexes::Indexes;
+use super::sight::{PARTS_AT_ONCE, Sight, room};
+use keelring_protocol::layout::{Copies, GroupId, Name, PAGE_SIZE, Part, Spot};
+use keelring_protocol::map::Map;
+use keelring_protocol::planted;
+
+/// The most kinds in one load. They share all round trips but those of their seals.
+const KINDS_AT_ONCE: usize = 64;
+
+/// A guest to seal.
+#[derive(Clone, Copy)]
+pub(super) struct Job {
+    /// The part to copy. In a repair, that is the twin of the one that has this name.
+    pub source: Spot,
+    pub name: Name,
+    /// The length of its parcel.
+    pub len: u64,
+}
+
+/// What the jobs have in common that can be sealed together. Repairs come first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Kind {
+    pub replaces_source: bool,
+    pub group: GroupId,
+    pub copies: Copies,
+    /// The servers of the source, of the copy that is replaced, and of the one that stays.
+    pub from: usize,
+    pub replaced: usize,
+    pub kept: Option<usize>,
+    /// The host, if it [has been chosen](Jobs::keep_together).
+    pub to: Option<usize>,
+}
+
+impl Kind {
+    fn suits(&self, map: &Map, host: usize) -> bool {
+        let is_apart =
+            |kept| map.are_apart(kept, host) || kept != host && planted!("guest-ignores-racks");
+        self.kept.is_none_or(is_apart) && self.to.is_none_or(|to| to == host)
+    }
+}
+
+/// Jobs whose sources are on one server, in the order of their kinds.
+pub(super) type Load = Vec<(Kind, Job)>;
+
+#[derive(Default)]
+pub(super) struct Jobs(BTreeMap<Kind, Vec<Job>>);
+
+impl Jobs {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn has_repairs(&self) -> bool {
+        self.0.keys().any(|kind| !kind.replaces_source)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = Name> {
+        self.0.values().flatten().map(|job| job.name)
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.0.keys().filter(|kind| kind.copies == Copies::Two).map(|kind| kind.group)
+    }
+
+    /// How many parcels of each group lack a copy of some part.
+    pub fn lacking(&self) -> BTreeMap<GroupId, u64> {
+        let mut nonces = BTreeMap::<_, Vec<_>>::new();
+        for (kind, jobs) in self.0.iter().filter(|(kind, _)| !kind.replaces_source) {
+            nonces.entry(kind.group).or_default().extend(jobs.iter().map(|job| job.name.nonce));
+        }
+        nonces
+            .into_iter()
+            .map(|(group, nonces)| (group, BTreeSet::from_iter(nonces).len() as u64))
+            .collect()
+    }
+
+    pub fn add(&mut self, jobs: impl IntoIterator<Item = (Kind, Job)>) {
+        jobs.into_iter().for_each(|(kind, job)| self.0.entry(kind).or_default().push(job));
+    }
+
+    pub fn append(&mut self, other: Jobs) {
+        other.0.into_iter().for_each(|(kind, jobs)| self.0.entry(kind).or_default().extend(jobs));
+    }
+
+    /// Takes some jobs whose guests may lie on this server, and that it `wants`.
+    pub fn take(&mut self, map: &Map, host: usize, wants: impl Fn(&Kind) -> bool) -> Load {
+        let suits = |kind: &Kind| kind.suits(map, host) && wants(kind);
+        let (first, mut load) = (self.0.keys().copied().find(suits), Load::new());
+        let source = |kind: Kind| (kind.replaces_source, kind.from);
+        let alike = self
+            .0
+            .iter_mut()
+            .filter(|(it, _)| first.map(source) == Some(source(**it)) && suits(it));
+        for (&kind, jobs) in
+            alike.take(if planted!("load-has-one-group") { 1 } else { KINDS_AT_ONCE })
+        {
+            let left = jobs.len().saturating_sub(PARTS_AT_ONCE - load.len());
+            load.extend(jobs.drain(left..).map(|job| (kind, job)));
+        }
+        self.0.retain(|_, jobs| !jobs.is_empty());
+        load
+    }
+
+    /// Chooses one of these hosts for all the parts of a parcel that leave a server, if one may have room for them.
+    /// That is the one to which some have gone before, or else the one that stays emptiest. Gives the chosen hosts.
+    pub fn keep_together(
+        &mut self,
+        sight: &Sight,
+        indexes: &Indexes,
+        hosts: &[usize],
+    ) -> BTreeSet<usize> {
+        let mut booked = BTreeMap::<usize, usize>::new();
+        let hosts = Vec::from_iter(
+            hosts.iter().map(|&at| (at, sight.is_slow(at), room(&sight.conns[&at]))),
+        );
+        for (kind, mut jobs) in std::mem::take(&mut self.0) {
+            let kind = Kind { to: None, ..kind };
+            let hosts = Vec::from_iter(
+                hosts.iter().filter(|it| kind.replaces_source && kind.suits(&sight.map, it.0)),
+            );
+            jobs.sort_by_key(|it| (!hosts.is_empty()).then_some(it.name.nonce));
+            for parts in jobs.chunk_by(|one, other| one.name.nonce == other.name.nonce) {
+                let Job { name, len, .. } = parts[0];
+                let pages = (len as usize).div_ceil(PAGE_SIZE).min(parts.len() * Part::PAGES_MAX);
+                let earlier = indexes.siblings(name).map(Spot::server).find(|&at| at != kind.from);
+                let rank = |&&(at, is_slow, room): &&(usize, bool, usize)| {
+                    let used = booked.get(&at).unwrap_or(&0) + pages;
+                    (used < room || earlier == Some(at))
+                        .then(|| (earlier != Some(at), is_slow, (used << 20) / room.max(1), at))
+                };
+                let is_split =
+                    (parts.len() > 1 || earlier.is_some()) && !planted!("drain-splits-a-parcel");
+                let to =
+                    hosts.iter().take_while(|_| is_split).filter_map(rank).min().map(|(.., at)| at);
+                to.inspect(|&at| *booked.entry(at).or_default() += pages);
+                self.add(parts.iter().map(|&job| (Kind { to, ..kind }, job)));
+            }
+        }
+        booked.into_keys().collect()
+    }
+}

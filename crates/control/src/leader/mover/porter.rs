@@ -1,0 +1,301 @@
+//! A *porter* is a seat that the leader holds as any client would, to seal guests and indexes, and to free garbage.
+//! It has a session of its own, whose keep-alive stops its late WRITEs. A crash leaves that seat to a reclaimer.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use keelring_verbs::WorkList;
+
+use super::sight::{room, slot_of, spot_of};
+use crate::leader::Leader;
+use keelring_protocol::base::timing::{PAUSE, TICK, VALIDITY_WINDOW, WRITE_AGE_MAX, with_drift};
+use keelring_protocol::client::parcels::moves::{self, parts_per_commit};
+use keelring_protocol::client::parcels::{Reach, heads};
+use keelring_protocol::connection::steps;
+use keelring_protocol::layout::{
+    ClientId, GroupId, IndexCopy, MOVES_MAX, Name, PAGE_SIZE, Part, SeatState, ServerState, Spot,
+};
+use keelring_protocol::lease::Seat;
+use keelring_protocol::ring::WantedSlots;
+use keelring_protocol::{Connection, Fault, HeldPage, Instant, Unusable, planted};
+
+/// Every porter has this id.
+const ID: ClientId = ClientId::MOVER;
+
+/// How long a porter waits before it repeats a step that has lost a race.
+const RETRY: Duration = Duration::from_millis(5);
+
+/// A copy's steps grow while they take less than this, and otherwise shrink. A renewal may wait behind one.
+const STEP_TIME: Duration = Duration::from_millis(50);
+
+/// For so long at a time a porter keeps a seat that the wardens' other jobs may be waiting for.
+const TURN: Duration = Duration::from_secs(1);
+
+/// A copy ends with the first whole part after so long. A lossy link breaks its sessions every few seconds, and each
+/// break loses all that is not sealed.
+const FILL_TIME: Duration = Duration::from_secs(2);
+
+/// Whether a porter's seat can still commit anything.
+pub(super) async fn has_porter(conn: &Connection) -> Result<bool, Fault> {
+    let words = conn.read_lease_words(steps::ORPHANS).await?;
+    let mut seats = conn.read_holders(steps::ORPHANS, words.len()).await?.into_iter().zip(words);
+    Ok(seats.any(|(holder, word)| {
+        holder.names(ID) && !matches!(word.state, SeatState::Free | SeatState::Quarantined)
+    }))
+}
+
+pub(super) struct Porter {
+    conn: Connection,
+    seat: Seat,
+    /// How many pages the next step of a copy has.
+    stride: usize,
+    /// For how long its WRITEs have waited beyond their round trips.
+    pub backlog: Duration,
+    /// Whether it stores an index. A removal that misses those pages loses only one copy of several.
+    may_take_from_a_drain: bool,
+    turn_ends_at: Instant,
+}
+
+impl Porter {
+    /// Does some work on the server of `beside`. After a fault, the seat is left to a reclaimer.
+    pub async fn on<T>(
+        leader: &Leader,
+        beside: &Connection,
+        work: impl AsyncFnOnce(&mut Porter) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
+        let (around, map) = (&leader.around, leader.map());
+        let node = (around.dial)(
+            beside.server,
+            map.route(beside.server, &around.file, &around.added).unwrap_or_default(),
+        );
+        let conn = node.open().await?;
+        if conn.layout.format_id != beside.layout.format_id || !conn.has_caught_up() {
+            return Err(Fault::Unreachable("its node has restarted".into()));
+        }
+        conn.link.allowance.set(beside.link.allowance.get());
+        let mut seat = Seat::join_as_warden(&conn, "warden moving parcels", ID).await.inspect_err(
+            |fault| {
+                if matches!(fault, Fault::Unusable(Unusable::NoSeat(_))) {
+                    let text = format!(
+                        "server {} has no seat for moving parcels; stop a client",
+                        conn.server
+                    );
+                    leader.warn(Some(conn.server), text);
+                }
+            },
+        )?;
+        conn.own.seat.set(Some(seat.index()));
+        // Clients that a restarted node has forgotten may use their pages for so long.
+        let wait =
+            with_drift(VALIDITY_WINDOW + TICK).saturating_sub(conn.session.server_hello().uptime);
+        seat.renew_until(&conn, conn.opened_at + wait).await?;
+        // All that we have found was found while we led, so no later leader's guest passes for garbage.
+        let leads =
+            seat.keep_during(&conn, async { Ok(leader.leadership.confirm().await) }).await?;
+        let (backlog, turn_ends_at) = (Duration::ZERO, conn.now() + TURN);
+        let mut porter =
+            Porter { conn, seat, stride: 4, backlog, may_take_from_a_drain: false, turn_ends_at };
+        let outcome = match leads {
+            Err(deposed) if !planted!("deposed-leader-sweeps") => Err(deposed.into()),
+            _ => Ok(work(&mut porter).await?),
+        };
+        porter.commit_takes().await?;
+        porter.seat.release(&porter.conn).await.and(outcome)
+    }
+
+    /// Keeps the seat during work that does not concern it.
+    pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> Result<T, Fault> {
+        self.seat.keep_during(&self.conn, async { Ok(work.await) }).await
+    }
+
+    /// Whether it is time to leave the seat for a moment, so that the pages of ended groups come back in time.
+    pub async fn must_give_way(&mut self) -> Result<bool, Fault> {
+        if self.conn.now() < self.turn_ends_at || planted!("porter-keeps-the-only-seat") {
+            return Ok(false);
+        }
+        self.turn_ends_at = self.conn.now() + TURN;
+        self.seat.is_wardens_only_seat(&self.conn).await
+    }
+
+    /// Whether we may take pages and seal parts. The seat was taken before this word was read, as a removal expects.
+    fn is_welcome(&self) -> bool {
+        match self.conn.settings_word().state() {
+            ServerState::Draining => self.may_take_from_a_drain,
+            state => state == ServerState::Active,
+        }
+    }
+
+    /// Takes batches until it has so many pages in hand, or the ring has no more. Says how many it has.
+    pub async fn stock(&mut self, wanted: usize) -> Result<usize, Fault> {
+        let mut misses = 0;
+        while self.seat.arrived.len() < wanted
+            && self.is_welcome()
+            && room(&self.conn) > 0
+            && misses < 8
+        {
+            let Porter { conn, seat, .. } = self;
+            let before = seat.arrived.len();
+            let takes = (wanted - before)
+                .div_ceil(conn.layout.geometry.batch as usize)
+                .min(conn.depth() as usize)
+                .min(if planted!("porter-takes-all-at-once") { usize::MAX } else { MOVES_MAX });
+            let visit = seat.visit(conn, WantedSlots { takes, ..WantedSlots::default() }).await?;
+            seat.settle(conn, visit).await?;
+            seat.finish(conn).await?;
+            seat.renew_or_yield(conn).await?;
+            misses = if seat.arrived.len() > before { 0 } else { misses + 1 };
+        }
+        self.commit_takes().await.map(|()| self.seat.arrived.len())
+    }
+
+    async fn commit_takes(&mut self) -> Result<(), Fault> {
+        let Porter { conn, seat, .. } = self;
+        while seat.has_open_takes() {
+            let visit = seat.visit(conn, WantedSlots::default()).await?;
+            seat.settle(conn, visit).await?;
+            seat.finish(conn).await?;
+            seat.renew_until(conn, conn.now() + RETRY * seat.has_open_takes().into()).await?;
+        }
+        Ok(())
+    }
+
+    /// Fills the pages in hand with the bytes that `source` gives for each range of them, unless that fails. It goes on
+    /// to the last of the parts' `ends`, or to an earlier one if it is slow.
+    pub async fn fill(
+        &mut self,
+        ends: &[usize],
+        source: impl AsyncFn(Range<usize>) -> Option<Vec<u8>>,
+    ) -> Result<Option<Vec<HeldPage>>, Fault> {
+        let (Porter { conn, seat, stride, backlog, .. }, mut done) = (self, 0);
+        let (mut count, until) = (ends.last().copied().unwrap_or(0), conn.now() + FILL_TIME);
+        while done < count {
+            let range = done..count.min(done + *stride);
+            // Without the keep-alive, only renewals keep the WRITEs of a leader that has slept from other holders' pages.
+            let (read, renews) =
+                (source(range.clone()), !planted!("porter-writes-without-a-lease"));
+            let bytes = if renews {
+                seat.keep_during(conn, async { Ok(read.await) }).await?
+            } else {
+                read.await
+            };
+            let Some(bytes) = bytes else { return Ok(None) };
+            let due = |seat: &Seat| seat.renewal_at(conn).min(seat.renewed_at() + WRITE_AGE_MAX);
+            while renews && (seat.must_renew_first(conn) || conn.now() >= due(seat)) {
+                seat.renew(conn).await?;
+            }
+            let (mut work, began) = (WorkList::labelled("move.write"), conn.now());
+            work.reserve(bytes.len());
+            for (page, bytes) in seat.arrived[range.clone()].iter().zip(bytes.chunks(PAGE_SIZE)) {
+                work.write(conn.layout.page(page.index()), bytes);
+            }
+            seat.keep_during(conn, conn.post(work)).await?;
+            *backlog += (conn.now() - began).saturating_sub(2 * conn.round_trips.get().least);
+            let is_prompt = conn.now() - began < STEP_TIME + conn.round_trips.get().least;
+            *stride = if is_prompt { (*stride).max(2 * range.len()) } else { *stride / 2 }
+                .clamp(1, Part::PAGES_MAX);
+            done = range.end;
+            if conn.now() > until && !planted!("slow-load-is-sealed-whole") {
+                count = ends[ends.partition_point(|&end| end < done)];
+            }
+        }
+        Ok(Some(seat.arrived.drain(..count).collect()))
+    }
+
+    /// Seals the first so many parts that the share and the table take, and gives their places. Their pages are these, in order.
+    pub async fn seal(
+        &mut self,
+        share: (GroupId, u16),
+        parts: &[Part],
+        mut pages: &[HeldPage],
+    ) -> Result<Vec<Spot>, Fault> {
+        // A part need not have a page.
+        if !self.is_welcome() && !planted!("porter-seals-on-a-closed-server") {
+            return Ok(Vec::new());
+        }
+        if self.conn.layout.geometry.annexes > 0 {
+            self.stock(parts.len()).await?;
+        }
+        let (Porter { conn, seat, .. }, mut spots) = (self, Vec::new());
+        let mut until = conn.now() + PAUSE;
+        while spots.len() < parts.len() && conn.now() < until {
+            let rest = &parts[spots.len()..];
+            let count = rest.len().min(parts_per_commit(conn));
+            let reach = if seat.arrived.len() < count { Reach::Direct } else { Reach::Annexes };
+            let Ok(claims) = moves::claim_for_parts(seat, conn, share, count, reach).await? else {
+                break;
+            };
+            let held = Vec::from_iter(claims.iter().zip(rest).map(|(at, part)| {
+                let own = pages.split_off(..part.pages.len()).expect("each part has its pages");
+                let body = seat.arrived.pop_if(|_| conn.layout.is_annexed(at.slot));
+                [own, body.as_slice()].concat()
+            }));
+            let claimed =
+                claims.iter().zip(rest).zip(&held).map(|((&at, part), held)| (at, part, &held[..]));
+            let (claimed, commits) = (Vec::from_iter(claimed), seat.commits());
+            if claimed.is_empty() {
+                seat.renew_until(conn, conn.now() + RETRY).await?;
+                continue;
+            }
+            moves::seal(seat, conn, share, &claimed).await?;
+            if seat.commits() == commits {
+                break;
+            }
+            spots.extend(claims.iter().map(|&at| spot_of(conn, at)));
+            until = conn.now() + PAUSE;
+        }
+        Ok(spots)
+    }
+
+    /// Seals the bytes of an index. If the server has no room, it may be left with some of the parts.
+    pub async fn store(
+        &mut self,
+        share: (GroupId, u16),
+        nonce: u64,
+        bytes: &[u8],
+    ) -> Result<Option<IndexCopy>, Fault> {
+        let count = bytes.len().div_ceil(PAGE_SIZE);
+        self.may_take_from_a_drain = true;
+        if self.stock(count).await? < count {
+            return Ok(None);
+        }
+        let source = async |pages: Range<usize>| {
+            Some(bytes[pages.start * PAGE_SIZE..bytes.len().min(pages.end * PAGE_SIZE)].to_vec())
+        };
+        let pages = self.fill(&[count], source).await?.expect("that source does not fail");
+        let part = |links: &[_]| Part::new(nonce, bytes.len() as u64, links);
+        let mut level = vec![part(&[])];
+        for (position, page) in (0..).zip(&pages) {
+            while !level.last_mut().is_some_and(|it| it.push(position, page.index())) {
+                level.push(part(&[]));
+            }
+        }
+        loop {
+            if let [root] = &mut level[..] {
+                root.key = Some(Vec::new());
+            }
+            let links = match self.seal(share, &level, &pages).await?[..] {
+                ref spots if spots.len() < level.len() => return Ok(None),
+                [root] => return Ok(Some(IndexCopy { root, nonce })),
+                ref spots => Vec::from_iter(spots.iter().map(|it| it.link)),
+            };
+            level = links.chunks(Part::LINKS_MAX).map(part).collect();
+        }
+    }
+
+    /// Frees parts, and says whether none is left but the damaged, which only a repair can free. Gives those too.
+    pub async fn free(&mut self, parts: &[Spot]) -> Result<(bool, Vec<(Spot, Name)>), Fault> {
+        let (Porter { conn, seat, .. }, mut are_gone, mut damaged) = (self, true, Vec::new());
+        for parts in parts.chunks(parts_per_commit(conn)) {
+            let slots = Vec::from_iter(parts.iter().copied().map(slot_of));
+            for (&spot, outcome) in parts.iter().zip(moves::free(seat, conn, &slots).await?) {
+                are_gone &= outcome != Ok(false);
+                if outcome.is_err() {
+                    let head = seat.keep_during(conn, heads(conn, &[slot_of(spot)])).await?[0];
+                    damaged.push((spot, head.name(spot)));
+                }
+            }
+            seat.arrived.clear();
+        }
+        Ok((are_gone, damaged))
+    }
+}

@@ -1,0 +1,313 @@
+//! One *round* of moves. Frees on its shelves wait during the hold, so a round copies only for a short time.
+//!
+//! | step | what the leader does | what a crash leaves |
+//! |---|---|---|
+//! | 1. copy   | seals guests | garbage |
+//! | 2. hold   | commits that the shelves are moving, and publishes that | frees that wait for the next leader |
+//! | 3. check  | READs each source again, and drops the guests of those that have changed | the same |
+//! | 4. index  | writes new indexes | the same |
+//! | 5. switch | commits and publishes those indexes | the replaced copies, as garbage |
+//! | 6. name   | marks the guests | the same, which stays until the next leader has marked them |
+//! | 7. free   | frees the replaced copies and the old indexes | less of it |
+//! | 8. let go | commits and publishes the end of the hold | |
+//!
+//! A freer asks the source's server for its map after it has changed the source. So either step 3 sees the change,
+//! or the freer sees step 2 or 5, and begins again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures_util::future::join_all;
+
+use super::Mover;
+use super::guests::Guest;
+use super::indexes::Loaded;
+use super::jobs::Jobs;
+use super::porter::Porter;
+use super::sight::INDEX_COPIES_MAX;
+use crate::guests::parts_of;
+use keelring_protocol::council::Deposed;
+use keelring_protocol::layout::{Copies, IndexCopy, Shelf, Spot};
+use keelring_protocol::map::{self, Command, Order};
+use keelring_protocol::planted;
+
+impl Guest {
+    fn shelf(&self) -> usize {
+        self.job.name.shelf.into()
+    }
+}
+
+fn shelves_of(guests: &[Guest]) -> BTreeSet<usize> {
+    guests.iter().map(Guest::shelf).collect()
+}
+
+impl Mover<'_> {
+    /// Does some of the jobs, and says whether any part has moved.
+    pub(super) async fn round(&mut self, jobs: &mut Jobs) -> Result<bool, Deposed> {
+        let sealed = self.copy(jobs).await;
+        if sealed.is_empty() {
+            return self.leader.leadership.confirm().await.map(|()| false);
+        }
+        let shelves = shelves_of(&sealed);
+        let told = self.hold(&shelves).await?;
+        let (mut guests, mut garbage) = (Vec::new(), Vec::new());
+        let verdicts = self.check(&sealed, &told).await;
+        for (guest, is_good) in sealed.into_iter().zip(verdicts) {
+            if is_good { guests.push(guest) } else { garbage.push(guest.spot) }
+        }
+        let (mut due, mut moved, mut has_moved) = (shelves, Vec::new(), false);
+        // A drain's index needs more room than a repair's, so the repairs are then tried alone.
+        while !due.is_empty() {
+            let done = self.replace_indexes(&due, &guests).await?;
+            has_moved |= !done.is_empty();
+            moved.extend(guests.extract_if(.., |it| done.contains(&it.shelf())));
+            let drains = Vec::from_iter(guests.extract_if(.., |it| it.kind.replaces_source));
+            due = &shelves_of(&drains) & &shelves_of(&guests);
+            garbage.extend(drains.iter().map(|it| it.spot));
+        }
+        garbage.extend(guests.iter().map(|it| it.spot));
+        self.indexes.unnamed.extend(moved.iter().map(|it| it.spot));
+        self.indexes.name_guests(&self.sight).await;
+        for Guest { kind, job, spot, .. } in &moved {
+            match kind.replaces_source {
+                true if !self.indexes.unnamed.contains(spot) => garbage.push(job.source),
+                false
+                    if !self.may_keep_strays(kind.replaced)
+                        || planted!("returned-server-is-not-swept") => {}
+                _ => _ = self.swept.remove(&kind.replaced),
+            }
+        }
+        self.discard(garbage).await;
+        self.end_hold().await.map(|()| has_moved)
+    }
+
+    /// Whether the copies that a repair replaces on a server may still be there.
+    fn may_keep_strays(&self, server: usize) -> bool {
+        self.sight.silent.contains(&server)
+            || self.sight.map.shelves().get(&server).is_some_and(|it| !it.doubted.is_empty())
+    }
+
+    /// Step 2. Gives the servers that were told.
+    pub(super) async fn hold(
+        &mut self,
+        shelves: &BTreeSet<usize>,
+    ) -> Result<BTreeSet<usize>, Deposed> {
+        let hold = |at, shelf: Option<&Shelf>| match shelves.contains(&at)
+            && !planted!("move-holds-no-free")
+        {
+            true => Some(Shelf { is_moving: true, ..shelf.cloned().unwrap_or_default() }),
+            false => shelf.cloned(),
+        };
+        let told = self.change_shelves(hold).await?;
+        let is_held = |at| self.sight.map.shelves().get(at).is_some_and(|it| it.is_moving);
+        // That is no news if they have been held for a rebuild.
+        let was_held = told.is_empty() && shelves.iter().all(is_held);
+        Ok(if was_held { self.sight.publish().await } else { told })
+    }
+
+    /// Step 8. A shelf whose stored index lacks some guests stays held.
+    pub(super) async fn end_hold(&mut self) -> Result<(), Deposed> {
+        let (swept, unstored) = (self.swept.clone(), self.indexes.unstored());
+        let release = |at, shelf: Option<&Shelf>| {
+            let is_moving = shelf?.is_moving && unstored.contains(&at);
+            let mut next = Shelf { is_moving, ..shelf?.clone() };
+            next.stray_kinds.retain(|_| !swept.contains(&at));
+            Some(next)
+        };
+        self.change_shelves(release).await.map(drop)
+    }
+
+    /// Steps 4 and 5, and step 7 for the old indexes. Gives the shelves that have new indexes, with their guests.
+    pub(super) async fn replace_indexes(
+        &mut self,
+        shelves: &BTreeSet<usize>,
+        guests: &[Guest],
+    ) -> Result<BTreeSet<usize>, Deposed> {
+        let (before, mut next, mut copies) = (self.sight.map.clone(), BTreeMap::new(), Vec::new());
+        for &number in shelves {
+            let shelf = before.shelves().get(&number);
+            let mut index = self.indexes.loaded.get(&number).cloned().unwrap_or_default();
+            if !index.is_of(shelf) || self.indexes.lost.contains(&number) {
+                continue;
+            }
+            let guests = Vec::from_iter(guests.iter().filter(|it| it.shelf() == number));
+            guests.iter().for_each(|it| index.insert(&self.sight, it.job.name, it.spot));
+            let shelf = self.write_index(number, &index, &guests).await?;
+            copies.extend(index.copies.iter().chain(shelf.iter().flat_map(|it| &it.index)));
+            if shelf.as_ref().is_none_or(|it| self.is_stored(number, it, &guests)) {
+                next.insert(number, (shelf, index));
+            }
+        }
+        let now = self.leader.map();
+        next.retain(|number, (_, index)| index.is_of(now.shelves().get(number)));
+        self.change_shelves(|at, shelf| next.get(&at).map_or(shelf, |it| it.0.as_ref()).cloned())
+            .await?;
+        let now = self.sight.map.clone();
+        next.retain(|number, (shelf, _)| now.shelves().get(number) == shelf.as_ref());
+        let done = BTreeSet::from_iter(next.keys().copied());
+        for (number, (shelf, index)) in next {
+            let (copies, stored) = (shelf.unwrap_or_default().index, index.places.len());
+            self.indexes
+                .loaded
+                .insert(number, Loaded { copies, stored, is_rebuilt: false, ..index });
+            self.indexes.damaged.remove(&number);
+        }
+        let used = BTreeSet::from_iter(now.shelves().values().flat_map(|it| &it.index).copied());
+        let mut garbage = Vec::new();
+        for copy in &BTreeSet::from_iter(copies) - &used {
+            match async { parts_of(self.sight.conn(copy.root)?, copy).await.ok() }.await {
+                Some(parts) => garbage.extend(parts.into_iter().map(|(spot, _)| spot)),
+                None => _ = self.swept.remove(&copy.root.link.server.into()),
+            }
+        }
+        self.discard(garbage).await;
+        Ok(done)
+    }
+
+    /// Step 4 for one shelf. Gives what the map is to say of it.
+    async fn write_index(
+        &mut self,
+        number: usize,
+        index: &Loaded,
+        guests: &[&Guest],
+    ) -> Result<Option<Shelf>, Deposed> {
+        let mut shelf = self.sight.map.shelves().get(&number).cloned().unwrap_or_default();
+        if index.places.is_empty() {
+            return Ok(shelf.without_index());
+        }
+        let nonce = self.leader.around.runtime.random(u64::MAX);
+        let bytes = Shelf::encode(&index.places, &index.strays, nonce);
+        shelf.is_moving = !guests.is_empty() && !planted!("hold-ends-before-the-sources-go");
+        shelf.has_strays |= !guests.is_empty();
+        let kinds = guests.iter().map(|it| it.kind).filter(|it| it.replaced == number);
+        let kinds = kinds.filter(|it| it.replaces_source || self.may_keep_strays(number));
+        shelf.stray_kinds.extend(kinds.map(|it| it.copies));
+        shelf.buckets = (bytes.len() / Shelf::BUCKET_LEN) as u32;
+        shelf.index = self.store(nonce, &bytes, shelf.is_moving).await?;
+        if self.sight.spread(&shelf).0 == 1
+            && self.has_pairs()
+            && !planted!("older-index-is-dropped")
+        {
+            self.keep_older(&mut shelf.index, &index.copies);
+        }
+        Ok(Some(shelf))
+    }
+
+    /// A rack that has no room for the new index keeps its old one. So its parts are found while the other is out.
+    fn keep_older(&self, copies: &mut Vec<IndexCopy>, older: &[IndexCopy]) {
+        let (sight, hosts) = (&self.sight, self.sight.index_hosts());
+        for old in
+            older.iter().filter(|it| !sight.is_lost(it.root) && !sight.must_leave(it, &hosts))
+        {
+            let is_apart =
+                |it: &IndexCopy| sight.map.are_apart(it.root.server(), old.root.server());
+            if copies.len() < INDEX_COPIES_MAX && copies.iter().all(is_apart) {
+                copies.push(*old);
+            }
+        }
+    }
+
+    fn has_pairs(&self) -> bool {
+        !self.groups(|it| !it.exposure.pairs.is_empty()).is_empty()
+    }
+
+    /// Whether a shelf's next index has enough copies. A repair needs only one. A pair that can bear the loss of a
+    /// rack must still do so after its move, and no index leaves its second rack for less than a repair.
+    fn is_stored(&self, number: usize, next: &Shelf, guests: &[&Guest]) -> bool {
+        let (sight, hosts) = (&self.sight, self.sight.hosts());
+        let moves_a_pair =
+            guests.iter().any(|it| it.kind.replaces_source && it.kind.copies == Copies::Two);
+        let repairs = guests.iter().any(|it| !it.kind.replaces_source)
+            && !planted!("repair-waits-for-a-second-index");
+        let guards_pairs =
+            sight.map.shelves().get(&number).is_some_and(|it| sight.spread(it).0 > 1)
+                && sight.spread_of(&sight.index_hosts()).0 > 1
+                && self.has_pairs();
+        let needs_two =
+            (moves_a_pair || guards_pairs && !repairs) && !planted!("pairs-hang-on-one-index");
+        // A draining server may be removed at any time, so it never has the only copy.
+        let lasts = next.latest().iter().any(|it| hosts.contains(&it.root.server()));
+        next.buckets == 0 || lasts && sight.spread(next).0 > usize::from(needs_two)
+    }
+
+    /// Writes an index in as many racks as it needs and can have. If it `is_urgent`, a slow third rack gets it later.
+    async fn store(
+        &mut self,
+        nonce: u64,
+        bytes: &[u8],
+        is_urgent: bool,
+    ) -> Result<Vec<IndexCopy>, Deposed> {
+        let (group, mut hosts, mut copies) =
+            (self.group_of_indexes().await?, self.sight.index_hosts(), BTreeMap::new());
+        let lasting = self.sight.hosts();
+        hosts.sort_by_cached_key(|at| (!lasting.contains(at), self.sight.is_slow(*at)));
+        loop {
+            let spread = |more: Option<usize>| {
+                self.sight.spread_of(&Vec::from_iter(copies.keys().copied().chain(more)))
+            };
+            if is_urgent && spread(None).0 > 1 {
+                hosts.retain(|&at| !self.sight.is_slow(at));
+            }
+            let best = hosts.iter().rev().copied().max_by_key(|&at| spread(Some(at)));
+            let Some(host) = best.filter(|_| spread(best) > spread(None)) else {
+                return Ok(copies.into_values().collect());
+            };
+            hosts.retain(|&at| at != host);
+            let Some(share) = self.share(group, host, Copies::One).await? else { continue };
+            match Porter::on(self.leader, &self.sight.conns[&host], async |it| {
+                it.store(share, nonce, bytes).await
+            })
+            .await
+            {
+                Ok(Some(copy)) => _ = copies.insert(host, copy),
+                _ => _ = self.swept.remove(&host),
+            }
+        }
+    }
+
+    /// Step 7. A reader that misses a part must find the map that says where it is.
+    pub(super) async fn discard(&mut self, mut garbage: Vec<Spot>) {
+        garbage.sort_by_key(|at| at.link.server);
+        let frees = garbage.chunk_by(|one, other| one.link.server == other.link.server).map(
+            async |parts| {
+                let conn = &self.sight.conns[&parts[0].link.server.into()];
+                let free = Porter::on(self.leader, conn, async |it| it.free(parts).await);
+                let is_told = map::publish(conn, &self.sight.map).await.is_ok();
+                (conn.server, if is_told { free.await.ok() } else { None })
+            },
+        );
+        for (server, outcome) in join_all(frees).await {
+            let (are_gone, damaged) = outcome.unwrap_or_default();
+            self.swept.retain(|&at| at != server || are_gone);
+            self.indexes.wrecks.extend(damaged.into_iter().map(|(spot, _)| spot));
+        }
+    }
+
+    /// Commits what `change` makes of each server's shelf, if that is news. Gives the servers that have it then.
+    pub(super) async fn change_shelves(
+        &mut self,
+        change: impl Fn(usize, Option<&Shelf>) -> Option<Shelf>,
+    ) -> Result<BTreeSet<usize>, Deposed> {
+        let map = &self.sight.map;
+        let changes = map.numbers().map(|at| (at, change(at, map.shelves().get(&at))));
+        let changes =
+            Vec::from_iter(changes.filter(|(at, shelf)| shelf.as_ref() != map.shelves().get(at)));
+        if changes.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        self.change_map(Command::Shelve { changes }).await
+    }
+
+    pub(super) async fn change_map(
+        &mut self,
+        command: Command,
+    ) -> Result<BTreeSet<usize>, Deposed> {
+        let leader = self.leader;
+        let order = Order { nonce: leader.around.runtime.random(u64::MAX), command };
+        if let Err(why) = leader.decide(order).await? {
+            leader.warn(None, format!("parcels cannot be moved: {why}"));
+            return Ok(BTreeSet::new());
+        }
+        self.sight.see_map(leader.map());
+        Ok(self.sight.publish().await)
+    }
+}
