@@ -28,7 +28,6 @@ mod stand_ins;
 mod strays;
 mod unread_logs;
 mod unvouched;
-mod upgrade;
 mod wardens;
 mod watching;
 

@@ -7,7 +7,6 @@ use std::sync::LazyLock;
 use keelring_protocol::admin::Operator;
 use keelring_protocol::layout::{Geometry, PAGE_SIZE};
 use keelring_protocol::map::groups::INDEXES;
-use keelring_upgrade::Unindexed;
 
 use super::Stage;
 use crate::actors::{fleet, operator};
@@ -42,11 +41,7 @@ pub(super) async fn upgrade(pool: &[Rc<World>]) {
     // Server 4 has left that pool.
     pool[4].is_removed.set(true);
     switch_off(&pool[4]);
-    let start = || {
-        operator::start(pool, async |it: &Operator| {
-            keelring_upgrade::upgrade(it, &[], Unindexed::Refuse).await
-        })
-    };
+    let start = || operator::start(pool, async |it: &Operator| it.decided().await);
     let first = start();
     pool[0].sleep(pool[0].rng.up_to(ms(10))).await;
     if first.kill().is_none() {
