@@ -97,10 +97,9 @@ pub(super) async fn revive(
     if !map.lists(server) || map.latest_format_id(server) != replaces {
         return Ok(None);
     }
-    let roll = operator.roll(&map).await?;
     let formatting = async {
         // The first session may have lapsed while we waited for the wardens.
-        let survey = RegionSurvey { roll, ..first.again(node).await? };
+        let survey = first.again(node).await?;
         let format = Format { geometry, shuffle: None, force: false };
         survey.format(node, &format, &map, Revision::default(), false).await
     };

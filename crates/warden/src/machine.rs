@@ -107,8 +107,4 @@ impl<S: Replicated> Leadership<S> for Leading<S> {
     fn confirm(&self) -> Pending<'_, Result<(), Deposed>> {
         self.term.confirm()
     }
-
-    fn roll(&self) -> Vec<u8> {
-        self.term.roll()
-    }
 }

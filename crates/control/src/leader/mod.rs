@@ -126,6 +126,10 @@ impl Leader {
     async fn tend_all(&self) -> Deposed {
         let (mut duties, mut tended) = (FuturesUnordered::new(), BTreeMap::new());
         loop {
+            let wardens = self.leadership.wardens();
+            if wardens != *self.map().wardens() {
+                _ = self.operator().commit(keelring_protocol::map::Command::Wardens(wardens)).await;
+            }
             let map = self.map();
             for server in map.numbers() {
                 let added = map.added_at(server);
@@ -182,7 +186,6 @@ impl Office for Leader {
                 Some(Request::Read) => self.leadership.confirm().await.map(Ok)?,
                 Some(Request::Commit(order)) => self.obey(*order).await?,
                 Some(Request::Unreached) => return Ok(encode(&Ok::<_, String>(self.unreached()))),
-                Some(Request::Roll) => return Ok(self.leadership.roll()),
                 Some(_) if !self.has_adopted() => return Err(Deposed),
                 Some(Request::Attend(it)) => return Ok(encode(&self.attend_to(it).await?)),
                 Some(Request::Enter(group, at, copies)) => {

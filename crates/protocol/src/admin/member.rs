@@ -66,9 +66,8 @@ impl Operator<'_> {
         // A map from nodes that have not caught up must not make this server a witness.
         let is_current = leaves_none || !is_fixed || known.knows_all_about(server);
         let lends = is_fixed && is_current && !must_tell_first;
-        let roll = self.roll(&known.map).await?;
         let formatting = async {
-            let survey = RegionSurvey { roll, ..RegionSurvey::of(&node).await? };
+            let survey = RegionSurvey::of(&node).await?;
             if agreement.is_some_and(|it| it.incarnation != survey.hello().incarnation) {
                 return Err(Fault::Unreachable("its node has just restarted".into()));
             } else if known.copies[&server].is_ok() && survey.open(&node).is_ok() {

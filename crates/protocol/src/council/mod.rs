@@ -3,6 +3,7 @@
 
 mod board;
 mod caller;
+mod list;
 pub mod pleas;
 mod removal;
 pub mod roll;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use board::ServerBoard;
 pub use caller::{Caller, Unanswered};
+pub use list::WardenList;
 pub use removal::{NotRemoved, remove};
 pub use roll::Board;
 
@@ -78,10 +80,9 @@ pub trait Leadership<S: Replicated> {
     /// Waits until the state has everything that any leader had confirmed when this call began.
     fn confirm(&self) -> Pending<'_, Result<(), Deposed>>;
 
-    /// The bytes with which a format by this leader begins the [`roll`]. A new warden then never
-    /// finds that server formatted and without wardens.
-    fn roll(&self) -> Vec<u8> {
-        vec![0; roll::LEN]
+    /// The committed list of wardens, which the leader publishes in the map.
+    fn wardens(&self) -> WardenList {
+        WardenList::default()
     }
 }
 

@@ -21,6 +21,7 @@ impl Command {
                 | Remove { .. }
                 | Evict { .. }
                 | ReloadKeys
+                | Wardens(_)
                 | Supersede { .. }
         )
     }

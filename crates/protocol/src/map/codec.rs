@@ -58,8 +58,14 @@ impl Index {
 
 impl Map {
     pub(super) fn sections(&self) -> Vec<Vec<u8>> {
-        let mut rules =
-            encode(&(self.pool_id, self.key_reload, &self.reserved, &self.limits, &self.teams));
+        let mut rules = encode(&(
+            self.pool_id,
+            self.key_reload,
+            &self.reserved,
+            &self.limits,
+            &self.teams,
+            &self.wardens,
+        ));
         rules.extend(self.base.iter().flat_map(encode));
         let end = self.servers.last_key_value().map_or(0, |(last, _)| last + 1);
         let servers = (0..end).step_by(SERVERS_IN_A_SECTION).map(|first| {
@@ -92,7 +98,7 @@ impl Map {
         let ([rules, evictions, shelves, blocks @ ..], true) = (sections, is_whole) else {
             return None;
         };
-        let ((pool_id, key_reload, reserved, limits, teams), rest) =
+        let ((pool_id, key_reload, reserved, limits, teams, wardens), rest) =
             postcard::take_from_bytes(rules).ok()?;
         let base = if rest.is_empty() { None } else { Some(decode(rest)?) };
         let ((shelves, silent, bygones), rest) = postcard::take_from_bytes(shelves).ok()?;
@@ -120,6 +126,7 @@ impl Map {
             base,
             superseded,
             toll,
+            wardens,
         })
         .filter(Map::is_plausible)
     }

@@ -80,6 +80,8 @@ pub enum Command {
     Supersede { original: super::RegionRun },
     /// Changes the groups, and not the map. This needs no nonce.
     Groups(Change),
+    /// Publishes the list of wardens.
+    Wardens(crate::council::WardenList),
 }
 
 /// What cannot have a higher mark than those that a cold start has read. Earlier releases stored a `bool` here.

@@ -26,7 +26,6 @@ mod codec;
 mod command;
 pub mod groups;
 mod inherited;
-mod log_2;
 mod region_run;
 mod request;
 mod rules;

@@ -14,8 +14,6 @@ pub enum Request {
     Read,
     /// Asks for a `Reply` with this change too.
     Commit(Box<Order>),
-    /// Asks for the bytes with which a format begins a server's roll.
-    Roll,
     /// Gets an `Attended`.
     Attend(Attendance),
     /// Opens a group's share of a server for parts with so many copies, and gets an `Entered`.

@@ -12,7 +12,7 @@ use super::servers::{Entry, Revision, check_rack, forget_a_machine};
 use super::view::Map;
 use crate::base::timing::LEASE;
 use crate::connection::NodeStart;
-use crate::council::{Replicated, decode};
+use crate::council::Replicated;
 use crate::layout::{ClientId, Geometry, ServerState};
 use crate::planted;
 
@@ -46,10 +46,6 @@ pub struct State {
 impl Replicated for State {
     type Command = Order;
     type Outcome = Result<(), String>;
-
-    fn from_log_2(saved: Option<&[u8]>, commands: &[Vec<u8>]) -> Option<State> {
-        decode(&super::log_2::fold(saved, commands)?)
-    }
 
     fn doubt(&mut self) {
         self.may_be_old = true;
@@ -242,6 +238,7 @@ impl Map {
             }
             Command::Limit { ref pattern, limit } => self.limits.set(pattern, limit)?,
             Command::Evict { client } => self.evictions.add(ClientId(client)),
+            Command::Wardens(ref list) => self.wardens.clone_from(list),
             Command::ReloadKeys => self.key_reload = now,
             Command::Reserve { server, ref address } => {
                 self.expect_vacant(server, address)?;

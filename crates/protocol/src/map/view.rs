@@ -52,11 +52,17 @@ pub struct Map {
     /// The regions whose place a copy has taken, newest first.
     pub(super) superseded: Vec<super::RegionRun>,
     pub(super) toll: super::toll::Toll,
+    pub(super) wardens: crate::council::WardenList,
 }
 
 impl Map {
     /// The pattern of the pool's default limit.
     pub const EVERY_CLIENT: &str = "*";
+
+    /// The pool's wardens. The list is empty until a leader has published it.
+    pub fn wardens(&self) -> &crate::council::WardenList {
+        &self.wardens
+    }
 
     /// A number that each change by the wardens raises.
     pub fn revision(&self) -> Revision {

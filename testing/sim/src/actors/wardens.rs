@@ -82,10 +82,6 @@ impl Leadership<State> for Term {
         self.era
     }
 
-    fn roll(&self) -> Vec<u8> {
-        self.world.council.roll()
-    }
-
     fn state(&self) -> Ref<'_, State> {
         self.state.borrow()
     }

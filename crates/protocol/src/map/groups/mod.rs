@@ -25,8 +25,8 @@ pub use messages::{Attendance, GroupRecord, Share, Stay};
 #[doc(hidden)]
 pub use messages::{Attended, Closed, Entered, Records, digest};
 pub use names::Closing;
+pub(super) use recovery::Trust;
 pub use recovery::{Found, Survey};
-pub(super) use recovery::{LONG_GRACE, Trust};
 
 use crate::layout::{Bygones, GroupId, Label};
 

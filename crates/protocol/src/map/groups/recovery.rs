@@ -327,14 +327,3 @@ impl Groups {
         }
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use crate::council::Replicated;
-    use crate::map::State;
-
-    #[test]
-    fn keep_times_stand_still_for_30_s_after_an_upgrade_of_the_log() {
-        assert_eq!(State::from_log_2(None, &[]).unwrap().groups().grace, 30_000);
-    }
-}
