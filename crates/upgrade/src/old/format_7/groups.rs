@@ -7,14 +7,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use keelring_protocol::planted;
+use keelring_verbs::InDoubt;
 
-use super::region::Region;
 use super::settings::Settings;
-use super::table::Kept;
-use keelring_protocol::layout::{ByteReader, GroupId, Label, checksum, short_format};
-use keelring_protocol::map::groups::KEEP_MAX;
-use keelring_protocol::{Fault, planted};
+use crate::old::bytes::{ByteReader, checksum, short_format};
+use crate::old::log_3::groups::{Found, KEEP_MAX};
+use crate::old::parts::Kept;
+use crate::old::region::Region;
+use crate::old::types::{GroupId, Label, ShareWord};
+
+const RECORD_LEN: usize = 8 * 34;
+const NAME_LEN: usize = 72;
 
 /// A member's renewal left so much more than the keep time in an entry's word, rounded up to a step.
 const RENEWAL_SLACK: Duration = Duration::from_millis(900);
@@ -25,7 +29,7 @@ type Record = [u64; 32];
 
 /// An entry that lives or is ending, or the tombstone of one.
 #[derive(Clone)]
-pub(crate) struct Entry {
+pub struct Entry {
     server: usize,
     place: u16,
     name: String,
@@ -38,22 +42,13 @@ pub(crate) struct Entry {
     knows_of_loss: bool,
 }
 
-/// What an entry becomes.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Share {
-    pub group: GroupId,
-    pub label: Label,
-    /// Whether its group was partly lost already.
-    pub is_damaged: bool,
-}
-
 impl Entry {
     /// Reads the entries of a server that has these `parts`.
-    pub async fn read_all(region: &Region, parts: &Kept) -> Result<Vec<Entry>, Fault> {
-        let (count, format_id) = (region.groups, region.header.format_id);
-        let words = region.words(region.group_words, 2 * count).await?;
-        let records = region.words(region.group_records, Region::RECORD_LEN / 8 * count).await?;
-        let names = region.read(region.group_names, Region::NAME_LEN * count).await?;
+    pub async fn read_all(region: &Region, parts: &Kept) -> Result<Vec<Entry>, InDoubt> {
+        let (count, format_id) = (region.at.groups, region.header.format_id);
+        let words = region.words(region.at.group_words, 2 * count).await?;
+        let records = region.words(region.at.labels, RECORD_LEN / 8 * count).await?;
+        let names = region.read(region.at.group_names, NAME_LEN * count).await?;
         let entry = |place: usize| {
             let word = words[2 * place];
             let (state, generation, had_parts) =
@@ -62,10 +57,10 @@ impl Entry {
             matches!((state, had_parts), (2 | 3 | 5 | 6, _) | (4, 1)).then_some(())?;
             let context = [format_id, place as u64, generation];
             let field = |at: usize| {
-                let word = records[Region::RECORD_LEN / 8 * place + at];
+                let word = records[RECORD_LEN / 8 * place + at];
                 if word >> 43 == generation { word % (1 << 43) } else { 0 }
             };
-            let name = name(&names[Region::NAME_LEN * place..][..Region::NAME_LEN], context);
+            let name = name(&names[NAME_LEN * place..][..NAME_LEN], context);
             let (facts, lease) = (field(32), region.header.geometry.lease);
             let confirmed = Duration::from_millis(facts % (1 << 32)).max(lease);
             let left = (TIME_STEP * (word % (1 << 23)) as u32).saturating_sub(RENEWAL_SLACK);
@@ -130,11 +125,8 @@ fn name(bytes: &[u8], context: [u64; 3]) -> Option<String> {
     ByteReader(&plain[8..]).name(64).filter(|_| is_whole)
 }
 
-/// The shares that all servers' entries become, by server and place.
-pub(crate) fn shares(
-    mut entries: Vec<Entry>,
-    settings: &Settings,
-) -> BTreeMap<(usize, u16), Share> {
+/// The shares that all servers' entries become, each with its server.
+pub fn shares(mut entries: Vec<Entry>, settings: &Settings) -> Vec<(usize, Found)> {
     // A server that was removed in good order took no part with it.
     let present = BTreeMap::from_iter(entries.iter().map(|it| (it.server, it.token >> 27)));
     for (server, token) in entries.iter_mut().flat_map(|it| it.record.iter_mut().enumerate()) {
@@ -156,8 +148,8 @@ pub(crate) fn shares(
             GroupId((token << 24 | (1 + server as u64) << 16 | u64::from(place)) & GroupId::MASK);
         let keep = live.iter().map(|it| it.keep).max().unwrap_or_default();
         let label = Label { name: name.clone(), owner: String::new(), keep, born: 0 };
-        let share = Share { group, label, is_damaged };
-        live.into_iter().map(move |it| ((it.server, it.place), share.clone()))
+        let word = ShareWord::live(group, [true, false], is_damaged);
+        live.into_iter().map(move |it| (it.server, Found { place: it.place, word, label: Some(label.clone()) }))
     });
     shares.collect()
 }

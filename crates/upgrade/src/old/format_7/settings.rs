@@ -2,12 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::region::{Region, decode_header};
-use keelring_protocol::layout::{
-    ByteReader, ClientId, Header, SETTINGS_WORD, ServerState, checksum,
-};
-use keelring_protocol::map::{FormatRecord, Limit, Map};
-use keelring_protocol::{Fault, planted};
+use keelring_protocol::planted;
+use keelring_verbs::InDoubt;
+
+use crate::old::bytes::{ByteReader, checksum};
+use crate::old::header::Header;
+use crate::old::log_3::rules::Limit;
+use crate::old::log_3::{FormatRecord, Map};
+use crate::old::region::Region;
+use crate::old::types::{ClientId, ServerState};
+
+/// The size of each of the four buffers.
+const BUFFER_LEN: u64 = 60 << 10;
 
 /// The greater of two entries is the later.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,7 +29,7 @@ struct Server {
 
 /// One copy, or several that were merged.
 #[derive(Clone, Default)]
-pub(crate) struct Settings {
+pub struct Settings {
     servers: BTreeMap<usize, Server>,
     pub formats: BTreeMap<usize, FormatRecord>,
     /// Each with its revision. `None` records that a limit was unset.
@@ -35,10 +41,10 @@ pub(crate) struct Settings {
 
 impl Settings {
     /// A copy that fails its checksum says nothing.
-    pub async fn read(region: &Region) -> Result<Settings, Fault> {
-        let word = region.words(SETTINGS_WORD, 1).await?[0];
-        let (serial, len) = (word % (1 << 23), Region::SETTINGS_LEN.min(word >> 46 & 0xffff));
-        let address = region.ledgers.end + serial % 4 * Region::SETTINGS_LEN;
+    pub async fn read(region: &Region) -> Result<Settings, InDoubt> {
+        let word = region.word(Region::SETTINGS_WORD).await?;
+        let (serial, len) = (word % (1 << 23), BUFFER_LEN.min(word >> 46 & 0xffff));
+        let address = region.at.ledgers.end + serial % 4 * BUFFER_LEN;
         let bytes = region.read(address, len as usize).await?;
         Ok(Settings::decode(&bytes, [region.header.format_id, serial]).unwrap_or_default())
     }
@@ -64,7 +70,7 @@ impl Settings {
         }
         for _ in 0..reader.u16()? {
             let (number, _revision_and_boot) = (byte(reader)?, reader.bytes(16)?);
-            let (place, header) = (reader.u64()?, decode_header(reader.bytes(256)?));
+            let (place, header) = (reader.u64()?, Header::decode(reader.bytes(256)?));
             copy.formats.extend(header.map(|it| (number, FormatRecord::at(&it, place))));
         }
         for _ in 0..reader.u16()? {
@@ -111,7 +117,7 @@ impl Settings {
         self.servers.get(&server).map_or(&[], |it| &it.retired_formats)
     }
 
-    /// Today's map of the pool of this header, without the servers that are `lost`.
+    /// The map of the pool of this header, without the servers that are `lost`.
     pub fn to_map(&self, header: &Header, lost: &[usize]) -> Result<Map, String> {
         let mut map = Map::inherited(header, self.evictions.iter().map(|it| it.1));
         for (number, it) in self.servers.iter().filter(|(_, it)| !it.address.is_empty()) {

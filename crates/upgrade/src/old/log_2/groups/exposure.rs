@@ -1,0 +1,68 @@
+//! Which losses a group's pairs of copies can still bear.
+//!
+//! The two copies of a part lie in different racks. So a group that has only pairs on a lost server has lost no
+//! parcel. It is *exposed* until the leader has replaced those copies, and a loss in another rack may then take both.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::old::types::Copies;
+use crate::old::log_2::view::Map;
+
+/// What kinds of parts a group may have on each server, and which copies those may lack.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exposure {
+    pub singles: BTreeSet<usize>,
+    pub pairs: BTreeSet<usize>,
+    /// The silent servers whose copies of pairs have all been replaced.
+    pub covered: BTreeSet<usize>,
+    /// The lost servers of which that is not known yet.
+    pub lost: BTreeSet<usize>,
+    /// Whether a rack has been declared since the pairs were last checked.
+    pub may_share_racks: bool,
+}
+
+impl Exposure {
+    /// Whether the group's share of a server may have parts with so many copies.
+    pub fn has(&self, server: usize, copies: Copies) -> bool {
+        match copies {
+            Copies::One => self.singles.contains(&server),
+            Copies::Two => self.pairs.contains(&server),
+        }
+    }
+
+    pub fn allow(&mut self, server: usize, copies: Copies) {
+        match copies {
+            Copies::One => self.singles.insert(server),
+            Copies::Two => self.pairs.insert(server),
+        };
+    }
+
+    /// Forgets a server that has no part.
+    pub fn retire(&mut self, server: usize) {
+        for servers in [&mut self.singles, &mut self.pairs, &mut self.covered] {
+            servers.remove(&server);
+        }
+    }
+
+    /// Hears that a server's parts are lost, and says whether any of them may have been the last copy.
+    pub fn lose(&mut self, server: usize, map: &Map) -> bool {
+        let had_pairs = self.pairs.contains(&server) && !self.covered.contains(&server);
+        let may_be_twin = |&other: &usize| self.may_be_twins(server, other, map);
+        let is_second = self.lost.iter().any(may_be_twin);
+        self.lost.extend(had_pairs.then_some(server));
+        self.singles.contains(&server) || had_pairs && is_second
+    }
+
+    fn may_be_twins(&self, one: usize, other: usize, map: &Map) -> bool {
+        one != other && (self.may_share_racks || map.are_apart(one, other))
+    }
+
+    /// Hears that each pair has both its copies, in different racks, on servers that are not `silent`.
+    pub fn mend(&mut self, silent: &BTreeSet<usize>) {
+        self.covered.extend(&self.pairs & silent);
+        self.may_share_racks = false;
+        self.lost.clear();
+    }
+}

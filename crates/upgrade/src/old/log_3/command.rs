@@ -1,0 +1,91 @@
+//! The changes to the map that the wardens commit.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::groups::Change;
+use super::rules::Limit;
+use super::servers::{FormatRecord, Revision};
+use super::view::Map;
+use crate::old::types::{Geometry, Lifetime, NodeStart, Shelf};
+
+/// A command, with a random number by which a repeat of it is known.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Order {
+    /// Differs for each command, and stays the same when that command is sent again.
+    pub nonce: u64,
+    /// The change.
+    pub command: Command,
+}
+
+/// A change to the map. One that concerns a server names the machine (`added`), the drain (`drained`)
+/// or the format (`replaces`) that its author saw, and is refused if that has changed since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Makes the newest map that the servers have the wardens' own, unless they have a later one of that founding. The
+    /// revision jumps past all that wardens before this `era` can have given out.
+    Adopt { found: Map, era: u32 },
+    /// Adds the servers of a pool that was founded while the wardens were away.
+    Annex { founded: Map },
+    /// Sets or unsets a limit.
+    Limit { pattern: String, limit: Option<Limit> },
+    /// Forbids a client to take a seat.
+    Evict { client: u64 },
+    /// Asks clients to read the keys in their pool files again.
+    ReloadKeys,
+    /// Keeps a free number for the node at an address.
+    Reserve { server: usize, address: String },
+    /// Makes the node for which a number is reserved a member.
+    Add {
+        server: usize,
+        address: String,
+        rack: String,
+        format: FormatRecord,
+        geometry: Geometry,
+        lifetime: Lifetime,
+    },
+    /// Makes a server lend nothing more, or lend again.
+    Drain { server: usize, added: Revision, is_draining: bool },
+    /// Takes a draining server out of the pool. If it `is_lost`, so is whatever it held, or else its reservation.
+    Remove { server: usize, drained: Revision, is_lost: bool },
+    /// Gives a server's format up as lost, and records the one that takes its place.
+    Formatted {
+        server: usize,
+        replaces: Option<u64>,
+        format: FormatRecord,
+        geometry: Geometry,
+        lifetime: Lifetime,
+    },
+    /// Declares a server's rack. An empty name means none.
+    Rack { server: usize, added: Revision, rack: String },
+    /// What the log of 94b4ce5a has for [`Groups`](Self::Groups). No keep time was then shorter than the pool's lease.
+    GroupsUnderLongestLease(Change),
+    /// Sets or unsets the limit of a team.
+    TeamLimit { pattern: String, pages: Option<u64> },
+    /// Records how many pages some teams have.
+    TeamUse { counts: Vec<(String, u64)> },
+    /// Replaces or drops the shelves of some servers' numbers.
+    Shelve { changes: Vec<(usize, Option<Shelf>)> },
+    /// Notes which run of a node serves a server's region, unless the last was another than `after`. The map stays as it is.
+    Ran { server: usize, run: u64, after: Option<u64>, start: NodeStart },
+    /// Names the servers whose copies of pairs are replaced. No other stays covered.
+    Silent { servers: BTreeSet<usize> },
+    /// Adopts the pool after a cold start, at which `mark` was the highest on any server that answered.
+    Resume { found: Map, era: u32, mark: u64, is_provisional: bool, proof: Proof },
+    /// Shuts out a region whose place a copy has taken.
+    Supersede { original: super::RegionRun },
+    /// Changes the groups, and not the map. This needs no nonce.
+    Groups(Change),
+}
+
+/// What cannot have a higher mark than those that a cold start has read. Earlier releases stored a `bool` here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Proof {
+    /// Too few marks were read.
+    Nothing,
+    /// A confirmed decision. Only earlier releases commit this, which opened a share before it was marked.
+    Decisions,
+    /// A confirmed decision, or an open share.
+    Shares,
+}

@@ -1,0 +1,316 @@
+//! What becomes of groups when a server loses its memory, or the wardens may have lost theirs.
+//!
+//! After a cold start, the wardens' disks may be old or empty. Each server is then *unsurveyed* until the
+//! leader has read its shares, and no list is given meanwhile. The wardens take in any share that they do not know, and
+//! then flag every group as partly lost. So they do if a server has a later map or mark. Any group may then have been
+//! made or closed, so they *rebuild*: nobody joins, enters or closes a group until every server is surveyed or lost.
+//! A group of theirs that has no live share may have been closed, so it ends. If it may have lost its shares
+//! instead, an empty group that is partly lost takes its name. If a server was lost too, a group of any name may
+//! have lain there. Each new group is then partly lost, until its name is closed or an operator accepts the loss.
+//!
+//! A server that is lost before its survey may have had a share of any group, unless the marks have proved the log current.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Group, Groups, INDEXES, Left, millis};
+use crate::old::types::{Copies, GroupId, GroupState, Label, ShareWord};
+use crate::old::log_3::view::Map;
+
+/// For so long after a cold start keep times stand still, so that forgotten members can say who they are.
+const GRACE: Duration = Duration::from_secs(3);
+
+/// The same once the wardens know that they have forgotten something, and after an upgrade.
+pub const LONG_GRACE: Duration = Duration::from_secs(30);
+
+/// The keep time of a group whose label is damaged too.
+const UNKNOWN_KEEP: Duration = Duration::from_secs(3600);
+
+/// A serial from a server counts modulo this, so that garbage leaves room above it.
+const SERIALS: u64 = 1 << 62;
+
+/// What the marks say of the log, while a server is unsurveyed. Earlier releases stored a `bool` for the first two.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trust {
+    /// It may lack a share.
+    #[default]
+    Unproven,
+    /// It lacks a decision.
+    Behind,
+    /// The map is provisional, and a silent server may yet prove the log.
+    Pending,
+    /// It has every share that was opened.
+    Proven,
+}
+
+/// A place whose word is not what the wardens have on record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Found {
+    /// The place.
+    pub place: u16,
+    /// Its word.
+    pub word: ShareWord,
+    /// Its label, if that is whole.
+    pub label: Option<Label>,
+}
+
+/// What the leader has read on one server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    pub server: usize,
+    pub format_id: u64,
+    pub found: Vec<Found>,
+    /// The groups that have live shares there.
+    pub proven: Vec<GroupId>,
+}
+
+impl Groups {
+    /// Drops the shares of the formats that a command has taken out of the map. Unless that `is_orderly`,
+    /// their parts are lost.
+    pub fn follow(&mut self, before: &Map, after: &Map, is_orderly: bool) {
+        let is_gone = |&server: &usize| {
+            let format = before.latest_format_id(server);
+            !after.lists(server) || format.is_some() && format != after.latest_format_id(server)
+        };
+        let known = self.servers.keys().chain(&self.unsurveyed).copied();
+        for server in BTreeSet::from_iter(known.filter(is_gone)) {
+            self.servers.remove(&server);
+            // Whatever the wardens may have forgotten about this server can no longer be found out.
+            let was_unsurveyed =
+                self.unsurveyed.remove(&server);
+            if was_unsurveyed && self.inherited.is_some() {
+                self.doubt_all(server);
+            }
+            if was_unsurveyed && (self.has_forgotten() || self.inherited.is_some()) && !is_orderly {
+                self.doubt_names(server);
+            }
+            let was_empty = self.is_emptied(server, before)
+                && (self.is_emptied(server, after) || !after.lists(server))
+                && !self.has_forgotten();
+            let may_hide_shares = was_unsurveyed
+                && (self.trust != Trust::Proven);
+            self.emptied.remove(&server);
+            for (id, group) in &mut self.living {
+                let is_unknown = may_hide_shares && group.label.born <= self.started_at;
+                let is_lost = !is_orderly && !was_empty;
+                if is_lost
+                    && (group.exposure.lose(server, before) || is_unknown)
+                {
+                    group.lost_on = Some(server);
+                    self.unproven.entry(*id).and_modify(|may_be_lost| *may_be_lost = true);
+                }
+                group.shares.remove(&server);
+                group.exposure.retire(server);
+            }
+        }
+        self.settle();
+        for &server in before
+            .silent
+            .difference(&after.silent)
+        {
+            self.uncover(server);
+        }
+        let has_joined_a_rack = |at| after.rack(at).is_some_and(|it| Some(it) != before.rack(at));
+        if after.members().any(has_joined_a_rack) {
+            for Group { exposure, .. } in self.living.values_mut() {
+                exposure.may_share_racks |=
+                    !exposure.pairs.is_empty();
+            }
+        }
+    }
+
+    /// Whether a server was seen to be empty in the drain that this map has.
+    pub fn is_emptied(&self, server: usize, map: &Map) -> bool {
+        self.emptied.get(&server).is_some_and(|&drained| {
+            drained == map.revised_at(server)
+        })
+    }
+
+    /// Hears that the wardens have adopted a pool that has had wardens before.
+    pub fn start_cold(&mut self, map: &Map, mark: u64, trust: Trust) {
+        // The marks of one adoption say nothing of the shares that it has yet to find.
+        let was_in_doubt = self.trust == Trust::Unproven
+            && !self.unsurveyed.is_empty();
+        if trust != Trust::Behind && !self.has_forgotten() && !was_in_doubt {
+            self.trust = trust;
+        }
+        self.outdo(mark);
+        self.outdo(map.revision().0);
+        (self.started_at, self.grace) = (self.serial, self.grace.max(millis(GRACE)));
+        // A member may have come and gone since these disks were written, and have left no trace on a server.
+        for group in self.living.values_mut() {
+            group.left = Left::Lately(self.serial);
+        }
+        self.unsurveyed =
+            map.members().collect();
+        map.bygones.iter().for_each(|(&id, &has_ended)| self.make_bygone(id, has_ended));
+        if let Some(server) = map.members().next().filter(|_| trust == Trust::Behind) {
+            (self.grace, self.trust) = (millis(LONG_GRACE), trust);
+            self.doubt_all(server);
+        }
+    }
+
+    /// Hears that no server is awaited any more. This counts as a decision, so that no mark is zero.
+    pub fn note_adoption(&mut self) {
+        self.serial += 1;
+        self.decided = self.serial;
+        if !self.has_forgotten() {
+            self.unproven.clear();
+        }
+    }
+
+    fn has_forgotten(&self) -> bool {
+        self.trust == Trust::Behind
+    }
+
+    /// Whether a server's mark, or anything before, has shown that the wardens have forgotten something.
+    pub fn is_behind(&self, mark: u64) -> bool {
+        self.has_forgotten() && self.inherited.is_none()
+            || mark % SERIALS > self.decided
+    }
+
+    /// Whether a server that is yet to be surveyed may have any group, or show that it has ended.
+    pub fn is_rebuilding(&self) -> bool {
+        self.is_behind(0)
+    }
+
+    /// Hears that a server is lost, whose groups the wardens may have forgotten.
+    pub fn doubt_names(&mut self, server: usize) {
+        self.forgotten_loss = Some((server, BTreeSet::new()));
+    }
+
+    pub fn forgotten_loss(&self) -> Option<usize> {
+        self.forgotten_loss.as_ref().map(|it| it.0)
+    }
+
+    /// Hears that the groups come from disks, which had the map from `before`.
+    pub fn demand_proofs(&mut self, before: &Map, after: &Map) {
+        let memory = |map: &Map, at| (map.lists(at), map.latest_format_id(at));
+        let has_changed = after.servers.keys().any(|&at| memory(before, at) != memory(after, at));
+        let groups = self.living().filter(|it| it.1.label.name != INDEXES);
+        self.unproven = groups.map(|(id, it)| (id, has_changed || it.lost_on.is_some())).collect();
+    }
+
+    /// Makes all later serials higher than one that a server has.
+    fn outdo(&mut self, serial: u64) {
+        self.serial = self.serial.max(serial % SERIALS);
+    }
+
+    /// Draws the conclusions, once no server is left to be surveyed.
+    fn settle(&mut self) {
+        if self.unsurveyed.is_empty() {
+            let unproven = std::mem::take(&mut self.unproven);
+            if std::mem::take(&mut self.trust) == Trust::Behind
+            {
+                unproven.into_iter().for_each(|(id, may_be_lost)| self.give_up(id, may_be_lost));
+            }
+        }
+        self.forget(Vec::from_iter(self.remnants.keys().chain(self.bygones.keys()).copied()));
+    }
+
+    /// Ends a group that has no live share. A job that comes back for its parcels must hear if they `may_be_lost`.
+    fn give_up(&mut self, id: GroupId, may_be_lost: bool) {
+        let Some(Group { label, lost_on, .. }) = self.get(id).cloned() else { return };
+        let had_the_name = self.named(&label.name) == Some(id);
+        self.end(id);
+        if may_be_lost && had_the_name {
+            let random = (id.0 ^ self.serial).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
+            let heir = self.find_or_make(Label { born: self.serial, ..label }, random);
+            if let Some(heir) = heir.and_then(|it| self.living.get_mut(&it)) {
+                (heir.lost_on, heir.left) = (heir.lost_on.or(lost_on), Left::Lately(self.serial));
+            }
+        }
+    }
+
+    /// Whether a place says something that the wardens do not know.
+    pub fn is_news(&self, server: usize, Found { place, word, label }: &Found) -> bool {
+        let is_behind = |group: &Group| {
+            let says_more = |it: &Label| it.keep > group.label.keep || group.label.name < it.name;
+            let takes_more = |copies| word.takes(copies) && !group.exposure.has(server, copies);
+            word.state != GroupState::Live
+                || label.as_ref().is_some_and(says_more)
+                || [Copies::One, Copies::Two].into_iter().any(takes_more)
+        };
+        let (holder, ghost) = (self.holder(server, *place), word.group.ghost());
+        if holder == Some(ghost) {
+            // The share is about to be marked as the ghost's, or else the wardens have forgotten that it is.
+            return self.get(ghost).is_some();
+        }
+        word.state != GroupState::Free && holder != Some(word.group)
+            || self.get(word.group).is_some_and(is_behind)
+    }
+
+    pub fn survey(&mut self, Survey { server, mut found, proven, .. }: Survey) {
+        proven.iter().for_each(|id| _ = self.unproven.remove(id));
+        found.retain(|it| self.is_news(server, it));
+        let is_cold = self.unsurveyed.remove(&server);
+        for Found { place, word, label } in found.iter().cloned() {
+            let id = word.group;
+            let has_ended = word.state != GroupState::Live
+                || self.remains_of(id).next().is_some()
+                || self.bygones.get(&id) == Some(&true)
+                || self.is_spent(id);
+            if word.state != GroupState::Free || self.holder(server, place) == Some(id.ghost()) {
+                let places = self.servers.entry(server).or_default();
+                if let Some(former) = places.taken.insert(place, id).filter(|&it| it != id) {
+                    places.ended.remove(&former);
+                    self.living.entry(former).and_modify(|it| {
+                        it.shares.remove(&server);
+                        it.exposure.retire(server);
+                    });
+                }
+                self.take_in(id, label);
+                self.living.entry(id).and_modify(|it| {
+                    it.shares.insert(server, place);
+                    let kinds = [Copies::One, Copies::Two].into_iter().filter(|&it| word.takes(it));
+                    kinds.for_each(|copies| it.exposure.allow(server, copies));
+                });
+            }
+            // Only a committed end takes a share out of the live state.
+            if has_ended {
+                self.end(id);
+            }
+        }
+        if !self.inherit(&found, is_cold) && !found.is_empty() {
+            // Later on it is the server that has gone back in time, and no member is forgotten.
+            if is_cold {
+                self.grace = millis(LONG_GRACE);
+            }
+            self.doubt_all(server);
+        }
+        self.settle();
+    }
+
+    /// Makes sure that a group is on record, with all that its label says.
+    fn take_in(&mut self, id: GroupId, label: Option<Label>) {
+        match (self.living.get_mut(&id), label) {
+            (None, label) => {
+                let (name, owner) = Default::default();
+                let label = label.unwrap_or(Label { name, owner, keep: UNKNOWN_KEEP, born: 0 });
+                self.outdo(label.born);
+                // An upgrade has marked the shares of each group that it has found incomplete.
+                let loss = self.forgotten_loss.take_if(|_| self.inherited.is_some());
+                self.make(id, label, Left::Lately(self.serial));
+                self.forgotten_loss = self.forgotten_loss.take().or(loss);
+            }
+            (Some(group), Some(label)) if group.label.name != label.name => {
+                let before = std::mem::replace(&mut group.label, label);
+                self.unname(id, &before.name);
+            }
+            (Some(group), Some(label)) => {
+                return group.label.keep = group.label.keep.max(label.keep);
+            }
+            (Some(_), None) => return,
+        }
+        self.name(id);
+    }
+
+    pub fn doubt_all(&mut self, server: usize) {
+        self.inherited = None;
+        for group in self.living.values_mut() {
+            group.lost_on.get_or_insert(server);
+        }
+    }
+}
