@@ -41,9 +41,17 @@ use clap::Parser;
 
 pub use program::set_interpreter;
 
+/// What `--version` prints after the name.
+fn version() -> &'static str {
+    static VERSION: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| {
+        format!("{} ({})", env!("CARGO_PKG_VERSION"), keelring::Level::supported())
+    });
+    &VERSION
+}
+
 /// A free-page allocator for a pool of remote memory.
 #[derive(Parser)]
-#[command(name = "keelring", version)]
+#[command(name = "keelring", version = version())]
 pub enum Command {
     /// Run a whole pool on this machine, until Ctrl-C
     Up(up::Args),

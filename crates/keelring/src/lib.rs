@@ -71,7 +71,7 @@ pub use keelring_protocol::client::store::StoreOptions;
 pub use keelring_protocol::layout::PAGE_SIZE;
 pub use keelring_protocol::{LeaseId, Policy, ServerSet, Unusable};
 pub use keelring_verbs::RdmaDevice;
-pub use keelring_verbs::{ConnectError, Key};
+pub use keelring_verbs::{ConnectError, Key, Level};
 pub use options::Options;
 #[cfg(feature = "testing")]
 pub use options::{Intercept, PleaIntercept};

@@ -37,6 +37,7 @@ pub mod handshake;
 #[cfg(feature = "ibverbs")]
 pub mod ibverbs;
 pub mod keep_alive;
+mod level;
 #[cfg(feature = "tcp")]
 #[doc(hidden)]
 pub mod log_queue;
@@ -64,6 +65,7 @@ pub use handshake::{
     random,
     report::{NodeReport, RestoreGuard},
 };
+pub use level::Level;
 pub use rdma_device::RdmaDevice;
 pub use session::{
     ConnectError, Fabric, InDoubt, KEEP_ALIVE, KeepAliveToken, Lifetime, Pending, SHORTAGE_MAX,

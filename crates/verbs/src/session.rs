@@ -105,6 +105,8 @@ pub trait Session {
 /// What a node says about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ServerHello {
+    /// The highest level that both ends have.
+    pub level: crate::Level,
     /// The size of the node's region in bytes.
     pub region_len: u64,
     /// A number that differs for each start of the node, as a remote key does. See [`Self::continues`].

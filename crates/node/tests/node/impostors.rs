@@ -17,7 +17,7 @@ use keelring_verbs::handshake::{self, Hello, Purpose, ServerName, Signer};
 use keelring_verbs::tcp::channel_wire::{HEAD_LEN_MIN, REPLY_LEN};
 use keelring_verbs::tcp::{TcpFabric, wire};
 use keelring_verbs::{
-    ConnectError, Dialer, Fabric, KeepAliveToken, Key, Keyring, Keys, Session, random,
+    ConnectError, Dialer, Fabric, KeepAliveToken, Key, Keyring, Keys, Level, Session, random,
 };
 use sha2::Sha256;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
@@ -532,10 +532,10 @@ fn whoever_held_a_nodes_port_behind_a_tunnel_gets_no_session() {
 fn a_client_of_the_previous_wire_version_is_told_the_nodes() {
     let fixture = TcpFixture::start(false);
     run(async {
-        for older in 5..12 {
+        for older in 5..13 {
             let mut stream = TcpStream::connect(fixture.config.listen).await.unwrap();
             stream.write_all(&[&b"KEELWIRE"[..], &[older], &[0; 140]].concat()).await.unwrap();
-            assert_eq!(receive(&mut stream, 9).await.unwrap(), b"KEELWIRE\x0c");
+            assert_eq!(receive(&mut stream, 9).await.unwrap(), b"KEELWIRE\x0d");
         }
     });
 }
@@ -543,6 +543,8 @@ fn a_client_of_the_previous_wire_version_is_told_the_nodes() {
 /// Somebody who has [`KEY`], and who chooses every field of a handshake.
 struct Thief {
     stream: TcpStream,
+    /// The level that it offers.
+    level: u8,
     opening: Vec<u8>,
 }
 
@@ -556,13 +558,13 @@ impl Thief {
         let server = ServerName { number: None, machine: 0, address: node }.encode();
         let opening =
             [&[purpose as u8], session, keyring, &random::<16>(), &server, &[0; 14]].concat();
-        Self { stream: TcpStream::connect(node).await.unwrap(), opening }
+        Self { stream: TcpStream::connect(node).await.unwrap(), level: Level::NEWEST.0, opening }
     }
 
     /// Gives the node's nonce and age.
     async fn greet(&mut self) -> Option<Vec<u8>> {
         let tag = sign(&[b"tag", &self.opening]);
-        let message = [&b"KEELWIRE\x0c"[..], &self.opening, &tag, &tag].concat();
+        let message = [&b"KEELWIRE"[..], &[self.level], &self.opening, &tag, &tag].concat();
         self.stream.write_all(&message).await.ok()?;
         Some(receive(&mut self.stream, LENS[1]).await?[10..34].into())
     }
@@ -582,7 +584,12 @@ impl Thief {
     async fn use_session(&mut self, challenge: &[u8]) {
         let work = work_list_of(|work| work.faa(0, 0));
         let request = wire::request_head(&work, KeepAliveToken(0)).unwrap();
-        let mac = Hmac::<Sha256>::new_from_slice(&sign(&[b"sign", &self.opening, challenge]));
+        let mac = Hmac::<Sha256>::new_from_slice(&sign(&[
+            b"sign",
+            &self.opening,
+            challenge,
+            &[self.level, Level::NEWEST.0],
+        ]));
         let mac = mac.unwrap().chain_update(1u64.to_le_bytes()).chain_update(&request).finalize();
         self.stream
             .write_all(&[&mac.into_bytes()[..Signer::LEN], &request].concat())
@@ -590,6 +597,46 @@ impl Thief {
             .unwrap();
         receive(&mut self.stream, wire::HEADER_LEN + 8).await.unwrap();
     }
+}
+
+#[test]
+fn a_client_of_a_later_release_gets_a_session_at_the_nodes_level() {
+    let fixture = TcpFixture::start(false);
+    run(async {
+        let node = fixture.config.listen;
+        let mut later = Thief::connect(node, Purpose::TcpControl, &[1; 24], &[2; 16]).await;
+        later.level += 1;
+        let challenge = later.greet().await.unwrap();
+        assert!(later.prove(&challenge, &[0; 64]).await);
+    });
+}
+
+#[test]
+fn a_relay_that_changes_the_offered_level_gives_no_session() {
+    let fixture = TcpFixture::start(false);
+    run(async {
+        for change in [0, 1] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let dialer = Dialer::new(listener.local_addr().unwrap().to_string(), KEY);
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let node = fixture.config.listen;
+            spawn_local(async move {
+                let mut client = listener.accept().await.unwrap().0;
+                let mut node = TcpStream::connect(node).await.unwrap();
+                let mut preamble = receive(&mut client, 9).await.unwrap();
+                preamble[8] += change;
+                node.write_all(&preamble).await.unwrap();
+                _ = copy_bidirectional(&mut client, &mut node).await;
+            });
+            let server = ServerName { number: None, machine: 0, address: node };
+            let hello =
+                Hello { purpose: Purpose::TcpControl, session: dialer.next_session(), server };
+            let level = handshake::introduce(&mut client, dialer.keyring(), hello)
+                .await
+                .map(|it| it.0.level);
+            assert_eq!(level.ok(), (change == 0).then_some(Level::NEWEST));
+        }
+    });
 }
 
 #[test]

@@ -173,7 +173,7 @@ fn a_client_says_what_is_wrong_with_a_peer_that_is_no_node() {
         })
     };
     assert!(refusal_after(b"SSH-2.0-OpenSSH\r\n").to_string().contains("not a memory node"));
-    assert!(refusal_after(b"KEELWIRE\x63").to_string().contains("wire version 99"));
+    assert!(refusal_after(b"KEELWIRE\x63").to_string().contains("level 99"));
     let start = Instant::now();
     assert!(matches!(refusal_after(b""), ConnectError::Unreachable(_)));
     assert!((SILENCE_MAX..3 * SILENCE_MAX).contains(&start.elapsed()));

@@ -38,6 +38,7 @@ impl Session for Dying {
     fn server_hello(&self) -> ServerHello {
         let (incarnation, doubted_stop, place, uptime, started_at, keep_alive) = Default::default();
         ServerHello {
+            level: keelring_verbs::Level::NEWEST,
             region_len: u64::MAX,
             incarnation,
             doubted_stop,

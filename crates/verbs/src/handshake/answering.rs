@@ -8,10 +8,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::{
     ClientSocket, Hello, MAGIC, Mark, MarkSecret, NO_KEY, NONCE_RANDOM_BITS, OPENING_LEN, Purpose,
-    ServerName, SessionId, Signer, VERSION, Verdict, WELCOME_SIGNED, digest, proof, random,
-    receive,
+    ServerName, SessionId, Signer, Verdict, WELCOME_SIGNED, digest, proof, random, receive, signer,
 };
-use crate::{Key, Keyring, KeyringId};
+use crate::{Key, Keyring, KeyringId, Level};
 
 /// A client's first message, which a holder of one of the node's keys has made. It could still be
 /// a recording, so the node goes on with [`Opening::verify`].
@@ -26,6 +25,8 @@ pub struct Opening {
     /// The place of that key among the client's.
     choice: u8,
     has_two_keys: bool,
+    /// The client's highest level.
+    offered: Level,
 }
 
 /// A client that has proved a key.
@@ -61,9 +62,10 @@ impl Opening {
         if receive(stream).await? != MAGIC {
             return Err(refusal("it is not a Keelring client"));
         }
-        if stream.read_u8().await? != VERSION {
-            stream.write_all(&[&MAGIC[..], &[VERSION]].concat()).await?;
-            return Err(refusal("it speaks another wire version; give it this release"));
+        let offered = Level(stream.read_u8().await?);
+        if offered < Level::OLDEST {
+            stream.write_all(&[&MAGIC[..], &[Level::OLDEST.0]].concat()).await?;
+            return Err(refusal("its release is too old; give it this one"));
         }
         let bytes: [u8; OPENING_LEN] = receive(stream).await?;
         let tags: [u8; 64] = receive(stream).await?;
@@ -72,10 +74,11 @@ impl Opening {
             let is_match = |tag| expected.clone().verify_slice(tag).is_ok();
             if let Some(choice) = tags.chunks(32).position(is_match) {
                 let has_two_keys = tags[..32] != tags[32..];
-                return Opening::decode(bytes, key.clone(), choice as u8, has_two_keys).await;
+                return Opening::decode(bytes, key.clone(), choice as u8, has_two_keys, offered)
+                    .await;
             }
         }
-        stream.write_all(&[&MAGIC[..], &[VERSION, NO_KEY]].concat()).await?;
+        stream.write_all(&[&MAGIC[..], &[offered.min(Level::NEWEST).0, NO_KEY]].concat()).await?;
         Err(refusal("it has another key"))
     }
 
@@ -84,6 +87,7 @@ impl Opening {
         key: Key,
         choice: u8,
         has_two_keys: bool,
+        offered: Level,
     ) -> io::Result<Opening> {
         let mut fields = &bytes[..];
         let purpose = match fields.read_u8().await? {
@@ -102,7 +106,7 @@ impl Opening {
         let hello = Hello { purpose, session: SessionId { fabric, attempt }, server };
         let (port, inode) = (fields.read_u16_le().await?, fields.read_u32_le().await?);
         let socket = ClientSocket { port, inode, host: fields.read_u64_le().await? };
-        Ok(Opening { bytes, hello, socket, keyring, nonce, key, choice, has_two_keys })
+        Ok(Opening { bytes, hello, socket, keyring, nonce, key, choice, has_two_keys, offered })
     }
 
     /// The server that the message is for.
@@ -136,11 +140,12 @@ impl Opening {
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         age: Duration,
     ) -> io::Result<Proof> {
-        let Opening { bytes, hello, keyring, key, choice, has_two_keys, .. } = self;
+        let Opening { bytes, hello, keyring, key, choice, has_two_keys, offered, .. } = self;
+        let agreed = offered.min(Level::NEWEST);
         let age = u64::try_from(age.as_nanos()).unwrap_or(u64::MAX);
         let challenge = [&random::<16>()[..], &age.to_le_bytes()].concat();
         let ours = digest(&key, b"node", &bytes, &challenge);
-        stream.write_all(&[&MAGIC[..], &[VERSION, choice], &challenge, &ours].concat()).await?;
+        stream.write_all(&[&MAGIC[..], &[agreed.0, choice], &challenge, &ours].concat()).await?;
 
         let reply: [u8; 3 * 32] = receive(stream).await?;
         let [signature, sealed, theirs] = [0, 1, 2].map(|at| reply.as_chunks::<32>().0[at]);
@@ -149,7 +154,7 @@ impl Opening {
             .map_err(|_| refusal("it replayed another client's first message"))?;
         let mark = Mark { handshake: digest(&key, b"mark", &bytes, &challenge), signature };
         let former_secret = MarkSecret(sealed).xor(digest(&key, b"seal", &bytes, &challenge));
-        let signer = Signer::new(digest(&key, b"sign", &bytes, &challenge));
+        let signer = signer(&key, &bytes, &challenge, [offered, agreed]);
         Ok(Proof { hello, keyring, key, has_two_keys, mark, former_secret, signer })
     }
 }

@@ -7,10 +7,10 @@ use hmac::Mac;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::{
-    CHALLENGE_LEN, ClientSocket, Hello, MAGIC, MarkSecret, Signer, VERSION, WELCOME_SIGNED,
-    dated_nonce, digest, proof, receive,
+    CHALLENGE_LEN, ClientSocket, Hello, MAGIC, MarkSecret, Signer, WELCOME_SIGNED, dated_nonce,
+    digest, proof, receive, signer,
 };
-use crate::{ConnectError, KeepAliveToken, Key, Keyring, RestoreGuard, ServerHello};
+use crate::{ConnectError, KeepAliveToken, Key, Keyring, Level, RestoreGuard, ServerHello};
 
 /// The client's side of a handshake whose first message has been sent. The caller bounds the time
 /// of each step.
@@ -68,7 +68,9 @@ impl Greeting {
         let (keys, former) = keyring.keys_and_former();
         let offered = [&keys.newest, keys.old.as_ref().unwrap_or(&keys.newest)];
         let tags = offered.map(|key| proof(key, b"tag", &opening, &[]).finalize().into_bytes());
-        stream.write_all(&[&MAGIC[..], &[VERSION], &opening, &tags[0], &tags[1]].concat()).await?;
+        stream
+            .write_all(&[&MAGIC[..], &[Level::NEWEST.0], &opening, &tags[0], &tags[1]].concat())
+            .await?;
         let secrets = offered.map(|key| keyring.mark_secret(key));
         let former_secret = former.map(|key| keyring.mark_secret(&key));
         Ok(Greeting { offered: offered.map(Key::clone), opening, secrets, former_secret })
@@ -86,11 +88,12 @@ impl Greeting {
                     .into(),
             ));
         }
-        let version = stream.read_u8().await?;
-        if version != VERSION {
+        let agreed = Level(stream.read_u8().await?);
+        if !agreed.is_supported() {
             return Err(ConnectError::Unsuitable(format!(
-                "the memory node speaks wire version {version} and this client version {VERSION}; \
-             run the same release on both, as `keelring help upgrade` describes"
+                "what answers there needs level {agreed}, and this release has {}; upgrade the \
+                 older one, as `keelring help upgrade` describes",
+                Level::supported()
             )));
         }
         let choice = usize::from(stream.read_u8().await?);
@@ -108,7 +111,7 @@ impl Greeting {
         let sealed = disclosed.xor(digest(key, b"seal", &opening, &challenge)).0;
         let ours = digest(key, b"client", &opening, &[&challenge[..], &mark, &sealed].concat());
         let age = Duration::from_nanos(u64::from_le_bytes(challenge.as_chunks().0[2]));
-        let signer = Signer::new(digest(key, b"sign", &opening, &challenge));
+        let signer = signer(key, &opening, &challenge, [Level::NEWEST, agreed]);
         Ok(Challenge { signer, age, reply: [mark, sealed, ours].concat() })
     }
 }
@@ -162,14 +165,15 @@ pub(crate) async fn receive_verdict(
     match word(0) {
         kind @ (0 | WELCOME_SIGNED) => {
             let server_hello = ServerHello {
+                level: signer.level(),
                 region_len: word(1),
                 incarnation: word(2),
                 doubted_stop: word(6),
                 place: word(7),
-lifetime: crate::Lifetime { boot: word(8), pod: word(9) },
+                lifetime: crate::Lifetime { boot: word(8), pod: word(9) },
                 uptime: Duration::from_micros(word(3)),
                 started_at: Duration::from_micros(word(4) >> 1),
- keep_alive: word(4) & 1 != 0,
+                keep_alive: word(4) & 1 != 0,
             };
             Ok((server_hello, KeepAliveToken(word(5)), (kind == WELCOME_SIGNED).then_some(signer)))
         }

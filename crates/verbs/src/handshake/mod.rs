@@ -25,6 +25,9 @@
 //! A node proves the key before it looks at the server's name, so a stranger can borrow any node's
 //! proof. Only the node's last word shows that it is the right one, so that word is always signed.
 //!
+//! The client's preamble has its highest [level](crate::Level), and the node's has the highest that both have. No
+//! level may change the first message. The signature covers both bytes, so nobody in between can lower them.
+//!
 //! The mark and the sealed secret let a process move its connections to a new key; see [`Mark`].
 
 mod answering;
@@ -47,7 +50,7 @@ use sha2::Sha256;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 pub use crate::keep_alive::SessionId;
-use crate::{KeepAliveToken, Key, ServerHello};
+use crate::{KeepAliveToken, Key, Level, ServerHello};
 pub use answering::{Opening, Proof, answer};
 pub(crate) use greeting::{Greeting, receive_verdict};
 pub use greeting::{Welcome, introduce, prove};
@@ -56,7 +59,6 @@ pub use signer::Signer;
 pub use socket::ClientSocket;
 
 const MAGIC: [u8; 8] = *b"KEELWIRE";
-const VERSION: u8 = 12;
 
 /// The purpose, the session's name, the keyring's name, the client's nonce, the server's name and
 /// the client's socket.
@@ -173,6 +175,13 @@ fn proof(key: &Key, role: &[u8], opening: &[u8], rest: &[u8]) -> Hmac<Sha256> {
 
 fn digest(key: &Key, role: &[u8], opening: &[u8], rest: &[u8]) -> [u8; 32] {
     proof(key, role, opening, rest).finalize().into_bytes().into()
+}
+
+/// The signer of a connection on which the client has `offered` a level, and the node has `agreed` to one.
+fn signer(key: &Key, opening: &[u8], challenge: &[u8], [offered, agreed]: [Level; 2]) -> Signer {
+    let levels =
+        if crate::planted!("levels-are-not-signed") { [0; 2] } else { [offered.0, agreed.0] };
+    Signer::new(digest(key, b"sign", opening, &[challenge, &levels].concat()), agreed)
 }
 
 async fn receive<const N: usize>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<[u8; N]> {

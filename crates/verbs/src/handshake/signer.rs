@@ -12,24 +12,32 @@ use std::io;
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 
+use crate::Level;
+
 /// One end's means to make or to check the signatures of a connection's requests, in their order.
 #[derive(Clone)]
 pub struct Signer {
     keyed: Hmac<Sha256>,
     count: u64,
+    level: Level,
 }
 
 impl Signer {
     /// The length of a signature, which goes in front of its request.
     pub const LEN: usize = 16;
 
-    pub(super) fn new(key: [u8; 32]) -> Self {
-        Self { keyed: Hmac::new_from_slice(&key).expect("HMAC takes any key"), count: 0 }
+    pub(super) fn new(key: [u8; 32], level: Level) -> Self {
+        Self { keyed: Hmac::new_from_slice(&key).expect("HMAC takes any key"), count: 0, level }
+    }
+
+    /// The level that the connection speaks. Every signature vouches for it.
+    pub fn level(&self) -> Level {
+        self.level
     }
 
     /// The signer of the same connection's replies. Their numbers are apart from the requests'.
     pub fn of_replies(&self) -> Signer {
-        Self { keyed: self.keyed.clone(), count: 1 << 63 }
+        Self { count: 1 << 63, ..self.clone() }
     }
 
     /// Appends the signature of the next message, which is all of `bytes` from `start` on.

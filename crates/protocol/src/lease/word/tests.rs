@@ -32,6 +32,7 @@ impl Session for Distant {
         let (incarnation, doubted_stop, place, lifetime, uptime, started_at) = Default::default();
         let (region_len, keep_alive) = (u64::MAX, true);
         ServerHello {
+            level: keelring_verbs::Level::NEWEST,
             region_len,
             incarnation,
             doubted_stop,
