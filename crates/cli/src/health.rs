@@ -22,7 +22,7 @@ pub struct Args {
     /// Check only that the node answers at this address. A restart mends nothing else
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "warden")]
     alive_at: Option<String>,
-    /// Check that the warden which advertises this address has caught up and votes if it should, and that the wardens can decide
+    /// Check that the warden which advertises this address has caught up and votes, and that the wardens can decide
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "server")]
     warden: Option<String>,
 }
@@ -76,7 +76,7 @@ fn check_warden(pool: &Pool, address: &str) -> Result<String> {
 fn check_role(pool: &Pool, address: &str) -> Result<String> {
     let wardens = admin::wardens(pool)?;
     let has_its_place = wardens.iter().any(|(_, report)| {
-        matches!(report, Ok(WardenReport::Leads(all)) if keelring_warden::has_its_place(address, all))
+        matches!(report, Ok(WardenReport::Leads(all)) if all.iter().any(|it| it.address == address && it.is_up))
     });
     match wardens.iter().find(|(listed, _)| listed == address).map(|(_, report)| report) {
         Some(Ok(WardenReport::Leads(_))) => Ok(format!("{address} leads")),
@@ -89,7 +89,7 @@ fn check_role(pool: &Pool, address: &str) -> Result<String> {
         Some(Ok(WardenReport::Waits(why))) => bail!("{address} is not ready: {why}"),
         Some(Err(_)) => bail!("{address} does not answer; run `keelring doctor`"),
         None => bail!(
-            "the servers that answer list no warden at {address}, but only {:?}",
+            "the pool lists no warden at {address}, but only {:?}",
             Vec::from_iter(wardens.iter().map(|(listed, _)| listed))
         ),
     }

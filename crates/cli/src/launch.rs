@@ -34,19 +34,20 @@ impl LocalPool {
             log: Scratch::new(u64::MAX).ok(),
         };
         local.pool.name_machines();
-        local.pool.is_new = false;
+        local.pool.wardens = keelring_warden::local_list()?;
         local.pool.save(local.pool_file())?;
         for server in 0..servers {
             local.start_node(server, geometry.region_len())?;
         }
+        let mut warden = local.command("warden")?;
+        warden.arg("--dir").arg(local.log.as_ref().unwrap_or(&local.scratch).path().join("warden"));
+        local
+            .children
+            .push(Some(warden.stdout(Stdio::null()).spawn().context("cannot start the warden")?));
         let format = Format { geometry, shuffle: None, force: true };
         for outcome in at_once(0..servers, |server| admin::format(&local.pool, server, &format)) {
             outcome.context("cannot format the pool")?;
         }
-        let mut warden = local.command("warden")?;
-        warden.arg("--dir").arg(local.log.as_ref().unwrap_or(&local.scratch).path().join("warden"));
-        let warden = warden.args(["--listen", "127.0.0.1:0"]).stdout(Stdio::null()).spawn();
-        local.children.push(Some(warden.context("cannot start the warden")?));
         Ok(local)
     }
 

@@ -1,6 +1,6 @@
 //! `keelring warden` takes back the pages of clients that die, and decides with the other wardens.
 
-mod remove;
+mod list;
 
 use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::Result;
 use keelring::parts::Warden;
 use keelring::{Error, Options, Pool, admin};
-use keelring_warden::{Place, Running, enrol};
+use keelring_warden::{Error as NotStarted, Place, Running, enrol};
 
 use crate::flags::PoolFile;
 use crate::metrics;
@@ -25,7 +25,7 @@ use crate::signals::{serve_until, stop_signals};
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
     #[command(subcommand)]
-    action: Option<Action>,
+    action: Option<list::Action>,
     #[command(flatten)]
     pool: PoolFile,
     // This lets Prometheus watch the pool. It is no gain in speed, and nothing was measured. It is off by
@@ -37,23 +37,17 @@ pub struct Args {
     /// Keep the warden's log here [default: under $STATE_DIRECTORY, or ~/.local/state/keelring]
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
-    /// Listen here for clients and wardens [default: the address that reaches the servers, from port 7420]
+    /// Listen here for clients and wardens [default: the listed address that is this machine's, and is free]
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
-    /// How others reach this warden, if not at the address that it listens on
+    /// Which of the listed wardens this is, if that address is not this machine's own
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
 }
 
-#[derive(clap::Subcommand)]
-enum Action {
-    /// Let the wardens go on without some that are dead
-    Remove(remove::Args),
-}
-
 pub fn run(args: Args) -> Result<()> {
-    if let Some(Action::Remove(args)) = args.action {
-        return remove::run(args);
+    if let Some(action) = args.action {
+        return list::run(action);
     }
     let signals = stop_signals()?;
     let pool = args.pool.load()?;
@@ -61,27 +55,27 @@ pub fn run(args: Args) -> Result<()> {
     check_admission(&pool)?;
     let url = args.metrics.map(|address| metrics::serve(address, &pool, warden.clone()));
     let metrics = url.transpose()?.map(|url| format!("; metrics at {url}"));
-    let is_default = args.dir.is_none() && args.listen.is_none() && args.advertise.is_none();
-    let place = Place { dir: args.dir, listen: args.listen, advertise: args.advertise };
+    let place =
+        Place { dir: args.dir, state: None, listen: args.listen, advertise: args.advertise };
     let enrolled = match enrol(warden.clone(), &place) {
-        Err(error) if is_default => {
+        Err(error @ (NotStarted::NoDirectory | NotStarted::Directory(..)))
+            if place.dir.is_none() =>
+        {
             log::error!("this warden can neither hear clients nor decide yet: {error}");
             let warden = Arc::downgrade(&warden);
-            std::thread::Builder::new().spawn(move || enrol_later(&warden))?;
+            std::thread::Builder::new().spawn(move || enrol_later(&warden, &place))?;
             None
         }
-        outcome => Some(Arc::new(outcome?)),
+        outcome => Some(outcome?),
     };
     let first_line = format!("watching pool {:?}{}", pool.name, metrics.unwrap_or_default());
     announce(enrolled.iter().fold(first_line, |first, it| format!("{first}\n{}", describe(it))))?;
     let (stop, stopped) = mpsc::channel::<()>();
-    let (watched, running) = (warden.clone(), enrolled.clone());
+    let watched = warden.clone();
     let watch = std::thread::Builder::new().spawn(move || {
         while stopped.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout) {
             if is_stranded(&watched, &pool, &args.pool) {
                 start_afresh("no known server answers, and the pool file has new ones");
-            } else if running.as_ref().is_some_and(|it| it.has_missed_its_directory()) {
-                start_afresh("this machine's earlier warden has left its directory");
             }
         }
     })?;
@@ -104,14 +98,14 @@ fn describe(running: &Running) -> String {
     format!("listening on {}, with its log in {:?}", running.address, running.dir)
 }
 
-/// Tries until the machine has a route to the servers, and a directory that can be written.
-fn enrol_later(warden: &Weak<Warden>) {
+/// Tries until the machine has a directory that can be written.
+fn enrol_later(warden: &Weak<Warden>, place: &Place) {
     let mut enrolled = None;
     loop {
         std::thread::sleep(Duration::from_secs(1));
         let Some(warden) = warden.upgrade() else { return };
         if enrolled.is_none() {
-            enrolled = enrol(warden, &Place::default()).ok();
+            enrolled = enrol(warden, place).ok();
             enrolled.iter().for_each(|it| log::warn!("this warden is now {}", describe(it)));
         }
     }

@@ -80,7 +80,6 @@ impl Opened {
     /// Doubts a file that is a copy, or has had its own past poured into it.
     fn new(medium: &dyn Medium, database: Database, rows: &mut Rows) -> Result<Self, redb::Error> {
         let actual = medium.stamp();
-        // Version 2 has no stamps.
         let last: Stamp = rows.get(&STAMP).and_then(|row| decode(row)).unwrap_or(actual);
         let is_copy = last.file != actual.file && !planted!("copied-log-passes-for-its-original");
         let is_past = last.writes < actual.writes && !planted!("overwritten-log-goes-unnoticed");
@@ -233,7 +232,7 @@ impl Disk {
     }
 
     /// Whether a sync is overdue, or one was and none has been prompt since. The warden then does not
-    /// lead, and does not count as up, so that a standby takes its place.
+    /// lead, and does not count as up.
     pub fn hangs(&self) -> bool {
         self.is_overdue() || self.hung_until.get().is_some() && !planted!("hung-disk-counts-as-up")
     }

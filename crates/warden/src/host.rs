@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::Instant;
-use keelring_protocol::council::{self, Reach};
+use keelring_protocol::council::{self, Reach, Sight};
 use keelring_verbs::Pending;
 use tokio::sync::oneshot;
 
@@ -25,13 +25,8 @@ pub trait Host {
     /// Runs work that waits for the disk, after all earlier such work, and not on this thread.
     fn offload(&self, work: Box<dyn FnOnce() + Send>);
 
-    /// Hears the state that an earlier run has left on the disk. It may be old, or never have been committed.
-    fn recall(&self, _state: &[u8]) {}
-
-    /// Whether this warden has passed over a default directory that was locked, perhaps by its predecessor.
-    fn may_have_a_predecessor(&self) -> bool {
-        false
-    }
+    /// What its failure detectors have found on the servers. They watch every server anyway, so this costs no verb.
+    fn sight(&self) -> Sight;
 }
 
 thread_local!(static HOST: RefCell<Option<Rc<dyn Host>>> = const { RefCell::new(None) });

@@ -9,8 +9,8 @@
 //! | `host`, `raft` | time, tasks and randomness, which the simulator can supply |
 //! | `disk`, `record`, `store` | the log, and what survives a restart |
 //! | `peers`, `member`, `run` | one start of one warden, as a member of Raft |
-//! | `census`, `seeker` | enrolment and the cold start |
-//! | `plan`, `pace`, `leader` | who votes, and who leads |
+//! | `lists`, `census`, `seeker` | the list of wardens, enrolment and the cold start |
+//! | `pace`, `leader` | which runs vote, and who leads |
 //! | `replica` | all of that together |
 //! | `os` | the real directory, sockets and threads |
 //! | `office`, `service` | the pool's own state, beside a warden that reclaims |
@@ -21,13 +21,13 @@ mod census;
 mod disk;
 mod host;
 mod leader;
+mod lists;
 mod machine;
 mod member;
 mod office;
 mod os;
 mod pace;
 mod peers;
-mod plan;
 mod raft;
 mod record;
 mod replica;
@@ -38,7 +38,7 @@ mod store;
 
 pub use disk::Medium;
 pub use host::{Host, hosted};
-pub use os::{Error, Place, Running, is_address};
-pub use plan::has_its_place;
+pub use keelring_protocol::council::WardenList;
+pub use os::{Error, Place, Running, local_list};
 pub use replica::{Replica, Setup};
-pub use service::{enrol, start_local};
+pub use service::{change_list, enrol, start_local};

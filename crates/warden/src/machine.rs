@@ -4,9 +4,13 @@ use std::cell::{Ref, RefCell};
 use std::io;
 use std::rc::Rc;
 
-use keelring_protocol::council::{Deposed, Leadership, Office, Replicated, decode, encode};
+use keelring_protocol::council::{
+    Deposed, Leadership, Office, Replicated, WardenList, decode, encode,
+};
 use keelring_verbs::Pending;
 use serde::de::DeserializeOwned;
+
+use crate::raft::Era;
 
 /// One copy of the replicated state.
 pub trait Machine {
@@ -17,18 +21,15 @@ pub trait Machine {
     fn load(&self, state: &[u8]) -> io::Result<()>;
     /// A saved state after [`Replicated::doubt`].
     fn doubt(&self, state: &[u8]) -> io::Result<Vec<u8>>;
-    /// [`Replicated::from_log_2`], saved.
-    fn fold_log_2(&self, saved: Option<&[u8]>, commands: &[Vec<u8>]) -> io::Result<Vec<u8>>;
     fn open_office(self: Rc<Self>, term: Rc<dyn Term>) -> Rc<dyn Office>;
 }
 
 /// [`Leadership`], in bytes.
 pub trait Term {
-    fn history(&self) -> u64;
-    fn era(&self) -> u32;
+    fn era(&self) -> Era;
+    fn wardens(&self) -> WardenList;
     fn commit(&self, command: Vec<u8>) -> Pending<'_, Result<Vec<u8>, Deposed>>;
     fn confirm(&self) -> Pending<'_, Result<(), Deposed>>;
-    fn roll(&self) -> Vec<u8>;
 }
 
 type OpenOffice<S> = Rc<dyn Fn(Rc<dyn Leadership<S>>) -> Rc<dyn Office>>;
@@ -72,11 +73,6 @@ impl<S: Replicated> Machine for Typed<S> {
         Ok(encode(&state))
     }
 
-    fn fold_log_2(&self, saved: Option<&[u8]>, commands: &[Vec<u8>]) -> io::Result<Vec<u8>> {
-        let state = S::from_log_2(saved, commands).map(|state| encode(&state));
-        state.ok_or_else(|| io::Error::other("its log of version 2 cannot be read"))
-    }
-
     fn open_office(self: Rc<Self>, term: Rc<dyn Term>) -> Rc<dyn Office> {
         (self.open_office)(Rc::new(Leading { machine: self.clone(), term }))
     }
@@ -89,11 +85,19 @@ struct Leading<S: Replicated> {
 
 impl<S: Replicated> Leadership<S> for Leading<S> {
     fn history(&self) -> u64 {
-        self.term.history()
+        self.term.era().history
     }
 
     fn era(&self) -> u32 {
-        self.term.era()
+        self.term.era().number
+    }
+
+    fn era_id(&self) -> u64 {
+        self.term.era().id
+    }
+
+    fn wardens(&self) -> WardenList {
+        self.term.wardens()
     }
 
     fn state(&self) -> Ref<'_, S> {

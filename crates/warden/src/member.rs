@@ -3,7 +3,6 @@
 use std::io;
 use std::sync::Arc;
 
-use keelring_protocol::council::roll::Card;
 use keelring_protocol::council::{PATIENCE, encode};
 use keelring_protocol::planted;
 use openraft::async_runtime::watch::WatchReceiver;
@@ -60,12 +59,12 @@ impl Member {
         self.leads().is_some() || self.follows()
     }
 
-    /// What a follower with this card still lacks of what its warden's earlier runs had.
-    pub fn lack(&self, card: &Card) -> Option<&'static str> {
+    /// What a follower still lacks.
+    pub fn lack(&self) -> Option<&'static str> {
         if !self.store.has_caught_up.get() && !planted!("heartbeat-makes-a-warden-ready") {
             return Some("it has yet to copy the leader's log");
         }
-        let awaits_vote = self.store.awaits_vote(card) && !planted!("ready-before-it-votes");
+        let awaits_vote = self.store.awaits_vote() && !planted!("ready-before-it-votes");
         awaits_vote.then_some("it has yet to take its vote back")
     }
 

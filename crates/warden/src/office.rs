@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use keelring_control::Leader;
 use keelring_protocol::council::{Leadership, Office};
-pub use keelring_protocol::map::State;
+use keelring_protocol::map::State;
 
 /// This is called inside the event loop of Raft's thread, whenever the warden begins to lead.
 pub fn open(

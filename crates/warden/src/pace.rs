@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{join_all, select};
-use keelring_protocol::council::{Board, roll};
+use keelring_protocol::council::{Probe, SAMPLE_LEN};
 use keelring_protocol::planted;
 use serde::{Deserialize, Serialize};
 
@@ -41,9 +41,9 @@ pub struct Pace {
 impl Pace {
     /// Tries the servers from the `first` on, in a circle. `copied` counts the bytes of the warden's other work.
     pub async fn measure(first: usize, copied: impl Fn() -> u64) -> Pace {
-        let (boards, copied_before) = (host().reach().boards(), copied());
-        let chosen = boards.iter().cycle().skip(first % boards.len().max(1));
-        let trials = chosen.take(SERVERS_MAX.min(boards.len())).map(|it| time_reads(&**it));
+        let (probes, copied_before) = (host().reach().servers(), copied());
+        let chosen = probes.iter().cycle().skip(first % probes.len().max(1));
+        let trials = chosen.take(SERVERS_MAX.min(probes.len())).map(|it| time_reads(&**it));
         let (mut overslept, mut naps, mut tallies) = (Duration::ZERO, 0, Vec::new());
         {
             let napping = async {
@@ -60,7 +60,7 @@ impl Pace {
             false => DELAYS_PER_READ * overslept / naps.max(1),
         };
         let reads: u32 = tallies.iter().flatten().map(|it| it.1).sum();
-        let read = f64::from(reads.max(1)) * roll::LEN as f64;
+        let read = f64::from(reads.max(1)) * SAMPLE_LEN as f64;
         let mean = |(took, reads): (Duration, u32)| (took / reads.max(1)).saturating_sub(delay);
         Pace {
             times: tallies.into_iter().map(|tally| tally.map(mean)).collect(),
@@ -89,11 +89,11 @@ impl Pace {
 }
 
 /// For how long a server was read, and how often it answered. The first READ may open a session, and is not timed.
-async fn time_reads(board: &dyn Board) -> Option<(Duration, u32)> {
-    within(TRIAL, board.read()).await?.ok()?;
+async fn time_reads(probe: &dyn Probe) -> Option<(Duration, u32)> {
+    within(TRIAL, probe.sample()).await?.ok()?;
     let (began, reads) = (now(), Cell::new(0));
     let reading = async {
-        while reads.get() < READS_MAX && board.read().await.is_ok() {
+        while reads.get() < READS_MAX && probe.sample().await.is_ok() {
             reads.update(|count| count + 1);
         }
     };

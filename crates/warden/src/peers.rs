@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use futures_util::future::join_all;
-use keelring_protocol::council::roll::Card;
-use keelring_protocol::council::{PATIENCE, Request, decode, encode};
+use keelring_protocol::council::{PATIENCE, Request, WardenList, decode, encode};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -18,8 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::Disk;
 use crate::host::{host, within};
-use crate::raft::{RunId, SNAPSHOT_PATIENCE, Snapshot, SnapshotMeta, Types, Vote};
-use crate::record::{Candidates, Era, Tip};
+use crate::lists::Lists;
+use crate::raft::{Era, RunId, SNAPSHOT_PATIENCE, Snapshot, SnapshotMeta, Types, Vote};
+use crate::record::Tip;
 
 /// A message gets [`PATIENCE`] once more for each so many bytes.
 const BYTES_PER_PATIENCE: usize = 256 << 10;
@@ -27,15 +27,13 @@ const BYTES_PER_PATIENCE: usize = 256 << 10;
 #[derive(Serialize, Deserialize)]
 pub enum Message {
     /// Asks for a [`Status`].
-    Status,
-    /// A candidate for a cold start asks for a promise of this era, and then for a [`Status`].
-    Promise(Card, u32),
-    /// Asks the leader to admit this run as a standby.
-    Enrol(Card, RunId),
+    Status(Lists),
+    /// A candidate for a cold start asks for a promise of an era with this list and number, and then for a [`Status`].
+    Promise(WardenList, u32),
+    /// Asks the leader to admit this run as a learner, which then catches up.
+    Enrol(String, RunId),
     /// Only this run may take the message, and only if it belongs to no other era.
     Raft(RunId, Era, RaftMessage),
-    /// Asks how many servers the warden reaches. It tries them all before it answers.
-    Reach,
     /// Asks for a [`Pace`](crate::pace::Pace), of the servers from this one on.
     Pace(usize),
 }
@@ -61,13 +59,15 @@ pub enum Stage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
-    pub card: Card,
+    pub address: String,
     pub run: RunId,
     pub stage: Stage,
     /// The better of the run's log and its legacy.
     pub tip: Option<Tip>,
     pub promised: u32,
-    pub candidates: Candidates,
+    pub lists: Lists,
+    /// How many servers it reaches.
+    pub reached: usize,
     /// Whether its disk may lack something that it has acknowledged.
     pub is_doubted: bool,
 }
@@ -76,7 +76,7 @@ pub struct Status {
 pub async fn ask<T: DeserializeOwned>(address: &str, message: &Message) -> Option<T> {
     let request = encode(&Request::Peer(&encode(message)));
     let patience = match message {
-        Message::Reach | Message::Pace(_) => SNAPSHOT_PATIENCE,
+        Message::Pace(_) => SNAPSHOT_PATIENCE,
         _ => PATIENCE * (1 + request.len() / BYTES_PER_PATIENCE) as u32,
     };
     let host = host();
@@ -88,7 +88,7 @@ pub async fn ask<T: DeserializeOwned>(address: &str, message: &Message) -> Optio
 /// reached by mistake, and says nothing about the warden that was meant.
 pub async fn survey(addresses: &BTreeSet<String>, message: &Message) -> Vec<Status> {
     let answers = addresses.iter().map(async |address| {
-        ask(address, message).await.filter(|status: &Status| status.card.address == *address)
+        ask(address, message).await.filter(|status: &Status| status.address == *address)
     });
     join_all(answers).await.into_iter().flatten().collect()
 }
@@ -121,8 +121,8 @@ impl Peer {
 impl RaftNetworkFactory<Types> for Network {
     type Network = Peer;
 
-    async fn new_client(&mut self, run: RunId, card: &Card) -> Peer {
-        Peer { network: self.clone(), run, address: card.address.clone() }
+    async fn new_client(&mut self, run: RunId, address: &String) -> Peer {
+        Peer { network: self.clone(), run, address: address.clone() }
     }
 }
 

@@ -8,21 +8,21 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::select;
-use keelring_protocol::council::roll::Card;
+use futures_util::future::{FutureExt, select};
+use keelring_protocol::Instant;
 use keelring_protocol::council::{
-    Leadership, Office, PATIENCE, REQUEST_LEN_MAX, Replicated, Report, Request, decode, encode,
+    Leadership, Office, PATIENCE, REQUEST_LEN_MAX, Replicated, Report, Request, WardenList, decode,
+    encode,
 };
-use keelring_protocol::{Instant, planted};
 use keelring_verbs::Pending;
 use tokio::sync::Semaphore;
 
 use crate::disk::{File, Medium};
 use crate::host::{now, random, sleep, spawn, within};
-use crate::leader::{Leader, Superseded};
+use crate::leader::Leader;
+use crate::lists::Lists;
 use crate::machine::{Machine, Term, Typed};
 use crate::member::Member;
-use crate::peers::Message;
 use crate::raft;
 use crate::run::Run;
 use crate::seeker::{Next, Seeker};
@@ -33,16 +33,15 @@ const TICK: Duration = Duration::from_millis(50);
 /// The pause between two looks for a leader grows from a tick to this.
 const SEEK_PAUSE_MAX: Duration = Duration::from_millis(250);
 
-/// For how long a new leader keeps clients waiting while some server has not given its roll.
-const POSTING_MAX: Duration = Duration::from_millis(300);
-
 /// After so long without a leader, the warden logs why.
 const COMPLAIN_AFTER: Duration = Duration::from_secs(5);
 
 /// How a [`Replica`] is set up.
 pub struct Setup {
-    /// The warden's address, and the id that an empty disk gets.
-    pub card: Card,
+    /// The warden's address.
+    pub address: String,
+    /// The list in which it has found that.
+    pub list: WardenList,
     /// The warden's file.
     pub medium: Box<dyn Medium>,
     /// After how many entries the log is folded into a snapshot.
@@ -54,7 +53,8 @@ type OpenOffice = (Rc<dyn Office>, Rc<Semaphore>);
 
 /// A warden without its sockets and threads. Its futures must be [`hosted`](crate::hosted).
 pub struct Replica {
-    card: Card,
+    address: String,
+    lists: Rc<RefCell<Lists>>,
     file: Arc<File>,
     snapshot_every: u64,
     machine: Rc<dyn Machine>,
@@ -64,8 +64,6 @@ pub struct Replica {
     /// Why there is no leader, and whether that has been logged.
     hindrance: RefCell<(String, bool)>,
     led_at: Cell<Option<Instant>>,
-    /// Has no permits, and is closed when the warden is about to stop.
-    in_service: Semaphore,
 }
 
 /// The outcome of whichever ends first.
@@ -80,7 +78,8 @@ impl Replica {
         open_office: impl Fn(Rc<dyn Leadership<S>>) -> Rc<dyn Office> + 'static,
     ) -> Rc<Replica> {
         Rc::new(Replica {
-            card: setup.card,
+            address: setup.address,
+            lists: Rc::new(Lists::wanted(setup.list).into()),
             file: File::new(setup.medium),
             snapshot_every: setup.snapshot_every,
             machine: Typed::new(Rc::new(open_office)),
@@ -89,7 +88,6 @@ impl Replica {
             office: RefCell::default(),
             hindrance: RefCell::new(("it is starting".into(), false)),
             led_at: Cell::default(),
-            in_service: Semaphore::new(0),
         })
     }
 
@@ -112,14 +110,9 @@ impl Replica {
         })
     }
 
-    /// Decides nothing more, and gives the other wardens a moment to copy what this one has decided.
-    pub async fn retire(&self) {
-        self.in_service.close();
-        self.close_office();
-        let leader = self.leader.borrow().upgrade();
-        if let Some(leader) = leader.filter(|_| !planted!("leader-stops-ahead-of-its-standby")) {
-            within(3 * PATIENCE, leader.hand_on()).await;
-        }
+    /// The latest list with which an era is known to have begun.
+    pub fn decided_list(&self) -> WardenList {
+        self.lists.borrow().decided.clone()
     }
 
     /// The reply to a [`Request`].
@@ -128,19 +121,28 @@ impl Replica {
             let run = self.run.borrow().clone();
             let reply = match decode(request) {
                 Some(Request::Report) => return encode(&Some(self.report())),
-                Some(Request::Card) => return encode(&run.as_ref().map(|run| &run.card)),
+                Some(Request::List(list)) => return encode(&Some(self.hear(list, run).await)),
                 Some(Request::Call(bytes)) if bytes.len() <= REQUEST_LEN_MAX => {
                     self.call(bytes).await
                 }
-                Some(Request::Peer(bytes)) => match decode(bytes) {
-                    // A successor that became our standby would wait for us for good, and not take our directory.
-                    Some(Message::Enrol(..)) if self.in_service.is_closed() => None,
-                    message => async { run?.answer(message?).await }.await,
-                },
+                Some(Request::Peer(bytes)) => async { run?.answer(decode(bytes)?).await }.await,
                 _ => None,
             };
             encode(&reply)
         })
+    }
+
+    /// Hears an operator's list, and gives the latest one.
+    async fn hear(&self, list: WardenList, run: Option<Rc<Run>>) -> WardenList {
+        let lists = Lists::wanted(Some(list).filter(|it| it.check().is_ok()).unwrap_or_default());
+        match run {
+            Some(run) => {
+                run.hear(&lists);
+                within(PATIENCE, run.disk.flush()).await;
+            }
+            None => _ = self.lists.borrow_mut().hear(&lists),
+        }
+        self.lists.borrow().wanted.clone()
     }
 
     /// What this warden says of itself.
@@ -150,10 +152,10 @@ impl Replica {
             return Report::Waits("its disk does not answer".into());
         }
         let leader = self.leader.borrow().upgrade().filter(|leader| leader.check().is_ok());
-        match (run.as_ref().and_then(|run| Some((run.member()?, &run.card))), leader) {
+        match (run.as_ref().and_then(|run| run.member()), leader) {
             (Some(_), Some(leader)) => Report::Leads(leader.standings()),
-            (Some((member, card)), None) if member.follows() => {
-                member.lack(card).map_or(Report::Follows, |why| Report::Waits(why.into()))
+            (Some(member), None) if member.follows() => {
+                member.lack().map_or(Report::Follows, |why| Report::Waits(why.into()))
             }
             _ => Report::Waits(self.hindrance.borrow().0.clone()),
         }
@@ -167,7 +169,10 @@ impl Replica {
 
     async fn one_run(self: Rc<Self>) -> io::Result<()> {
         let config = raft::config(self.snapshot_every);
-        let run = Rc::new(Run::begin(&self.card, &self.file, &*self.machine, config).await?);
+        let run = Rc::new(
+            Run::begin(&self.address, self.lists.clone(), &self.file, &*self.machine, config)
+                .await?,
+        );
         self.run.replace(Some(run.clone()));
         let checking = async {
             loop {
@@ -175,7 +180,8 @@ impl Replica {
                 run.check().await?;
             }
         };
-        race(checking, self.keep_place(&run)).await
+        let outlasting = Box::pin(run.outlast_the_list().map(Ok));
+        race(race(checking, outlasting), self.keep_place(&run)).await
     }
 
     /// Ends when the run must.
@@ -192,12 +198,7 @@ impl Replica {
             let Some(member) = race(found, seeking).await? else { return Ok(()) };
             match member.leads() {
                 None => sleep(TICK).await,
-                Some(term) => {
-                    if let Err(Superseded) = self.lead(run, member, term).await {
-                        log::warn!("other wardens have gone on without this one, which joins them");
-                        return Ok(());
-                    }
-                }
+                Some(term) => self.lead(run, member, term).await,
             }
             self.led_at.set(Some(now()));
         }
@@ -216,20 +217,15 @@ impl Replica {
     }
 
     /// Ends with the term.
-    async fn lead(&self, run: &Run, member: &Member, term: u64) -> Result<(), Superseded> {
+    async fn lead(&self, run: &Run, member: &Member, term: u64) {
         let leader = Rc::new(Leader::new(member.clone(), term));
         self.leader.replace(Rc::downgrade(&leader));
         let deposed = async {
             while leader.check().is_ok() {
                 sleep(TICK).await;
             }
-            Ok(())
         };
         let serving = async {
-            let until = now() + POSTING_MAX;
-            while !leader.has_posted.get() && now() < until {
-                sleep(TICK / 10).await;
-            }
             loop {
                 if leader.confirm().await.is_ok() {
                     let office = member.store.machine.clone().open_office(leader.clone());
@@ -240,18 +236,13 @@ impl Replica {
                 sleep(TICK).await;
             }
         };
-        let serving = async {
-            race(async { _ = self.in_service.acquire().await }, serving).await;
-            std::future::pending().await
-        };
         let copied = || self.office.borrow().as_ref().map_or(0, |(office, _)| office.copied());
         let yielding = race(leader.give_way(), leader.give_way_if_slow(copied, &run.outpaced_at));
         // Each race doubles the size of its futures, which are built on the stack.
         let yielding = Box::pin(yielding);
-        let governing = race(leader.govern(), async { match yielding.await {} });
-        let outcome = race(deposed, race(async { Err(governing.await) }, serving)).await;
+        let governing = async { match race(leader.govern(), yielding).await {} };
+        race(deposed, race(governing, serving)).await;
         self.close_office();
-        outcome
     }
 
     fn close_office(&self) {

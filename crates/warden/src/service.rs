@@ -1,20 +1,14 @@
-//! A whole warden, which both reclaims and decides.
+//! A whole warden, which both reclaims and decides, and an operator's change of the wardens.
 
-use std::net::Ipv4Addr;
 use std::path::Path;
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
-use keelring::parts::Warden;
+use keelring::parts::{PoolReach, Warden, run_event_loop};
 use keelring::{Options, Pool};
-use keelring_protocol::map::Map;
-use keelring_protocol::planted;
+use keelring_protocol::council::{self, NotChanged, WardenList};
 
-use crate::office::{self, State};
+use crate::office;
 use crate::os::{Error, Place, Running};
-
-/// For so long after a start, the servers may show a later map than the one on the warden's disk.
-const TRUST_DISK_AFTER: Duration = Duration::from_secs(5);
 
 /// Lets a warden that is watching hear the clients, and take part in the pool's decisions.
 ///
@@ -22,30 +16,30 @@ const TRUST_DISK_AFTER: Duration = Duration::from_secs(5);
 ///
 /// Fails as [`Running::start`] does.
 pub fn enrol(reclaimer: Arc<Warden>, place: &Place) -> Result<Running, Error> {
-    let (informant, began) = (reclaimer.clone(), Instant::now());
-    let logged = Arc::<Mutex<Map>>::default();
-    let recalled = logged.clone();
-    let pool = move || {
-        if began.elapsed() < TRUST_DISK_AFTER || planted!("power-cut-leaves-only-the-file") {
-            return informant.pool();
-        }
-        informant.pool_or(&logged.lock().unwrap_or_else(PoisonError::into_inner))
-    };
-    let recall = move |state: State| {
-        recalled.lock().unwrap_or_else(PoisonError::into_inner).clone_from(state.map());
-    };
-    let verdicts = reclaimer.verdicts();
-    let open_office = move |term| office::open(&reclaimer, term);
-    Running::start_with(place, pool, recall, open_office, verdicts)
+    Running::start(place, reclaimer.clone(), move |term| office::open(&reclaimer, term))
 }
 
-/// Starts a whole warden on threads of this process, for a pool whose clients are on this machine.
+/// Starts one of the pool's listed wardens on threads of this process. See [`local_list`](crate::local_list).
 ///
 /// # Errors
 ///
 /// Fails if the pool is invalid, or as [`Running::start`] does.
 pub fn start_local(pool: &Pool, dir: &Path) -> Result<Running, Error> {
     let reclaimer = Warden::start(pool, Options::default()).map_err(std::io::Error::from)?;
-    let listen = Some((Ipv4Addr::LOCALHOST, 0).into());
-    enrol(reclaimer.into(), &Place { dir: Some(dir.into()), listen, advertise: None })
+    enrol(reclaimer.into(), &Place { dir: Some(dir.into()), ..Place::default() })
+}
+
+/// Makes a [change](council::change) of the pool's wardens. This thread must not be inside an event loop.
+///
+/// # Errors
+///
+/// Fails if this machine has no file descriptor to spare.
+pub fn change_list(
+    pool: Pool,
+    leaving: &[String],
+    joining: &[String],
+) -> keelring::Result<Result<WardenList, NotChanged>> {
+    run_event_loop(async {
+        council::change(&PoolReach::new(move || pool.clone()), leaving, joining).await
+    })
 }

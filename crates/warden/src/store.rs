@@ -10,16 +10,14 @@ use std::rc::Rc;
 
 use futures_util::{Stream, TryStreamExt};
 use keelring_protocol::council::encode;
-use keelring_protocol::council::roll::Card;
 use keelring_protocol::planted;
 use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMachine};
 use openraft::{EntryPayload, LogState, RaftLogReader, RaftSnapshotBuilder, StoredMembership};
 
 use crate::disk::{Change, DOUBTED, Disk};
 use crate::machine::Machine;
-use crate::plan::is_same_warden;
-use crate::raft::{Entry, LogId, Membership, RunId, Snapshot, SnapshotMeta, Types, Vote};
-use crate::record::{ASIDE, CANDIDATES, ERA, Era, LEGACY, LOG, Record, SNAPSHOT};
+use crate::raft::{Entry, Era, LogId, Membership, RunId, Snapshot, SnapshotMeta, Types, Vote};
+use crate::record::{ASIDE, ERA, LEGACY, LOG, Record, SNAPSHOT};
 
 #[derive(Clone)]
 pub struct Store(Rc<Contents>);
@@ -89,12 +87,10 @@ impl Store {
         self.last_logged().max(self.applied.borrow().last_log_id)
     }
 
-    /// Whether the committed voters lack this run, and have an earlier one of the warden with this card.
-    pub fn awaits_vote(&self, card: &Card) -> bool {
+    /// Whether the committed voters lack this run.
+    pub fn awaits_vote(&self) -> bool {
         let committed = &self.applied.borrow().last_membership;
-        let is_ours = |run| committed.get_node(run).is_some_and(|it| is_same_warden(it, card));
-        let mut sets = committed.get_joint_config().iter();
-        sets.any(|voters| !voters.contains(&self.run) && voters.iter().any(is_ours))
+        committed.get_joint_config().iter().any(|voters| !voters.contains(&self.run))
     }
 
     fn last_logged(&self) -> Option<LogId> {
@@ -112,9 +108,8 @@ impl Store {
                 log::warn!("this warden's log belongs to another history, and is set aside");
                 changes.push(Change::Put(ASIDE, encode(&legacy)));
             }
-            record.candidates.clear();
             record.is_doubted = false;
-            changes.extend([LEGACY, CANDIDATES, DOUBTED].map(|row| Change::Remove(row..=row)));
+            changes.extend([LEGACY, DOUBTED].map(|row| Change::Remove(row..=row)));
         }
         self.disk.write(changes).await?;
         self.has_caught_up.update(|earlier| earlier || is_named);

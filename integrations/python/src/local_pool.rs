@@ -51,9 +51,10 @@ impl Running {
             pool.servers.push(node.address().to_string());
             nodes.push(Some(node));
         }
-        (0..servers).try_for_each(|server| format(&pool, server, geometry))?;
+        pool.wardens = keelring_warden::local_list()?;
         let warden = keelring_warden::start_local(&pool, &folder.path().join("warden"));
         let warden = Some(warden.map_err(std::io::Error::other)?);
+        (0..servers).try_for_each(|server| format(&pool, server, geometry))?;
         let running = Running { warden, nodes, pool, geometry, directory, folder };
         running.pool.save(running.pool_file())?;
         Ok(running)
@@ -66,9 +67,9 @@ impl Running {
     fn replace(&mut self, server: usize) -> Result<()> {
         self.stop(server)?;
         let start = |at| start_node(&self.pool, self.geometry, &self.directory, &self.folder, at);
-        // If no server is left, the format founds the pool anew, and all servers must answer.
-        let is_founding = self.nodes.iter().all(Option::is_none);
-        let others = (0..self.nodes.len()).filter(|&other| is_founding && other != server);
+        // If no server is left, the wardens need the others to answer before they record a format.
+        let is_last = self.nodes.iter().all(Option::is_none);
+        let others = (0..self.nodes.len()).filter(|&other| is_last && other != server);
         let _stand_ins = others.map(start).collect::<Result<Vec<_>>>()?;
         self.nodes[server] = Some(start(server)?);
         format(&self.pool, server, self.geometry)

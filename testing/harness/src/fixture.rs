@@ -50,14 +50,14 @@ impl Fixture {
         Fixture { pool: nodes.pool.clone(), geometry, warden: None, nodes }
     }
 
-    /// A pool that is formatted.
+    /// A formatted pool whose warden has stopped. [`Warden::start`] starts it again.
     pub fn new(servers: usize, geometry: Geometry) -> Fixture {
-        let fixture = Fixture::blank(servers, geometry);
-        (0..servers).for_each(|server| fixture.format(server, false).unwrap());
+        let mut fixture = Fixture::with_warden(servers, geometry);
+        fixture.warden = None;
         fixture
     }
 
-    /// A formatted pool with a warden, as groups, commands and reclaims need. The warden starts first.
+    /// A formatted pool with a warden, as formats, groups, commands and reclaims need.
     pub fn with_warden(servers: usize, geometry: Geometry) -> Fixture {
         let mut fixture = Fixture::blank(servers, geometry);
         fixture.warden = Some(Warden::start(&fixture.pool));
@@ -66,11 +66,16 @@ impl Fixture {
         fixture
     }
 
-    /// The same pool with a warden that comes only now, and has adopted it.
+    /// The same pool with its warden running again.
     pub fn governed(mut self) -> Fixture {
         self.warden = Some(Warden::start(&self.pool));
-        await_adoption(&self.pool);
+        crate::await_wardens(&self.pool, 1).unwrap();
         self
+    }
+
+    /// The directory under which its warden keeps its log.
+    pub fn state_dir(&self) -> std::path::PathBuf {
+        self.nodes.state_dir()
     }
 
     /// The file that has a server's memory.
@@ -78,7 +83,7 @@ impl Fixture {
         self.nodes.region(server)
     }
 
-    /// Formats a server with shuffled ids.
+    /// Formats a server with shuffled ids. That needs the warden.
     pub fn format(&self, server: usize, force: bool) -> keelring::Result<()> {
         admin::format(
             &self.pool,
@@ -142,10 +147,7 @@ impl Fixture {
 
 /// Waits until every server has the wardens' map.
 pub fn await_adoption(pool: &Pool) {
-    eventually(|| {
-        let now = admin::configuration(pool).unwrap();
-        (!now.settings.is_fixed() && now.behind.is_empty() && now.missed.is_empty()).then_some(())
-    });
+    eventually(|| admin::configuration(pool).ok().filter(crate::warden::is_published));
 }
 
 /// Grabs until the pool is empty.

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use keelring::{Pool, Transport};
 use keelring_node::local::{PAGE_ROOM, Scratch, free_address};
+use keelring_protocol::council::WardenList;
 
-/// Where a pool's nodes listen, and where their files are.
+/// Where a pool's nodes and wardens listen, and where their files are.
 #[derive(Debug)]
 pub struct Site {
     /// The pool.
@@ -18,7 +19,7 @@ pub struct Site {
 impl Site {
     /// Chooses the addresses, and writes the pool file in a new directory that has room for
     /// `bytes` and for the pages that get written.
-    /// The servers take turns to listen on `hosts`, or on loopback if there are none.
+    /// The servers take turns to listen on `hosts`, or on loopback if there are none. The pool lists one warden.
     pub fn new(
         name: &str,
         servers: usize,
@@ -32,8 +33,25 @@ impl Site {
         pool.transport = transport;
         let mut site = Site { pool, scratch: Scratch::new(bytes + PAGE_ROOM)? };
         (0..servers).try_for_each(|at| site.scratch.allow_region(&format!("server-{at}")))?;
-        site.pool.save(site.pool_file())?;
-        Ok(site)
+        site.with_wardens(1)
+    }
+
+    /// The same site with so many wardens listed, each at a free address.
+    pub fn with_wardens(self, count: usize) -> Result<Site> {
+        self.with_wardens_at((0..count).map(|_| free_address(None)).collect::<Result<_, _>>()?)
+    }
+
+    /// The same site with these wardens listed.
+    pub fn with_wardens_at(mut self, addresses: Vec<String>) -> Result<Site> {
+        self.pool.wardens = WardenList::new(addresses);
+        self.pool.save(self.pool_file())?;
+        crate::warden::note_state_dir(&self.pool, self.state_dir());
+        Ok(self)
+    }
+
+    /// The directory under which the pool's wardens keep their logs. Give a process this as its `STATE_DIRECTORY`.
+    pub fn state_dir(&self) -> PathBuf {
+        self.dir().join("state")
     }
 
     /// The directory of the pool's files. It goes when this is dropped, or when we die.

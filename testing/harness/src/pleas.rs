@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use keelring::PleaIntercept;
+use keelring_protocol::council::WardenList;
 use keelring_protocol::council::pleas::{Hello, Plea, PleaDialer, PleaLine};
 use keelring_verbs::Pending;
 
@@ -21,6 +22,10 @@ struct Cuttable<T: ?Sized> {
 }
 
 impl PleaDialer for Cuttable<dyn PleaDialer> {
+    fn listed(&self) -> WardenList {
+        self.inner.listed()
+    }
+
     fn voters<'a>(&'a self, address: &'a str) -> Pending<'a, Option<BTreeSet<String>>> {
         self.inner.voters(address)
     }

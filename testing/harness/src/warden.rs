@@ -1,35 +1,67 @@
 //! Wardens inside the test's own process.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use keelring::admin::{self, WardenReport};
 use keelring::{Options, Pool, Stats};
 use keelring_node::local::Scratch;
+use keelring_protocol::council::WardenList;
 use keelring_warden::{Place, Running};
 
-/// The most wardens that vote.
-pub const VOTERS_MAX: usize = 5;
+/// The most wardens of a pool.
+pub const VOTERS_MAX: usize = WardenList::LEN_MAX;
 
-/// A warden and its directory. Dropping this stops the one and removes the other.
+/// The [state directory](crate::Site::state_dir) of each warden that a site has listed, by its address.
+static STATE_DIRS: Mutex<BTreeMap<String, PathBuf>> = Mutex::new(BTreeMap::new());
+
+pub(crate) fn note_state_dir(pool: &Pool, dir: PathBuf) {
+    STATE_DIRS
+        .lock()
+        .unwrap()
+        .extend(pool.wardens.addresses.iter().map(|it| (it.clone(), dir.clone())));
+}
+
+fn state_dir(pool: &Pool) -> Option<PathBuf> {
+    let dirs = STATE_DIRS.lock().unwrap();
+    pool.wardens.addresses.iter().find_map(|it| dirs.get(it).cloned())
+}
+
+/// One of a pool's listed wardens. Dropping this stops it.
 #[derive(Debug)]
 pub struct Warden {
-    running: Option<Running>,
-    dir: Scratch,
+    running: Option<InstrumentedWarden>,
+    place: Place,
+    /// Its state directory, unless that belongs to a site.
+    _own: Option<Scratch>,
 }
 
 impl Warden {
-    /// Starts a warden with an empty directory. Calls wait for it to lead.
+    /// Starts the first listed warden that is not running. In a site's pool it has the log that it had before, also if
+    /// it was a process then. Calls wait for it to lead.
     pub fn start(pool: &Pool) -> Warden {
-        let mut warden = Warden { running: None, dir: Scratch::new(16 << 20).unwrap() };
+        state_dir(pool)
+            .map_or_else(|| Warden::start_empty(pool), |dir| Warden::begin(pool, dir, None))
+    }
+
+    /// The same, with an empty directory that goes when this is dropped.
+    pub fn start_empty(pool: &Pool) -> Warden {
+        let own = Scratch::new(16 << 20).unwrap();
+        Warden::begin(pool, own.path().into(), Some(own))
+    }
+
+    fn begin(pool: &Pool, state: PathBuf, _own: Option<Scratch>) -> Warden {
+        let mut warden =
+            Warden { running: None, place: Place { state: Some(state), ..Place::default() }, _own };
         warden.restart(pool);
         warden
     }
 
-    /// Stops the warden. Its directory stays, and the servers go on listing it.
+    /// Stops the warden. Its directory stays.
     pub fn stop(&mut self) {
         self.running = None;
     }
@@ -37,23 +69,37 @@ impl Warden {
     /// Starts the warden again on its directory.
     pub fn restart(&mut self, pool: &Pool) {
         self.stop();
-        self.running = Some(keelring_warden::start_local(pool, self.dir.path()).unwrap());
+        let warden = InstrumentedWarden::start_in(pool, Options::default(), &self.place).unwrap();
+        self.place.advertise = Some(warden.running.address.clone());
+        self.running = Some(warden);
     }
 }
 
 /// A warden whose verbs a test can intercept, and whose counters it can read. Dropping this stops it.
 #[derive(Debug)]
 pub struct InstrumentedWarden {
-    _running: Running,
+    running: Running,
     reclaimer: Arc<keelring::parts::Warden>,
 }
 
 impl InstrumentedWarden {
-    /// Starts a warden that keeps its log in `dir`. It does not wait for a leader.
+    /// Starts the listed warden at `listen`, which keeps its log in `dir`. It does not wait for a leader.
     pub fn start(pool: &Pool, options: Options, dir: PathBuf, listen: SocketAddr) -> Result<Self> {
+        Self::start_in(
+            pool,
+            options,
+            &Place { dir: Some(dir), listen: Some(listen), ..Place::default() },
+        )
+    }
+
+    /// Starts the first listed warden that is not running, under a site's [state directory](crate::Site::state_dir).
+    pub fn start_listed(pool: &Pool, options: Options, state: PathBuf) -> Result<Self> {
+        Self::start_in(pool, options, &Place { state: Some(state), ..Place::default() })
+    }
+
+    fn start_in(pool: &Pool, options: Options, place: &Place) -> Result<Self> {
         let reclaimer = Arc::new(keelring::parts::Warden::start(pool, options)?);
-        let place = Place { dir: Some(dir), listen: Some(listen), advertise: None };
-        Ok(Self { _running: keelring_warden::enrol(reclaimer.clone(), &place)?, reclaimer })
+        Ok(Self { running: keelring_warden::enrol(reclaimer.clone(), place)?, reclaimer })
     }
 
     /// What it has done so far.
@@ -62,23 +108,22 @@ impl InstrumentedWarden {
     }
 }
 
-/// Waits until every server has the wardens' map, and so many wardens are up and have their roles.
+/// Whether every server has the same map, and that lists wardens.
+pub(crate) fn is_published(now: &admin::Configuration) -> bool {
+    !now.settings.wardens().addresses.is_empty() && now.behind.is_empty() && now.missed.is_empty()
+}
+
+/// Waits until every server has the wardens' map, and so many wardens are up.
 pub fn await_wardens(pool: &Pool, count: usize) -> Result<()> {
-    let (voters, began) = (count.min(VOTERS_MAX).saturating_sub(1) | 1, Instant::now());
+    let began = Instant::now();
     let leads_all = |report| match report {
-        Ok(WardenReport::Leads(standings)) => {
-            let up = || standings.iter().filter(|it| it.is_up);
-            up().count() >= count && up().filter(|it| it.votes).count() == voters
-        }
+        Ok(WardenReport::Leads(all)) => all.iter().filter(|it| it.is_up).count() >= count,
         _ => false,
     };
-    let is_adopted = |now: admin::Configuration| {
-        !now.settings.is_fixed() && now.behind.is_empty() && now.missed.is_empty()
-    };
     while !(admin::wardens(pool).is_ok_and(|all| all.into_iter().any(|it| leads_all(it.1)))
-        && admin::configuration(pool).is_ok_and(is_adopted))
+        && admin::configuration(pool).is_ok_and(|now| is_published(&now)))
     {
-        ensure!(began.elapsed().as_secs() < 60, "{count} wardens did not take the pool over");
+        ensure!(began.elapsed().as_secs() < 60, "{count} wardens did not come up");
         std::thread::sleep(Duration::from_millis(20));
     }
     Ok(())

@@ -36,11 +36,10 @@ fn look(pool: &Pool) -> keelring::Result<Report> {
         _ => None,
     });
     for (address, said) in &wardens {
-        let votes = standings.into_iter().flatten().any(|it| it.address == *address && it.votes);
+        let votes = standings.into_iter().flatten().any(|it| it.address == *address && it.is_up);
         let (is_good, finding, advice) = match said {
             Ok(WardenReport::Leads(_)) => (true, "leads", ""),
             Ok(WardenReport::Follows) if votes => (true, "votes", ""),
-            Ok(WardenReport::Follows) if standings.is_some() => (true, "stands by", ""),
             Ok(WardenReport::Follows) => (true, "follows a leader", ""),
             Ok(WardenReport::Waits(why)) => (false, "has no leader", &why[..]),
             Err(ConnectError::WrongKey) => (false, "has another key", "give it this pool file"),
@@ -50,7 +49,7 @@ fn look(pool: &Pool) -> keelring::Result<Report> {
             Err(_) => (
                 false,
                 "does not answer",
-                "start it and open its port, or run `keelring warden remove` if it is gone for good",
+                "start it and open its port. If its machine is gone, run `keelring warden move` or `keelring warden remove`",
             ),
         };
         report.check(is_good, format!("{} {finding}", address.escape_debug()), advice);
@@ -64,7 +63,11 @@ fn look(pool: &Pool) -> keelring::Result<Report> {
             }
         }
         None if wardens.is_empty() => {
-            report.check(false, "the servers list none".into(), "start `keelring warden`");
+            report.check(
+                false,
+                "the pool lists none".into(),
+                "get a newer pool file, or run `keelring warden add`",
+            );
         }
         None => report.fail("none leads, so nothing is decided: see above".into()),
     }
@@ -113,8 +116,8 @@ impl Report {
     }
 
     fn judge_voters(&mut self, standings: &[WardenStanding]) {
-        let voters = standings.iter().filter(|it| it.votes).count();
-        let up = standings.iter().filter(|it| it.votes && it.is_up).count();
+        let voters = standings.len();
+        let up = standings.iter().filter(|it| it.is_up).count();
         let survived = match up.saturating_sub(voters / 2 + 1) {
             0 if voters == 1 => "no failure of that one; three wardens would survive one",
             0 => "no further failure",
@@ -122,6 +125,10 @@ impl Report {
             _ => "2 failures",
         };
         let finding = format!("voters up: {up} of {voters}, so decisions survive {survived}");
-        self.check(up == voters, finding, "start the missing wardens, or new ones");
+        self.check(
+            up == voters,
+            finding,
+            "start the missing wardens, on empty directories if need be",
+        );
     }
 }

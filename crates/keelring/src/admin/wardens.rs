@@ -1,13 +1,13 @@
 //! Looks at a pool's wardens, and removes dead ones.
 
 use keelring_protocol::council::pleas::PleadedSeat;
-use keelring_protocol::council::{self, NotRemoved, Report};
+use keelring_protocol::council::{self, NotChanged, Report, WardenList};
 
 use super::blocking::on_event_loop;
 use crate::runtime::council::{PoolReach, Wardens};
 use crate::{ConnectError, Pool, Result};
 
-/// The address of each warden that the servers list, and what that warden says of itself.
+/// The address of each warden that the pool lists, and what that warden says of itself.
 pub fn wardens(pool: &Pool) -> Result<Vec<(String, Result<Report, ConnectError>)>> {
     pool.check()?;
     on_event_loop(async || Wardens::new(pool).reports().await)
@@ -19,12 +19,9 @@ pub fn pleaded_seats(pool: &Pool) -> Result<Vec<PleadedSeat>> {
     on_event_loop(async || Wardens::new(pool).pleaded_seats().await)
 }
 
-/// Tells the other wardens, through the servers, that those at these addresses are dead. `force`
-/// accepts addresses that the servers do not list, and does without a majority of the servers.
-pub fn remove_wardens(pool: &Pool, dead: &[String], force: bool) -> Result<Result<(), NotRemoved>> {
+/// Tells the other wardens that those at these addresses are dead, and gives the new list.
+pub fn remove_wardens(pool: &Pool, dead: &[String]) -> Result<Result<WardenList, NotChanged>> {
     pool.check()?;
     let pool = pool.clone();
-    on_event_loop(async || {
-        council::remove(&PoolReach::new(move || pool.clone()), dead, force).await
-    })
+    on_event_loop(async || council::change(&PoolReach::new(move || pool.clone()), dead, &[]).await)
 }

@@ -4,17 +4,21 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Deref;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::Runtime;
-use keelring_protocol::council::roll::WARDENS_MAX;
-use keelring_protocol::council::{self, Board, Caller, Reach, Report, ServerBoard, Unanswered};
+use keelring_protocol::council::{
+    self, Caller, Probe, Reach, Report, ServerProbe, Unanswered, WardenList,
+};
 use keelring_verbs::rpc::Line;
 use keelring_verbs::{ConnectError, Pending};
 
 use super::event_loop::{OsRuntime, machine, server};
 use crate::{Options, Pool, Result};
+
+/// The connections to wardens are dropped once there are more than this, since some may have left.
+const LINES_MAX: usize = 64;
 
 /// How long a call waits for an election, or for a warden that is starting.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -32,7 +36,7 @@ pub fn run_event_loop<T>(task: impl Future<Output = T>) -> Result<T> {
 pub struct Wardens(Caller);
 
 impl Wardens {
-    /// Finds the wardens through the servers that `pool` lists.
+    /// Finds the wardens that `pool` lists, or that its servers' maps do.
     pub fn new(pool: &Pool) -> Wardens {
         let pool = pool.clone();
         Wardens::following(move || pool.clone())
@@ -76,22 +80,21 @@ impl Deref for Wardens {
 pub struct PoolReach {
     pool: Box<dyn Fn() -> Pool>,
     runtime: Rc<dyn Runtime>,
-    /// A board's session lasts for as long as somebody keeps a roll that was read from it.
-    boards: RefCell<BTreeMap<(usize, String), Weak<ServerBoard>>>,
+    listed: WardenList,
     lines: RefCell<BTreeMap<String, Rc<Line>>>,
 }
 
 impl PoolReach {
     /// `pool` gives the pool, with its servers as they are at the time.
     pub fn new(pool: impl Fn() -> Pool + 'static) -> PoolReach {
-        let (boards, lines) = Default::default();
+        let (listed, lines) = (pool().wardens, RefCell::default());
         let runtime = machine(0, 0, Default::default());
-        PoolReach { pool: Box::new(pool), runtime, boards, lines }
+        PoolReach { pool: Box::new(pool), runtime, listed, lines }
     }
 
     pub(super) fn line(&self, address: &str) -> Rc<Line> {
         let mut lines = self.lines.borrow_mut();
-        if lines.len() > 4 * WARDENS_MAX {
+        if lines.len() > LINES_MAX {
             lines.clear();
         }
         let dial = || Line::new(address.into(), (self.pool)().keyring()).into();
@@ -104,19 +107,15 @@ impl Reach for PoolReach {
         &*self.runtime
     }
 
-    fn boards(&self) -> Vec<Rc<dyn Board>> {
-        let (pool, mut boards) = ((self.pool)(), self.boards.borrow_mut());
-        boards.retain(|_, board| board.strong_count() > 0);
-        let board = |number: usize| -> Rc<dyn Board> {
-            let kept = boards.entry((number, pool.servers[number].clone())).or_default();
-            let board = kept.upgrade().unwrap_or_else(|| {
-                let (options, counters) = (Options::default(), Default::default());
-                ServerBoard::new(server(&pool, number, &options, 0, counters)).into()
-            });
-            *kept = Rc::downgrade(&board);
-            board
-        };
-        pool.numbers().map(board).collect()
+    fn listed(&self) -> WardenList {
+        self.listed.clone()
+    }
+
+    fn servers(&self) -> Vec<Rc<dyn Probe>> {
+        let (pool, options) = ((self.pool)(), Options::default());
+        let probe =
+            |number| ServerProbe::new(server(&pool, number, &options, 0, Default::default()));
+        pool.numbers().map(|number| Rc::new(probe(number)) as _).collect()
     }
 
     fn send<'a>(

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use keelring_protocol::council::pleas::{Hello, Plea, PleaDialer, PleaLine};
-use keelring_protocol::council::{Reach, Request, decode, encode};
+use keelring_protocol::council::{Reach, Request, WardenList, decode, encode};
 use keelring_verbs::Pending;
 use keelring_verbs::rpc::OneWay;
 
@@ -21,6 +21,10 @@ struct Connection {
 }
 
 impl PleaDialer for PoolReach {
+    fn listed(&self) -> WardenList {
+        Reach::listed(self)
+    }
+
     fn dial<'a>(&'a self, address: &'a str, hello: Hello) -> Pending<'a, Option<Rc<dyn PleaLine>>> {
         Box::pin(async move {
             let mut redials = 0..REDIALS_MAX;

@@ -3,7 +3,7 @@
 //! This runs on the thread that renews, so a client that cannot renew because that thread is stuck does not plead either.
 //! No other work of the client waits for any of this.
 //!
-//! A client finds the wardens on its servers' rolls. While it can read none of those, it asks the wardens that it knows.
+//! A client finds the wardens in the map and in its pool file. While it can read no map, it asks the wardens that it knows.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,14 +20,14 @@ use crate::base::jobs::alongside;
 use crate::base::notify::Notify;
 use crate::base::timing::{RECONNECT, RENEWAL, VALIDITY_WINDOW};
 use crate::council::pleas::{Hello, Plea, PleaDialer, PleaLine, SeatId};
-use crate::council::{PATIENCE, within};
+use crate::council::{PATIENCE, WardenList, within};
 use crate::layout::{ClientId, HolderWord};
 use crate::{Runtime, planted};
 
 /// The pause between two attempts to connect doubles up to this.
 const REDIAL_MAX: Duration = Duration::from_secs(1);
 
-/// How often a client that reads no roll asks for the voters. A new voter's silence counts only a lease later.
+/// How often a client that reads no map asks for the voters. A new voter's silence counts only a lease later.
 const INQUIRY_PERIOD: Duration = RENEWAL.saturating_mul(3);
 
 pub(crate) struct Pleader {
@@ -35,9 +35,9 @@ pub(crate) struct Pleader {
     pool: Rc<KnownPool>,
     runtime: Rc<dyn Runtime>,
     dialer: Rc<dyn PleaDialer>,
-    /// Our latest seat on each server, and the wardens that the server has listed.
-    seats: RefCell<BTreeMap<usize, (u16, BTreeSet<String>)>>,
-    /// The voters that a warden has named since we last read a roll.
+    /// Our latest seat on each server.
+    seats: RefCell<BTreeMap<usize, u16>>,
+    /// The voters that a warden has named since we could last read a map.
     named: RefCell<BTreeSet<String>>,
     /// Each warden that a task attends to, and its connection while that stands.
     lines: RefCell<BTreeMap<String, Option<Rc<dyn PleaLine>>>>,
@@ -60,12 +60,7 @@ impl Pleader {
 
     /// Hears that we have joined a server.
     pub fn note_seat(&self, server: usize, seat: u16) {
-        self.seats.borrow_mut().entry(server).or_default().0 = seat;
-    }
-
-    /// Hears which wardens a server lists.
-    pub fn note_wardens(&self, server: usize, addresses: BTreeSet<String>) {
-        self.seats.borrow_mut().entry(server).or_default().1 = addresses;
+        self.seats.borrow_mut().insert(server, seat);
         self.listed.notify();
     }
 
@@ -148,7 +143,7 @@ impl Pleader {
     fn held(&self) -> Vec<SeatId> {
         let has_seat = |it: &SeatId| self.pool.servers[it.server].has_seat.get();
         let seats = self.seats.borrow();
-        let seats = seats.iter().map(|(&server, &(seat, _))| SeatId { server, seat });
+        let seats = seats.iter().map(|(&server, &seat)| SeatId { server, seat });
         seats.filter(|it| has_seat(it) && !self.has_finished.get()).collect()
     }
 
@@ -157,10 +152,13 @@ impl Pleader {
         session.is_none_or(|conn| now > conn.own.renewed_at.get() + VALIDITY_WINDOW)
     }
 
-    /// The wardens that the servers of those seats list, and those that other wardens have named.
+    /// The listed wardens, and those that they have named. We need none without a seat.
     fn wardens(&self) -> BTreeSet<String> {
-        let (held, seats, named) = (self.held(), self.seats.borrow(), self.named.borrow());
-        held.iter().flat_map(|it| seats[&it.server].1.iter().chain(&*named)).cloned().collect()
+        if self.held().is_empty() {
+            return BTreeSet::new();
+        }
+        let list = WardenList::latest([self.pool.map.borrow().wardens(), &self.dialer.listed()]);
+        &list.addresses | &self.named.borrow()
     }
 
     /// Names all our seats, if any renewal is late.

@@ -1,4 +1,4 @@
-//! Finds the wardens' leader through the servers, and repeats a request until that leader answers.
+//! Finds the wardens' leader through the pool file and the servers' maps, and repeats a request until that leader answers.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,16 +12,18 @@ use futures_util::stream::FuturesUnordered;
 use keelring_verbs::{ConnectError, Pending};
 
 use super::pleas::PleadedSeat;
-use super::roll::{Role, Roll, Rolls};
-use super::{Board, PATIENCE, REQUEST_LEN_MAX, Reach, Report, Request, decode, encode, within};
+use super::{
+    PATIENCE, Probe, REQUEST_LEN_MAX, Reach, Report, Request, WardenList, decode, encode,
+    stored_lists, within,
+};
 use crate::{Fault, Unusable};
 
 /// The pause between two attempts doubles from the first of these to the second.
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(250);
 
-/// How many servers' rolls one attempt reads.
-const ROLLS_AT_ONCE: usize = 3;
+/// How many servers' maps one attempt reads.
+const MAPS_AT_ONCE: usize = 3;
 
 /// After so many attempts, a search turns to other servers, since the leader may not reach its own.
 /// Until then it keeps its sessions, so that a waiting fleet does not flood the nodes with handshakes.
@@ -30,7 +32,7 @@ const ATTEMPTS_PER_DRAW: u32 = 10;
 /// Why no leader answered before the deadline. The request may still have had its effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unanswered {
-    /// The servers list no warden, or none that answers.
+    /// No listed warden answers.
     #[error(
         "no warden answers; start one with `keelring warden --pool FILE`, or run `keelring doctor`"
     )]
@@ -47,19 +49,22 @@ pub struct Caller {
     leader: RefCell<Option<String>>,
     /// The wardens that the last leader named. They are asked even if no server answers.
     known: RefCell<Vec<String>>,
+    /// The latest list in the maps that were read.
+    published: RefCell<WardenList>,
 }
 
 /// What a search learns next.
 enum News {
     Due,
-    Roll(usize, Result<Roll, Fault>),
+    Map(usize, Result<WardenList, Fault>),
     Report(String, Result<Report, ConnectError>),
 }
 
 impl Caller {
     /// A caller that knows no warden yet.
     pub fn new(reach: Rc<dyn Reach>) -> Caller {
-        Caller { reach, leader: RefCell::default(), known: RefCell::default() }
+        let (leader, known, published) = Default::default();
+        Caller { reach, leader, known, published }
     }
 
     /// Gives the answer of the leader's [`Office`](super::Office). The request may arrive more than
@@ -77,7 +82,7 @@ impl Caller {
     ) -> Result<Vec<u8>, Unanswered> {
         debug_assert!(request.len() <= REQUEST_LEN_MAX);
         let (request, why) = (encode(&Request::Call(request)), Cell::new(None));
-        // A warden that answers outweighs a roll that has shown none.
+        // A warden that answers outweighs the silence of the others.
         let note = |found| {
             if why.get() != Some(Unanswered::Busy) {
                 why.set(Some(found));
@@ -106,9 +111,9 @@ impl Caller {
         answer.ok_or_else(|| why.take().unwrap_or(Unanswered::Busy))
     }
 
-    /// What each warden on the rolls says of itself.
+    /// What each listed warden says of itself.
     pub async fn reports(&self) -> Vec<(String, Result<Report, ConnectError>)> {
-        let addresses = Rolls::read(&*self.reach).await.addresses();
+        let addresses = self.addresses().await;
         let reports = join_all(addresses.iter().map(|it| report(&*self.reach, it))).await;
         addresses.into_iter().zip(reports).collect()
     }
@@ -123,8 +128,18 @@ impl Caller {
                     .ok()?,
             )?
         };
-        let addresses = Rolls::read(reach).await.addresses();
+        let addresses = self.addresses().await;
         join_all(addresses.iter().map(ask)).await.into_iter().flatten().flatten().collect()
+    }
+
+    async fn addresses(&self) -> BTreeSet<String> {
+        WardenList::latest(&stored_lists(&*self.reach, 3 * PATIENCE).await).addresses
+    }
+
+    /// The wardens that a search asks.
+    fn candidates(&self) -> Vec<String> {
+        let list = WardenList::latest([&*self.published.borrow(), &self.reach.listed()]);
+        list.addresses.into_iter().chain(self.known.borrow().clone()).collect()
     }
 
     /// Ends when another warden leads. A leader that is frozen or cut off breaks no connection.
@@ -143,18 +158,22 @@ impl Caller {
         let mut pending = FuturesUnordered::<Pending<News>>::new();
         let (mut asked, mut pause) = (BTreeSet::new(), PAUSE_MIN);
         let (mut answered, mut reading) = (Vec::new(), BTreeSet::new());
-        let (mut boards, mut attempts) = (BTreeMap::new(), 0);
+        let (mut probes, mut attempts) = (BTreeMap::new(), 0);
         loop {
             let mut addresses = Vec::new();
             match pending.next().await.unwrap_or(News::Due) {
                 News::Due => {
                     attempts += 1;
-                    self.draw(&mut boards, attempts);
-                    for (&server, board) in boards.iter().filter(|it| reading.insert(*it.0)) {
-                        let board = board.clone();
-                        pending.push(Box::pin(async move {
-                            News::Roll(server, Roll::read(board).await)
-                        }));
+                    addresses = self.candidates();
+                    // Most searches end before they would need a session with any server.
+                    if attempts > 1 || addresses.is_empty() {
+                        self.draw(&mut probes, attempts);
+                    }
+                    for (&server, probe) in probes.iter().filter(|it| reading.insert(*it.0)) {
+                        let probe = probe.clone();
+                        pending.push(Box::pin(
+                            async move { News::Map(server, probe.wardens().await) },
+                        ));
                     }
                     let paused = self.pause(&mut pause);
                     pending.push(Box::pin(async {
@@ -162,17 +181,16 @@ impl Caller {
                         News::Due
                     }));
                     answered.drain(..).for_each(|address| _ = asked.remove(&address));
-                    addresses = self.known.borrow().clone();
                 }
-                News::Roll(server, roll) => {
+                News::Map(server, list) => {
                     reading.remove(&server);
-                    boards.retain(|&other, _| other != server || roll.is_ok());
-                    if matches!(roll, Ok(_) | Err(Fault::Unusable(Unusable::Blank))) {
+                    probes.retain(|&other, _| other != server || list.is_ok());
+                    if matches!(list, Ok(_) | Err(Fault::Unusable(Unusable::Blank))) {
                         note(Unanswered::NoWarden);
                     }
-                    let cards = roll.iter().flat_map(Roll::cards);
-                    let voters = cards.filter(|(_, role)| *role == Role::Voter);
-                    addresses.extend(voters.map(|(card, _)| card.address.clone()));
+                    if list.is_ok_and(|list| self.published.borrow_mut().advance(&list)) {
+                        addresses = self.candidates();
+                    }
                 }
                 News::Report(address, report) => {
                     if report.is_ok() {
@@ -195,14 +213,15 @@ impl Caller {
     }
 
     /// Chooses the servers for the next attempt.
-    fn draw(&self, boards: &mut BTreeMap<usize, Rc<dyn Board>>, attempts: u32) {
-        let mut others = Vec::from_iter(self.reach.boards().into_iter().enumerate());
+    fn draw(&self, probes: &mut BTreeMap<usize, Rc<dyn Probe>>, attempts: u32) {
         if attempts.is_multiple_of(ATTEMPTS_PER_DRAW) {
-            boards.clear();
+            probes.clear();
         }
-        while boards.len() < ROLLS_AT_ONCE && !others.is_empty() {
+        let mut others = Vec::from_iter(self.reach.servers().into_iter().enumerate());
+        while probes.len() < MAPS_AT_ONCE && !others.is_empty() {
             let drawn = self.reach.runtime().random(others.len() as u64);
-            boards.extend([others.swap_remove(drawn as usize)]);
+            let (server, probe) = others.swap_remove(drawn as usize);
+            probes.entry(server).or_insert(probe);
         }
     }
 

@@ -1,12 +1,11 @@
 //! The wardens as everybody else sees them: how to find their leader and call it, and what they
 //! need from the state that they replicate. Raft itself is in the crate `keelring-warden`.
 
-mod board;
 mod caller;
+mod change;
 mod list;
 pub mod pleas;
-mod removal;
-pub mod roll;
+mod probe;
 
 use std::cell::{Cell, Ref};
 use std::pin::pin;
@@ -18,11 +17,10 @@ use keelring_verbs::{ConnectError, Pending};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use board::ServerBoard;
 pub use caller::{Caller, Unanswered};
+pub use change::{NotChanged, all_lists, change, stored_lists};
 pub use list::WardenList;
-pub use removal::{NotRemoved, remove};
-pub use roll::Board;
+pub use probe::{Probe, SAMPLE_LEN, ServerProbe};
 
 use crate::Runtime;
 
@@ -44,11 +42,6 @@ pub trait Replicated: Default + Serialize + DeserializeOwned + 'static {
 
     /// Hears that a cold start begins with this state, although it may lack confirmed commands.
     fn doubt(&mut self) {}
-
-    /// What version 2 of the log made of a saved state and the commands after it. `None` if they cannot be read.
-    fn from_log_2(_saved: Option<&[u8]>, _commands: &[Vec<u8>]) -> Option<Self> {
-        None
-    }
 }
 
 /// This warden does not lead, or cannot answer yet. A command that it was committing is in doubt.
@@ -67,8 +60,11 @@ pub trait Leadership<S: Replicated> {
     /// A random number, never zero, which is drawn when the wardens start without any log.
     fn history(&self) -> u64;
 
-    /// A number that each cold start raises.
+    /// A number that each cold start raises. It goes back if all disks do.
     fn era(&self) -> u32;
+
+    /// A random number, never zero, which each cold start draws.
+    fn era_id(&self) -> u64;
 
     /// The state, with every command that [`commit`](Self::commit) has confirmed. Do not hold it
     /// across an `await`.
@@ -80,10 +76,8 @@ pub trait Leadership<S: Replicated> {
     /// Waits until the state has everything that any leader had confirmed when this call began.
     fn confirm(&self) -> Pending<'_, Result<(), Deposed>>;
 
-    /// The committed list of wardens, which the leader publishes in the map.
-    fn wardens(&self) -> WardenList {
-        WardenList::default()
-    }
+    /// The list of this era's wardens, which the leader publishes in the map.
+    fn wardens(&self) -> WardenList;
 }
 
 /// The work of one leader. It is dropped, with its futures, when the warden stops leading.
@@ -124,8 +118,15 @@ pub trait Reach {
     /// The process's clock and randomness.
     fn runtime(&self) -> &dyn Runtime;
 
-    /// The roll of each of the pool's servers.
-    fn boards(&self) -> Vec<Rc<dyn Board>>;
+    /// The wardens in the process's pool file.
+    fn listed(&self) -> WardenList {
+        WardenList::default()
+    }
+
+    /// A new probe of each of the pool's servers.
+    fn servers(&self) -> Vec<Rc<dyn Probe>> {
+        Vec::new()
+    }
 
     /// Sends bytes to the warden at `host:port`, and gives its reply. This may never end.
     fn send<'a>(
@@ -144,15 +145,15 @@ pub enum Request<'a> {
     Call(&'a [u8]),
     /// Bytes from another warden.
     Peer(&'a [u8]),
-    /// Asks for the warden's [`Card`](roll::Card).
-    Card,
+    /// Tells the warden of a list, and asks for the latest that it has heard of.
+    List(WardenList),
     /// Makes this connection one for [`pleas`], on which the warden never replies. It has the addresses that the client sees.
     Plead(pleas::Hello, pleas::Ends),
     /// Asks for [`Votes`](pleas::Votes).
     Poll(Vec<pleas::Query>),
     /// Asks for the [`PleadedSeat`](pleas::PleadedSeat)s.
     PleadedSeats,
-    /// Asks for the addresses of the voters, as the warden has last read them on the servers.
+    /// Asks for the addresses of the wardens whose votes decide about a seat.
     Voters,
 }
 
@@ -161,7 +162,7 @@ pub enum Request<'a> {
 pub enum Report {
     /// It leads these wardens, itself among them.
     Leads(Vec<Standing>),
-    /// It has heard from a leader lately, has the log, and has any vote that it had before its restart.
+    /// It has heard from a leader lately, has the log, and has its vote.
     Follows,
     /// It does neither, for this reason.
     Waits(String),
@@ -172,10 +173,21 @@ pub enum Report {
 pub struct Standing {
     /// Where the warden listens.
     pub address: String,
-    /// Whether it votes. Otherwise it stands by.
-    pub votes: bool,
-    /// Whether it answers, and has caught up.
+    /// Whether it answers, has caught up, and votes.
     pub is_up: bool,
+}
+
+/// What a warden's failure detectors have found on the servers.
+#[derive(Clone, Debug, Default)]
+pub struct Sight {
+    /// The latest list in any server's map.
+    pub wardens: WardenList,
+    /// Whether most servers' maps have been read, or every server has been tried.
+    pub has_looked: bool,
+    /// How many servers answer.
+    pub reached: usize,
+    /// The longest that any server's last scan took.
+    pub slowest: Duration,
 }
 
 /// The bytes of a value, as they are sent and stored.

@@ -11,6 +11,8 @@ use std::time::Duration;
 use keelring_verbs::Pending;
 use serde::{Deserialize, Serialize};
 
+use super::WardenList;
+
 /// One seat of a pool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SeatId {
@@ -38,6 +40,11 @@ pub struct Plea(pub Vec<SeatId>);
 
 /// A client's way to make its connections.
 pub trait PleaDialer {
+    /// The wardens in the client's pool file.
+    fn listed(&self) -> WardenList {
+        WardenList::default()
+    }
+
     /// Connects to the warden at `host:port`, and says hello. This may never end.
     fn dial<'a>(&'a self, address: &'a str, hello: Hello) -> Pending<'a, Option<Rc<dyn PleaLine>>>;
 

@@ -1,92 +1,37 @@
-//! A warden's directory and port.
+//! A warden's directory.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Instant, UNIX_EPOCH};
 
 use keelring::Pool;
-use keelring_protocol::council::roll::{ADDRESS_LEN_MAX, Card, WARDENS_MAX};
+use keelring_protocol::council::WardenList;
 use keelring_protocol::planted;
 use redb::{Database, DatabaseError};
 use rustix::fs::{XattrFlags, listxattr, removexattr, setxattr};
 use sha2::{Digest, Sha256};
 
+use super::place::{Error, Place, TAKEOVER_WAIT};
 use crate::disk::{Medium, Stamp};
 
-/// The port of a machine's first warden. Further ones take the next.
-const FIRST_PORT: u16 = 7420;
-
-/// The ports of other wardens, which lie below those that Linux gives to outgoing connections.
-const SPARE_PORTS: std::ops::Range<u16> = 10_000..20_000;
+/// The most default directories of one pool on one machine.
+const DEFAULTS_MAX: u16 = 16;
 
 /// The file is read once, at the start of a run.
 const CACHE_LEN: usize = 8 << 20;
 
-/// For how long a warden waits for a directory, whose last warden may be stopping.
-const LOCK_WAIT: Duration = Duration::from_secs(2);
-
 /// The file's count of writes follows this in the name of an extended attribute. A restore in place would overwrite a value.
 const WRITES: &str = "user.keelring.writes.";
-
-/// Where an operator wants a warden. Whatever is left open has a default that a reboot does not change.
-#[derive(Clone, Debug, Default)]
-pub struct Place {
-    /// The directory of its log.
-    pub dir: Option<PathBuf>,
-    /// Where it listens.
-    pub listen: Option<SocketAddr>,
-    /// The `host:port` by which others reach it.
-    pub advertise: Option<String>,
-}
-
-impl Place {
-    /// The address that the operator has fixed, if any.
-    fn address(&self) -> Option<String> {
-        let listen = self.listen.filter(|it| it.port() != 0);
-        self.advertise.clone().or(listen.map(|it| it.to_string()))
-    }
-}
-
-/// Why a warden cannot take part.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The environment names no place for a default directory.
-    #[error("the warden has no directory for its log; give it one with --dir")]
-    NoDirectory,
-    /// The directory cannot be made or written.
-    #[error("cannot use the directory {0:?}: {1}; choose another with --dir")]
-    Directory(PathBuf, io::Error),
-    /// A running warden has locked the directory.
-    #[error("another warden is using the directory {0:?}; choose another with --dir")]
-    InUse(PathBuf),
-    /// The address cannot be bound.
-    #[error("cannot listen on {0}: {1}; choose another address with --listen")]
-    Listen(SocketAddr, io::Error),
-    /// No other machine's server can be looked up or routed to, so the warden cannot tell its own.
-    #[error(
-        "this machine has no route to any server on another; give the warden's address with --listen"
-    )]
-    NoRoute,
-    /// The advertised address is malformed.
-    #[error("--advertise {0:?} must be written as host:port, in {ADDRESS_LEN_MAX} bytes")]
-    Advertise(String),
-    /// The machine has no thread or file to spare.
-    #[error("cannot start the warden's threads: {0}")]
-    Start(#[from] io::Error),
-}
 
 /// A directory that this process has locked. Each pool has a file of its own there.
 pub struct Home {
     pub dir: PathBuf,
     file: PathBuf,
-    /// Which of the machine's default directories this is.
-    ordinal: Option<u16>,
-    /// The default directories that were tried before this one, and were in use.
-    pub passed_over: Vec<PathBuf>,
+    /// The pool's name and id, hashed.
+    name: String,
+    is_default: bool,
     lock: File,
 }
 
@@ -102,37 +47,34 @@ fn state_directory() -> Option<PathBuf> {
     given("STATE_DIRECTORY").or_else(|| Some(own()?.join("keelring")))
 }
 
-fn default_name(ordinal: u16) -> String {
-    format!("warden-{ordinal}")
-}
-
-/// The file with the fixed address of a default directory's last warden.
+/// The file with the address of a default directory's last warden.
 fn address_note(dir: &Path) -> PathBuf {
     dir.with_extension("address")
 }
 
-/// Whether no warden is using this directory.
-pub fn is_free(dir: &Path) -> bool {
-    File::open(dir).is_ok_and(|it| it.try_lock().is_ok())
-}
-
 impl Home {
-    /// Locks the given directory, or else the first default one that no warden is using. One that was last used
-    /// under the same given address comes first.
-    pub fn take(pool: &Pool, place: &Place) -> Result<Home, Error> {
+    /// Locks the given directory, or else the default one of the warden at `address`. If it has none yet, it gets the first
+    /// that no other warden on the `list` has. So a warden whose address has changed keeps its log.
+    pub fn take(
+        pool: &Pool,
+        place: &Place,
+        address: &str,
+        list: &WardenList,
+    ) -> Result<Home, Error> {
         let name = format!("{:016x}", hash(&[&pool.id.to_le_bytes(), pool.name.as_bytes()]));
         let began = Instant::now();
-        let lock = |dir: &Path, ordinal| loop {
-            let may_wait = began.elapsed() < LOCK_WAIT && !planted!("warden-awaits-no-directory");
-            match Home::lock(dir, &name, ordinal) {
-                Err(Error::InUse(_)) if may_wait => std::thread::sleep(LOCK_WAIT / 200),
+        let lock = |dir: &Path, is_default| loop {
+            let may_wait =
+                began.elapsed() < TAKEOVER_WAIT && !planted!("warden-awaits-no-directory");
+            match Home::lock(dir, &name, is_default) {
+                Err(Error::InUse(_)) if may_wait => std::thread::sleep(TAKEOVER_WAIT / 200),
                 outcome => break outcome,
             }
         };
         if let Some(dir) = &place.dir {
-            return lock(dir, None);
+            return lock(dir, false);
         }
-        let state = state_directory().ok_or(Error::NoDirectory)?;
+        let state = place.state.clone().or_else(state_directory).ok_or(Error::NoDirectory)?;
         // Two pools of one name, and without ids, must not meet each other's logs. They are known by their servers.
         let servers = if pool.id == 0 { pool.servers.join("\n") } else { String::new() };
         let is_ours = |parent: &PathBuf| {
@@ -143,17 +85,20 @@ impl Home {
         let parent = parents.filter(is_ours).min().unwrap_or_else(|| {
             state.join(format!("{:016x}", hash(&[name.as_bytes(), servers.as_bytes()])))
         });
-        let mut ordinals = Vec::from_iter(0..WARDENS_MAX as u16);
-        if let Some(given) = place.address().filter(|_| !planted!("address-finds-no-directory")) {
-            let noted =
-                |&it: &u16| fs::read_to_string(address_note(&parent.join(default_name(it))));
-            ordinals.sort_by_cached_key(|it| !noted(it).is_ok_and(|noted| noted == given));
+        let dirs = (0..DEFAULTS_MAX).map(|it| parent.join(format!("warden-{it}")));
+        let owner = |dir: &Path| match planted!("address-finds-no-directory") {
+            true => String::new(),
+            false => fs::read_to_string(address_note(dir)).unwrap_or_default(),
+        };
+        if let Some(own) = dirs.clone().find(|dir| owner(dir) == address) {
+            return lock(&own, true);
         }
-        let mut passed_over = Vec::new();
-        for ordinal in ordinals {
-            match lock(&parent.join(default_name(ordinal)), Some(ordinal)) {
-                Err(Error::InUse(dir)) => passed_over.push(dir),
-                home => return home.map(|home| Home { passed_over, ..home }),
+        for dir in dirs.filter(|dir| !list.addresses.contains(&owner(dir))) {
+            match Home::lock(&dir, &name, true) {
+                Err(Error::InUse(_)) => {}
+                home => {
+                    return home.inspect(|_| note_addresses(&address_note(&dir), &[address.into()]));
+                }
             }
         }
         Err(Error::InUse(parent))
@@ -161,8 +106,7 @@ impl Home {
 
     /// Where the pool's servers must be [noted](note_addresses), if this directory is found by them.
     pub fn server_list(&self, pool: &Pool) -> Option<PathBuf> {
-        self.ordinal.filter(|_| pool.id == 0)?;
-        Some(self.dir.with_file_name(self.file.file_stem()?))
+        (self.is_default && pool.id == 0).then(|| self.dir.with_file_name(&self.name))
     }
 
     /// The counts in the file's attributes. A crash can leave two, and some file systems keep none.
@@ -173,7 +117,7 @@ impl Home {
         names.split('\0').filter_map(|name| name.strip_prefix(WRITES)?.parse().ok()).collect()
     }
 
-    fn lock(dir: &Path, name: &str, ordinal: Option<u16>) -> Result<Home, Error> {
+    fn lock(dir: &Path, name: &str, is_default: bool) -> Result<Home, Error> {
         let failed = |error| Error::Directory(dir.into(), error);
         DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(failed)?;
         let dir = dir.canonicalize().map_err(failed)?;
@@ -188,46 +132,14 @@ impl Home {
         for parent in dir.ancestors().skip(1).take(3) {
             _ = File::open(parent).and_then(|parent| parent.sync_all());
         }
+        // Earlier releases' logs have no number in their names. They stay as they are, for `keelring upgrade`.
         Ok(Home {
-            file: dir.join(format!("{name}.redb")),
+            file: dir.join(format!("{name}-4.redb")),
             dir,
-            ordinal,
-            passed_over: Vec::new(),
+            name: name.into(),
+            is_default,
             lock,
         })
-    }
-
-    /// Listens, and gives the card of a warden that starts here with an empty directory. The same
-    /// place gives the same card, so the others know a warden that has lost its disk.
-    pub fn listen(&self, pool: &Pool, place: &Place) -> Result<(TcpListener, Card), Error> {
-        let bind = |address| TcpListener::bind(address).map_err(|it| Error::Listen(address, it));
-        let path = self.dir.as_os_str().as_bytes();
-        let listener = match place.listen {
-            Some(address) => bind(address)?,
-            None => {
-                let ip = own_ip(&pool.servers)?;
-                let spares = (0..16).map(|attempt| {
-                    SPARE_PORTS.start
-                        + (hash(&[path, &[attempt]]) % SPARE_PORTS.len() as u64) as u16
-                });
-                let ports = self.ordinal.map(|it| FIRST_PORT + it).into_iter().chain(spares);
-                let bound = ports.filter_map(|port| bind((ip, port).into()).ok()).next();
-                bound.map_or_else(|| bind((ip, 0).into()), Ok)?
-            }
-        };
-        let mut local = listener.local_addr()?;
-        if local.ip().is_unspecified() && place.advertise.is_none() {
-            local.set_ip(own_ip(&pool.servers)?);
-        }
-        let address = place.advertise.clone().unwrap_or_else(|| local.to_string());
-        let parts = address.rsplit_once(':').filter(|_| is_address(&address));
-        let (host, _) = parts.ok_or_else(|| Error::Advertise(address.clone()))?;
-        let lasting = if place.listen.is_some_and(|it| it.port() == 0) { host } else { &address };
-        let id = hash(&[rustix::system::uname().nodename().to_bytes(), lasting.as_bytes(), path]);
-        if let (Some(_), Some(given)) = (self.ordinal, place.address()) {
-            note_addresses(&address_note(&self.dir), &[given]);
-        }
-        Ok((listener, Card { address, id }))
     }
 }
 
@@ -239,35 +151,6 @@ pub fn note_addresses(list: &Path, addresses: &[String]) {
     if let Err(error) = written.and_then(|()| fs::rename(&draft, list)) {
         log::warn!("cannot write {list:?}: {error}; give this warden --dir at its next start");
     }
-}
-
-/// Whether a warden could be known by this `host:port`.
-pub fn is_address(text: &str) -> bool {
-    let is_plain = text.len() <= ADDRESS_LEN_MAX && text.bytes().all(|it| it.is_ascii_graphic());
-    text.rsplit_once(':').is_some_and(|(host, port)| {
-        is_plain
-            && !["", "0.0.0.0", "[::]"].contains(&host)
-            && port.parse().is_ok_and(|port: u16| port != 0)
-    })
-}
-
-/// The address from which this machine reaches the servers. It is a loopback address only if all
-/// of theirs are. Connecting a UDP socket sends nothing.
-fn own_ip(servers: &[String]) -> Result<IpAddr, Error> {
-    let source = |server: SocketAddr| {
-        let socket = UdpSocket::bind(if server.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
-        socket.connect(server).and_then(|()| socket.local_addr()).ok().map(|local| local.ip())
-    };
-    let mut are_all_local = true;
-    for server in servers.iter().filter(|it| !it.is_empty()) {
-        let sources = server.to_socket_addrs().into_iter().flatten().filter_map(source);
-        match sources.min_by_key(IpAddr::is_loopback) {
-            Some(ip) if !ip.is_loopback() => return Ok(ip),
-            // The network may not be up yet.
-            found => are_all_local &= found.is_some(),
-        }
-    }
-    are_all_local.then_some(Ipv4Addr::LOCALHOST.into()).ok_or(Error::NoRoute)
 }
 
 impl Medium for Home {
@@ -295,18 +178,5 @@ impl Medium for Home {
         if setxattr(&self.file, name(writes), &[], XattrFlags::CREATE).is_ok() {
             earlier.into_iter().for_each(|count| _ = removexattr(&self.file, name(count)));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn loopback_is_chosen_only_if_every_server_is_known_to_be_there() {
-        let own_ip_beside = |other: &str| own_ip(&["127.0.0.1:7400".into(), other.into()]);
-        assert!(own_ip_beside("").unwrap().is_loopback());
-        // This fails as a name does while the network is down, but without a lookup.
-        assert!(matches!(own_ip_beside("no port"), Err(Error::NoRoute)));
     }
 }

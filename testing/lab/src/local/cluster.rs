@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, bail, ensure};
 use keelring::admin::{self, Format, Geometry};
 use keelring::{Pool, Transport};
-use keelring_harness::{Launcher, Process, Site, await_wardens};
+use keelring_harness::{Launcher, Process, Site, await_wardens, free_address};
 
 use crate::allocators::redis;
 use crate::local::server_cpu::ServerCpu;
@@ -29,29 +29,45 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts and formats the servers. `program` is `keelring` or `keelring-lab`, and `seed` shuffles the
-    /// ids of an aged pool. It starts no warden; see [`Cluster::with_wardens`].
+    /// ids of an aged pool. The wardens run only for the format; see [`Cluster::with_wardens`].
     pub fn start(program: &Path, spec: &PoolSpec, seed: u64) -> Result<Self> {
-        let cluster = Self::blank(program, spec, seed)?;
-        cluster.format_all().map(|()| cluster)
+        let mut cluster = Self::blank(program, spec, seed)?;
+        cluster.format_and_stop_wardens().map(|()| cluster)
     }
 
-    /// The same, with the wardens of `spec`. They start first, and this waits until they have taken the pool over.
+    /// The same, and the wardens of `spec` go on running.
     pub fn with_wardens(program: &Path, spec: &PoolSpec, seed: u64) -> Result<Self> {
+        if spec.wardens == 0 {
+            return Self::start(program, spec, seed);
+        }
         let mut cluster = Self::blank(program, spec, seed)?;
         (0..spec.wardens).try_for_each(|_| cluster.start_warden())?;
         cluster.format_all()?;
         await_wardens(cluster.pool(), spec.wardens as usize).map(|()| cluster)
     }
 
-    /// Starts the servers, and formats none.
+    /// Starts the servers, and formats none. The pool lists the wardens of `spec`, and at least one.
     pub fn blank(program: &Path, spec: &PoolSpec, seed: u64) -> Result<Self> {
+        let listed = if lists_wardens(spec)? { spec.wardens.max(1) } else { 0 };
+        let addresses = (0..listed).map(|_| free_address(None)).collect::<Result<_, _>>()?;
+        Self::blank_with_wardens_at(program, spec, seed, addresses)
+    }
+
+    /// The same, and the pool lists these wardens.
+    pub fn blank_with_wardens_at(
+        program: &Path,
+        spec: &PoolSpec,
+        seed: u64,
+        wardens: Vec<String>,
+    ) -> Result<Self> {
         let transport = spec.transport();
         let bytes_per_server = match &transport {
             Transport::Rdma(device) if !device.on_demand => spec.geometry().region_len(),
             _ => spec.geometry().metadata_len(),
         };
         let bytes = bytes_per_server * spec.servers as u64;
-        let site = Site::new("local", spec.servers, &spec.hosts, transport, bytes)?;
+        let site = Site::new("local", spec.servers, &spec.hosts, transport, bytes)?
+            .with_wardens_at(wardens)?;
         let program = PathBuf::from(spec.program.as_deref().unwrap_or(program));
         let cpu = ServerCpu::default();
         let nodes = Launcher::start(site, {
@@ -66,7 +82,19 @@ impl Cluster {
         Ok(Self { wardens, nodes, may_abort, program, spec, seed, cpu })
     }
 
-    /// Formats all servers side by side.
+    /// Formats all servers with the help of the listed wardens, which then stop.
+    pub fn format_and_stop_wardens(&mut self) -> Result<()> {
+        let listed = if self.spec.redis { 0 } else { self.pool().wardens.addresses.len() };
+        (0..listed).try_for_each(|_| self.start_warden())?;
+        self.format_all()?;
+        if listed > 0 && self.spec.program.is_none() {
+            await_wardens(self.pool(), listed)?;
+        }
+        self.wardens.clear();
+        Ok(())
+    }
+
+    /// Formats all servers side by side. That needs the wardens.
     pub fn format_all(&self) -> Result<()> {
         std::thread::scope(|scope| {
             let formats: Vec<_> = (0..self.spec.servers)
@@ -108,10 +136,10 @@ impl Cluster {
         self.nodes.region(server)
     }
 
-    /// Starts a `keelring warden` that lasts as long as the cluster.
+    /// Starts a listed warden that is not running, on the log that it had. It lasts as long as the cluster.
     pub fn start_warden(&mut self) -> Result<()> {
         let mut command = self.command("warden");
-        command.env("STATE_DIRECTORY", self.dir()).stdout(Stdio::null());
+        command.env("STATE_DIRECTORY", self.nodes.state_dir()).stdout(Stdio::null());
         self.wardens.push(Process::spawn(command)?);
         Ok(())
     }
@@ -208,6 +236,13 @@ impl Cluster {
     fn command(&self, name: &str) -> Command {
         command(&self.program, &self.nodes, name)
     }
+}
+
+/// Whether the pool's build has a list of wardens. An earlier one refuses a pool file that has any.
+fn lists_wardens(spec: &PoolSpec) -> Result<bool> {
+    let Some(program) = &spec.program else { return Ok(true) };
+    let help = Command::new(program).args(["init", "--help"]).output()?;
+    Ok(String::from_utf8_lossy(&help.stdout).contains("--warden"))
 }
 
 fn start_node(program: &Path, spec: &PoolSpec, site: &Site, server: usize) -> Result<Process> {

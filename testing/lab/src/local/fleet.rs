@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use keelring_check::{ClientId, Fault, FaultKind, Span};
-use keelring_harness::{Process, Scratch, free_address};
+use keelring_harness::{Process, Scratch};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::agent::table::Table;
@@ -82,7 +82,7 @@ impl Fleet {
         let files = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
         let (scratch, table) = (Scratch::new(64 << 20)?, Table::create(&workload.pool)?);
-        let warden_addresses = (0..workload.pool.wardens).map(|_| Ok(free_address(None)?.parse()?));
+        let warden_addresses = keelring::Pool::load(pool_file)?.wardens.addresses;
         let next = Assignment {
             client: machine.unwrap_or(0) * IDS_PER_MACHINE,
             role: Role::Drain,
@@ -104,7 +104,7 @@ impl Fleet {
             clock,
             pool_files: HashMap::new(),
             program: program.into(),
-            warden_addresses: warden_addresses.collect::<Result<_>>()?,
+            warden_addresses: warden_addresses.iter().filter_map(|it| it.parse().ok()).collect(),
             first: next.client,
             next,
             start: None,
@@ -141,7 +141,7 @@ impl Fleet {
         let own_file = self.pool_files.get(&Some(role)).or(self.pool_files.get(&None));
         let pool_file = own_file.unwrap_or(&self.next.pool_file).clone();
         let listen = match role {
-            Role::Warden(number) => Some(self.warden_addresses[number as usize]),
+            Role::Warden(number) => self.warden_addresses.get(number as usize).copied(),
             _ => None,
         };
         let assignment = Assignment { role, born, start, pool_file, listen, ..self.next.clone() };

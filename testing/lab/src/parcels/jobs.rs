@@ -59,8 +59,10 @@ pub(super) struct Orders {
 
 /// Starts a pool, three wardens and a fleet, strikes them, and judges. `program` is `keelring-lab`.
 pub fn run(program: &Path, plan: &Plan) -> Result<Report> {
-    let mut cluster = Cluster::blank(program, &plan.pool, plan.seed)?;
-    let wardens = (0..3).map(|number| Machine::start(program, cluster.pool_file(), number));
+    let planned = (0..3).map(|_| Machine::plan()).collect::<Result<Vec<_>>>()?;
+    let listed = planned.iter().map(|(_, relay)| relay.address().into()).collect();
+    let mut cluster = Cluster::blank_with_wardens_at(program, &plan.pool, plan.seed, listed)?;
+    let wardens = planned.into_iter().map(|it| Machine::start(program, cluster.pool_file(), it));
     let mut wardens = wardens.collect::<Result<Vec<_>>>()?;
     cluster.format_all()?;
     await_adoption(cluster.pool());

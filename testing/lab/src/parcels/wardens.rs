@@ -16,10 +16,19 @@ pub(super) struct Machine {
 }
 
 impl Machine {
-    pub fn start(program: &Path, pool_file: PathBuf, number: usize) -> Result<Machine> {
-        let (program, listen) = (program.to_owned(), free_address(None)?);
-        let (relay, dir) =
-            (Relay::start(&listen), pool_file.with_file_name(format!("warden-{number}")));
+    /// Chooses a warden's addresses. The pool must list the relay's.
+    pub fn plan() -> Result<(String, Relay)> {
+        let listen = free_address(None)?;
+        Ok((listen.clone(), Relay::start(&listen)))
+    }
+
+    pub fn start(
+        program: &Path,
+        pool_file: PathBuf,
+        (listen, relay): (String, Relay),
+    ) -> Result<Machine> {
+        let (program, dir) =
+            (program.to_owned(), pool_file.with_file_name(listen.replace('.', "-")));
         let (advertised, own) = (relay.address().to_owned(), dir.clone());
         let command = move || {
             let mut command = Command::new(&program);

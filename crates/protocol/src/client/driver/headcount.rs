@@ -1,8 +1,7 @@
 //! A client's estimate of how many others share a server, from which the policy derives its share.
 //!
 //! The seats form a circle, and clients sit at random. So a client reads the lease words after its own seat, as far
-//! as the 16th client, and takes those for a sample. The READ rides on a renewal, and every second one also
-//! shows the server's roll.
+//! as the 16th client, and takes those for a sample. The READ rides on a renewal.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -10,9 +9,7 @@ use std::time::Duration;
 use keelring_verbs::{Bytes, Replies, WorkList};
 
 use crate::base::timing::{RENEWAL_GAP_MIN, SCAN_PERIOD};
-use crate::client::pleader::Pleader;
 use crate::connection::steps;
-use crate::council::roll::{Role, RollCopy};
 use crate::layout::{LeaseWord, SeatState};
 use crate::{Connection, Fault, Instant, planted};
 
@@ -39,23 +36,13 @@ pub(super) struct Headcount {
     clients: usize,
     /// The most lease words that a trial of the link has read.
     tried: u32,
-    /// Whether the last scan of this session has read the roll.
-    has_read_roll: bool,
-}
-
-/// Where the words of one scan are in its replies.
-#[derive(Clone, Copy)]
-struct Reads {
-    lease_words: Bytes,
-    roll: Option<Bytes>,
 }
 
 impl Headcount {
-    /// Keeps the session's estimates and the pleader's list of wardens up to date, until the session fails.
-    pub async fn run(&mut self, conn: &Connection, pleader: &Pleader) -> Result<Infallible, Fault> {
+    /// Keeps the session's estimates up to date, until the session fails.
+    pub async fn run(&mut self, conn: &Connection) -> Result<Infallible, Fault> {
         conn.peers.clients.set(self.clients.max(1));
-        self.has_read_roll = false;
-        let (mut roll, mut ridden) = (RollCopy::default(), None);
+        let mut ridden = None;
         let mut took = [Duration::ZERO; 2];
         loop {
             let (reads, (posted_at, replies)) = match ridden.take() {
@@ -63,15 +50,7 @@ impl Headcount {
                 None => self.scan(conn).await?,
             };
             took = [conn.now() - posted_at, took[0]];
-            let has_grown = self.count(conn, &replies, reads.lease_words);
-            self.has_read_roll = reads.roll.is_some();
-            if let Some(read) = reads.roll
-                && roll.update(conn, &replies, read).await?
-            {
-                let roles = [Role::Voter, Role::Standby];
-                let roles = &roles[..if planted!("standby-hears-no-plea") { 1 } else { 2 }];
-                pleader.note_wardens(conn.server, roll.addresses(roles));
-            }
+            let has_grown = self.count(conn, &replies, reads);
             if !has_grown {
                 ridden = self.wait(conn, posted_at).await;
             }
@@ -86,7 +65,7 @@ impl Headcount {
         &mut self,
         conn: &Connection,
         scanned_at: Instant,
-    ) -> Option<(Reads, (Instant, Replies))> {
+    ) -> Option<(Bytes, (Instant, Replies))> {
         let after = conn.now().max(scanned_at + RENEWAL_GAP_MIN);
         let (due_at, (work, reads)) = (conn.runtime.next_tick(after, SCAN_PERIOD), self.ask(conn));
         let is_wide = !conn.link.allowance.get().is_narrow() && conn.link.turns().is_none();
@@ -100,7 +79,7 @@ impl Headcount {
     }
 
     /// A scan with a round trip of its own.
-    async fn scan(&mut self, conn: &Connection) -> Result<(Reads, (Instant, Replies)), Fault> {
+    async fn scan(&mut self, conn: &Connection) -> Result<(Bytes, (Instant, Replies)), Fault> {
         let (work, reads) = self.ask(conn);
         while self.needs_trial(conn) {
             let next = TRIAL_FIRST.max(TRIAL_GROWTH * self.tried);
@@ -121,7 +100,7 @@ impl Headcount {
     }
 
     /// The READs of the next scan. A sample of all seats ends with our own.
-    fn ask(&mut self, conn: &Connection) -> (WorkList, Reads) {
+    fn ask(&mut self, conn: &Connection) -> (WorkList, Bytes) {
         let (seats, mut work) = (conn.layout.geometry.seats, WorkList::labelled(steps::WATCH));
         self.len = self.len.max(CLIENTS).min(seats);
         let first = conn.own.seat.get().map_or(0, |own| u32::from(own) + 1);
@@ -130,8 +109,7 @@ impl Headcount {
         let ranges = ranges.into_iter().filter(|seats| !seats.is_empty());
         let lease_words =
             work.read_all(ranges.map(|at| (conn.layout.lease_word(at.start as u16), 8 * at.len())));
-        let roll = (!self.has_read_roll).then(|| RollCopy::ask(conn, &mut work));
-        (work, Reads { lease_words, roll })
+        (work, lease_words)
     }
 
     /// Takes in a sample, fits the next one to it, and says whether that one is larger.

@@ -6,9 +6,9 @@
 //! - it could hear pleas for a whole lease, and has heard none for that seat; or
 //! - it has seen the client's end, and no plea for 4 s.
 //!
-//! Most voters must agree for the same reason. The poll needs no leader and no log. It takes the voters from the
-//! servers' rolls, and needs a majority on each roll that the warden can read, since any one of those may be old.
-//! A new voter's silence counts only from its promotion, because the clients did not need to reach it before.
+//! Most voters must agree for the same reason. The poll needs no leader and no log. The voters are those of the latest
+//! list that the warden has found in a map, or that the wardens have begun an era with. A voter's silence counts only
+//! from when a map first had it, because the clients did not need to reach it before.
 //! `testing/models/verdict.pml` is a model of these rules.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,9 +23,9 @@ use super::hearing::Hearing;
 use crate::base::jobs::alongside;
 use crate::base::timing::{LATE_RENEWAL, LEASE, POLL_PERIOD, TICK, with_drift};
 use crate::council::pleas::{Hello, Plea, PleadedSeat, Query, SeatId, Vote, Votes};
-use crate::council::{PATIENCE, Reach, Request, decode, encode, within};
+use crate::council::{PATIENCE, Reach, Request, Sight, WardenList, decode, encode, within};
 use crate::layout::LeaseWord;
-use crate::{Instant, planted};
+use crate::{Fault, Instant, planted};
 
 /// What one warden knows of the clients' lives. All its threads share this, and one clock.
 ///
@@ -39,7 +39,10 @@ struct Known {
     /// The warden's own address, and the number by which its votes go.
     own: (String, u64),
     servers: BTreeMap<usize, Watched>,
-    /// When each voter was first seen on a roll.
+    /// The latest list in any map, and the latest that the wardens themselves have told this one of.
+    published: WardenList,
+    decided: WardenList,
+    /// Since when each warden has been in the published list.
     voting_since: BTreeMap<String, Instant>,
     /// The members of groups that the leader has asked about lately: when it last did, and whether they have ended.
     members: BTreeMap<u64, (Instant, bool)>,
@@ -49,10 +52,20 @@ struct Known {
 #[derive(Debug, Default)]
 struct Watched {
     answers: bool,
-    /// The voters on the server's roll. This is empty between sessions.
-    voters: BTreeSet<String>,
+    /// How the last attempt to read the server's map went, once one has ended.
+    look: Option<Look>,
+    /// How long the last scan of this session took.
+    round_trip: Duration,
     /// Each suspect by its seat, and the verdict on it.
     suspects: BTreeMap<u16, (Suspect, Option<Verdict>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Look {
+    Silent,
+    /// The node answers, and has no map that we could use.
+    Unusable,
+    Read,
 }
 
 /// A client's seat that has not been renewed for so long that a fence would be safe.
@@ -84,8 +97,7 @@ struct Poll {
     members: Vec<u64>,
     /// One for each suspect, and then one for each member.
     queries: Vec<Query>,
-    /// The different sets of voters.
-    rolls: BTreeSet<BTreeSet<String>>,
+    voters: BTreeSet<String>,
 }
 
 impl Suspect {
@@ -121,6 +133,11 @@ fn has_majority<'a>(address: &'a str, voters: impl Iterator<Item = &'a str>) -> 
 }
 
 impl Known {
+    fn voters(&self) -> &BTreeSet<String> {
+        let is_newer = self.decided.is_later_than(&self.published);
+        &if is_newer { &self.decided } else { &self.published }.addresses
+    }
+
     /// Whether this warden has lately heard a plea for a suspect.
     fn hears(&self, server: usize, suspect: &Suspect, now: Instant) -> bool {
         self.hearing.vote(suspect.query(server, now), now).silence < LEASE
@@ -160,9 +177,27 @@ impl Verdicts {
         Votes { voter: known.own.1, votes }
     }
 
-    /// The addresses of the voters on any roll that the warden reads.
+    /// The addresses of the wardens whose votes decide about a seat.
     pub fn voters(&self) -> BTreeSet<String> {
-        self.known().servers.values().flat_map(|it| &it.voters).cloned().collect()
+        self.known().voters().clone()
+    }
+
+    /// Hears that the wardens have begun an era with this list. The maps may lack it for long, if the log is unproven.
+    pub fn note_decided(&self, list: &WardenList) {
+        self.known().decided.advance(list);
+    }
+
+    /// What the detectors have found on the servers.
+    pub fn sight(&self) -> Sight {
+        let known = self.known();
+        let count = |look| known.servers.values().filter(|it| it.look == look).count();
+        let (read, servers) = (count(Some(Look::Read)), known.servers.len());
+        Sight {
+            wardens: known.published.clone(),
+            has_looked: 2 * read > servers || servers > 0 && count(None) == 0,
+            reached: read + count(Some(Look::Unusable)),
+            slowest: known.servers.values().map(|it| it.round_trip).max().unwrap_or_default(),
+        }
     }
 
     /// The seats that are not being renewed, and whose clients plead with this warden.
@@ -225,8 +260,7 @@ impl Verdicts {
         if poll.queries.is_empty() {
             return None;
         }
-        let rolls = known.servers.values().map(|it| &it.voters).filter(|it| !it.is_empty());
-        poll.rolls = BTreeSet::from_iter(rolls).into_iter().cloned().collect();
+        poll.voters = known.voters().clone();
         Some(poll)
     }
 
@@ -238,8 +272,7 @@ impl Verdicts {
             }
             decode(&within(runtime, 3 * PATIENCE, reach.send(address, &request)).await?.ok()?)?
         };
-        let voters = BTreeSet::from_iter(poll.rolls.iter().flatten());
-        let asks = voters.into_iter().map(async |address| (address, ask(address).await));
+        let asks = poll.voters.iter().map(async |address| (address, ask(address).await));
         let (mut asks, mut answers) = (FuturesUnordered::from_iter(asks), BTreeMap::new());
         while let Some((address, answer)) = asks.next().await {
             let Some(mut answer) = answer.filter(|it: &Votes| it.votes.len() == poll.queries.len())
@@ -266,16 +299,9 @@ impl Verdicts {
     /// Notes the verdicts that have a majority among the answers so far.
     fn count(&self, poll: &Poll, answers: &BTreeMap<&str, Votes>, asked_at: Instant) {
         let is_agreed = |query: usize, supports: &dyn Fn(Vote) -> bool| {
-            let has_majority = |roll: &BTreeSet<String>| {
-                let ayes = roll.iter().filter_map(|address| answers.get(address.as_str()));
-                let ayes = ayes.filter(|it| supports(it.votes[query])).map(|it| it.voter);
-                let ayes = BTreeSet::from_iter(ayes).len();
-                2 * ayes > roll.len() || ayes > 0 && planted!("one-warden-decides")
-            };
-            match planted!("one-roll-decides") {
-                true => poll.rolls.iter().any(has_majority),
-                false => poll.rolls.iter().all(has_majority),
-            }
+            let ayes = answers.values().filter(|it| supports(it.votes[query])).map(|it| it.voter);
+            let ayes = BTreeSet::from_iter(ayes).len();
+            2 * ayes > poll.voters.len() || ayes > 0 && planted!("one-warden-decides")
         };
         let mut known = self.known();
         for (query, (server, asked)) in poll.suspects.iter().enumerate() {
@@ -306,17 +332,36 @@ impl Verdicts {
 pub(crate) struct Watch<'a>(&'a Verdicts, usize);
 
 impl Watch<'_> {
-    /// Hears whether a node has answered, at the start or at the end of a session. Only a node can: a firewall refuses a
-    /// connection just as a dead node's machine does, and a proxy accepts one just as a paused node's does.
-    pub fn note_answer(&self, answers: bool) {
-        self.0.known().servers.insert(self.1, Watched { answers, ..Watched::default() });
+    /// Hears that a node has answered. Only a node can: a firewall refuses a connection just as a dead node's machine
+    /// does, and a proxy accepts one just as a paused node's does.
+    pub fn note_hello(&self) {
+        self.change(|it| *it = Watched { answers: true, look: it.look, ..Watched::default() });
     }
 
-    pub(super) fn note_voters(&self, voters: BTreeSet<String>, now: Instant) {
-        let Known { servers, voting_since, .. } = &mut *self.0.known();
-        voters.iter().for_each(|voter| _ = voting_since.entry(voter.clone()).or_insert(now));
-        servers.entry(self.1).or_default().voters = voters;
-        voting_since.retain(|voter, _| servers.values().any(|it| it.voters.contains(voter)));
+    /// Hears why a session has ended, or could not begin.
+    pub fn note_fault(&self, fault: &Fault) {
+        let answers = !matches!(fault, Fault::Unreachable(_));
+        let look = if answers || fault.is_unconfirmed() { Look::Unusable } else { Look::Silent };
+        self.change(|it| *it = Watched { answers, look: Some(look), ..Watched::default() });
+    }
+
+    /// Hears which wardens the server's map lists.
+    pub fn note_map(&self, list: &WardenList, now: Instant) {
+        self.change(|it| it.look = Some(Look::Read));
+        let Known { published, voting_since, .. } = &mut *self.0.known();
+        if list.is_later_than(published) || planted!("old-list-decides") {
+            published.clone_from(list);
+            voting_since.retain(|voter, _| list.addresses.contains(voter));
+            list.addresses.iter().for_each(|it| _ = voting_since.entry(it.clone()).or_insert(now));
+        }
+    }
+
+    pub(super) fn note_scan(&self, round_trip: Duration) {
+        self.change(|it| it.round_trip = round_trip);
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Watched)) {
+        change(self.0.known().servers.entry(self.1).or_default());
     }
 
     /// How long ago this warden last heard a client plead for a seat.
@@ -335,10 +380,10 @@ impl Watch<'_> {
     pub(super) fn may_be_cut_off(&self) -> bool {
         let known = self.0.known();
         let answering = known.servers.values().filter(|it| it.answers).count();
-        let is_alone = |it: &Watched| has_majority(&known.own.0, it.voters.iter().map(|it| &**it));
+        let is_alone = || has_majority(&known.own.0, known.voters().iter().map(|it| &**it));
         let is_tied = 2 * answering == known.servers.len();
         (2 * answering < known.servers.len()
-            || is_tied && known.servers.values().any(is_alone) && !planted!("half-passes-for-most"))
+            || is_tied && is_alone() && !planted!("half-passes-for-most"))
             && !planted!("cut-off-detector-counts")
     }
 
@@ -374,6 +419,26 @@ impl Drop for Watch<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_latest_list_votes_and_a_newcomer_counts_only_once_a_map_has_it() {
+        let list = |epoch, all: &str| WardenList {
+            epoch,
+            ..WardenList::new(all.split(' ').map(Into::into))
+        };
+        let (verdicts, [one, three, moved]) =
+            (Verdicts::default(), [list(0, "a"), list(1, "a b c"), list(2, "a b d")]);
+        let (current, stale) = (verdicts.watch(0), verdicts.watch(1));
+        current.note_map(&three, Instant(1));
+        stale.note_map(&one, Instant(2));
+        assert_eq!(verdicts.voters(), three.addresses);
+        verdicts.note_decided(&moved);
+        assert_eq!(verdicts.voters(), moved.addresses);
+        let since = |voter| verdicts.known().voting_since.get(voter).copied();
+        assert_eq!(since("d"), None);
+        current.note_map(&moved, Instant(3));
+        assert_eq!(["a", "c", "d"].map(since), [Some(Instant(1)), None, Some(Instant(3))]);
+    }
 
     #[test]
     fn a_majority_on_one_machine_is_no_witness_for_that_machine() {

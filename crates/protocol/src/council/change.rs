@@ -1,0 +1,118 @@
+//! Finding the latest list of wardens, and an operator's change of it.
+//!
+//! A change is a list with the next epoch. The command tells the wardens that answer, and writes the pool file. Any one
+//! of those is enough, since the wardens tell each other. They take the list by a cold start, once all on it are running.
+//! So a change needs neither a leader nor a server, and an interrupted one has either happened or not.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
+
+use super::{PATIENCE, Reach, Request, WardenList, decode, encode, within};
+
+/// Why the list stays as it was.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotChanged {
+    /// A warden that would leave is not dead.
+    #[error("the warden at {0:?} still answers; stop it first")]
+    Alive(String),
+    /// No list has the address.
+    #[error("the pool lists no warden at {0:?}; see `keelring doctor`")]
+    Unknown(String),
+    /// The new list is no good.
+    #[error("{0}")]
+    Invalid(String),
+    /// A warden has another list that is no older.
+    #[error(
+        "somebody else has changed the wardens meanwhile; see `keelring doctor`, and run this again"
+    )]
+    Contested,
+}
+
+/// The lists in most servers' maps, or in those that can be read in time, and last the pool file's.
+pub async fn stored_lists(reach: &dyn Reach, patience: Duration) -> Vec<WardenList> {
+    let (servers, mut lists) = (reach.servers(), Vec::new());
+    let reading = async {
+        let mut reads = FuturesUnordered::from_iter(servers.iter().map(|it| it.wardens()));
+        while 2 * lists.len() <= servers.len()
+            && let Some(list) = reads.next().await
+        {
+            lists.extend(list);
+        }
+    };
+    within(reach.runtime(), patience, reading).await;
+    lists.push(reach.listed());
+    lists
+}
+
+/// The same, after the lists of the wardens that those name. A warden's may have yet to take effect.
+pub async fn all_lists(reach: &dyn Reach) -> Vec<WardenList> {
+    let stored = stored_lists(reach, 3 * PATIENCE).await;
+    let named = stored.iter().flat_map(|it| &it.addresses).collect();
+    [tell(reach, named, &WardenList::default()).await, stored].concat()
+}
+
+/// Puts the wardens that are `joining` in the place of those that are `leaving`, which must be dead. Gives the new
+/// list, for the pool file. It is harmless to repeat.
+pub async fn change(
+    reach: &dyn Reach,
+    leaving: &[String],
+    joining: &[String],
+) -> Result<WardenList, NotChanged> {
+    let lists = all_lists(reach).await;
+    let before = WardenList::latest(&lists);
+    let is_known = |address: &String| lists.iter().any(|it| it.addresses.contains(address));
+    let mut addresses = before.addresses.clone();
+    addresses.retain(|it| !leaving.contains(it));
+    addresses.extend(joining.iter().cloned());
+    let list =
+        WardenList { epoch: before.epoch + u64::from(addresses != before.addresses), addresses };
+    list.check().map_err(NotChanged::Invalid)?;
+    if let Some(address) = leaving.iter().find(|it| !is_known(it)) {
+        return Err(NotChanged::Unknown(address.clone()));
+    }
+    let (count, count_before) = (list.addresses.len(), before.addresses.len());
+    let flaw = match (leaving, joining) {
+        ([], _) if count % 2 == 0 => {
+            format!(
+                "{count} wardens would survive no more failures than {}; add one more or fewer",
+                count.max(1) - 1
+            )
+        }
+        ([_, ..], [_, ..]) if count != count_before => {
+            "the old address must be listed, and the new one not; see `keelring doctor`".into()
+        }
+        _ if count == 0 => {
+            "a pool needs a warden; start one at its address, or run `keelring warden move`".into()
+        }
+        _ => String::new(),
+    };
+    if !flaw.is_empty() {
+        return Err(NotChanged::Invalid(flaw));
+    }
+    let request = encode(&Request::Report);
+    let asked = leaving.iter().map(async |address| {
+        within(reach.runtime(), 3 * PATIENCE, reach.send(address, &request))
+            .await?
+            .ok()
+            .and(Some(address))
+    });
+    if let Some(address) = join_all(asked).await.into_iter().flatten().next() {
+        return Err(NotChanged::Alive(address.clone()));
+    }
+    // A crash here leaves some wardens with the new list, which tell the others.
+    let answers = tell(reach, list.addresses.iter().collect(), &list).await;
+    answers.iter().all(|it| *it == list).then_some(list).ok_or(NotChanged::Contested)
+}
+
+/// Tells some wardens of a list. Gives the latest list of each that answers.
+async fn tell(reach: &dyn Reach, wardens: BTreeSet<&String>, list: &WardenList) -> Vec<WardenList> {
+    let request = encode(&Request::List(list.clone()));
+    let ask = async |address: &String| -> Option<WardenList> {
+        decode(&within(reach.runtime(), 3 * PATIENCE, reach.send(address, &request)).await?.ok()?)?
+    };
+    join_all(wardens.into_iter().map(ask)).await.into_iter().flatten().collect()
+}
