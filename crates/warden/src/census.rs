@@ -16,7 +16,9 @@ pub enum Obstacle {
          for those that are gone for good"
     )]
     Absent(BTreeSet<String>),
-    #[error("the warden at {0} has another list of wardens; give all of them the same pool file")]
+    #[error(
+        "the warden at {0} has another list of wardens; give all of them the same pool file, or repeat the last change of the list"
+    )]
     OtherList(String),
     #[error(
         "the pool's wardens are {0:?}, which this one is not among; stop it, or list it with \

@@ -1,4 +1,4 @@
-//! Wardens that enrol themselves, with nothing but the pool file.
+//! Wardens that find their places in the pool file's list, and the commands that change that list.
 
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
@@ -7,6 +7,7 @@ use std::process::Stdio;
 
 use keelring::{Pool, Transport, admin};
 use keelring_harness::{NEW_POD, Process, Site, free_address};
+use keelring_lab::workload::PoolSpec;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::fixture::{Holder, cluster, command, eventually, fails, spec, start, succeeds};
@@ -35,61 +36,171 @@ fn state(pool_file: &Path) -> PathBuf {
     pool_file.with_file_name("state")
 }
 
+fn three(servers: usize) -> PoolSpec {
+    PoolSpec { wardens: 3, ..spec(servers) }
+}
+
+/// A copy of the pool file that lists no warden, as those of earlier releases do.
+fn without_wardens(pool_file: &Path) -> PathBuf {
+    let (mut pool, copy) = (Pool::load(pool_file).unwrap(), pool_file.with_file_name("old.toml"));
+    pool.wardens = Default::default();
+    pool.save(&copy).unwrap();
+    copy
+}
+
+const HEALTHY: &str = "3 of 3, so decisions survive 1 failure";
+
 #[test]
-fn wardens_share_a_machine_keep_their_voters_odd_and_survive_a_reboot() {
-    let cluster = cluster(&spec(2));
+fn init_lists_one_three_or_five_wardens_which_elect_a_leader_with_no_server() {
+    let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
+    let (file, server) = (site.dir().join("new.toml"), &site.pool.servers[0]);
+    let flags = [(); 3].map(|()| format!("--warden {}", free_address(None).unwrap()));
+    fails(&file, "init mem0.invalid:7400", "--warden HOST:7420");
+    fails(&file, &format!("init {} {server}", flags[..2].join(" ")), "one, three or five");
+    fails(&file, &format!("init {0} {0} {0} {server}", flags[0]), "twice");
+    fails(&file, &format!("init --warden nowhere {server}"), "host:port");
+    fails(&file, &format!("init --warden {server} {server}"), "a port of its own");
+    succeeds(&file, &format!("init {} {server}", flags.join(" ")));
+    let _wardens = [(); 3].map(|()| warden(&file));
+    doctor_says(&file, &[HEALTHY]);
+
+    let [one, other] = ["one", "other"].map(|name| {
+        succeeds(&site.dir().join(name), &format!("init {server}"));
+        Pool::load(site.dir().join(name)).unwrap().wardens.addresses
+    });
+    assert!(one.len() == 1 && one.is_disjoint(&other));
+}
+
+#[test]
+fn wardens_share_a_machine_and_survive_a_reboot() {
+    let cluster = cluster(&three(2));
     let file = cluster.pool_file();
-    doctor_says(&file, &["the servers list none: start `keelring warden`"]);
-    let mut wardens = vec![warden(&file), warden(&file)];
-    doctor_says(&file, &["leads", "stands by", "1 of 1, so decisions survive no failure"]);
-    wardens.push(warden(&file));
-    let healthy = "3 of 3, so decisions survive 1 failure";
-    doctor_says(&file, &[healthy]);
+    doctor_says(&file, &["does not answer", "none leads"]);
+    let mut wardens = Vec::from([(); 3].map(|()| warden(&file)));
+    doctor_says(&file, &[HEALTHY]);
+    fails(&file, "warden", "keelring warden add");
 
     wardens.clear();
     wardens.extend([warden(&file), warden(&file)]);
     doctor_says(&file, &["it waits for the wardens at", "does not answer", "none leads"]);
     wardens.push(warden(&file));
-    doctor_says(&file, &[healthy]);
+    doctor_says(&file, &[HEALTHY]);
 }
 
 #[test]
-fn one_command_lets_a_standby_go_on_without_the_dead_voter() {
-    let cluster = cluster(&spec(3));
-    let file = cluster.pool_file();
-    let voter = warden(&file);
-    doctor_says(&file, &["voters up: 1 of 1"]);
-    let address = addresses(cluster.pool()).remove(0);
-    let _standby = warden(&file);
-    doctor_says(&file, &["stands by"]);
+fn one_command_lets_the_others_go_on_without_a_dead_warden() {
+    let cluster = cluster(&three(3));
+    let (file, address) = (cluster.pool_file(), addresses(cluster.pool()).remove(2));
+    let (old, mut wardens) = (without_wardens(&file), Vec::from([(); 3].map(|()| warden(&file))));
+    doctor_says(&file, &[HEALTHY]);
     let remove = format!("warden remove {address}");
     fails(&file, &remove, "still answers");
-    fails(&file, &format!("warden remove {}", cluster.pool().servers[0]), "list no warden at");
+    fails(&file, &format!("warden remove {}", cluster.pool().servers[0]), "lists no warden at");
     fails(&file, "warden remove nonsense", "host:port");
 
-    drop(voter);
+    wardens.clear();
+    wardens.extend([warden(&file), warden(&file)]);
     doctor_says(&file, &[&format!("it waits for the wardens at {{{address:?}}}")]);
-    succeeds(&file, &remove);
-    doctor_says(&file, &["voters up: 1 of 1"]);
-    assert!(!addresses(cluster.pool()).contains(&address));
+    succeeds(&old, &remove);
+    doctor_says(&file, &["voters up: 2 of 2"]);
+    eventually(|| (!addresses(cluster.pool()).contains(&address)).then_some(()));
+    fails(&file, &format!("warden --advertise {address}"), "this is none of them");
 
+    succeeds(&file, &format!("warden add {address}"));
     let _returned = warden(&file);
-    doctor_says(&file, &["stands by", "voters up: 1 of 1"]);
+    doctor_says(&file, &[HEALTHY]);
+}
+
+#[test]
+fn one_warden_grows_to_three_and_moves_while_old_pool_files_go_on_working() {
+    let cluster = cluster(&spec(3));
+    let (file, first) = (cluster.pool_file(), addresses(cluster.pool()).remove(0));
+    let (old, outdated) = (without_wardens(&file), file.with_file_name("outdated.toml"));
+    std::fs::copy(&file, &outdated).unwrap();
+    let lone = warden(&outdated);
+    succeeds(&old, "limit 111");
+    let [second, third, moved] = [(); 3].map(|()| free_address(None).unwrap());
+    fails(&file, &format!("warden add {second}"), "one more or fewer");
+    succeeds(&file, &format!("warden add {second} {third}"));
+    reclaims(&Pool::load(&old).unwrap(), 0);
+    let _others = [warden(&file), warden(&outdated)];
+    doctor_says(&old, &[HEALTHY]);
+
+    // The first comes back with an empty disk, and a file in which it is alone.
+    drop(lone);
+    let line = format!("warden --dir {}", file.with_file_name("empty").display());
+    let emptied = start(command(&outdated, &line));
+    succeeds(&old, "limit 222");
+    eventually(|| {
+        command(&old, &format!("health --warden {first}")).status().unwrap().success().then_some(())
+    });
+
+    let change = format!("warden move {first} {moved}");
+    fails(&file, &change, "still answers");
+    drop(emptied);
+    succeeds(&file, &change);
+    let _moved = warden(&file);
+    doctor_says(&outdated, &[HEALTHY, &moved]);
+    assert!(succeeds(&old, "limit").contains("222"));
+    reclaims(&Pool::load(&old).unwrap(), 0);
+}
+
+#[test]
+fn a_lone_warden_that_moves_keeps_its_directory_and_an_earlier_releases_log_there() {
+    let cluster = cluster(&spec(1));
+    let (file, first) = (cluster.pool_file(), addresses(cluster.pool()).remove(0));
+    let old_log = log(&file).to_str().unwrap().replace("-4.redb", ".redb");
+    std::fs::write(&old_log, "an earlier release's log").unwrap();
+    set_limit(&file, 111);
+    fails(&file, &format!("warden remove {first}"), "keelring warden move");
+    succeeds(&file, &format!("warden move {first} {}", free_address(None).unwrap()));
+    let _moved = warden(&file);
+    eventually(|| command(&file, "limit 222").output().unwrap().status.success().then_some(()));
+    assert_eq!(directories(&file).len(), 1);
+    assert_eq!(std::fs::read_to_string(old_log).unwrap(), "an earlier release's log");
+}
+
+#[test]
+fn a_machines_wardens_keep_their_directories_in_whatever_order_they_start() {
+    let cluster = cluster(&three(1));
+    let file = cluster.pool_file();
+    let directory = |address: &String| {
+        let said = file.with_file_name("said");
+        let mut warden = command(&file, &format!("warden --advertise {address}"));
+        warden.stdout(std::fs::File::create(&said).unwrap());
+        let _warden = Process::spawn(warden).unwrap();
+        eventually(|| Some(std::fs::read_to_string(&said).ok()?.split_once("log in")?.1.to_owned()))
+    };
+    let taken =
+        std::collections::BTreeSet::from_iter(addresses(cluster.pool()).iter().map(directory));
+    assert_eq!((taken.len(), directories(&file).len()), (3, 3));
+}
+
+/// The default directories that the pool's wardens have made.
+fn directories(pool_file: &Path) -> Vec<PathBuf> {
+    let parents = state(pool_file).read_dir().unwrap().map(|it| it.unwrap().path());
+    let all = parents.flat_map(|it| it.read_dir().unwrap()).map(|it| it.unwrap().path());
+    all.filter(|it| it.is_dir()).collect()
+}
+
+/// The log of the pool's only warden.
+fn log(pool_file: &Path) -> PathBuf {
+    let mut files = directories(pool_file)[0].read_dir().unwrap().map(|it| it.unwrap().path());
+    files.find(|it| it.extension().unwrap() == "redb").unwrap()
 }
 
 #[test]
 fn a_lone_warden_leads_again_after_its_log_is_lost_or_damaged() {
     let cluster = cluster(&spec(1));
     let file = cluster.pool_file();
-    let line = format!("warden --dir {} --listen 127.0.0.1:0", state(&file).display());
     let lead = || {
-        let _warden = start(command(&file, &line));
+        let _warden = warden(&file);
         doctor_says(&file, &["voters up: 1 of 1"]);
     };
     lead();
     std::fs::remove_dir_all(state(&file)).unwrap();
     lead();
-    let log = state(&file).read_dir().unwrap().next().unwrap().unwrap().path();
+    let log = log(&file);
     std::fs::write(&log, [0x5a; 9000]).unwrap();
     lead();
     assert_eq!(std::fs::read(log.with_extension("damaged")).unwrap(), [0x5a; 9000]);
@@ -105,19 +216,18 @@ fn a_warden_on_an_old_disk_reads_the_maps_of_nodes_that_wait_for_it() {
     let site = Site::new("tide", 1, &[], Transport::Tcp, 0).unwrap();
     let (file, region) = (site.pool_file(), site.region(0));
     let node_line = format!("memnode --server 0 --size 8MiB --region {}", region.display());
-    let warden_line = format!("warden --dir {} --listen 127.0.0.1:0", state(&file).display());
     let mut node = start(command(&file, &node_line)).0;
-    succeeds(&file, "format --seats 16");
-    set_limit(&file, &warden_line, 111);
-    let log = state(&file).read_dir().unwrap().next().unwrap().unwrap().path();
+    format(&file);
+    set_limit(&file, 111);
+    let log = log(&file);
     let old = std::fs::read(&log).unwrap();
-    set_limit(&file, &warden_line, 222);
+    set_limit(&file, 222);
     std::fs::write(&log, old).unwrap();
 
     stop_in_doubt(&mut node, &region);
     let _node = start(command(&file, &node_line));
     fails(&file, "status", "--assume-current");
-    let _warden = start(command(&file, &warden_line));
+    let _warden = self::warden(&file);
     eventually(|| admin::geometry(&site.pool, 0).ok());
     doctor_says(&file, &["voters up: 1 of 1"]);
     succeeds(&file, "server rack 0 east");
@@ -136,14 +246,13 @@ fn a_blank_server_lets_no_old_disk_past_a_region_that_it_cannot_confirm() {
     };
     let in_a_pod = format!(" --ends-with-pod {NEW_POD}");
     let (first, mut second) = (node(0, &in_a_pod), node(1, ""));
-    succeeds(&file, "format --seats 16");
-    let warden_line = format!("warden --dir {} --listen 127.0.0.1:0", state(&file).display());
-    set_limit(&file, &warden_line, 111);
-    let log = state(&file).read_dir().unwrap().next().unwrap().unwrap().path();
+    format(&file);
+    set_limit(&file, 111);
+    let log = log(&file);
     let old = std::fs::read(&log).unwrap();
     stop_in_doubt(&mut second, &site.region(1));
     second = node(1, " --assume-current");
-    set_limit(&file, &warden_line, 222);
+    set_limit(&file, 222);
     std::fs::write(&log, old).unwrap();
 
     drop(first);
@@ -151,7 +260,7 @@ fn a_blank_server_lets_no_old_disk_past_a_region_that_it_cannot_confirm() {
     let _first = node(0, &in_a_pod);
     stop_in_doubt(&mut second, &site.region(1));
     second = node(1, "");
-    let (mut warden, said) = (command(&file, &warden_line), file.with_file_name("said"));
+    let (mut warden, said) = (command(&file, "warden"), file.with_file_name("said"));
     warden.stderr(std::fs::File::create(&said).unwrap());
     let _warden = start(warden);
     eventually(|| std::fs::read_to_string(&said).unwrap().find("[1] may have a newer map"));
@@ -172,9 +281,8 @@ fn wardens_that_restart_beside_a_dead_half_say_so_and_let_it_be_removed() {
         start(command(&file, &line)).0
     };
     let (_first, second) = (node(0), node(1));
-    succeeds(&file, "format --seats 16");
-    let warden_line = format!("warden --dir {} --listen 127.0.0.1:0", state(&file).display());
-    let warden = start(command(&file, &warden_line));
+    format(&file);
+    let warden = self::warden(&file);
     doctor_says(&file, &["voters up: 1 of 1"]);
     // The warden's own file keeps the gap that an earlier server of this number has left.
     let (address, own) = (&site.pool.servers[1], file.with_file_name("warden.toml"));
@@ -185,7 +293,7 @@ fn wardens_that_restart_beside_a_dead_half_say_so_and_let_it_be_removed() {
     succeeds(&file, &format!("server add {address} --force"));
 
     drop((warden, second));
-    let _warden = start(command(&own, &warden_line));
+    let _warden = self::warden(&own);
     doctor_says(&file, &["[1] may have a newer map", "--force --stopped"]);
     fails(&file, "limit 111", "[1] may have a newer map");
     _ = command(&file, "server drain 1").output().unwrap();
@@ -199,22 +307,27 @@ fn wardens_that_restart_beside_a_dead_half_say_so_and_let_it_be_removed() {
 fn a_removal_that_cost_no_group_anything_flags_no_new_one_after_a_loss_of_the_disk() {
     let cluster = cluster(&spec(2));
     let file = cluster.pool_file();
-    let warden_line = format!("warden --dir {} --listen 127.0.0.1:0", state(&file).display());
-    let warden = start(command(&file, &warden_line));
+    let warden = self::warden(&file);
     doctor_says(&file, &["voters up: 1 of 1"]);
     succeeds(&file, "server drain 1");
     succeeds(&file, "server remove 1");
 
     drop(warden);
     std::fs::remove_dir_all(state(&file)).unwrap();
-    let _warden = start(command(&file, &warden_line));
+    let _warden = self::warden(&file);
     eventually(|| command(&file, "limit 111").output().unwrap().status.success().then_some(()));
     assert_eq!(admin::troubles(cluster.pool()).unwrap().forgotten_loss, None);
 }
 
+/// Runs the lone warden for the first format.
+fn format(file: &Path) {
+    let _warden = warden(file);
+    succeeds(file, "format --seats 16");
+}
+
 /// Runs a lone warden for one decision.
-fn set_limit(file: &Path, warden_line: &str, pages: u32) {
-    let _warden = start(command(file, warden_line));
+fn set_limit(file: &Path, pages: u32) {
+    let _warden = warden(file);
     doctor_says(file, &["voters up: 1 of 1"]);
     succeeds(file, &format!("limit {pages}"));
     // The leader notes a node's run as soon as it has met it.
@@ -242,7 +355,7 @@ fn after_a_power_cut_a_warden_counts_the_servers_of_its_log_and_not_of_its_file(
         start(command(&file, &format!("{line} --ends-with-pod {NEW_POD}"))).0
     };
     let nodes = [0, 1, 2].map(node);
-    succeeds(&file, "format --seats 16");
+    format(&file);
     let leader = warden(&first_file);
     for server in [1, 2] {
         succeeds(&file, &format!("server drain {server}"));
@@ -256,13 +369,19 @@ fn after_a_power_cut_a_warden_counts_the_servers_of_its_log_and_not_of_its_file(
 
 #[test]
 fn a_warden_refuses_a_directory_or_an_address_that_it_cannot_use() {
-    let cluster = cluster(&spec(1));
+    let cluster = cluster(&three(1));
     let file = cluster.pool_file();
     let in_use = format!("warden --dir {}", state(&file).display());
     let _warden = start(command(&file, &in_use));
     fails(&file, &in_use, "another warden is using");
     fails(&file, &format!("warden --dir {}", file.display()), "cannot use the directory");
-    fails(&file, &format!("warden --listen {}", cluster.pool().servers[0]), "cannot listen");
+    let (taken, listed) = (&cluster.pool().servers[0], addresses(cluster.pool()));
+    fails(&file, &format!("warden --listen {taken} --advertise {}", listed[1]), "cannot listen");
+    fails(
+        &file,
+        &format!("warden --listen {}", free_address(None).unwrap()),
+        "this is none of them",
+    );
     for address in ["nowhere", ":1", "0.0.0.0:1", "a:0", "a\nb:1", &format!("{:a<300}:1", "")] {
         fails(&file, &format!("warden --advertise {address}"), "host:port");
     }
@@ -272,6 +391,7 @@ fn a_warden_refuses_a_directory_or_an_address_that_it_cannot_use() {
 fn a_warden_without_a_directory_enrols_and_reclaims_once_it_has_one() {
     let cluster = cluster(&spec(1));
     let file = cluster.pool_file();
+    std::fs::remove_dir_all(state(&file)).unwrap();
     std::fs::write(state(&file), "in the way").unwrap();
     let mut warden = command(&file, "warden");
     warden.stderr(Stdio::null());
@@ -290,13 +410,9 @@ fn a_warden_without_a_directory_enrols_and_reclaims_once_it_has_one() {
 fn a_warden_that_cannot_open_its_log_reclaims_and_says_so() {
     let cluster = cluster(&spec(1));
     let file = cluster.pool_file();
-    let line = format!("warden --dir {}", state(&file).display());
-    let first = start(command(&file, &line));
-    doctor_says(&file, &["voters up: 1 of 1"]);
-    drop(first);
-    let log = state(&file).read_dir().unwrap().next().unwrap().unwrap().path();
+    let log = log(&file);
     std::fs::remove_file(&log).and_then(|()| std::fs::create_dir(&log)).unwrap();
-    let _second = start(command(&file, &line));
+    let _warden = warden(&file);
     reclaims(cluster.pool(), 0);
     doctor_says(&file, &["it cannot use its log"]);
     std::fs::remove_dir(log).unwrap();
@@ -304,17 +420,16 @@ fn a_warden_that_cannot_open_its_log_reclaims_and_says_so() {
 }
 
 #[test]
-fn a_new_warden_at_a_dead_ones_address_waits_for_the_operators_word() {
-    let cluster = cluster(&spec(1));
-    let (file, address) = (cluster.pool_file(), free_address(None).unwrap());
-    let line = |dir| format!("warden --listen {address} --dir {}/{dir}", state(&file).display());
-    let first = start(command(&file, &line("first")));
-    doctor_says(&file, &["voters up: 1 of 1"]);
-    drop(first);
-    let _second = start(command(&file, &line("second")));
-    doctor_says(&file, &["another warden at its address"]);
-    succeeds(&file, &format!("warden remove {address}"));
-    doctor_says(&file, &["voters up: 1 of 1"]);
+fn an_empty_warden_takes_a_dead_ones_place_with_no_command() {
+    let cluster = cluster(&three(1));
+    let file = cluster.pool_file();
+    let mut wardens = Vec::from([(); 3].map(|()| warden(&file)));
+    doctor_says(&file, &[HEALTHY]);
+    wardens.remove(0);
+    let _new = start(command(&file, &format!("warden --dir {}/new", state(&file).display())));
+    doctor_says(&file, &[HEALTHY]);
+    wardens.remove(0);
+    succeeds(&file, "limit 111");
 }
 
 /// Waits until somebody has taken back the pages of a client that stops.
@@ -330,12 +445,10 @@ fn await_all_free(pool: &Pool, server: usize) {
 
 #[test]
 fn a_warden_that_misses_the_replacement_of_its_last_server_follows_its_pool_file() {
-    let mut cluster = cluster(&spec(1));
+    let mut cluster = cluster(&three(1));
     let file = cluster.pool_file();
-    let mut leader = warden(&file);
-    doctor_says(&file, &["voters up: 1 of 1"]);
-    let mut warden = warden(&file);
-    doctor_says(&file, &["stands by"]);
+    let [mut warden, mut second, mut third] = [(); 3].map(|()| warden(&file));
+    doctor_says(&file, &[HEALTHY]);
     let spare = format!(
         "memnode --listen 127.0.0.1:0 --size 64MiB --region {}",
         cluster.region(1).display()
@@ -347,17 +460,19 @@ fn a_warden_that_misses_the_replacement_of_its_last_server_follows_its_pool_file
     succeeds(&file, "server drain 0");
     succeeds(&file, "server remove 0");
     cluster.kill(0);
-    // Only an evicted client's pages come back without the voter.
+    // Only an evicted client's pages come back without most wardens.
     let pool = Pool::load(&file).unwrap();
     let holder = Holder::new(&pool, "stopped", 100);
     holder.freeze();
     succeeds(&file, "evict stopped --yes --no-wait");
-    leader.pause();
-    assert!(admin::audit(&pool, 1).unwrap().held >= 100, "the leader has done the work");
+    second.pause();
+    third.pause();
+    assert!(admin::audit(&pool, 1).unwrap().held >= 100, "the others have done the work");
     warden.resume();
     await_all_free(&pool, 1);
-    leader.resume();
-    doctor_says(&file, &["voters up: 1 of 1"]);
+    second.resume();
+    third.resume();
+    doctor_says(&file, &[HEALTHY]);
 }
 
 #[test]
@@ -403,6 +518,7 @@ fn a_large_pool_is_formatted_with_fewer_files_than_it_has_pairs_of_servers() {
         format!("memnode --server {at} --size 64MiB --region {}", cluster.region(at).display())
     };
     let _nodes = Vec::from_iter((0..16).map(|at| start(command(&file, &node(at)))));
+    let _warden = warden(&file);
     let line = "ulimit -n 200; ulimit -Sn 20; $0 format --pages 1024 --seats 16 --pool $1 && $0 audit --pool $1";
     let output = std::process::Command::new("sh")
         .args(["-c", line, crate::KEELRING])
@@ -417,7 +533,7 @@ fn clients_displace_no_other_warden_from_one_that_has_few_files() {
     use keelring_protocol::council::{Request, encode};
     use keelring_verbs::rpc::Line;
     let cluster = cluster(&spec(1));
-    let (file, address) = (cluster.pool_file(), free_address(None).unwrap());
+    let (file, address) = (cluster.pool_file(), addresses(cluster.pool()).remove(0));
     let mut warden = std::process::Command::new("sh");
     let line = "ulimit -n 80; exec $0 warden --listen $1 --pool $2 --dir $3";
     warden.args(["-c", line, crate::KEELRING, &address]).arg(&file).arg(state(&file));

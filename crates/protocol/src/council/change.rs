@@ -68,8 +68,10 @@ pub async fn change(
     let mut addresses = before.addresses.clone();
     addresses.retain(|it| !leaving.contains(it));
     addresses.extend(joining.iter().cloned());
-    let list =
-        WardenList { epoch: before.epoch + u64::from(addresses != before.addresses), addresses };
+    // Two changes that have got one epoch are both replaced.
+    let is_rival = |it: &WardenList| *it != before && !before.is_later_than(it);
+    let is_new = addresses != before.addresses || lists.iter().any(is_rival);
+    let list = WardenList { epoch: before.epoch + u64::from(is_new), addresses };
     list.check().map_err(NotChanged::Invalid)?;
     if let Some(address) = leaving.iter().find(|it| !is_known(it)) {
         return Err(NotChanged::Unknown(address.clone()));

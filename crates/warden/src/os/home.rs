@@ -97,7 +97,8 @@ impl Home {
             match Home::lock(&dir, &name, true) {
                 Err(Error::InUse(_)) => {}
                 home => {
-                    return home.inspect(|_| note_addresses(&address_note(&dir), &[address.into()]));
+                    return home
+                        .inspect(|_| note_addresses(&address_note(&dir), &[address.into()]));
                 }
             }
         }

@@ -33,13 +33,12 @@ type Answer = (u64, usize, Vec<u32>);
 
 pub struct Clerk {
     pub leadership: Rc<dyn Leadership<Ledger>>,
-    pub duties: Box<dyn Fn() -> Pending<'static, Deposed>>,
     pub copied: Rc<Cell<u64>>,
 }
 
 impl Office for Clerk {
     fn run(&self) -> Pending<'_, Deposed> {
-        (self.duties)()
+        Box::pin(std::future::pending())
     }
 
     fn copied(&self) -> u64 {

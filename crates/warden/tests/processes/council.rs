@@ -6,27 +6,24 @@ use std::process::{Command, Stdio};
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelring::Pool;
 use keelring::admin::{self, Geometry};
+use keelring::parts::Warden;
+use keelring::{Options, Pool};
 use keelring_harness::fixture::{Fixture, eventually};
 use keelring_harness::{Process, free_address};
 use keelring_protocol::council::Report;
-use keelring_warden::{Place, Running};
+use keelring_warden::{Place, Running, WardenList};
 use tempfile::TempDir;
 
 use crate::ledger::Clerk;
 
 /// Starts a warden in this process.
 pub fn clerk(pool: &Pool, dir: &Path, address: &str) -> Running {
-    let place = Place { dir: Some(dir.into()), listen: address.parse().ok(), advertise: None };
-    let pool = pool.clone();
-    let duties = || Box::new(|| Box::pin(std::future::pending()) as _);
-    Running::start(
-        &place,
-        move || pool.clone(),
-        drop,
-        move |leadership| Rc::new(Clerk { leadership, duties: duties(), copied: Rc::default() }),
-    )
+    let place = Place { dir: Some(dir.into()), listen: address.parse().ok(), ..Place::default() };
+    let reclaimer = Warden::start(pool, Options::default()).unwrap().into();
+    Running::start(&place, reclaimer, |leadership| {
+        Rc::new(Clerk { leadership, copied: Rc::default() })
+    })
     .unwrap()
 }
 
@@ -55,9 +52,10 @@ impl Council {
         let mut council = Council {
             processes: BTreeMap::new(),
             addresses: (0..wardens).map(|_| free_address(None).unwrap()).collect(),
-            servers: Fixture::new(3, Geometry::new(1024).with_seats(16)),
+            servers: Fixture::blank(3, Geometry::new(1024).with_seats(16)),
             dir: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
         };
+        council.servers.pool.wardens = WardenList::new(council.addresses.clone());
         council.servers.pool.save(council.dir.path().join("pool.toml")).unwrap();
         council.settle();
         council
@@ -101,8 +99,7 @@ impl Council {
             match report.ok()? {
                 Report::Follows => {}
                 Report::Leads(all)
-                    if all.iter().filter(|it| it.votes && it.is_up).count()
-                        == self.addresses.len() =>
+                    if all.iter().filter(|it| it.is_up).count() == self.addresses.len() =>
                 {
                     leader = self.addresses.iter().position(|other| *other == address);
                 }

@@ -22,7 +22,7 @@ use crate::ledger::Witness;
 
 /// A warden whose pool was read from a file in the directory.
 fn start() -> (Running, Pool, TempDir, Fixture) {
-    let (servers, dir) = (Fixture::new(1, Geometry::new(1024)), tempfile::tempdir().unwrap());
+    let (servers, dir) = (Fixture::blank(1, Geometry::new(1024)), tempfile::tempdir().unwrap());
     servers.pool.save(dir.path().join("pool.toml")).unwrap();
     let pool = Pool::load(dir.path().join("pool.toml")).unwrap();
     (clerk(&pool, dir.path(), "127.0.0.1:0"), pool, dir, servers)

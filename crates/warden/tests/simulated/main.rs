@@ -6,6 +6,7 @@ mod disk;
 #[path = "../ledger/mod.rs"]
 mod ledger;
 mod links;
+mod lists;
 mod network;
 mod scenes;
 mod storm;
@@ -39,44 +40,49 @@ fn play_all(count: u64, scene: impl AsyncFnOnce(Rc<World>) + Copy + 'static) {
 }
 
 macro_rules! scenes {
-    ($($scene:ident: $count:literal,)*) => {$(
+    ($module:ident; $($scene:ident: $count:literal,)*) => {$(
         #[test]
         fn $scene() {
-            play_all($count, scenes::$scene);
+            play_all($count, $module::$scene);
         }
     )*};
 }
 
 scenes! {
+    scenes;
     wardens_that_start_together_or_across_a_cut_found_one_history: 24,
-    a_warden_waits_for_another_that_has_its_address: 4,
+    the_wardens_decide_with_no_server: 4,
     a_call_waits_for_a_warden_and_then_says_what_is_missing: 8,
     a_leader_whose_clock_stood_still_gives_no_stale_read: 8,
     wardens_that_are_far_apart_keep_their_leader: 8,
-    a_disk_from_when_its_warden_was_alone_starts_nothing: 8,
-    no_warden_votes_before_it_is_on_most_rolls: 8,
     a_cold_start_waits_for_the_only_disk_with_a_commit: 8,
     a_warden_keeps_its_old_log_until_it_has_caught_up: 8,
     wardens_lose_their_disks_in_turn_each_once_the_last_follows: 8,
-    a_warden_may_stop_once_a_newcomer_has_its_place: 8,
     the_first_commit_after_a_cold_start_survives_its_leaders_disk: 8,
-    a_standby_has_the_log_of_a_lone_voter_that_lost_its_disk: 8,
-    a_lone_voter_waits_a_moment_for_its_standby: 8,
+    one_of_two_wardens_has_the_log_of_the_other_that_lost_its_disk: 8,
     a_warden_waits_for_a_candidate_that_it_has_promised: 8,
-    the_leader_replaces_a_voter_that_is_gone_and_drops_one_only_by_order: 8,
+    a_disk_of_an_abandoned_history_gives_way: 4,
     a_voter_that_was_away_for_long_makes_up_for_the_leader: 4,
-    a_standby_replaces_a_voter_whose_disk_hangs: 8,
-    a_voter_whose_disk_stalls_again_and_again_loses_its_vote: 6,
+    a_warden_whose_disk_hangs_counts_as_failed: 8,
+    a_voter_whose_disk_stalls_again_and_again_is_never_up: 6,
     a_voter_whose_disk_keeps_stalling_lets_restarted_wardens_in: 8,
-    three_wardens_that_move_one_at_a_time_stay_three_voters: 4,
     a_new_vote_acknowledges_no_entry_before_its_sync: 8,
-    a_voter_that_was_replaced_behind_a_cut_enrols_again: 8,
-    one_command_removes_most_voters_and_keeps_the_history: 8,
-    a_server_that_has_missed_a_removal_does_not_undo_it: 8,
-    a_forced_removal_does_without_most_servers: 8,
-    a_frozen_leader_that_was_removed_gives_way_when_it_wakes: 8,
-    the_leader_mends_rolls_that_are_garbage: 8,
+    a_run_whose_admission_was_lost_enrols_again: 8,
     a_leader_gives_way_only_to_a_voter_that_reaches_more_servers: 8,
+}
+
+scenes! {
+    lists;
+    a_disk_from_when_its_warden_was_alone_starts_nothing: 8,
+    the_log_of_an_earlier_list_never_wins: 8,
+    the_wardens_go_on_until_all_newcomers_run: 4,
+    an_interrupted_change_is_repeated: 16,
+    a_lone_warden_moves_with_its_disk: 4,
+    three_wardens_move_one_at_a_time_to_empty_disks: 4,
+    a_dead_warden_leaves_the_list_only_by_order: 8,
+    one_command_removes_most_wardens_and_keeps_the_history: 8,
+    a_restart_does_not_undo_a_removal: 8,
+    a_frozen_majority_that_was_removed_gives_way_when_it_wakes: 8,
 }
 
 #[test]
@@ -105,8 +111,8 @@ fn a_storm_on_one_or_two_wardens() {
 }
 
 #[test]
-fn a_storm_on_three_to_six_wardens() {
-    play_all(16, async |world: Rc<World>| storm(world.clone(), 3 + world.pick(4), false).await);
+fn a_storm_on_three_to_five_wardens() {
+    play_all(16, async |world: Rc<World>| storm(world.clone(), 3 + world.pick(3), false).await);
 }
 
 #[test]

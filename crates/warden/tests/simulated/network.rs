@@ -1,10 +1,11 @@
-//! One process's view of the world: its clock, its lossy network and the servers' rolls.
+//! One process's view of the world: its clock, its lossy network and the servers' maps.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use keelring_executor::{Life, Time, ms, us};
-use keelring_protocol::council::{Board, Reach};
+use keelring_protocol::council::{Probe, Reach, Sight, WardenList};
 use keelring_protocol::{Event, Fault, Instant, Runtime, Unusable};
 use keelring_verbs::{ConnectError, Pending};
 use keelring_warden::{Host, hosted};
@@ -20,12 +21,37 @@ pub struct Process {
     /// For how long the clock has stood still.
     pub lag: Rc<Cell<Time>>,
     pub disk_busy_until: Rc<Cell<Time>>,
+    /// Whether its pool file lists no warden.
+    pub has_old_file: Cell<bool>,
+    /// How the last look at each server went, and how long it took.
+    looks: Rc<RefCell<BTreeMap<usize, (Result<(), Fault>, Time)>>>,
+    published: Rc<RefCell<WardenList>>,
 }
 
 impl Process {
     pub fn new(world: &Rc<World>, party: Party) -> Rc<Process> {
-        let (life, lag, disk_busy_until) = Default::default();
-        Rc::new(Process { world: world.clone(), party, life, lag, disk_busy_until })
+        let (life, lag, disk_busy_until, has_old_file, looks, published) = Default::default();
+        Rc::new(Process {
+            world: world.clone(),
+            party,
+            life,
+            lag,
+            disk_busy_until,
+            has_old_file,
+            looks,
+            published,
+        })
+    }
+
+    /// Does the part of a failure detector that a warden's [`Sight`] comes from.
+    pub async fn watch(self: Rc<Self>, server: usize) {
+        loop {
+            let began = self.world.executor.now();
+            let list = ServerMap((*self).clone(), server).wardens().await;
+            let look = list.map(|list| _ = self.published.borrow_mut().advance(&list));
+            self.looks.borrow_mut().insert(server, (look, self.world.executor.now() - began));
+            self.world.sleep(ms(150)).await;
+        }
     }
 
     /// Carries a request to `to`, where `serve` answers it, and the answer back. Both outlive this process.
@@ -50,14 +76,14 @@ impl Process {
         receiver.await.ok()?
     }
 
-    /// Does something to a server's roll, which is `None` while the server is blank.
+    /// Does something to the list in a server's map, which is `None` while the server is blank.
     pub async fn on_server<T: 'static>(
         &self,
         server: usize,
-        verb: impl FnOnce(&mut Option<Vec<u8>>) -> T + 'static,
+        verb: impl FnOnce(&mut Option<WardenList>) -> T + 'static,
     ) -> Result<T, Fault> {
         let world = self.world.clone();
-        let serve = async move { Some(verb(&mut world.rolls[server].borrow_mut())) };
+        let serve = async move { Some(verb(&mut world.maps[server].borrow_mut())) };
         self.round_trip(Party::Server(server), serve)
             .await
             .ok_or(Fault::Unreachable("silent".into()))
@@ -97,9 +123,18 @@ impl Reach for Process {
         self
     }
 
-    fn boards(&self) -> Vec<Rc<dyn Board>> {
-        let servers = 0..self.world.rolls.len();
-        servers.map(|server| Rc::new(ServerRoll(self.clone(), server)) as _).collect()
+    fn listed(&self) -> WardenList {
+        if self.has_old_file.get() {
+            WardenList::default()
+        } else {
+            self.world.file.borrow().clone()
+        }
+    }
+
+    fn servers(&self) -> Vec<Rc<dyn Probe>> {
+        (0..self.world.maps.len())
+            .map(|server| Rc::new(ServerMap(self.clone(), server)) as _)
+            .collect()
     }
 
     fn send<'a>(
@@ -129,6 +164,18 @@ impl Host for Process {
         self
     }
 
+    fn sight(&self) -> Sight {
+        let (looks, servers) = (self.looks.borrow(), self.world.maps.len());
+        let reached = || looks.values().filter(|it| !matches!(it.0, Err(Fault::Unreachable(_))));
+        Sight {
+            wardens: self.published.borrow().clone(),
+            has_looked: 2 * reached().filter(|it| it.0.is_ok()).count() > servers
+                || looks.len() == servers,
+            reached: reached().count(),
+            slowest: reached().map(|it| it.1).max().unwrap_or_default(),
+        }
+    }
+
     fn spawn(&self, task: Pending<'static, ()>) {
         self.world.executor.spawn(&self.life, task);
     }
@@ -153,35 +200,16 @@ impl Host for Process {
     }
 }
 
-struct ServerRoll(Process, usize);
+struct ServerMap(Process, usize);
 
-impl ServerRoll {
-    fn verb<T: 'static>(
-        &self,
-        verb: impl FnOnce(&mut [u8]) -> T + 'static,
-    ) -> Pending<'_, Result<T, Fault>> {
+impl Probe for ServerMap {
+    fn wardens(&self) -> Pending<'_, Result<WardenList, Fault>> {
         Box::pin(async {
-            let outcome = self.0.on_server(self.1, |roll| roll.as_deref_mut().map(verb)).await?;
-            outcome.ok_or(Unusable::Blank.into())
-        })
-    }
-}
-
-impl Board for ServerRoll {
-    fn read(&self) -> Pending<'_, Result<Vec<u8>, Fault>> {
-        self.verb(|roll| roll.to_vec())
-    }
-
-    fn cas(&self, offset: usize, expect: u64, swap: u64) -> Pending<'_, Result<bool, Fault>> {
-        self.verb(move |roll| {
-            let word = &mut roll[offset..][..8];
-            (*word == expect.to_le_bytes())
-                .then(|| word.copy_from_slice(&swap.to_le_bytes()))
-                .is_some()
+            self.0.on_server(self.1, |map| map.clone()).await?.ok_or(Unusable::Blank.into())
         })
     }
 
-    fn write(&self, offset: usize, bytes: Vec<u8>) -> Pending<'_, Result<(), Fault>> {
-        self.verb(move |roll| roll[offset..][..bytes.len()].copy_from_slice(&bytes))
+    fn sample(&self) -> Pending<'_, Result<(), Fault>> {
+        Box::pin(async { self.wardens().await.map(drop) })
     }
 }

@@ -6,17 +6,17 @@ use std::rc::Rc;
 
 use futures_util::future::{Either, select};
 use keelring_executor::ms;
-use keelring_protocol::council::{NotRemoved, Report, Request, Unanswered, decode, encode};
-use keelring_warden::{Host, has_its_place, hosted};
+use keelring_protocol::council::{Report, Request, Unanswered, decode, encode};
+use keelring_warden::{Host, hosted};
 
-use crate::world::Party::{Client, Server, Warden};
+use crate::world::Party::Warden;
 use crate::world::World;
 
-fn others(of: usize) -> [usize; 2] {
+pub fn others(of: usize) -> [usize; 2] {
     [(of + 1) % 3, (of + 2) % 3]
 }
 
-fn restart(world: &Rc<World>, machines: impl IntoIterator<Item = usize>) {
+pub fn restart(world: &Rc<World>, machines: impl IntoIterator<Item = usize>) {
     for machine in machines {
         world.kill(machine);
         world.start(machine);
@@ -25,6 +25,7 @@ fn restart(world: &Rc<World>, machines: impl IntoIterator<Item = usize>) {
 
 pub async fn wardens_that_start_together_or_across_a_cut_found_one_history(world: Rc<World>) {
     let wardens = 0..2 + world.pick(4);
+    world.init(wardens.clone());
     match world.below(3) {
         0 => world.partition(),
         1 => wardens.clone().for_each(|machine| world.isolate(machine)),
@@ -45,14 +46,11 @@ pub async fn wardens_that_start_together_or_across_a_cut_found_one_history(world
     world.settle(wardens).await;
 }
 
-pub async fn a_warden_waits_for_another_that_has_its_address(world: Rc<World>) {
-    world.settle([0]).await;
-    world.machines[1].borrow_mut().twin = Some(0);
-    world.start(1);
-    for _ in 0..50 {
-        world.sleep(ms(100)).await;
-        assert!(matches!(world.reports()[&1], Report::Waits(_)), "two histories");
-    }
+pub async fn the_wardens_decide_with_no_server(world: Rc<World>) {
+    world.cut((0..3).map(Warden), world.servers());
+    world.settle(0..3).await;
+    restart(&world, 0..3);
+    world.settle(0..3).await;
 }
 
 pub async fn a_call_waits_for_a_warden_and_then_says_what_is_missing(world: Rc<World>) {
@@ -62,12 +60,14 @@ pub async fn a_call_waits_for_a_warden_and_then_says_what_is_missing(world: Rc<W
         assert!(outcome.is_ok() || world.executor.now() == start + ms(patience));
         outcome
     };
+    world.init([0]);
     assert_eq!(call(3000).await, Err(Unanswered::NoWarden));
     let late_start = async {
         world.sleep(ms(2000)).await;
         world.start(0);
     };
     assert_eq!(futures_util::future::join(call(3000), late_start).await.0, Ok(()));
+    world.add([1, 2]).await;
     let leader = world.settle(0..3).await;
     world.freeze(leader, ms(60_000));
     assert_eq!(call(5000).await, Ok(()));
@@ -100,29 +100,6 @@ pub async fn wardens_that_are_far_apart_keep_their_leader(world: Rc<World>) {
     restart(&world, [leader]);
     world.settle(0..3).await;
     restart(&world, 0..3);
-    world.settle(0..3).await;
-}
-
-pub async fn a_disk_from_when_its_warden_was_alone_starts_nothing(world: Rc<World>) {
-    world.settle([0]).await;
-    let old = world.disk(0).platter().bytes.clone();
-    world.settle(0..3).await;
-    world.replace_disk(0, old);
-    world.isolate(0);
-    [1, 2].into_iter().for_each(|machine| world.kill(machine));
-    world.start(0);
-    world.sleep(ms(8000)).await;
-    world.heal();
-    world.settle(0..3).await;
-}
-
-pub async fn no_warden_votes_before_it_is_on_most_rolls(world: Rc<World>) {
-    world.settle([0]).await;
-    world.cut([Warden(0)], world.servers().skip(world.rolls.len() / 2));
-    restart(&world, [1, 2]);
-    world.sleep(ms(8000)).await;
-    assert_eq!(world.voters(), 1);
-    world.heal();
     world.settle(0..3).await;
 }
 
@@ -165,7 +142,7 @@ pub async fn a_warden_keeps_its_old_log_until_it_has_caught_up(world: Rc<World>)
 }
 
 /// Waits for the very moment at which the reports pass a check.
-async fn await_reports(world: &World, pass: impl Fn(&BTreeMap<usize, Report>) -> bool) {
+pub async fn await_reports(world: &World, pass: impl Fn(&BTreeMap<usize, Report>) -> bool) {
     let until = world.executor.now() + ms(30_000);
     while !pass(&world.reports()) {
         assert!(world.executor.now() < until, "wedged: {:#?}", world.reports());
@@ -186,22 +163,6 @@ pub async fn wardens_lose_their_disks_in_turn_each_once_the_last_follows(world: 
     world.settle(0..3).await;
 }
 
-/// The newcomer is the third warden, and then one that replaces a voter under another address.
-pub async fn a_warden_may_stop_once_a_newcomer_has_its_place(world: Rc<World>) {
-    world.settle(0..2).await;
-    for newcomer in [2, 3] {
-        world.start(newcomer);
-        let address = world.address(newcomer);
-        let counts = |it: &Report| matches!(it, Report::Leads(all) if has_its_place(&address, all));
-        await_reports(&world, |all| all[&newcomer] == Report::Follows && all.values().any(counts))
-            .await;
-        let mut elders = world.reports().into_keys();
-        world.kill(elders.nth(world.pick(2)).unwrap());
-        world.sleep(ms(100)).await;
-        world.next_commit().await;
-    }
-}
-
 pub async fn the_first_commit_after_a_cold_start_survives_its_leaders_disk(world: Rc<World>) {
     world.settle(0..3).await;
     restart(&world, 0..3);
@@ -212,68 +173,54 @@ pub async fn the_first_commit_after_a_cold_start_survives_its_leaders_disk(world
     world.settle(0..3).await;
 }
 
-pub async fn a_standby_has_the_log_of_a_lone_voter_that_lost_its_disk(world: Rc<World>) {
-    let voter = world.settle(0..2).await;
-    world.clients_rest.set(true);
-    world.sleep(ms(500)).await;
-    world.replace_disk(voter, Vec::new());
+/// A list has two wardens after a removal. The second may be back a little later, as after a power cut.
+pub async fn one_of_two_wardens_has_the_log_of_the_other_that_lost_its_disk(world: Rc<World>) {
+    for is_late in [false, true] {
+        let leader = world.settle(0..2).await;
+        if is_late {
+            world.kill(1 - leader);
+        }
+        world.replace_disk(leader, Vec::new());
+        world.start(leader);
+        world.nap(8000).await;
+    }
     world.settle(0..2).await;
 }
 
-/// The same after a power cut, from which the standby comes back a little later.
-pub async fn a_lone_voter_waits_a_moment_for_its_standby(world: Rc<World>) {
-    let voter = world.settle(0..2).await;
-    world.clients_rest.set(true);
-    world.sleep(ms(500)).await;
-    world.kill(1 - voter);
-    world.replace_disk(voter, Vec::new());
-    world.start(voter);
-    world.nap(2500).await;
-    let voter = world.settle(0..2).await;
-    // It does not wait for ever.
-    world.kill(1 - voter);
-    restart(&world, [voter]);
-    world.sleep(ms(5000)).await;
-    assert!(world.leader().is_some(), "a lone voter needs its standby");
-}
-
-/// The standby has an entry that the voter's full disk refused, so it is the candidate. No roll can
-/// tell the voter of that.
+/// The follower has an entry that the leader's full disk refused, so it is the candidate. It is cut off in the middle.
 pub async fn a_warden_waits_for_a_candidate_that_it_has_promised(world: Rc<World>) {
     for _ in 0..4 {
-        let voter = world.settle(0..2).await;
-        world.disk(voter).platter().fuse = Some(0);
+        let leader = world.settle(0..2).await;
+        world.disk(leader).platter().fuse = Some(0);
         world.sleep(ms(1500)).await;
-        world.rolls.iter().for_each(|roll| drop(roll.take()));
+        world.maps.iter().for_each(|map| drop(map.take()));
         restart(&world, 0..2);
         world.some_messages(20).await;
-        world.isolate(voter);
-        world.cut([Warden(1 - voter)], world.servers());
+        world.isolate(leader);
+        world.cut([Warden(1 - leader)], world.servers());
         world.sleep(ms(5000)).await;
-        world.kill(1 - voter);
+        world.kill(1 - leader);
         world.sleep(ms(1000)).await;
         world.heal();
     }
     world.settle(0..2).await;
 }
 
-pub async fn the_leader_replaces_a_voter_that_is_gone_and_drops_one_only_by_order(
-    world: Rc<World>,
-) {
-    let first = world.settle(0..3).await;
-    world.settle(0..4).await;
-    let [second, third] = others(first);
-    world.kill(first);
-    world.settle([second, third, 3]).await;
-    world.kill(second);
+/// All disks were emptied once, and one of them then gets a backup from before that.
+pub async fn a_disk_of_an_abandoned_history_gives_way(world: Rc<World>) {
+    for _ in 0..3 {
+        world.settle(0..3).await;
+        restart(&world, 0..3);
+    }
     world.clients_rest.set(true);
-    world.sleep(ms(90_000)).await;
-    assert_eq!(world.voters(), 3);
-    world.remove(&[world.address(second)], false).await.unwrap();
-    world.settle([third, 3]).await;
-    restart(&world, [third, 3]);
-    world.settle([third, 3]).await;
-    world.settle(0..4).await;
+    world.sleep(ms(3000)).await;
+    let old = world.disk(0).platter().bytes.clone();
+    (0..3).for_each(|machine| world.replace_disk(machine, Vec::new()));
+    world.witness.take();
+    world.settle(0..3).await;
+    world.replace_disk(0, old);
+    restart(&world, 0..3);
+    world.settle(0..3).await;
 }
 
 pub async fn a_voter_that_was_away_for_long_makes_up_for_the_leader(world: Rc<World>) {
@@ -286,21 +233,22 @@ pub async fn a_voter_that_was_away_for_long_makes_up_for_the_leader(world: Rc<Wo
     world.settle(0..3).await;
 }
 
-pub async fn a_standby_replaces_a_voter_whose_disk_hangs(world: Rc<World>) {
+fn is_up(world: &World, machine: usize) -> bool {
+    world.leader().unwrap().1.iter().any(|it| it.is_up && it.address == world.address(machine))
+}
+
+pub async fn a_warden_whose_disk_hangs_counts_as_failed(world: Rc<World>) {
     world.settle(0..3).await;
-    world.settle(0..4).await;
     let hung = world.pick(3);
     world.clients_rest.set(world.below(2) == 0);
     world.sleep(ms(500)).await;
     world.hang_disk(hung, ms(100_000));
     world.sleep(ms(30_000)).await;
-    assert!(matches!(world.reports()[&hung], Report::Waits(_)));
-    world.kill(others(hung)[0]);
-    world.sleep(ms(100)).await;
+    assert!(matches!(world.reports()[&hung], Report::Waits(_)) && !is_up(&world, hung));
     world.clients_rest.set(false);
     world.next_commit().await;
     world.sleep(ms(70_000)).await;
-    world.settle(0..4).await;
+    world.settle(0..3).await;
 }
 
 /// The leader stands still, so the followers vote while their disks are busy with its last entry.
@@ -329,17 +277,17 @@ pub async fn a_new_vote_acknowledges_no_entry_before_its_sync(world: Rc<World>) 
     world.settle(0..3).await;
 }
 
-pub async fn a_voter_whose_disk_stalls_again_and_again_loses_its_vote(world: Rc<World>) {
+pub async fn a_voter_whose_disk_stalls_again_and_again_is_never_up(world: Rc<World>) {
     world.settle(0..3).await;
-    world.settle(0..4).await;
     let (slow, gap) = (world.pick(3), 100 * world.below(2));
     for _ in 0..4 {
         world.hang_disk(slow, ms(12_000));
         world.sleep(ms(12_000 + gap)).await;
     }
-    let (_, standings) = world.leader().unwrap();
-    assert!(!standings.iter().any(|it| it.votes && it.address == world.address(slow)));
-    world.settle(0..4).await;
+    world.hang_disk(slow, ms(12_000));
+    world.sleep(ms(2000)).await;
+    assert!(!is_up(&world, slow));
+    world.settle(0..3).await;
 }
 
 pub async fn a_voter_whose_disk_keeps_stalling_lets_restarted_wardens_in(world: Rc<World>) {
@@ -362,83 +310,14 @@ pub async fn a_voter_whose_disk_keeps_stalling_lets_restarted_wardens_in(world: 
     world.settle(0..3).await;
 }
 
-pub async fn three_wardens_that_move_one_at_a_time_stay_three_voters(world: Rc<World>) {
-    world.settle(0..3).await;
-    world.settle(0..4).await;
-    for old in 0..3 {
-        world.kill(old);
-        world.sleep(ms(2000)).await;
-        world.settle(old + 1..old + 5).await;
-    }
-}
-
-pub async fn a_voter_that_was_replaced_behind_a_cut_enrols_again(world: Rc<World>) {
-    world.settle(0..3).await;
-    world.settle(0..4).await;
-    world.isolate(0);
-    world.settle(1..4).await;
-    world.heal();
-    world.settle(0..4).await;
-}
-
-pub async fn one_command_removes_most_voters_and_keeps_the_history(world: Rc<World>) {
-    world.settle(0..3).await;
-    world.clients_rest.set(true);
-    world.sleep(ms(500)).await;
-    let dead = [1, 2].map(|machine| world.address(machine));
-    world.kill(1);
-    assert_eq!(world.remove(&dead, false).await, Err(NotRemoved::Alive(dead[1].clone())));
-    world.kill(2);
+/// Only the newcomer gets the entry that admits it, and the next leader lacks that.
+pub async fn a_run_whose_admission_was_lost_enrols_again(world: Rc<World>) {
+    let leader = world.settle(0..5).await;
+    (2..5).for_each(|step| world.cut_one_way(Warden(leader), Warden((leader + step) % 5)));
+    restart(&world, [(leader + 1) % 5]);
     world.sleep(ms(5000)).await;
-    world.remove(&dead, false).await.unwrap();
-    world.settle([0]).await;
-    restart(&world, 0..3);
-    world.settle(0..3).await;
-}
-
-pub async fn a_server_that_has_missed_a_removal_does_not_undo_it(world: Rc<World>) {
-    world.settle(0..3).await;
-    world.clients_rest.set(true);
-    world.sleep(ms(500)).await;
-    (0..3).for_each(|machine| world.kill(machine));
-    world.cut((0..(world.rolls.len() - 1) / 2).map(Server), [Client]);
-    world.remove(&[world.address(2)], false).await.unwrap();
     world.heal();
-    restart(&world, 0..2);
-    world.settle(0..2).await;
-}
-
-pub async fn a_forced_removal_does_without_most_servers(world: Rc<World>) {
-    let voter = world.settle(0..2).await;
-    world.clients_rest.set(true);
-    world.sleep(ms(500)).await;
-    world.kill(voter);
-    world.cut((1..world.rolls.len()).map(Server), [Warden(0), Warden(1), Client]);
-    let dead = [world.address(voter)];
-    assert_eq!(world.remove(&dead, false).await.is_ok(), world.rolls.len() == 1);
-    world.remove(&dead, true).await.unwrap();
-    world.settle([1 - voter]).await;
-}
-
-pub async fn a_frozen_leader_that_was_removed_gives_way_when_it_wakes(world: Rc<World>) {
-    let voter = world.settle(0..2).await;
-    world.clients_rest.set(true);
-    world.sleep(ms(500)).await;
-    world.freeze(voter, ms(20_000));
-    world.remove(&[world.address(voter)], false).await.unwrap();
-    world.settle([1 - voter]).await;
-    world.sleep(ms(20_000)).await;
-    assert_eq!(world.settle(0..2).await, 1 - voter);
-}
-
-pub async fn the_leader_mends_rolls_that_are_garbage(world: Rc<World>) {
-    world.settle(0..3).await;
-    for roll in &world.rolls {
-        roll.borrow_mut().as_mut().unwrap().fill_with(|| world.below(256) as u8);
-    }
-    world.settle(0..3).await;
-    restart(&world, 0..3);
-    world.settle(0..3).await;
+    world.settle(0..5).await;
 }
 
 pub async fn a_leader_gives_way_only_to_a_voter_that_reaches_more_servers(world: Rc<World>) {
@@ -449,7 +328,7 @@ pub async fn a_leader_gives_way_only_to_a_voter_that_reaches_more_servers(world:
             assert_eq!(world.leader().map(|it| it.0), Some(leader));
         }
     };
-    world.cut((0..3).map(Warden), [Server(0)]);
+    world.cut((0..3).map(Warden), world.servers().next());
     keeps_the_lead(first).await;
     if world.servers().count() == 1 || world.below(2) == 0 {
         world.heal();

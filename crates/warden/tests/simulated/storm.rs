@@ -21,7 +21,7 @@ struct Storm {
     backups: [Vec<Vec<u8>>; MACHINES],
     /// The wardens whose disks were replaced, or that have moved, and that have not caught up since.
     stale: BTreeSet<usize>,
-    /// The addresses of wardens that are gone for good, and may still vote.
+    /// The addresses of wardens that are gone for good, and are still listed.
     retired: Vec<String>,
     /// At least so many wardens vote.
     voters: usize,
@@ -31,6 +31,7 @@ struct Storm {
 }
 
 pub async fn storm(world: Rc<World>, wardens: usize, churns: bool) {
+    world.needs_marks.set(churns);
     world.settle(0..wardens).await;
     let (backups, stale, retired, up_since, voters_since) = Default::default();
     let (wardens, voters) = ((0..wardens).collect(), world.voters());
@@ -58,7 +59,7 @@ pub async fn storm(world: Rc<World>, wardens: usize, churns: bool) {
     storm.mend();
     if !storm.retired.is_empty() {
         world.sleep(ms(4000)).await;
-        world.remove(&storm.retired, true).await.unwrap();
+        world.change(&storm.retired, &[]).await.unwrap();
     }
     world.settle(storm.wardens).await;
 }
@@ -74,15 +75,13 @@ impl Storm {
             up.map(|machine| (machine, *self.up_since.get(&machine).unwrap_or(&now))).collect();
         self.stale
             .retain(|machine| self.up_since.get(machine).is_none_or(|&since| now < since + STEADY));
-        let voters = if standings.iter().all(|it| is_current(&it.address) || !it.votes) {
-            self.world.voters()
-        } else {
-            0
-        };
+        let is_listed =
+            standings.iter().map(|it| &it.address).eq(&self.world.file.borrow().addresses);
+        let voters = if is_listed { standings.len() } else { 0 };
         if voters != self.voters_since.0 {
             self.voters_since = (voters, now);
         } else if voters > 0 && now > self.voters_since.1 + STEADY {
-            (self.voters, self.retired) = (voters, Vec::new());
+            self.voters = voters;
         }
     }
 
@@ -96,13 +95,13 @@ impl Storm {
         }
     }
 
-    /// Notes that a disk is about to be lost, if the promise allows that. While the voters change,
-    /// only the rolls tell an old disk of that, so they must not be lost together with it.
+    /// Notes that a disk is about to be lost, if the promise allows that. While the list changes,
+    /// only the maps tell an old disk of that, so they must not be lost together with it.
     fn may_lose(&mut self, machine: usize) -> bool {
         let lost =
             self.stale.iter().filter(|other| **other != machine).count() + self.retired.len();
-        let has_rolls = self.world.rolls.iter().all(|roll| roll.borrow().is_some());
-        let may = 2 * (lost + 1) < self.voters && (has_rolls || self.has_fixed_voters());
+        let has_maps = self.world.maps.iter().all(|map| map.borrow().is_some());
+        let may = 2 * (lost + 1) < self.voters && (has_maps || !self.churns);
         if may {
             self.stale.insert(machine);
             self.up_since.remove(&machine);
@@ -111,8 +110,10 @@ impl Storm {
         may
     }
 
-    fn has_fixed_voters(&self) -> bool {
-        !self.churns && self.wardens.len() == self.voters
+    /// No disk is lost from then until the wardens have taken the new list.
+    async fn change(&mut self, leaving: &[String], joining: &[String]) {
+        (self.voters, self.voters_since.0) = (1, 0);
+        self.world.change(leaving, joining).await.unwrap();
     }
 
     fn spoil(&mut self, machine: usize) {
@@ -147,20 +148,26 @@ impl Storm {
             8 => world.freeze(victim, ms(world.below(5000))),
             9 => world.disk(victim).platter().is_full = true,
             10 | 11 => world.disk(victim).platter().fuse = Some(world.below(30) as u32),
-            12 if self.has_fixed_voters() || self.stale.is_empty() && self.retired.is_empty() => {
-                world
-                    .rolls
-                    .iter()
-                    .filter(|_| world.below(2) == 0)
-                    .for_each(|roll| drop(roll.take()));
+            12 if !self.churns || self.stale.is_empty() && self.retired.is_empty() => {
+                world.maps.iter().filter(|_| world.below(2) == 0).for_each(|map| drop(map.take()));
             }
-            19..=21 => drop(self.wardens.insert(world.pick(MACHINES))),
+            19..=21 if world.file.borrow().addresses.len() < 5 => {
+                world.count("growth");
+                let count = 1 + world.file.borrow().addresses.len() % 2;
+                let newcomers = Vec::from_iter(
+                    (0..MACHINES).filter(|it| !self.wardens.contains(it)).take(count),
+                );
+                self.change(&[], &Vec::from_iter(newcomers.iter().map(|&it| world.address(it))))
+                    .await;
+                self.wardens.extend(&newcomers);
+                self.stale.extend(newcomers);
+            }
             22 if self.may_lose(victim) => {
                 world.count("move");
                 world.kill(victim);
+                let old = world.address(victim);
                 world.machines[victim].borrow_mut().port += 1;
-                // The address that it leaves stays unexplained if its disk is lost too.
-                self.retired.push(format!("{victim}:{}", world.machines[victim].borrow().port - 1));
+                self.change(&[old], &[world.address(victim)]).await;
             }
             23 if self.may_lose(victim) => {
                 world.count("retirement");
@@ -173,8 +180,8 @@ impl Storm {
             }
             24 if !self.retired.is_empty() && self.stale.is_empty() => {
                 world.count("removal");
-                (self.voters, self.voters_since.0) = (1, 0);
-                _ = world.remove(&self.retired, false).await;
+                let retired = std::mem::take(&mut self.retired);
+                self.change(&retired, &[]).await;
             }
             _ => self.mend(),
         }

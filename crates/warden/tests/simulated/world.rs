@@ -7,11 +7,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 use keelring_executor::{Executor, Signal, ms, us};
-use keelring_protocol::council::roll::{self, Card};
 use keelring_protocol::council::{
-    self, Caller, Deposed, Leadership, NotRemoved, Report, Standing, encode,
+    self, Caller, Deposed, Leadership, NotChanged, Office, Report, Standing, WardenList, encode,
 };
+use keelring_verbs::Pending;
 use keelring_warden::{Host, Replica, Setup, hosted};
 
 use crate::disk::Disk;
@@ -32,8 +33,8 @@ pub struct Machine {
     pub running: Option<(Rc<Process>, Rc<Replica>)>,
     disk: Disk,
     pub port: u16,
-    /// The machine whose address this one believes to be its own, as behind a NAT.
-    pub twin: Option<usize>,
+    /// Its pool file, which is replaced only when that lacks its address.
+    file: WardenList,
 }
 
 /// What a run has been through.
@@ -47,8 +48,12 @@ pub struct Tally {
 pub struct World {
     pub executor: Executor,
     pub machines: [RefCell<Machine>; MACHINES],
-    /// `None` is a blank server.
-    pub rolls: Vec<RefCell<Option<Vec<u8>>>>,
+    /// The list in each server's map. `None` is a blank server.
+    pub maps: Vec<RefCell<Option<WardenList>>>,
+    /// The list in the operator's pool file.
+    pub file: RefCell<WardenList>,
+    /// Whether a leader answers only once most servers have its list, as the product's marks make it.
+    pub needs_marks: Cell<bool>,
     /// Whether messages are lost and held up, and disks stall.
     pub is_rough: Cell<bool>,
     /// What each message takes at least.
@@ -78,7 +83,7 @@ impl World {
         let mut chance = fastrand::Rng::with_seed(seed);
         let world = Rc::new(World {
             snapshot_every: chance.choice([1, 20, 20, 5000]).unwrap(),
-            rolls: vec![Some(vec![0; roll::LEN]).into(); servers],
+            maps: vec![Some(WardenList::default()).into(); servers],
             chance: chance.into(),
             ..World::default()
         });
@@ -219,7 +224,7 @@ impl World {
     }
 
     pub fn servers(&self) -> impl Iterator<Item = Party> + Clone + use<> {
-        (0..self.rolls.len()).map(Party::Server)
+        (0..self.maps.len()).map(Party::Server)
     }
 
     pub fn heal(&self) {
@@ -227,8 +232,7 @@ impl World {
     }
 
     pub fn address(&self, machine: usize) -> String {
-        let Machine { port, twin, .. } = *self.machines[machine].borrow();
-        format!("{}:{port}", twin.unwrap_or(machine))
+        format!("{machine}:{}", 1 + self.machines[machine].borrow().port)
     }
 
     pub fn machine_at(address: &str) -> usize {
@@ -245,17 +249,21 @@ impl World {
             return;
         }
         self.count("start");
-        let id = u64::from(self.machines[machine].borrow().port) << 8 | machine as u64;
-        let (card, medium) =
-            (Card { address: self.address(machine), id }, Box::new(self.disk(machine)));
-        let process = Process::new(self, Party::Warden(machine));
-        let formatter = process.clone();
-        let setup = Setup { card, medium, snapshot_every: self.snapshot_every };
+        let (address, medium) = (self.address(machine), Box::new(self.disk(machine)));
+        if !self.machines[machine].borrow().file.addresses.contains(&address) {
+            self.machines[machine].borrow_mut().file = self.file.borrow().clone();
+        }
+        let (process, list) = (
+            Process::new(self, Party::Warden(machine)),
+            self.machines[machine].borrow().file.clone(),
+        );
+        (0..self.maps.len())
+            .for_each(|server| process.spawn(Box::pin(process.clone().watch(server))));
+        let (own, setup) =
+            (process.clone(), Setup { address, list, medium, snapshot_every: self.snapshot_every });
         let replica = Replica::new(setup, move |leadership: Rc<dyn Leadership<Ledger>>| {
-            let (process, term) = (formatter.clone(), leadership.clone());
-            let duties = move || Box::pin(format_blank_servers(process.clone(), term.clone())) as _;
-            let copied = formatter.world.copied.clone();
-            Rc::new(Clerk { leadership, duties: Box::new(duties), copied })
+            let clerk = Clerk { leadership, copied: own.world.copied.clone() };
+            Rc::new(Publisher { clerk, process: own.clone(), has_marks: Cell::default() })
         });
         let taking_part = hosted(process.clone(), replica.clone().take_part());
         process.spawn(Box::pin(async { match taking_part.await {} }));
@@ -290,13 +298,25 @@ impl World {
         }
     }
 
-    /// What `keelring warden remove` does.
-    pub async fn remove(
+    /// What `keelring init` does.
+    pub fn init(&self, machines: impl IntoIterator<Item = usize>) {
+        self.file.replace(WardenList::new(machines.into_iter().map(|it| self.address(it))));
+    }
+
+    /// What `keelring warden add`, `move` and `remove` do.
+    pub async fn change(
         self: &Rc<Self>,
-        addresses: &[String],
-        force: bool,
-    ) -> Result<(), NotRemoved> {
-        council::remove(&*Process::new(self, Party::Client), addresses, force).await
+        leaving: &[String],
+        joining: &[String],
+    ) -> Result<(), NotChanged> {
+        let list = council::change(&*Process::new(self, Party::Client), leaving, joining).await?;
+        self.file.borrow_mut().advance(&list);
+        Ok(())
+    }
+
+    pub async fn add(self: &Rc<Self>, machines: impl IntoIterator<Item = usize>) {
+        let joining = Vec::from_iter(machines.into_iter().map(|it| self.address(it)));
+        self.change(&[], &joining).await.unwrap();
     }
 
     /// What each warden that can answer would say.
@@ -319,15 +339,19 @@ impl World {
     }
 
     pub fn voters(&self) -> usize {
-        self.leader().map_or(0, |(_, all)| all.iter().filter(|it| it.votes).count())
+        self.leader().map_or(0, |(_, all)| all.len())
     }
 
-    /// Starts these wardens. Waits until they are the only ones, as many of them vote as should, and a
+    /// Starts these wardens, and lists them if the pool is new. Waits until they are the only ones, all of them vote, and a
     /// new client finds every commit. Gives the leader.
     pub async fn settle(self: &Rc<Self>, machines: impl IntoIterator<Item = usize>) -> usize {
-        let machines = machines.into_iter().inspect(|&machine| self.start(machine));
-        let addresses: BTreeSet<_> = machines.map(|machine| self.address(machine)).collect();
-        let voters = [0, 1, 1, 3, 3, 5, 5, 5][addresses.len()];
+        let machines = Vec::from_iter(machines);
+        if self.file.borrow().addresses.is_empty() {
+            self.init(machines.clone());
+        }
+        machines.iter().for_each(|&machine| self.start(machine));
+        let addresses: BTreeSet<_> =
+            machines.iter().map(|&machine| self.address(machine)).collect();
         let (until, mut calm) = (self.executor.now() + ms(30_000), 0);
         while calm < 15 {
             assert!(self.executor.now() < until, "wedged: {:#?}", self.reports());
@@ -335,7 +359,7 @@ impl World {
             let all = self.leader().unwrap_or_default().1;
             let is_whole =
                 all.iter().all(|it| it.is_up) && all.iter().map(|it| &it.address).eq(&addresses);
-            calm = if is_whole && self.voters() == voters { calm + 1 } else { 0 };
+            calm = if is_whole { calm + 1 } else { 0 };
         }
         let audit = self.witness.borrow_mut().audit();
         assert!(self.ask(&self.caller(), audit, ms(5000)).await, "a new client finds no leader");
@@ -345,16 +369,42 @@ impl World {
     }
 }
 
-/// The one duty of a simulated leader.
-async fn format_blank_servers(process: Rc<Process>, term: Rc<dyn Leadership<Ledger>>) -> Deposed {
-    loop {
-        process.world.sleep(ms(1000)).await;
-        for server in 0..process.world.rolls.len() {
-            let is_blank = process.world.rolls[server].borrow().is_none();
-            if is_blank && term.confirm().await.is_ok() {
-                let image = term.roll();
-                _ = process.on_server(server, |roll| _ = roll.get_or_insert(image)).await;
+/// A clerk that also gives the servers its list, and formats blank ones.
+struct Publisher {
+    clerk: Clerk,
+    process: Rc<Process>,
+    has_marks: Cell<bool>,
+}
+
+impl Office for Publisher {
+    fn run(&self) -> Pending<'_, Deposed> {
+        let world = &self.process.world;
+        let publish = async |server| {
+            let list = self.clerk.leadership.wardens();
+            let verb = move |map: &mut Option<WardenList>| {
+                map.get_or_insert_default().advance(&list);
+                *map == Some(list)
+            };
+            self.process.on_server(server, verb).await.unwrap_or(false)
+        };
+        Box::pin(async move {
+            loop {
+                let taken = join_all((0..world.maps.len()).map(publish)).await;
+                let are_most = 2 * taken.iter().filter(|it| **it).count() > taken.len();
+                self.has_marks.update(|it| it || are_most);
+                world.sleep(ms(1000)).await;
             }
+        })
+    }
+
+    fn answer<'a>(&'a self, request: &'a [u8]) -> Pending<'a, Result<Vec<u8>, Deposed>> {
+        match self.has_marks.get() || !self.process.world.needs_marks.get() {
+            true => self.clerk.answer(request),
+            false => Box::pin(async { Err(Deposed) }),
         }
+    }
+
+    fn copied(&self) -> u64 {
+        self.clerk.copied()
     }
 }
