@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use keelring::Pool;
 use keelring::parts::{PoolReach, run_event_loop};
 use keelring_protocol::council::{WardenList, all_lists, stored_lists};
+use keelring_protocol::planted;
 
 use super::place::{Error, Place, TAKEOVER_WAIT};
 
@@ -33,9 +34,10 @@ pub fn listen(pool: &Pool, place: &Place) -> Result<(WardenList, String, TcpList
     // Only the other wardens may know of a change, and our predecessor may be stopping.
     let (list, began) = (latest_list(pool, true)?, Instant::now());
     loop {
+        let may_wait = began.elapsed() < TAKEOVER_WAIT && !planted!("warden-awaits-no-directory");
         match claim(&list, place) {
             Err(Error::Listen(_, why))
-                if why.kind() == AddrInUse && began.elapsed() < TAKEOVER_WAIT =>
+                if why.kind() == AddrInUse && may_wait =>
             {
                 std::thread::sleep(TAKEOVER_WAIT / 200);
             }
