@@ -44,7 +44,7 @@ impl LocalPool {
         local
             .children
             .push(Some(warden.stdout(Stdio::null()).spawn().context("cannot start the warden")?));
-        let format = Format { geometry, shuffle: None, force: true };
+        let format = Format { geometry, shuffle: None, force: false };
         for outcome in at_once(0..servers, |server| admin::format(&local.pool, server, &format)) {
             outcome.context("cannot format the pool")?;
         }

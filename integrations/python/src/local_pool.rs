@@ -54,7 +54,8 @@ impl Running {
         pool.wardens = keelring_warden::local_list()?;
         let warden = keelring_warden::start_local(&pool, &folder.path().join("warden"));
         let warden = Some(warden.map_err(std::io::Error::other)?);
-        (0..servers).try_for_each(|server| format(&pool, server, geometry))?;
+        let format = Format { geometry, shuffle: None, force: false };
+        (0..servers).try_for_each(|server| admin::format(&pool, server, &format))?;
         let running = Running { warden, nodes, pool, geometry, directory, folder };
         running.pool.save(running.pool_file())?;
         Ok(running)

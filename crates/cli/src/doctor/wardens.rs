@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use keelring::admin::{self, WardenReport, WardenStanding};
+use keelring::admin::{self, WardenReport};
 use keelring::{ConnectError, Pool};
 
 use super::Report;
@@ -57,7 +57,13 @@ fn look(pool: &Pool) -> keelring::Result<Report> {
     report.judge_pleas(pool);
     match standings {
         Some(standings) => {
-            report.judge_voters(standings);
+            // The leader may not have noticed yet that a warden has restarted.
+            let is_ready = |address: &String| {
+                let said = wardens.iter().find(|it| it.0 == *address).map(|it| &it.1);
+                !matches!(said, Some(Ok(WardenReport::Waits(_)) | Err(_)))
+            };
+            let up = standings.iter().filter(|it| it.is_up && is_ready(&it.address)).count();
+            report.judge_voters(up, standings.len());
             if let Err(error) = report.judge_groups(pool) {
                 report.fail(format!("the leader does not say how the groups are: {error}"));
             }
@@ -115,9 +121,7 @@ impl Report {
         Ok(())
     }
 
-    fn judge_voters(&mut self, standings: &[WardenStanding]) {
-        let voters = standings.len();
-        let up = standings.iter().filter(|it| it.is_up).count();
+    fn judge_voters(&mut self, up: usize, voters: usize) {
         let survived = match up.saturating_sub(voters / 2 + 1) {
             0 if voters == 1 => "no failure of that one; three wardens would survive one",
             0 => "no further failure",

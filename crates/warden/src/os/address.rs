@@ -36,9 +36,7 @@ pub fn listen(pool: &Pool, place: &Place) -> Result<(WardenList, String, TcpList
     loop {
         let may_wait = began.elapsed() < TAKEOVER_WAIT && !planted!("warden-awaits-no-directory");
         match claim(&list, place) {
-            Err(Error::Listen(_, why))
-                if why.kind() == AddrInUse && may_wait =>
-            {
+            Err(Error::Listen(_, why)) if why.kind() == AddrInUse && may_wait => {
                 std::thread::sleep(TAKEOVER_WAIT / 200);
             }
             outcome => return outcome.map(|(address, socket)| (list, address, socket)),
