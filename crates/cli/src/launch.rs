@@ -40,6 +40,10 @@ impl LocalPool {
             local.start_node(server, geometry.region_len())?;
         }
         let mut warden = local.command("warden")?;
+        // It would advise a format of each blank server. `up` itself reports a node that ends.
+        if std::env::var_os("KEELRING_LOG").is_none() {
+            warden.env("KEELRING_LOG", "warn,keelring::reclaim=info,keelring::stats=error");
+        }
         warden.arg("--dir").arg(local.log.as_ref().unwrap_or(&local.scratch).path().join("warden"));
         local
             .children

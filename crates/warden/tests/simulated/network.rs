@@ -13,6 +13,9 @@ use tokio::sync::oneshot;
 
 use crate::world::{Party, World};
 
+/// How a look at a server went, and how long it took.
+type Look = (Result<(), Fault>, Time);
+
 #[derive(Clone)]
 pub struct Process {
     pub world: Rc<World>,
@@ -23,8 +26,8 @@ pub struct Process {
     pub disk_busy_until: Rc<Cell<Time>>,
     /// Whether its pool file lists no warden.
     pub has_old_file: Cell<bool>,
-    /// How the last look at each server went, and how long it took.
-    looks: Rc<RefCell<BTreeMap<usize, (Result<(), Fault>, Time)>>>,
+    /// The last look at each server.
+    looks: Rc<RefCell<BTreeMap<usize, Look>>>,
     published: Rc<RefCell<WardenList>>,
 }
 
