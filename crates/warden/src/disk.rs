@@ -58,6 +58,11 @@ pub trait Medium: Send + Sync {
 
     /// Hears that the file's bytes have this count, and are on the disk.
     fn count(&self, _writes: u64) {}
+
+    /// Some bytes of an earlier release's file. There are none at its end, or if there is no such file.
+    fn read_earlier(&self, _offset: u64) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
 }
 
 pub enum Change {
@@ -106,6 +111,11 @@ impl Opened {
 impl File {
     pub fn new(medium: Box<dyn Medium>) -> Arc<File> {
         Arc::new(File { medium, database: Mutex::default() })
+    }
+
+    /// See [`Medium::read_earlier`].
+    pub async fn read_earlier(self: &Arc<Self>, offset: u64) -> io::Result<Vec<u8>> {
+        self.offload(move |medium, _| Ok(medium.read_earlier(offset)?)).await
     }
 
     async fn offload<T: Send + 'static>(

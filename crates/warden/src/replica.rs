@@ -122,6 +122,7 @@ impl Replica {
             let reply = match decode(request) {
                 Some(Request::Report) => return encode(&Some(self.report())),
                 Some(Request::List(list)) => return encode(&Some(self.hear(list, run).await)),
+                Some(Request::EarlierLog { offset }) => self.file.read_earlier(offset).await.ok(),
                 Some(Request::Call(bytes)) if bytes.len() <= REQUEST_LEN_MAX => {
                     self.call(bytes).await
                 }

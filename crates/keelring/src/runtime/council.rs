@@ -1,5 +1,7 @@
 //! The real ways to a pool's wardens.
 
+mod probe;
+
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -8,12 +10,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelring_protocol::Runtime;
-use keelring_protocol::council::{
-    self, Caller, Probe, Reach, Report, ServerProbe, Unanswered, WardenList,
-};
+use keelring_protocol::council::{self, Caller, Probe, Reach, Report, Unanswered, WardenList};
 use keelring_verbs::rpc::Line;
 use keelring_verbs::{ConnectError, Pending};
 
+use self::probe::ServerProbe;
 use super::event_loop::{OsRuntime, machine, server};
 use crate::{Options, Pool, Result};
 

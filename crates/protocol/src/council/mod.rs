@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use caller::{Caller, Unanswered};
 pub use change::{NotChanged, all_lists, change, stored_lists};
 pub use list::WardenList;
-pub use probe::{Probe, SAMPLE_LEN, ServerProbe};
+pub use probe::{Probe, SAMPLE_LEN};
 
 use crate::Runtime;
 
@@ -155,6 +155,12 @@ pub enum Request<'a> {
     PleadedSeats,
     /// Asks for the addresses of the wardens whose votes decide about a seat.
     Voters,
+    /// Asks for some bytes of the log that an earlier release has left in the warden's directory. The reply is empty at
+    /// the end of that file, or if there is none.
+    EarlierLog {
+        /// Where the bytes begin.
+        offset: u64,
+    },
 }
 
 /// What a warden says of itself.

@@ -1,7 +1,7 @@
 //! A warden's directory.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Instant, UNIX_EPOCH};
@@ -18,6 +18,9 @@ use crate::disk::{Medium, Stamp};
 
 /// The most default directories of one pool on one machine.
 const DEFAULTS_MAX: u16 = 16;
+
+/// The most bytes of an earlier release's file that are read at once.
+const EARLIER_LEN_MAX: u64 = 512 << 10;
 
 /// The file is read once, at the start of a run.
 const CACHE_LEN: usize = 8 << 20;
@@ -159,6 +162,16 @@ impl Medium for Home {
         let database = Database::builder().set_cache_size(CACHE_LEN).create(&self.file)?;
         self.lock.sync_all()?;
         Ok(database)
+    }
+
+    fn read_earlier(&self, offset: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        let mut file = match File::open(self.dir.join(format!("{}.redb", self.name))) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(bytes),
+            file => file?,
+        };
+        file.seek(SeekFrom::Start(offset))?;
+        file.take(EARLIER_LEN_MAX).read_to_end(&mut bytes).map(|_| bytes)
     }
 
     fn set_aside(&self) -> io::Result<()> {
