@@ -34,19 +34,24 @@ impl LocalPool {
             log: Scratch::new(u64::MAX).ok(),
         };
         local.pool.name_machines();
-        local.pool.is_new = false;
+        local.pool.wardens = keelring_warden::local_list()?;
         local.pool.save(local.pool_file())?;
         for server in 0..servers {
             local.start_node(server, geometry.region_len())?;
         }
-        let format = Format { geometry, shuffle: None, force: true };
+        let mut warden = local.command("warden")?;
+        // It would advise a format of each blank server. `up` itself reports a node that ends.
+        if std::env::var_os("KEELRING_LOG").is_none() {
+            warden.env("KEELRING_LOG", "warn,keelring::reclaim=info,keelring::stats=error");
+        }
+        warden.arg("--dir").arg(local.log.as_ref().unwrap_or(&local.scratch).path().join("warden"));
+        local
+            .children
+            .push(Some(warden.stdout(Stdio::null()).spawn().context("cannot start the warden")?));
+        let format = Format { geometry, shuffle: None, force: false };
         for outcome in at_once(0..servers, |server| admin::format(&local.pool, server, &format)) {
             outcome.context("cannot format the pool")?;
         }
-        let mut warden = local.command("warden")?;
-        warden.arg("--dir").arg(local.log.as_ref().unwrap_or(&local.scratch).path().join("warden"));
-        let warden = warden.args(["--listen", "127.0.0.1:0"]).stdout(Stdio::null()).spawn();
-        local.children.push(Some(warden.context("cannot start the warden")?));
         Ok(local)
     }
 

@@ -58,6 +58,11 @@ pub trait Medium: Send + Sync {
 
     /// Hears that the file's bytes have this count, and are on the disk.
     fn count(&self, _writes: u64) {}
+
+    /// Some bytes of an earlier release's file. There are none at its end, or if there is no such file.
+    fn read_earlier(&self, _offset: u64) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
 }
 
 pub enum Change {
@@ -80,7 +85,6 @@ impl Opened {
     /// Doubts a file that is a copy, or has had its own past poured into it.
     fn new(medium: &dyn Medium, database: Database, rows: &mut Rows) -> Result<Self, redb::Error> {
         let actual = medium.stamp();
-        // Version 2 has no stamps.
         let last: Stamp = rows.get(&STAMP).and_then(|row| decode(row)).unwrap_or(actual);
         let is_copy = last.file != actual.file && !planted!("copied-log-passes-for-its-original");
         let is_past = last.writes < actual.writes && !planted!("overwritten-log-goes-unnoticed");
@@ -107,6 +111,11 @@ impl Opened {
 impl File {
     pub fn new(medium: Box<dyn Medium>) -> Arc<File> {
         Arc::new(File { medium, database: Mutex::default() })
+    }
+
+    /// See [`Medium::read_earlier`].
+    pub async fn read_earlier(self: &Arc<Self>, offset: u64) -> io::Result<Vec<u8>> {
+        self.offload(move |medium, _| Ok(medium.read_earlier(offset)?)).await
     }
 
     async fn offload<T: Send + 'static>(
@@ -233,7 +242,7 @@ impl Disk {
     }
 
     /// Whether a sync is overdue, or one was and none has been prompt since. The warden then does not
-    /// lead, and does not count as up, so that a standby takes its place.
+    /// lead, and does not count as up.
     pub fn hangs(&self) -> bool {
         self.is_overdue() || self.hung_until.get().is_some() && !planted!("hung-disk-counts-as-up")
     }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use keelring::admin::{self, WardenReport, WardenStanding};
+use keelring::admin::{self, WardenReport};
 use keelring::{ConnectError, Pool};
 
 use super::Report;
@@ -36,11 +36,10 @@ fn look(pool: &Pool) -> keelring::Result<Report> {
         _ => None,
     });
     for (address, said) in &wardens {
-        let votes = standings.into_iter().flatten().any(|it| it.address == *address && it.votes);
+        let votes = standings.into_iter().flatten().any(|it| it.address == *address && it.is_up);
         let (is_good, finding, advice) = match said {
             Ok(WardenReport::Leads(_)) => (true, "leads", ""),
             Ok(WardenReport::Follows) if votes => (true, "votes", ""),
-            Ok(WardenReport::Follows) if standings.is_some() => (true, "stands by", ""),
             Ok(WardenReport::Follows) => (true, "follows a leader", ""),
             Ok(WardenReport::Waits(why)) => (false, "has no leader", &why[..]),
             Err(ConnectError::WrongKey) => (false, "has another key", "give it this pool file"),
@@ -50,7 +49,7 @@ fn look(pool: &Pool) -> keelring::Result<Report> {
             Err(_) => (
                 false,
                 "does not answer",
-                "start it and open its port, or run `keelring warden remove` if it is gone for good",
+                "start it and open its port. If its machine is gone, run `keelring warden move` or `keelring warden remove`",
             ),
         };
         report.check(is_good, format!("{} {finding}", address.escape_debug()), advice);
@@ -58,13 +57,23 @@ fn look(pool: &Pool) -> keelring::Result<Report> {
     report.judge_pleas(pool);
     match standings {
         Some(standings) => {
-            report.judge_voters(standings);
+            // The leader may not have noticed yet that a warden has restarted.
+            let is_ready = |address: &String| {
+                let said = wardens.iter().find(|it| it.0 == *address).map(|it| &it.1);
+                !matches!(said, Some(Ok(WardenReport::Waits(_)) | Err(_)))
+            };
+            let up = standings.iter().filter(|it| it.is_up && is_ready(&it.address)).count();
+            report.judge_voters(up, standings.len());
             if let Err(error) = report.judge_groups(pool) {
                 report.fail(format!("the leader does not say how the groups are: {error}"));
             }
         }
         None if wardens.is_empty() => {
-            report.check(false, "the servers list none".into(), "start `keelring warden`");
+            report.check(
+                false,
+                "the pool lists none".into(),
+                "get a newer pool file, or run `keelring warden add`",
+            );
         }
         None => report.fail("none leads, so nothing is decided: see above".into()),
     }
@@ -112,9 +121,7 @@ impl Report {
         Ok(())
     }
 
-    fn judge_voters(&mut self, standings: &[WardenStanding]) {
-        let voters = standings.iter().filter(|it| it.votes).count();
-        let up = standings.iter().filter(|it| it.votes && it.is_up).count();
+    fn judge_voters(&mut self, up: usize, voters: usize) {
         let survived = match up.saturating_sub(voters / 2 + 1) {
             0 if voters == 1 => "no failure of that one; three wardens would survive one",
             0 => "no further failure",
@@ -122,6 +129,10 @@ impl Report {
             _ => "2 failures",
         };
         let finding = format!("voters up: {up} of {voters}, so decisions survive {survived}");
-        self.check(up == voters, finding, "start the missing wardens, or new ones");
+        self.check(
+            up == voters,
+            finding,
+            "start the missing wardens, on empty directories if need be",
+        );
     }
 }
