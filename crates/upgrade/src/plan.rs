@@ -80,3 +80,9 @@ async fn words<const N: usize>(session: &dyn Session, address: u64) -> Result<[u
     let bytes = read(session, address, 8 * N).await?;
     Ok(std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at])))
 }
+
+/// A plan whose table has yet to be packed.
+pub(crate) struct Draft {
+    pub plan: Plan,
+    pub table: Vec<Slot>,
+}

@@ -8,11 +8,11 @@
 //! checksum u32, entries u32, and for each entry: nonce u64, piece u32, server u16, format u16, slot u32, stamp u32
 //! ```
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use keelring_verbs::InDoubt;
 
-use super::bytes::{ByteReader, checksum, short_format};
+use super::bytes::{ByteReader, checksum};
 use super::part::{ABANDONED, NAMED, Name, read_spot};
 use super::parts::{Kept, Located};
 use super::region::{PAGE_SIZE, Region};
@@ -25,10 +25,6 @@ const BUCKET_LEN: usize = 2048;
 pub type Index = BTreeMap<Name, Spot>;
 
 impl Region {
-    pub fn has(&self, spot: Spot) -> bool {
-        (spot.server(), spot.format) == (self.header.server as usize, short_format(self.header.format_id))
-    }
-
     /// The index of a slot in the `table`, if the part that was sealed there is still there.
     pub fn find(&self, table: &[Slot], spot: Spot) -> Option<usize> {
         let index = spot.link.slot.checked_sub(self.at.table.start)? as usize;
@@ -93,10 +89,10 @@ impl Indexes {
     }
 }
 
-/// Whether a replaced root's parcel has been freed, given the copies that are `gone` and those of them whose shares are
-/// `damaged`. A repair may have discarded such a copy, and a mark would then free its twin.
-pub fn is_freed((root, copy): &(Located, Spot), gone: &BTreeSet<Spot>, damaged: &BTreeSet<Spot>) -> bool {
-    gone.contains(copy) && (root.part.pair.is_none() || !damaged.contains(copy))
+/// Whether a replaced root's parcel has been freed, given the copies that are `gone`, and whether the share of each is
+/// damaged. A repair may have discarded such a copy, and a mark would then free its twin.
+pub fn is_freed((root, copy): &(Located, Spot), gone: &BTreeMap<Spot, bool>) -> bool {
+    gone.get(copy).is_some_and(|is_damaged| root.part.pair.is_none() || !is_damaged)
 }
 
 impl Located {
@@ -106,9 +102,10 @@ impl Located {
         is_due.then_some((self.address, self.part.first_word ^ u64::from(NAMED)))
     }
 
-    /// The same for the word that marks this root as freed. A lone root of one part cannot have that mark.
+    /// The same for the word that marks this root as freed. A root that is its parcel's only part cannot have that mark.
     pub fn abandoned(&self) -> Option<(u64, u64)> {
-        let is_due = !self.part.is_abandoned && (self.part.pair.is_some() || !self.part.links.is_empty());
-        is_due.then_some((self.address, self.part.first_word ^ u64::from(ABANDONED)))
+        let flip = if self.part.is_abandoned { 0 } else { ABANDONED };
+        let has_others = self.part.pair.is_some() || !self.part.links.is_empty();
+        has_others.then_some((self.address, self.part.first_word ^ u64::from(flip)))
     }
 }

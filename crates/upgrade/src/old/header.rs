@@ -74,3 +74,8 @@ impl Header {
             && it.annexes <= (it.parcel_slots / 2).min(1 << 20)
     }
 }
+
+/// Whether a format word is the claim of an upgrade to format 11 or 12.
+pub fn is_half_upgraded(format_word: u64) -> bool {
+    [0xf0_4a7e, 0xf0_4a7f].contains(&(format_word >> 40))
+}

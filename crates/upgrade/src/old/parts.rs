@@ -22,6 +22,8 @@ const AT_ONCE: usize = 4096;
 pub struct Located {
     pub part: Part,
     pub spot: Spot,
+    /// Its slot, counted from the table's first.
+    pub index: usize,
     /// The address of its body.
     pub address: u64,
     /// The page that has its body, if its slot lies in an annex.
@@ -48,7 +50,7 @@ impl Region {
             let link = Link { server: header.server as u16, slot: self.at.table.start + index as u32, stamp };
             let part = Part::decode(body, [header.format_id, link.slot.into(), stamp.into()], pages)?;
             let spot = Spot { link, format: short_format(header.format_id) };
-            Some(Located { part, spot, address: addresses[at], page: in_pages[at] })
+            Some(Located { part, spot, index, address: addresses[at], page: in_pages[at] })
         };
         Ok(bodies.chunks(PART_LEN).enumerate().map(decode).collect())
     }
@@ -93,15 +95,15 @@ impl Kept {
                 let first = found.part.links.first().filter(|_| region.header.version == 7);
                 half_freed.extend(first.filter(|it| kept.was_freed(region, it)).map(|_| found.part.nonce));
                 match found.part.is_root && first.is_some() {
-                    true => roots.push((index, found)),
-                    false => see(kept.add(index, found)),
+                    true => roots.push(found),
+                    false => see(kept.add(found)),
                 }
             }
         }
-        for (index, root) in roots {
+        for root in roots {
             match half_freed.contains(&root.part.nonce) && !planted!("upgrade-keeps-a-half-freed-root") {
-                true => kept.table[index] = kept.table[index].becoming(SlotState::Empty),
-                false => see(kept.add(index, root)),
+                true => kept.table[root.index] = kept.table[root.index].becoming(SlotState::Empty),
+                false => see(kept.add(root)),
             }
         }
         Ok(kept)
@@ -115,8 +117,8 @@ impl Kept {
         })
     }
 
-    fn add(&mut self, index: usize, found: Located) -> Located {
-        let count = self.pages.entry(self.table[index].place()).or_default();
+    fn add(&mut self, found: Located) -> Located {
+        let count = self.pages.entry(self.table[found.index].place()).or_default();
         for &page in found.part.pages.iter().chain(&found.page) {
             let (word, bit) = (&mut self.sealed[page as usize / 64], 1 << (page % 64));
             self.doubled = self.doubled.or((*word & bit != 0).then_some(page));

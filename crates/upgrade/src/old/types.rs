@@ -159,7 +159,7 @@ impl Spot {
 /// What the map says of the moved parts, by the number of the server on which they were first sealed.
 pub type Shelves = BTreeMap<usize, Shelf>;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shelf {
     /// The parcels that have the bytes of its index. Format 12 may list older indexes behind the latest.
     pub index: Vec<IndexCopy>,

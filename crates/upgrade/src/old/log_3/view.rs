@@ -246,4 +246,13 @@ impl Map {
         self.expect_room()
     }
 
+
+    /// Notes a server's format, if no warden had to.
+    pub fn record_fixed_format(&mut self, server: usize, format: FormatRecord) {
+        if self.is_fixed()
+            && let Some(entry) = self.servers.get_mut(&server)
+        {
+            entry.format = entry.format.take().max(Some(format));
+        }
+    }
 }
