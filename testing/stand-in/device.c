@@ -4,6 +4,7 @@
 // processes on this machine stand for separate machines.
 #include "stand_in.h"
 
+#include <arpa/inet.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
@@ -22,10 +23,13 @@ enum { UNICAST_LIDS = 0xbfff, GIDS = 2 };
 enum { GID_INDEX_AT = 13, GID_LID_AT = 14 };
 static const uint8_t GID_PREFIX[GID_INDEX_AT] = {0xfd, 0x6b, 0x65, 0x65, 0x6c};
 
-static struct ibv_device the_device = {
-    .name = "stand_in0",
-    .node_type = IBV_NODE_CA,
-    .transport_type = IBV_TRANSPORT_IB,
+// The second device's GID is its IPv4 address behind this prefix, as on RoCE. That leaves no room
+// for the LID, so its port reports one.
+static const uint8_t IPV4_PREFIX[12] = {[10] = 0xff, 0xff};
+
+static struct ibv_device devices[] = {
+    {.name = "stand_in0", .node_type = IBV_NODE_CA, .transport_type = IBV_TRANSPORT_IB},
+    {.name = "stand_in1", .node_type = IBV_NODE_CA, .transport_type = IBV_TRANSPORT_IB},
 };
 
 // This process's devices by LID, for the signal handler.
@@ -184,15 +188,24 @@ int power_on(struct device *device)
     return error;
 }
 
+static bool is_second_present(void)
+{
+    if (!model.second_address)
+        return false;
+    char path[PATH_MAX];
+    snprintf(path, PATH_MAX, "%s/away", model.directory);
+    return access(path, F_OK);
+}
+
 EXPORTED struct ibv_device **ibv_get_device_list(int *count)
 {
-    static struct ibv_device *list[] = {&the_device, NULL};
-    int present = model.directory != NULL;
+    static struct ibv_device *lists[][3] = {{NULL}, {devices}, {devices, devices + 1}};
+    int present = model.directory ? 1 + is_second_present() : 0;
     if (!present)
         fputs("stand-in: there is no device; run this program under scripts/stand-in\n", stderr);
     if (count)
         *count = present;
-    return present ? list : list + 1;
+    return lists[present];
 }
 
 EXPORTED void ibv_free_device_list(struct ibv_device **list)
@@ -219,6 +232,7 @@ EXPORTED struct ibv_context *ibv_open_device(struct ibv_device *listed)
         .async_fd = eventfd(0, EFD_CLOEXEC),
         .num_comp_vectors = 1,
     };
+    device->is_second = listed != devices;
     // A killed process leaves its file behind, so its address is not given out again.
     uint32_t start = random_bits() % UNICAST_LIDS;
     for (uint32_t step = 0; step < UNICAST_LIDS && device->context.async_fd >= 0; step++) {
@@ -278,7 +292,7 @@ EXPORTED int ibv_query_device(struct ibv_context *context, struct ibv_device_att
     *limits = (struct ibv_device_attr){
         .fw_ver = "stand-in",
         .max_mr_size = UINT64_MAX,
-        .max_qp = QUEUE_PAIRS_MAX,
+        .max_qp = model.queue_pairs,
         .max_qp_wr = QUEUE_DEPTH_MAX,
         .max_sge = SCATTER_MAX,
         .max_sge_rd = SCATTER_MAX,
@@ -305,7 +319,7 @@ EXPORTED int ibv_query_port(struct ibv_context *context, uint8_t number,
     port->gid_tbl_len = GIDS;
     port->pkey_tbl_len = PARTITIONS;
     port->max_msg_sz = 1 << 30;
-    port->lid = model.is_infiniband ? device_of(context)->lid : 0;
+    port->lid = model.is_infiniband || device_of(context)->is_second ? device_of(context)->lid : 0;
     port->link_layer = model.is_infiniband ? IBV_LINK_LAYER_INFINIBAND : IBV_LINK_LAYER_ETHERNET;
     port->flags = model.needs_global_route ? IBV_QPF_GRH_REQUIRED : 0;
     return call_firmware(device_of(context));
@@ -329,11 +343,18 @@ EXPORTED ssize_t _ibv_query_gid_table(struct ibv_context *context, struct ibv_gi
         gid[GID_LID_AT] = device->lid >> 8;
         gid[GID_LID_AT + 1] = device->lid;
     }
+    if (device->is_second) {
+        memcpy(entries->gid.raw, IPV4_PREFIX, sizeof IPV4_PREFIX);
+        inet_pton(AF_INET, model.second_address, entries->gid.raw + sizeof IPV4_PREFIX);
+    }
     return device->is_reset ? -EIO : GIDS;
 }
 
-uint16_t resolve(const union ibv_gid *gid)
+uint16_t resolve(const struct device *device, const struct ibv_ah_attr *path)
 {
+    const union ibv_gid *gid = &path->grh.dgid;
+    if (device->is_second)
+        return memcmp(gid->raw, IPV4_PREFIX, sizeof IPV4_PREFIX) ? 0 : path->dlid;
     if (memcmp(gid->raw, GID_PREFIX, sizeof GID_PREFIX) || gid->raw[GID_INDEX_AT])
         return 0;
     return gid->raw[GID_LID_AT] << 8 | gid->raw[GID_LID_AT + 1];

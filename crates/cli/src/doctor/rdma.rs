@@ -25,6 +25,10 @@ impl Report {
     pub(super) fn judge_devices(&mut self, found: &Preflight) {
         let Preflight { connect, revoke, page_read, reordered_writes, .. } = *found;
         self.check(true, format!("is reached through {}", found.device), "");
+        if !found.node_device.is_empty() {
+            let (device, pairs) = (&found.node_device, found.node_queue_pairs_max);
+            self.check(true, format!("serves through {device}, which has {pairs} queue pairs"), "");
+        }
         for (holds, promise, breach) in [
             (
                 found.are_atomics_exact,

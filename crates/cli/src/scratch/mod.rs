@@ -54,6 +54,14 @@ pub fn run(args: Args) -> Result<()> {
             "warning: without CAP_SYS_RESOURCE, a lack of memory may stall us: {error}"
         ));
     }
+    for setting in ["default_request_timeout", "max_request_timeout"] {
+        let seconds = std::fs::read_to_string(format!("/proc/sys/fs/fuse/{setting}"));
+        if seconds.is_ok_and(|seconds| seconds.trim() != "0") {
+            complain(format!(
+                "warning: a long wait for the pool will cost every file; set fs.fuse.{setting} to 0"
+            ));
+        }
+    }
     let mut point = MountPoint::claim(&args.directory, image::name())?;
 
     // One failed transfer costs every file, so it is worth waiting for a silent server.

@@ -4,7 +4,7 @@ use std::ptr::NonNull;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use keelring_verbs::ibverbs::wire::Offer;
+use keelring_verbs::ibverbs::wire::{DeviceLabel, LABEL_ADDRESS, Offer};
 use keelring_verbs::ibverbs::{Access, MemoryRegion, Nic};
 
 use super::board::Board;
@@ -22,6 +22,15 @@ pub(super) struct Responder {
 impl Responder {
     pub fn new(nic: Arc<Nic>, region: Rc<Region>, on_demand: bool) -> Result<Self, Error> {
         let board = Board::new()?;
+        // SAFETY: the label lies within the scratch memory and needs no alignment. No device has the memory yet.
+        unsafe {
+            board
+                .map
+                .as_mut_ptr()
+                .add(LABEL_ADDRESS as usize)
+                .cast::<DeviceLabel>()
+                .write(nic.label())
+        };
         let register = |start: *mut u8, len: usize, access| {
             let start = NonNull::new(start).expect("mapped memory is not at address zero");
             // SAFETY: both outlive their registrations, and this process uses only atomics on them.

@@ -2,6 +2,7 @@
 //! `scripts/test stand-in` runs them on the stand-in for a NIC.
 
 mod cable;
+mod ports;
 mod process;
 mod shortages;
 mod stand_in;
@@ -56,7 +57,8 @@ impl Fixture for RdmaFixture {
 
     fn resume(&mut self) {
         let ip = self.config.listen.ip();
-        let node = Node::start_rdma(self.config.clone(), RdmaDevice::default(), ip).unwrap();
+        let device = device_with(|it| it.on_demand = std::env::var_os("NODE_ON_DEMAND").is_some());
+        let node = Node::start_rdma(self.config.clone(), device, ip).unwrap();
         self.config.listen = node.address();
         self.node = Some(node);
     }

@@ -394,3 +394,29 @@ fn a_client_that_is_stopped_within_a_write_lands_nothing_after_its_revocation() 
     access(Direction::Read);
     assert!(bytes.iter().all(|byte| *byte == 0));
 }
+
+/// Each context of the stand-in is a file. A real device has room for only a few thousand.
+#[test]
+fn a_process_keeps_one_context_for_all_its_servers() {
+    let nodes = [(); 3].map(|()| NodeProcess::start(true));
+    let directory = std::env::var("STAND_IN_DIRECTORY").unwrap();
+    let contexts = || std::fs::read_dir(&directory).unwrap().count();
+    let before = contexts();
+    run(async {
+        let fabrics = nodes.each_ref().map(NodeProcess::fabric);
+        let sessions = futures_util::future::join_all(fabrics.iter().map(|it| it.connect())).await;
+        assert!(sessions.iter().all(Result::is_ok));
+        assert!(contexts() <= before + 1, "{} contexts are open", contexts() - before);
+    });
+}
+
+#[test]
+fn a_verb_waits_while_the_node_pages_its_memory_in() {
+    let node = NodeProcess::with(&[("NODE_KEEP_ALIVE", "true"), ("NODE_ON_DEMAND", "true")]);
+    run(async {
+        let session = node.fabric().connect().await.unwrap();
+        let untouched = keelring_conformance::REGION_LEN / 2;
+        session.post(store(untouched, 7)).await.unwrap();
+        assert_eq!(load(&*session, untouched).await, Ok(7));
+    });
+}

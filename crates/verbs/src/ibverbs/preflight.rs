@@ -5,20 +5,21 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use futures_util::future::{try_join, try_join_all};
+use zerocopy::FromBytes;
 
 use super::error::Error;
 use super::fabric::RdmaFabric;
 use super::opener::ChannelConnection;
 use super::send_queue::SendQueue;
 use super::session::RdmaSession;
-use super::wire::{RemoteMemory, SCRATCH_LEN};
+use super::wire::{DeviceLabel, LABEL_ADDRESS, RemoteMemory, SCRATCH_LEN};
 use crate::channel::Class;
 use crate::{ConnectError, Op, Replies, SILENCE_MAX, Session, Verb, WorkList, patiently};
 
 const PAGE_LEN: usize = 4096;
 
 /// The scratch memory is cut into areas, so that several checks can run at once. The first area
-/// holds only counters. Each other one holds two words, and a body in its second page.
+/// holds only counters and the label. Each other one holds two words, and a body in its second page.
 const AREA_LEN: u64 = 4 * PAGE_LEN as u64;
 const AREA_COUNTER: u64 = 8;
 const BODY_LEN: usize = 3 * PAGE_LEN;
@@ -37,6 +38,10 @@ const TIMED_READS: usize = 200;
 pub struct Preflight {
     /// The local device and port, in words.
     pub device: String,
+    /// The node's device and port, in words. It is empty if the node does not say.
+    pub node_device: String,
+    /// How many queue pairs the node's device can have, or zero if the node does not say.
+    pub node_queue_pairs_max: u64,
     /// The size in bytes of the pages behind the node's region.
     pub page_len: u64,
     /// How long it took to open a session on a device that was open already.
@@ -68,6 +73,7 @@ impl RdmaFabric {
         let began = Instant::now();
         let session = open_on_scratch(self).await?;
         let connect = began.elapsed();
+        let label = read_label(&session).await?;
         let area = take_area(&session).await?;
         let page_read = time_reads(&session, area).await?;
 
@@ -89,6 +95,8 @@ impl RdmaFabric {
         let (timeout, has_landed) = written?;
         Ok(Preflight {
             device,
+            node_device: label.description(),
+            node_queue_pairs_max: label.queue_pairs_max.get(),
             page_len: session.offer.page_len.get(),
             connect,
             revoke,
@@ -109,6 +117,13 @@ async fn open_on_scratch(fabric: &RdmaFabric) -> Result<RdmaSession, ConnectErro
 async fn post(session: &RdmaSession, work: &WorkList) -> Result<Replies, Error> {
     session.ack(session.token());
     session.post_checked(work).await.map_err(|why| Error::Connection(why.to_string()))
+}
+
+async fn read_label(session: &RdmaSession) -> Result<DeviceLabel, Error> {
+    let mut work = WorkList::new();
+    let label = work.read(LABEL_ADDRESS, size_of::<DeviceLabel>());
+    let replies = post(session, &work).await?;
+    Ok(DeviceLabel::read_from_bytes(replies.bytes(label)).expect("the READ has the label's size"))
 }
 
 /// Takes the next area in turn, and clears it.

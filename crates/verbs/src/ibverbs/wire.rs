@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt};
 use zerocopy::little_endian::{U16, U32, U64};
-use zerocopy::{FromZeros, Immutable, IntoBytes, TryFromBytes};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, TryFromBytes};
 
 /// How much of a node's scratch memory clients may try their devices on.
 pub const SCRATCH_LEN: usize = 256 << 10;
@@ -30,6 +30,9 @@ pub const BEAT_ADDRESS: u64 = SCRATCH_LEN as u64;
 
 /// What the first word of the scratch memory starts as. Its bytes differ, so that a swap shows.
 pub const SCRATCH_COUNTER_START: u64 = 0x0102_0304_0506_0708;
+
+/// Where the scratch memory has the node's [`DeviceLabel`].
+pub const LABEL_ADDRESS: u64 = 4096;
 
 /// How often a node repeats [`MessageKind::Behind`].
 pub const BEHIND_PERIOD: Duration = Duration::from_millis(100);
@@ -46,6 +49,25 @@ pub struct Offer {
     pub page_len: U64,
     /// The word of the scratch memory to which the session WRITEs its acks, or zero if it has none.
     pub ack_address: U32,
+}
+
+/// What a node says about its device. It is all zeros if the node says nothing.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct DeviceLabel {
+    pub(super) queue_pairs_max: U64,
+    text: [u8; 248],
+}
+
+impl DeviceLabel {
+    pub(super) fn new(description: &str, queue_pairs_max: u32) -> Self {
+        let text = std::array::from_fn(|at| description.as_bytes().get(at).copied().unwrap_or(0));
+        Self { queue_pairs_max: u64::from(queue_pairs_max).into(), text }
+    }
+
+    pub(super) fn description(&self) -> String {
+        String::from_utf8_lossy(&self.text).replace(char::is_control, "")
+    }
 }
 
 /// How verbs name a node's registered memory.
