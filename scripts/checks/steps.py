@@ -110,6 +110,7 @@ SLOW = [
         run() { scripts/stand-in --no-build "target/soft-roce/job/$1" "${@:2}"; }
         run device --quiet --skip cable:: --skip stand_in:: --skip shortages:: --test-threads 8
         run device --quiet stand_in:: shortages:: --test-threads 1
+        PATH=$PWD/target/soft-roce/job:$PATH scripts/stand-in --no-build bash scripts/guest/check ports
         for link in infiniband infiniband-grh; do STAND_IN_LINK=$link run device --quiet preflight registered; done
         run keelring-lab restart --rdma --clients 32 --outage-ms 100
         run keelring-lab cold-grab --rdma --pages 262144 --grabs 100

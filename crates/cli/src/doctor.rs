@@ -63,7 +63,12 @@ pub fn run(args: Args) -> Result<()> {
         // This comes first, because it needs no format.
         #[cfg(feature = "rdma")]
         match args.rdma.then(|| admin::preflight(&pool, view.server)) {
-            Some(Ok(found)) => report.judge_devices(&found),
+            Some(Ok(found)) => {
+                report.judge_devices(&found);
+                if let Some(usage) = &view.usage {
+                    report.judge_queue_pairs(found.node_queue_pairs_max, usage.seats);
+                }
+            }
             Some(Err(error)) => report.fail(problem(&error)),
             None => {}
         }

@@ -21,7 +21,22 @@ const PAGE_READ_MAX: Duration = Duration::from_micros(20);
 
 const HUGE_PAGE_MIN: ByteSize = ByteSize::mib(2);
 
+/// What a busy client has on one server, and how many old ones a node keeps.
+const PAIRS_PER_CLIENT: u64 = 12;
+const OLD_PAIRS: u64 = 8192;
+
 impl Report {
+    pub(super) fn judge_queue_pairs(&mut self, pairs_max: u64, seats: u64) {
+        if pairs_max > 0 {
+            let clients = pairs_max.saturating_sub(OLD_PAIRS) / PAIRS_PER_CLIENT;
+            self.check(
+                clients >= seats,
+                format!("its queue pairs suffice for about {clients} clients, and it has {seats} seats"),
+                "further clients will wait; spread them over more servers, or lower Options::channels",
+            );
+        }
+    }
+
     pub(super) fn judge_devices(&mut self, found: &Preflight) {
         let Preflight { connect, revoke, page_read, reordered_writes, .. } = *found;
         self.check(true, format!("is reached through {}", found.device), "");
@@ -85,6 +100,17 @@ impl Report {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn seats_beyond_the_queue_pairs_are_warned_of() {
+        for (pairs_max, seats, warns) in
+            [(262_144, 10_240, false), (65_535, 10_240, true), (0, 10_240, false)]
+        {
+            let mut report = Report::new(String::new());
+            report.judge_queue_pairs(pairs_max, seats);
+            assert_eq!(report.text.contains("WARN"), warns, "{}", report.text);
+        }
+    }
 
     #[test]
     fn unsafe_devices_fail_and_slow_ones_are_warned_of() {
